@@ -1,12 +1,10 @@
 #!/usr/bin/env bash
 # Installs Chromium, and unpacks promtool under target/prometheus. Needs Debian, as root.
-# With micromamba, it also installs Helm and SeaweedFS under target/conda; without, their tests are skipped.
+# It also needs micromamba, to install Helm and SeaweedFS under target/conda.
 # The prometheus package is only unpacked, since installing it would start a service.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-if command -v micromamba >/dev/null; then
-    micromamba create --quiet --yes --prefix "$PWD/target/conda" --channel conda-forge kubernetes-helm seaweedfs
-fi
+micromamba create --quiet --yes --prefix "$PWD/target/conda" --channel conda-forge kubernetes-helm seaweedfs
 mkdir -p target/prometheus
 cd target/prometheus
 

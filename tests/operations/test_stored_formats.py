@@ -1,5 +1,6 @@
 """This version opens every stored bucket in `fixtures`, and refuses records of a later version."""
 
+import hashlib
 import re
 import struct
 import zlib
@@ -12,6 +13,18 @@ from secured_cluster import Client, Cluster, wait_until
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.zip"))
 NEWER_VERSION = 999
 VERSION_MESSAGE = f"has format version {NEWER_VERSION}, but this release reads"
+# The SHA-256 of each fixture that a release wrote. A new format gets a new file, so no entry ever changes.
+RELEASED_FIXTURE_HASHES = {
+    "bucket-v1.zip": "82cea12e79b392528b80217d11a418208dc53620a088cc078a67790796b8ef83",
+    "segment-v1.bin": "9bc6ba8632ba3b1f279bfb3c957cfb66bdf5ce9c00076e2b8fdd2e40a9e588f0",
+}
+
+
+def test_released_fixtures_are_unchanged() -> None:
+    segment_directory = Path(__file__).resolve().parents[2] / "crates/dunlin-segment/tests/fixtures"
+    paths = [*FIXTURE_PATHS, *segment_directory.iterdir()]
+    hashes = {path.name: hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
+    assert hashes == RELEASED_FIXTURE_HASHES
 
 
 @pytest.mark.parametrize("path", FIXTURE_PATHS, ids=lambda path: path.stem)

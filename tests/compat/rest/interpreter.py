@@ -30,7 +30,11 @@ COMMON_PARAMETERS = {"pretty", "human", "error_trace", "source", "filter_path"}
 
 
 class StepError(Exception):
-    """A step's assertion does not hold."""
+    """A step's assertion does not hold. `signature` is the part of the message that is equal in every run."""
+
+    def __init__(self, signature: str, detail: str = "") -> None:
+        super().__init__(signature + detail)
+        self.signature = signature
 
 
 class ParameterError(StepError):
@@ -41,7 +45,7 @@ class RefusalError(StepError):
     """Dunlin refused a request with status 400 or 405, and `reason` is its explanation."""
 
     def __init__(self, api_name: str, reason: str) -> None:
-        super().__init__(f"{api_name} was refused: {reason[:400]}")
+        super().__init__(f"{api_name} was refused", f": {reason[:400]}")
         self.reason = reason
 
 
@@ -147,16 +151,22 @@ class Interpreter:
         self.item_refusal: RefusalError | None = None
         self.has_unrefreshed_write = False
 
-    def run_steps(self, steps: list[dict[str, Any]]) -> None:
-        for step in steps:
+    def list_failures(self, steps: list[dict[str, Any]]) -> dict[int, StepError]:
+        """Runs `steps` up to the first failed call, and returns the errors by step number."""
+        failures: dict[int, StepError] = {}
+        for step_number, step in enumerate(steps, 1):
             ((name, argument),) = step.items()
             try:
                 self.run_step(name, argument)
             except StepError as error:
+                failures[step_number] = error
                 # The refusal of a bulk item or of one search explains the assertions that fail after it.
                 if self.item_refusal is not None and not isinstance(error, RefusalError):
-                    raise RefusalError(f"{error}; an item", self.item_refusal.reason) from error
-                raise
+                    reason = self.item_refusal.reason
+                    failures[step_number] = RefusalError(f"{error.signature}; an item", reason)
+                if name == "do":
+                    break
+        return failures
 
     def substitute_stash(self, value: Any) -> Any:
         if isinstance(value, dict):
@@ -192,12 +202,16 @@ class Interpreter:
             if (value not in (None, "", "false", "0") and value is not False and str(value) != "0") != (
                 name == "is_true"
             ):
-                raise StepError(f"{name} {argument}: found {value!r:.200}")
+                raise StepError(f"{name} {argument}", f": found {value!r:.200}")
         elif name != "skip":
             for path, expected in argument.items():
                 actual, expected = self.find_value(str(path)), self.substitute_stash(expected)
                 if not check_assertion(name, actual, expected):
-                    raise StepError(f"{name} {path}: expected {expected!r:.200}, found {actual!r:.200}")
+                    found, detail = f": found {actual!r:.200}", f", expected {expected!r:.200}"
+                    # A sequence number depends on the tests that ran earlier on the shard.
+                    if "_seq_no" in str(path):
+                        found, detail = "", found + detail
+                    raise StepError(f"{name} {path}{found}", detail)
 
     def refresh_before_search(self, name: str, arguments: dict[str, Any]) -> None:
         """Whether a search includes a write that the test has not refreshed depends on timing, so refresh it.
@@ -238,7 +252,8 @@ class Interpreter:
             )
         if not is_expected:
             raise StepError(
-                f"{name}: expected {catch or 'success'}, found {response.status} {response.body!r:.300}"
+                f"{name}: found status {response.status}",
+                f" {response.body!r:.300}, expected {catch or 'success'}",
             )
         if name in ("bulk", "msearch") and not is_error:
             items = response.body.get("responses") or [

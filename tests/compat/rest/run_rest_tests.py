@@ -1,7 +1,8 @@
 """Runs OpenSearch's YAML REST tests, read in place, against a `dunlin dev` cluster that it starts.
 
-Every test is run. One that fails counts as skipped only if `unsupported.toml` names the feature that it needs.
-The exit status is 1 if any other test fails. A listed test that passes is reported, and still counts as skipped.
+Every test is run. `unsupported.toml` names the features that Dunlin lacks, and those in which it deliberately differs.
+A test that it lists by name must fail exactly as `expected_failures.json` records. Any other outcome of such a test,
+a pass included, and any failure of another test give exit status 1.
 
 Outcomes are deterministic: a cluster has one shard, so the order of ties does not depend on placement, and a search
 never races with a write (see `Interpreter.refresh_before_search`).
@@ -25,10 +26,11 @@ from pathlib import Path
 from typing import Any, Literal
 
 import yaml
-from interpreter import Interpreter, RefusalError, RestClient, StepError
+from interpreter import Interpreter, RefusalError, RestClient
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 DUNLIN_BINARY = Path(os.environ.get("DUNLIN_BINARY", REPOSITORY / "target/debug/dunlin"))
+EXPECTED_FAILURES_PATH = Path(__file__).with_name("expected_failures.json")
 
 
 class TestLoader(yaml.SafeLoader):
@@ -50,8 +52,10 @@ class TestCase:
 @dataclass
 class TestResult:
     name: str
-    outcome: Literal["passed", "failed", "skipped"]
+    outcome: Literal["passed", "failed", "unsupported", "differs"]
     detail: str = ""
+    # The failed steps of a test that is listed by name.
+    signatures: list[str] | None = None
 
 
 def load_test_cases(directory: Path) -> Iterator[TestCase]:
@@ -65,32 +69,36 @@ def load_test_cases(directory: Path) -> Iterator[TestCase]:
                 yield TestCase(f"{path.parent.name}/{path.stem}: {title}", setup + steps)
 
 
-def run_test_case(
-    client: RestClient, case: TestCase, features: dict[str, dict[str, list[str]]]
-) -> TestResult:
-    listed_features = [
-        feature
-        for feature, entry in features.items()
-        if any(fnmatch.fnmatchcase(case.name, pattern) for pattern in entry.get("tests", []))
-    ]
+def run_test_case(client: RestClient, case: TestCase, features: dict[str, dict[str, Any]]) -> TestResult:
     try:
-        Interpreter(client).run_steps(case.steps)
-    except StepError as error:
-        if isinstance(error, RefusalError):
-            listed_features += [
-                feature
-                for feature, entry in features.items()
-                if any(re.search(pattern, error.reason) for pattern in entry.get("refusals", []))
-            ]
-        if listed_features:
-            return TestResult(case.name, "skipped", listed_features[0])
-        return TestResult(case.name, "failed", str(error))
+        failures = Interpreter(client).list_failures(case.steps)
     finally:
         client.delete_all_indexes()
-    if listed_features:
-        print(f"NOTE {case.name}\n    It passed, but is listed under [{listed_features[0]}].")
-        return TestResult(case.name, "skipped", listed_features[0])
-    return TestResult(case.name, "passed")
+    first_error = next(iter(failures.values()), None)
+
+    def create_result(feature: str, signatures: list[str] | None = None) -> TestResult:
+        is_difference = features[feature].get("differs")
+        return TestResult(case.name, "differs" if is_difference else "unsupported", feature, signatures)
+
+    for feature, entry in features.items():
+        if any(fnmatch.fnmatchcase(case.name, pattern) for pattern in entry.get("tests", [])):
+            if not failures:
+                return TestResult(case.name, "failed", f"it passed, but is listed under [{feature}]")
+            return create_result(feature, [f"{step}: {error.signature}" for step, error in failures.items()])
+    if isinstance(first_error, RefusalError):
+        for feature, entry in features.items():
+            if any(re.search(pattern, first_error.reason) for pattern in entry.get("refusals", [])):
+                return create_result(feature)
+    return TestResult(case.name, "failed", str(first_error)) if failures else TestResult(case.name, "passed")
+
+
+def check_expected_failures(results: list[TestResult]) -> None:
+    expected_failures = json.loads(EXPECTED_FAILURES_PATH.read_text())
+    for result in results:
+        expected = expected_failures.get(result.name)
+        if result.outcome != "failed" and result.signatures != expected:
+            result.outcome = "failed"
+            result.detail = f"expected the failed steps {expected}, found {result.signatures}"
 
 
 @contextmanager
@@ -116,11 +124,13 @@ def main() -> int:
     parser.add_argument(
         "--shards", type=int, default=1, help="above 1, the order of ties varies between runs"
     )
-    parser.add_argument("--verbose", action="store_true", help="also list the skipped tests")
+    parser.add_argument("--verbose", action="store_true", help="list every test that does not pass")
+    parser.add_argument("--record", action="store_true", help="rewrite expected_failures.json, for review")
     arguments = parser.parse_args()
     if not arguments.suite.is_dir():
-        print(f"No tests were run: {arguments.suite} is absent.")
-        return 0
+        parser.error(f"the suite {arguments.suite} is absent")
+    if arguments.record and arguments.only != "*":
+        parser.error("--record cannot be combined with --only")
     features = tomllib.loads(Path(__file__).with_name("unsupported.toml").read_text())
     specifications: dict[str, Any] = {}
     for path in (arguments.suite / "api").glob("*.json"):
@@ -135,18 +145,21 @@ def main() -> int:
 
     with ThreadPoolExecutor(arguments.clusters) as executor:
         results = [result for part in executor.map(run_worker, range(arguments.clusters)) for result in part]
-    for result in sorted(results, key=lambda result: result.name):
-        if result.outcome == "failed" or (arguments.verbose and result.outcome == "skipped"):
+    results.sort(key=lambda result: result.name)
+    if arguments.record:
+        signatures = {result.name: result.signatures for result in results if result.signatures}
+        EXPECTED_FAILURES_PATH.write_text(json.dumps(signatures, indent=1) + "\n")
+    check_expected_failures(results)
+    for result in results:
+        if result.outcome == "failed" or (arguments.verbose and result.outcome != "passed"):
             print(f"{result.outcome.upper()} {result.name}\n    {result.detail}")
-    for feature, count in Counter(
-        result.detail for result in results if result.outcome == "skipped"
-    ).most_common():
-        print(f"{count:4} skipped: {feature}")
+    listed = [result for result in results if result.outcome in ("unsupported", "differs")]
+    for feature, count in Counter(f"{result.outcome}: {result.detail}" for result in listed).most_common():
+        print(f"{count:4} {feature}")
     counts = Counter(result.outcome for result in results)
-    print(
-        f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped, of {len(results)}"
-    )
-    return int(counts["failed"] > 0)
+    print(f"Of {len(results)} tests, {counts['unsupported']} are unsupported and {counts['differs']} differ.")
+    print(f"{counts['passed']} passed, {counts['failed']} failed, {len(listed)} skipped")
+    return int(counts["failed"] > 0 or not results)
 
 
 if __name__ == "__main__":

@@ -157,8 +157,12 @@ fn splits_multi_search_lines() {
 
 #[test]
 fn parses_captured_grafana_searches() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/compat/captures/grafana.json");
-    let Ok(capture) = std::fs::read(path) else { return };
+    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/compat");
+    // `.ci/run` fails without that directory.
+    if !directory.is_dir() {
+        return;
+    }
+    let capture = std::fs::read(directory.join("captures/grafana.json")).unwrap();
     let capture: Value = serde_json::from_slice(&capture).unwrap();
     let bodies: Vec<_> = capture["requests"]
         .as_array()

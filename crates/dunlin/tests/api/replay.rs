@@ -1,5 +1,5 @@
 //! Replays inputs from other projects' bug reports and the requests of real clients, from `../shared/compat`.
-//! Without that directory, these tests check nothing and say so.
+//! Without that directory, these tests check nothing, and `.ci/run` fails. A missing file fails its test.
 
 use std::path::{Path, PathBuf};
 
@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 use crate::client::*;
 
 fn find_shared_path(name: &str) -> Option<PathBuf> {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/compat").join(name);
-    path.canonicalize().inspect_err(|_| eprintln!("skipped: {} is absent", path.display())).ok()
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/compat");
+    path.is_dir().then(|| path.join(name))
 }
 
 fn read_json_file(path: &Path) -> Value {

@@ -110,7 +110,7 @@ async fn ingest_stores_each_line_once_across_crashes_and_an_outage() {
     // The indexer accepts the bulk, and the searcher that would acknowledge it is killed.
     blob_service.send_request(Method::PUT, "/_admin/faults", json!({"stall_ms": 2_000})).await;
     input.write_all(format_numbers(1_000..2_000).as_bytes()).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.wait_for_indexer_counter("dunlin_indexer_operations_total", 1_001).await;
     cluster.list_processes("searcher")[0].send_signal(Signal::KILL);
     tokio::time::sleep(Duration::from_secs(2)).await;
     blob_service.send_request(Method::PUT, "/_admin/faults", json!({"outage": true})).await;

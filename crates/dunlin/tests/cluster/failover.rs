@@ -86,6 +86,8 @@ async fn restart_finds_every_acknowledged_line_once_after_sigkill_and_loss_of_no
     let load = WriteLoad::start(&cluster.api);
     // Past the first commit, so that recovery needs both bundles and the log.
     tokio::time::sleep(Duration::from_secs(14)).await;
+    cluster.wait_for_indexer_counter("dunlin_indexer_uploaded_bytes_total", 1).await;
+    cluster.wait_for_indexer_counter("dunlin_indexer_commits_total", 1).await;
     load.wait_for_more_lines(300).await;
     let processes = cluster.list_processes("");
     let directory = cluster.kill_all_processes().await;

@@ -88,6 +88,21 @@ impl DevCluster {
         String::from_utf8_lossy(&output.stdout).lines().filter_map(parse_line).collect()
     }
 
+    /// Waits until the indexers' values of the counter `name` add up to at least `minimum`.
+    pub async fn wait_for_indexer_counter(&self, name: &str, minimum: u64) {
+        wait_until(async || {
+            let mut total = 0;
+            for indexer in self.list_processes("indexer") {
+                let request = self.api.client.get(format!("http://{}/metrics", indexer.address));
+                let text = request.send().await.unwrap().text().await.unwrap();
+                let value = text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
+                total += value.unwrap();
+            }
+            if total >= minimum { Ok(()) } else { Err(format!("{name} is {total}")) }
+        })
+        .await
+    }
+
     /// Sends SIGKILL to the supervisor and all its children, and returns the data directory.
     pub async fn kill_all_processes(mut self) -> TempDir {
         let processes = self.list_processes("");
