@@ -2,8 +2,6 @@
 //!
 //! A stored value that does not fit, such as a word in a `long` field, is treated as absent.
 
-use std::net::IpAddr;
-
 use dunlin_core::{Result, TimeRange, Timestamp, format_error};
 use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
 use dunlin_segment::{Number, ValueType, parse_timestamp};
@@ -20,6 +18,9 @@ pub(crate) enum Conversion {
     RawWithDates {
         has_nanoseconds: bool,
     },
+    /// As the `Raw` or `RawWithDates` inside, but a string that spells a number or a boolean is that value, and an
+    /// empty string is absent. See [`crate::plan::mixed`].
+    Mixed(Box<Self>),
     /// Numbers and booleans.
     Scalars,
     /// Strings.
@@ -78,6 +79,13 @@ fn round_all_to_f32(floats: &mut [f64]) {
     floats.iter_mut().for_each(|float| *float = round_to_f32(*float));
 }
 
+/// Whether `text` stands for the lack of a number, as `-` and `NaN` do.
+fn is_placeholder(text: &str) -> bool {
+    !text.contains(char::is_alphanumeric)
+        || text.eq_ignore_ascii_case("n/a")
+        || text.parse().is_ok_and(|float: f64| !float.is_finite())
+}
+
 fn format_number(number: Number) -> String {
     match number {
         Number::Integer(integer) => integer.to_string(),
@@ -92,6 +100,7 @@ impl Conversion {
     pub fn accepts_some(&self, value_type: ValueType) -> bool {
         match (self, value_type) {
             (Self::Raw | Self::RawWithDates { .. } | Self::Metric | Self::Keyword { .. }, _) => true,
+            (Self::Mixed(_), _) => true,
             (_, ValueType::String) => *self != Self::Scalars,
             (_, ValueType::Boolean) => matches!(self, Self::Scalars | Self::Boolean),
             _ => !matches!(self, Self::Strings | Self::IsoDates | Self::Ip | Self::Boolean),
@@ -157,6 +166,7 @@ impl Conversion {
                 self.convert_string(&format_number(number), &mut value);
                 value
             }
+            (Self::Mixed(_), _) => convert_raw_number(number),
             (_, Number::Boolean(_)) => Value::Missing,
             _ => self.narrow_number(convert_raw_number(number)),
         }
@@ -197,7 +207,9 @@ impl Conversion {
             |has_nanoseconds| Some(Value::from_timestamp(parse_iso_date(text)?, has_nanoseconds));
         let parse_number = || Some(self.narrow_number(Value::parse_number(text)?));
         let value = match self {
-            Self::Keyword { ignore_above: Some(limit) } if text.chars().nth(*limit as usize).is_some() => {
+            Self::Keyword { ignore_above: Some(limit) }
+                if text.encode_utf16().nth(*limit as usize).is_some() =>
+            {
                 None
             }
             Self::Raw | Self::Strings | Self::Keyword { .. } => return output.assign_string(text),
@@ -205,9 +217,15 @@ impl Conversion {
                 None => return output.assign_string(text),
                 date => date,
             },
+            Self::Mixed(inner) => match Value::parse_scalar(text) {
+                // As a string, a placeholder would precede every number in a descending sort.
+                None if text.is_empty() || **inner != Self::Raw && is_placeholder(text) => None,
+                None => return inner.convert_string(text, output),
+                scalar => scalar,
+            },
             Self::Scalars | Self::Timestamp { .. } => None,
             Self::Numbers | Self::Long | Self::Double | Self::Float => parse_number(),
-            Self::Metric => parse_date(false).or_else(parse_number),
+            Self::Metric => parse_date(false).or_else(|| Value::parse_scalar(text)),
             Self::IsoDates => parse_date(true),
             Self::Date { format: None, has_nanoseconds } => {
                 parse_date(*has_nanoseconds).or_else(parse_number)
@@ -215,7 +233,7 @@ impl Conversion {
             Self::Date { format: Some(format), has_nanoseconds } => format
                 .parse_date(text, &TimeZone::UTC, false)
                 .map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds)),
-            Self::Ip => text.parse().ok().map(|address: IpAddr| Value::Ip(address.to_canonical())),
+            Self::Ip => Value::parse_ip_address(text),
             Self::Boolean => (if text.is_empty() { "false" } else { text }).parse().ok().map(Value::Boolean),
         };
         *output = value.unwrap_or(Value::Missing);
@@ -247,6 +265,10 @@ impl Conversion {
                 };
                 value = Value::from_timestamp(timestamp, *has_nanoseconds);
             }
+            Self::Mixed(inner) => match Value::parse_scalar(text) {
+                Some(scalar) if literal.is_string => value = scalar,
+                _ => return inner.convert_literal(literal),
+            },
             Self::Keyword { .. } => value.assign_string(text),
             Self::Scalars => value = text.parse().map_or(value, Value::Boolean),
             Self::Long => Self::Numbers.convert_string(text, &mut value),

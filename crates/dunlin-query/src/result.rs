@@ -17,7 +17,8 @@ pub struct SearchResult {
     /// One for each of the request's aggregations, in the same order.
     pub aggregations: Vec<AggregationResult>,
     pub statistics: ScoringStatistics,
-    /// The kinds of values at each path. The mapping is not applied and `.keyword` is not listed.
+    /// The kinds of values at each path. The mapping is not applied and `.keyword` is not listed. A search lists only
+    /// the paths that [`crate::SearchRequest::create_mixed_request`] needs.
     pub fields: BTreeMap<String, ValueKinds>,
 }
 

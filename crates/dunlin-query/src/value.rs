@@ -8,6 +8,7 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use dunlin_core::Timestamp;
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
+use dunlin_segment::parse_large_integer_part;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -82,11 +83,30 @@ impl Value {
     }
 
     /// Parses a finite decimal number. Integers of up to 64 bits are exact.
-    pub(crate) fn parse_number(text: &str) -> Option<Self> {
+    pub fn parse_number(text: &str) -> Option<Self> {
         match text.parse() {
             Ok(integer) => Some(Self::from_integer(integer)),
-            Err(_) => text.parse().ok().filter(|float: &f64| float.is_finite()).map(Self::from_float),
+            Err(_) => {
+                let float = text.parse().ok().filter(|float: &f64| float.is_finite())?;
+                let large_integer =
+                    parse_large_integer_part(text, float).map(|part| Self::from_integer(part.0));
+                Some(large_integer.unwrap_or_else(|| Self::from_float(float)))
+            }
         }
+    }
+
+    /// Parses a number, `true` or `false`.
+    pub(crate) fn parse_scalar(text: &str) -> Option<Self> {
+        Self::parse_number(text).or_else(|| text.parse().ok().map(Self::Boolean))
+    }
+
+    /// Drops the zone of an IPv6 address such as `fe80::1%eth0`, as Elasticsearch does.
+    pub fn parse_ip_address(text: &str) -> Option<Self> {
+        let address = match text.split_once('%') {
+            Some((address, _)) => address.parse().map(IpAddr::V6),
+            None => text.parse(),
+        };
+        Some(Self::Ip(address.ok()?.to_canonical()))
     }
 
     /// The value in metrics: milliseconds for a date, and 0 or 1 for a boolean.

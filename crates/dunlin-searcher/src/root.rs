@@ -262,9 +262,14 @@ impl RootSearch<'_> {
                 Arc::make_mut(&mut request).statistics = Some(statistics);
             }
             let announced = placement.place_announced(snapshot, self.time_range);
-            let result = self
+            let mut result = self
                 .run_pass(&placement, announced, &request, &mut slot, &mut outcome, &needs_restart)
                 .await?;
+            if let Some(request) = request.create_mixed_request(&result).map(Arc::new) {
+                result = self
+                    .run_pass(&placement, None, &request, &mut slot, &mut outcome, &needs_restart)
+                    .await?;
+            }
             let (mut rows, excluded_count) = (Vec::new(), excluded.len());
             let fetch = self.node.fetch_hit_rows(slot, &placement, &result, self.options.hit_content);
             for (segment, fetched) in self.ticket.measure_phase(Phase::Fetch, fetch).await? {

@@ -1,4 +1,5 @@
 //! The standard analyzer: Unicode word boundaries (UAX #29), lowercased, at most 255 characters per token.
+//! Unlike in Lucene, a terminal escape sequence, such as a colour code, separates words and has no token.
 //!
 //! Invariant: the ASCII path gives the same tokens as the Unicode path. Segments store token boundaries, so
 //! a change to them is a format change.
@@ -15,6 +16,8 @@ use wide::u8x16;
 
 /// A longer word is split.
 pub(crate) const MAX_TOKEN_CHARACTERS: usize = 255;
+
+const ESCAPE: u8 = 0x1b;
 
 /// Calls `visit(lowercased token, byte range in text)`. Tokens have consecutive positions.
 pub fn tokenize(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
@@ -75,10 +78,41 @@ pub(crate) fn has_digit(bytes: &[u8]) -> bool {
 /// Calls `visit(byte range, whether it has an ASCII digit)` for each token.
 #[inline]
 pub(crate) fn visit_token_spans(text: &[u8], mut visit: impl FnMut(Range<usize>, bool)) {
-    if text.is_ascii() {
+    if has_escape(text) {
+        visit_spans_between_escapes(convert_to_str(text), &mut visit)
+    } else if text.is_ascii() {
         visit_ascii_spans(text, &mut visit)
     } else {
         visit_mixed_spans(convert_to_str(text), &mut visit)
+    }
+}
+
+#[inline]
+pub(crate) fn has_escape(text: &[u8]) -> bool {
+    memchr::memchr(ESCAPE, text).is_some()
+}
+
+/// The length of the ECMA-48 control sequence (`ESC [ 1;31 m`) or character set selection (`ESC ( B`) that
+/// `text` starts with. Of any other sequence, only the escape character counts.
+fn measure_escape_sequence(text: &[u8]) -> usize {
+    match text {
+        [_, b'[', rest @ ..] => {
+            let parameter_length = rest.iter().take_while(|byte| matches!(byte, b'0'..=b'?')).count();
+            if matches!(rest.get(parameter_length), Some(b'@'..=b'~')) { parameter_length + 3 } else { 1 }
+        }
+        [_, b'(', b'B', ..] => 3,
+        _ => 1,
+    }
+}
+
+#[inline(never)]
+fn visit_spans_between_escapes(text: &str, visit: &mut dyn FnMut(Range<usize>, bool)) {
+    let mut start = 0;
+    for end in memchr::memchr_iter(ESCAPE, text.as_bytes()).chain([text.len()]) {
+        visit_mixed_spans(&text[start..end], &mut |span, has_digit| {
+            visit(start + span.start..start + span.end, has_digit)
+        });
+        start = end + measure_escape_sequence(&text.as_bytes()[end..]);
     }
 }
 

@@ -35,6 +35,7 @@ pub enum ValueType {
     /// Integers above `i64::MAX`.
     Unsigned = 2,
     /// Numbers written with a fraction or an exponent, or past 64 bits. Always finite.
+    /// One whose 64-bit integer part a float would change is stored as that integer instead.
     Float = 3,
     Boolean = 4,
 }

@@ -99,6 +99,7 @@ pub(crate) fn get_filter_chunk(summary: &SegmentSummary, partition: usize) -> Ch
 #[derive(Clone, Debug, Default)]
 pub struct FilterProbe {
     hashes: Vec<u64>,
+    pub(crate) is_client_id: bool,
 }
 
 impl FilterProbe {
@@ -117,12 +118,15 @@ impl FilterProbe {
         let mut tokens: Vec<&[u8]> =
             tokens.into_iter().map(str::as_bytes).filter(|token| has_digit(token)).collect();
         tokens.sort_by_key(|token| std::cmp::Reverse(token.len()));
-        Self { hashes: tokens.into_iter().filter_map(hash_identifier).take(Self::MAX_HASH_COUNT).collect() }
+        Self {
+            hashes: tokens.into_iter().filter_map(hash_identifier).take(Self::MAX_HASH_COUNT).collect(),
+            is_client_id: false,
+        }
     }
 
     /// For rows with this client id.
     pub fn from_client_id(client_id: &str) -> Self {
-        Self { hashes: vec![hash_client_id(client_id)] }
+        Self { hashes: vec![hash_client_id(client_id)], is_client_id: true }
     }
 
     /// True if the probe rules nothing out.

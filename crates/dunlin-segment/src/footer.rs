@@ -13,7 +13,7 @@ use crate::filter::MAX_PARTITION_COUNT;
 use crate::section::{VarintReader, report_malformed, write_varint};
 
 const MAGIC: [u8; 4] = *b"DLSG";
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 /// A flag in a column's type code.
 const HAS_ONLY_DATES: u32 = 8;
 
@@ -95,6 +95,8 @@ pub(crate) struct Footer {
     pub columns: Vec<ColumnName>,
     pub groups: Vec<GroupEntry>,
     pub column_locations: Vec<ColumnLocation>,
+    /// Format version 1 tokenized escape sequences as text, in templates and in the identifier filter.
+    pub may_have_stale_tokens: bool,
 }
 
 impl SectionLocation {
@@ -179,29 +181,30 @@ impl Footer {
         output.extend(MAGIC);
     }
 
-    /// Returns the footer's body, given its whole chunk.
-    fn find_body<'a>(summary: &SegmentSummary, chunk: &'a [u8]) -> Result<&'a [u8]> {
+    /// Returns the footer's body and format version, given its whole chunk.
+    fn find_body<'a>(summary: &SegmentSummary, chunk: &'a [u8]) -> Result<(&'a [u8], u16)> {
         let trailer = chunk.split_last_chunk::<CHECKSUM_BYTES>().and_then(|(content, _)| {
             let (content, version) = content.strip_suffix(&MAGIC)?.split_last_chunk()?;
             Some((content, u16::from_le_bytes(*version)))
         });
         let (content, version) = trailer.ok_or_else(|| report_malformed("magic number"))?;
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(format_error!(
                 Unsupported,
-                "segment {} has format version {version}, but this release reads version {FORMAT_VERSION}",
+                "segment {} has format version {version}, but this release reads versions 1 to {FORMAT_VERSION}",
                 summary.id
             ));
         }
         let body = content.split_last_chunk().and_then(|(content, length)| {
             content.get(content.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)
         });
-        body.ok_or_else(|| report_malformed("footer length"))
+        Ok((body.ok_or_else(|| report_malformed("footer length"))?, version))
     }
 
     pub fn decode(summary: &SegmentSummary, chunk: &[u8]) -> Result<Self> {
-        let reader = &mut VarintReader(Self::find_body(summary, chunk)?);
-        let mut footer = Self::default();
+        let (body, version) = Self::find_body(summary, chunk)?;
+        let reader = &mut VarintReader(body);
+        let mut footer = Self { may_have_stale_tokens: version == 1, ..Self::default() };
         let mut offset = 0;
         for _ in 0..read_count(reader)? {
             let length = reader.read_u32()?;

@@ -35,6 +35,7 @@ pub use column::{
     ClassFrequency, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn, TokenMatcher,
     ValueIndex, ValueType,
 };
+pub use document::number_text::parse_large_integer_part;
 pub use document::string_text::{scan_string, unescape_string};
 pub use document::{parse_timestamp, validate_document, validate_document_with_format};
 pub use filter::{FilterProbe, hash_client_id};

@@ -183,9 +183,13 @@ impl SegmentReader {
     }
 
     /// A bitmap over group indexes: the groups that may match `probe`, with about 0.05% false positives.
+    /// A filter of format version 1 lacks the identifiers that follow a colour code, so it rules out only client ids.
     pub fn find_candidate_groups(&self, source: &dyn ChunkSource, probe: &FilterProbe) -> ReadResult<Bitmap> {
         let group_count = self.footer.groups.len() as u32;
         let mut candidates = Bitmap::new_full(group_count);
+        if self.footer.may_have_stale_tokens && !probe.is_client_id {
+            return Ok(candidates);
+        }
         let mut missing = MissingChunks::default();
         for (hash, range) in probe.list_hashes(&self.summary) {
             let Some(chunk) = missing.record(require_chunk(source, range))? else { continue };

@@ -71,7 +71,7 @@ class AggregationGenerator(QueryGenerator):
             {self.random.choice(["min", "max"]): {"field": self.random.choice(DATE_FIELDS)}},
             {"cardinality": {"field": self.choose_exact_field()}},
             # Lucene counts a keyword that a document repeats only once.
-            {"value_count": {"field": self.choose_exact_field().replace("tags", "level")}},
+            {"value_count": {"field": self.choose_exact_field()}},
             {"top_hits": {"sort": sort, "size": 2, **self.choose_options(_source=[False, ["level"]])}},
         ]
         return self.random.choice(choices)

@@ -13,6 +13,7 @@ use dunlin_router::ItemAction;
 use jiter::{Jiter, Peek};
 use serde_json::value::RawValue;
 
+use super::non_finite::quote_non_finite_numbers;
 use crate::transport::Request;
 
 use crate::transport::response::create_validation_error;
@@ -168,6 +169,7 @@ impl<'a> Action<'a> {
 
     /// Returns the item's action and source, given the document or the body of an update.
     pub fn read_body(&mut self, body: Bytes) -> Result<(ItemAction, Bytes)> {
+        let body = quote_non_finite_numbers(body);
         match self.kind {
             ActionKind::Index => Ok((ItemAction::Index, body)),
             ActionKind::Create => Ok((ItemAction::Create, body)),

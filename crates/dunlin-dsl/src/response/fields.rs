@@ -2,7 +2,6 @@
 //! and are converted to each field's type; one that does not fit is left out.
 
 use std::cmp::Ordering;
-use std::net::IpAddr;
 use std::rc::Rc;
 
 use dunlin_core::{FieldType, Result, Timestamp, format_error, matches_wildcard};
@@ -223,7 +222,7 @@ impl Selection<'_> {
                 .map(|time| self.convert_time(time)),
             None if !scalar.is_string => text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text)),
             None | Some(FieldType::Text | FieldType::Keyword) => Some(Value::String(text.to_owned())),
-            Some(FieldType::Long) => match parse_number(text)? {
+            Some(FieldType::Long) => match Value::parse_number(text)? {
                 Value::Float(value) => Some(Value::Integer(value as i64)),
                 integer => Some(integer),
             },
@@ -238,9 +237,7 @@ impl Selection<'_> {
             Some(FieldType::Boolean) => {
                 text.parse().ok().or(text.is_empty().then_some(false)).map(Value::Boolean)
             }
-            Some(FieldType::Ip) => {
-                text.parse::<IpAddr>().ok().map(|address| Value::Ip(address.to_canonical()))
-            }
+            Some(FieldType::Ip) => Value::parse_ip_address(text),
             Some(FieldType::Date | FieldType::DateNanos) => {
                 let format = self.stored_format.clone().unwrap_or_default();
                 let time = format.parse_date(text, &TimeZone::UTC, false).or_else(|| parse_timestamp(text));

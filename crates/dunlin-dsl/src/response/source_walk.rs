@@ -55,7 +55,7 @@ impl PathField<'_> {
     pub fn accepts_value(&self, value: Scalar) -> bool {
         match self.declared {
             Some(FieldMapping { field_type: FieldType::Keyword, ignore_above: Some(limit), .. }) => {
-                value.text.chars().nth(*limit as usize).is_none()
+                value.text.encode_utf16().nth(*limit as usize).is_none()
             }
             _ => value.is_string || !self.is_dynamic_keyword,
         }

@@ -335,6 +335,10 @@ impl<'a> HitReader<'a> {
                     || stored.iter().any(|stored| {
                         stored.get_value_type() == ValueType::Boolean
                             || *stored.conversion == Conversion::Boolean
+                            || matches!(
+                                (stored.conversion, stored.get_value_type()),
+                                (Conversion::Mixed(_), ValueType::String)
+                            )
                     })
                     || (accepts_missing && !stored.iter().any(is_complete))
                 {

@@ -1,6 +1,6 @@
 //! Collects metrics: gathers the values of some rows into a buffer, then runs one kernel over it.
 
-use dunlin_core::Result;
+use dunlin_core::{HashSet, Result};
 use dunlin_segment::Bitmap;
 
 use super::group::{GroupReader, StoredColumn, ValueColumn, gather_floats, visit_value_indexes};
@@ -108,7 +108,7 @@ impl<'a> MetricReader<'a> {
             MetricState::Stats(stats) if self.kind == MetricKind::Count => {
                 let mut count = missing_count as u64;
                 self.visit_present_values(rows, |_| count += 1);
-                stats.count += count;
+                stats.count += count - self.count_repeated_terms(rows);
             }
             MetricState::Stats(stats) => {
                 let needs_squares = self.kind == MetricKind::Stats { needs_squares: true };
@@ -171,6 +171,24 @@ impl<'a> MetricReader<'a> {
                 }),
             }
         }
+    }
+
+    /// Elasticsearch keeps a set of each row's keywords and addresses, but every one of its numbers.
+    fn count_repeated_terms(&mut self, rows: Rows) -> u64 {
+        let (mut terms, mut repeat_count) = (HashSet::default(), 0);
+        if self.columns.len() > 1 || self.columns.iter().any(ValueColumn::may_be_multi_valued) {
+            rows.visit_rows(|row| {
+                terms.clear();
+                for column in &self.columns {
+                    column.visit_codes(Rows::from_range(row..row + 1), |_, code| {
+                        column.read_value(code, &mut self.buffer, &mut self.value);
+                        let is_term = matches!(self.value, Value::String(_) | Value::Ip(_));
+                        repeat_count += u64::from(is_term && !terms.insert(self.value.clone()));
+                    });
+                }
+            });
+        }
+        repeat_count
     }
 
     fn count_missing_rows(&mut self, rows: Rows) -> usize {

@@ -24,7 +24,7 @@ use std::ops::Range;
 use aggregate::{collect_rows, create_collectors, find_common_bucket, finish_collectors, load_collectors};
 use dunlin_core::{IndexUuid, Result, SegmentSummary, TimeRange};
 use dunlin_segment::{
-    Bitmap, ChunkSource, MemoizedChunks, MissingChunks, ReadResult, SegmentReader, ValueType,
+    Bitmap, ChunkSource, ColumnInfo, MemoizedChunks, MissingChunks, ReadResult, SegmentReader, ValueType,
 };
 use evaluate::ScoreMode;
 use group::GroupReader;
@@ -176,7 +176,14 @@ impl SearchPlan {
             last_leaf_column: Default::default(),
         };
         match self.kind {
-            RequestKind::Search => self.search_groups(&mut reader, chunks, group_range, &mut result)?,
+            RequestKind::Search => {
+                result.fields.clone_from(&self.inspected_paths);
+                list_fields(
+                    self.inspected_paths.keys().flat_map(|path| segment.find_columns(path)),
+                    &mut result,
+                );
+                self.search_groups(&mut reader, chunks, group_range, &mut result)?
+            }
             RequestKind::Statistics => {
                 let mut collector = StatisticsCollector::new(&self.root, segment)?;
                 for index in group_range.clone() {
@@ -189,7 +196,10 @@ impl SearchPlan {
                 }
                 result.statistics = collector.into_statistics();
             }
-            RequestKind::ListFields => list_fields(reader.segment, &mut result),
+            RequestKind::ListFields => {
+                result.fields.entry(TIMESTAMP_FIELD.to_owned()).or_default().has_dates = true;
+                list_fields(segment.list_columns(), &mut result)
+            }
         }
         reader.missing.into_result().map(|()| result)
     }
@@ -397,9 +407,8 @@ fn aggregate_summary(
 }
 
 /// Lists the columns of the whole segment, from its footer alone.
-fn list_fields(segment: &SegmentReader, result: &mut PartialResult) {
-    result.fields.entry(TIMESTAMP_FIELD.to_owned()).or_default().has_dates = true;
-    for column in segment.list_columns() {
+fn list_fields<'a>(columns: impl Iterator<Item = ColumnInfo<'a>>, result: &mut PartialResult) {
+    for column in columns {
         let kinds = result.fields.entry(column.path.to_owned()).or_default();
         match column.value_type {
             ValueType::Integer | ValueType::Unsigned => kinds.has_integers = true,

@@ -91,7 +91,14 @@ pub(crate) enum KeyFilter {
 impl KeyFilter {
     fn contains(&self, value: &Value) -> bool {
         match self {
-            Self::Regexp(matcher) => matches!(value, Value::String(text) if matcher.matches_term(text)),
+            Self::Regexp(matcher) => match value {
+                Value::String(text) => matcher.matches_term(text),
+                Value::Boolean(boolean) => matcher.matches_term(&boolean.to_string()),
+                Value::Integer(integer) => matcher.matches_term(&integer.to_string()),
+                Value::Unsigned(integer) => matcher.matches_term(&integer.to_string()),
+                Value::Float(float) => matcher.matches_term(&float.to_string()),
+                _ => false,
+            },
             Self::Values(values) => values.binary_search(value).is_ok(),
             Self::Partition { index, count } => value.compute_hash() % u64::from(*count) == u64::from(*index),
         }
@@ -179,7 +186,8 @@ impl Compiler<'_> {
         Ok(Some(match filter {
             None => return Ok(None),
             Some(TermFilter::Regexp(pattern)) => {
-                if !matches!(conversion, Conversion::Raw | Conversion::Keyword { .. }) {
+                if !matches!(conversion, Conversion::Raw | Conversion::Mixed(_) | Conversion::Keyword { .. })
+                {
                     return Err(format_error!(
                         InvalidArgument,
                         "[include] and [exclude] take a regular expression only for a field of strings; use an array of values"
@@ -230,12 +238,14 @@ impl Compiler<'_> {
                 columns.push(None);
                 continue;
             };
-            let field =
-                self.resolver.resolve_values(name, Usage::Sort { has_nanoseconds: key.uses_nanoseconds })?;
+            let field = self.resolve_values(name, Usage::Sort { has_nanoseconds: key.uses_nanoseconds })?;
             is_derived &= key.is_timestamp()
                 && *field.get_conversion() == Conversion::Timestamp { has_nanoseconds: key.uses_nanoseconds };
             let missing = match &key.missing {
-                SortMissing::Value(literal) => read_sort_literal(field.get_conversion(), literal)?,
+                SortMissing::Value(literal) => {
+                    self.inspect_literal(&field, Some(literal));
+                    read_sort_literal(field.get_conversion(), literal)?
+                }
                 _ => Value::Missing,
             };
             let default_mode = if key.order == SortOrder::Ascending { SortMode::Min } else { SortMode::Max };
@@ -274,18 +284,22 @@ impl Compiler<'_> {
             .map(read_values)
             .transpose()
             .map_err(|error| error.add_context("search_after"))?;
+        for (column, literal) in plan.columns.iter().zip(request.search_after.iter().flatten()) {
+            column.iter().for_each(|column| self.inspect_literal(&column.field, literal.as_ref()));
+        }
         plan.scroll_after = request.scroll_after.clone();
         plan.has_scores |= request.track_scores;
         Ok(plan)
     }
 
     fn compile_source(&mut self, source: &ValueSource, usage: Usage) -> Result<(ValueField, Option<Value>)> {
-        let field = self.resolver.resolve_values(&source.field, usage)?;
+        let field = self.resolve_values(&source.field, usage)?;
         let missing = source
             .missing
             .as_ref()
             .map(|literal| field.get_conversion().convert_literal(literal))
             .transpose()?;
+        self.inspect_literal(&field, source.missing.as_ref());
         Ok((field, missing))
     }
 
@@ -384,7 +398,7 @@ impl Compiler<'_> {
             },
         };
         let selectors =
-            self.resolver.resolve_values(name, Usage::Keys)?.parts.into_iter().map(create_selector).collect();
+            self.resolve_values(name, Usage::Keys)?.parts.into_iter().map(create_selector).collect();
         Ok(Node::All(0.0).subtract_node(Node::Fields { selectors, tie_breaker: 0.0 }))
     }
 
@@ -399,16 +413,18 @@ impl Compiler<'_> {
         let upper = range.to.clone().map(|value| RangeBound { value, is_inclusive: false });
         let mut should = Vec::new();
         if let Some(literal) = &source.missing {
-            let field = self.resolver.resolve_values(&source.field, Usage::Keys)?;
+            let field = self.resolve_values(&source.field, Usage::Keys)?;
             let contains_missing = |conversion: &Conversion| {
                 Result::<_>::Ok(
                     read_range(conversion, &lower, &upper)?.contains(&conversion.convert_literal(literal)?),
                 )
             };
             let is_contained = match field.get_conversion() {
-                Conversion::Raw => contains_missing(&Conversion::Numbers).or_else(|_| {
-                    contains_missing(&Conversion::Date { format: None, has_nanoseconds: false })
-                })?,
+                Conversion::Raw | Conversion::Mixed(_) => {
+                    contains_missing(&Conversion::Numbers).or_else(|_| {
+                        contains_missing(&Conversion::Date { format: None, has_nanoseconds: false })
+                    })?
+                }
                 conversion => contains_missing(conversion)?,
             };
             if is_contained {
@@ -437,13 +453,14 @@ impl Compiler<'_> {
                     KeyTransform::DateHistogram { rounding: rounding.compile()?, has_date_keys: true },
                 ),
             };
-            let field = self.resolver.resolve_values(&source.field, usage)?;
+            let field = self.resolve_values(&source.field, usage)?;
             let conversion = match usage {
                 Usage::Numbers => &Conversion::Double,
                 Usage::Dates => &Conversion::Date { format: None, has_nanoseconds: false },
                 _ => field.get_conversion(),
             };
             let literal = request.after.as_ref().and_then(|after| after.get(index)?.as_ref());
+            self.inspect_literal(&field, literal);
             after.push(literal.map_or(Ok(Value::Missing), |literal| conversion.convert_literal(literal))?);
             sources.push(KeySource {
                 field,

@@ -3,10 +3,13 @@
 pub(crate) mod aggregation;
 mod cost;
 pub(crate) mod field;
+pub(crate) mod mixed;
 pub(crate) mod node;
 mod predicate;
 mod query;
 mod ranking;
+
+use std::collections::BTreeMap;
 
 use aggregation::{AggregationPlan, HitPlan};
 use dunlin_core::{ChunkRange, Mapping, Result, SegmentSummary, TimeRange, format_error};
@@ -40,6 +43,8 @@ pub struct SearchPlan {
     pub(crate) aggregations: Vec<AggregationPlan>,
     /// Parallel to `PartialResult::term_lists`.
     pub(crate) term_lists: Vec<AggregationPlan>,
+    /// Each segment adds the kinds of its values at these paths to those of the request's literals. See [`mixed`].
+    pub(crate) inspected_paths: BTreeMap<String, ValueKinds>,
     /// Of everything but `time_range` that a partial result depends on.
     hash: u128,
     /// If no column is a costly one.
@@ -57,6 +62,8 @@ pub(crate) enum Scoring {
 pub(crate) struct Compiler<'a> {
     resolver: FieldResolver<'a>,
     id_lists: Vec<Vec<String>>,
+    mixed_paths: &'a [String],
+    inspected_paths: BTreeMap<String, ValueKinds>,
     leaf_count: usize,
     automaton_bytes: usize,
     constant_score: Option<f32>,
@@ -113,6 +120,8 @@ impl SearchPlan {
         let mut compiler = Compiler {
             resolver,
             id_lists: Vec::new(),
+            mixed_paths: &request.mixed_paths,
+            inspected_paths: BTreeMap::new(),
             leaf_count: 0,
             automaton_bytes: 0,
             constant_score: None,
@@ -169,6 +178,7 @@ impl SearchPlan {
             },
             aggregations,
             term_lists,
+            inspected_paths: compiler.inspected_paths,
             hash: compiler.resolver.hasher.digest128(),
         };
         Ok(Self { row_cost: plan.estimate_row_cost(&|_, _| false), ..plan })

@@ -8,7 +8,7 @@ use std::ops::Bound;
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{Result, format_error};
-use dunlin_segment::{FilterProbe, append_lowercase, tokenize};
+use dunlin_segment::{FilterProbe, append_lowercase, parse_large_integer_part, tokenize};
 
 use super::field::{FieldClass, KEYWORD};
 use super::node::{BoolNode, Leaf, Node, ValueRange, ValueRanges};
@@ -53,7 +53,7 @@ pub(crate) fn analyze_text(text: &str) -> Result<Vec<String>> {
 }
 
 /// The values that a field which is not analyzed must equal, for the predicates that test equality.
-fn list_equal_values(predicate: &Predicate) -> Option<&[Literal]> {
+pub(super) fn list_equal_values(predicate: &Predicate) -> Option<&[Literal]> {
     match predicate {
         Predicate::Term { value, .. }
         | Predicate::Phrase { value, is_prefix: false, .. }
@@ -183,7 +183,7 @@ fn compile_keyword(
         return Ok(Leaf::Pattern(conversion.clone(), matcher).into());
     }
     Ok(compile_exact_values(predicate, |text| {
-        if ignore_above.is_some_and(|limit| text.chars().count() > limit as usize) {
+        if ignore_above.is_some_and(|limit| text.encode_utf16().count() > limit as usize) {
             return Node::None;
         }
         Leaf::Keyword {
@@ -195,7 +195,7 @@ fn compile_keyword(
     }))
 }
 
-fn create_values_node(conversion: &Conversion, ranges: Vec<ValueRange>) -> Node {
+pub(super) fn create_values_node(conversion: &Conversion, ranges: Vec<ValueRange>) -> Node {
     if ranges.is_empty() {
         Node::None
     } else {
@@ -206,9 +206,7 @@ fn create_values_node(conversion: &Conversion, ranges: Vec<ValueRange>) -> Node 
 /// Equality with the literals that spell a number or a boolean.
 fn compile_scalars(predicate: &Predicate) -> Node {
     let literals = list_equal_values(predicate).unwrap_or_default();
-    let values = literals.iter().filter_map(|literal| {
-        Value::parse_number(&literal.text).or_else(|| literal.text.parse().ok().map(Value::Boolean))
-    });
+    let values = literals.iter().filter_map(|literal| Value::parse_scalar(&literal.text));
     let ranges = values.map(|value| (Bound::Included(value.clone()), Bound::Included(value))).collect();
     create_values_node(&Conversion::Scalars, ranges)
 }
@@ -229,6 +227,14 @@ fn read_extent(conversion: &Conversion, literal: &Literal) -> Result<[Value; 2]>
     if conversion.is_date() {
         let time_range = conversion.read_time_range(literal)?;
         return Ok([time_range.start, time_range.end].map(Value::DateNanos));
+    }
+    // No value can hold such a fraction. The extent is empty, from the next integer down to the previous one.
+    if *conversion == Conversion::Long
+        && let Ok(float) = literal.text.parse()
+        && let Some((integer, true)) = parse_large_integer_part(&literal.text, float)
+    {
+        let floor = integer - i128::from(integer < 0);
+        return Ok([floor + 1, floor].map(Value::from_integer));
     }
     match parse_network(&literal.text) {
         Some(network) if *conversion == Conversion::Ip => Ok(network),

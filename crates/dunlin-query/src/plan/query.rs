@@ -82,7 +82,7 @@ impl Compiler<'_> {
     }
 
     /// With `is_lenient`, a predicate that does not fit `class` matches nothing.
-    fn compile_counted(
+    pub(super) fn compile_counted(
         &mut self,
         predicate: &Predicate,
         class: &FieldClass,
@@ -181,13 +181,24 @@ impl Compiler<'_> {
                     }
                     _ => self.compile_counted(predicate, &class, query.is_lenient || has_wildcard)?,
                 };
+                let node = match (&source, &class) {
+                    (Source::Columns(path), FieldClass::Undeclared { .. }) => {
+                        self.adapt_to_mixed_field(path, predicate, node)?
+                    }
+                    _ => node,
+                };
                 selected.push(select_one(name, source, node));
             }
         }
         if has_wildcard {
             selected.push(self.select_pattern(pattern, predicate)?);
         } else if *predicate == Predicate::Exists {
-            selected.push(self.select_pattern(&format!("{pattern}.*"), predicate)?);
+            let mut children = self.select_pattern(&format!("{pattern}.*"), predicate)?;
+            // The field's own `.keyword` would add the empty strings of a mixed field.
+            if let SelectedFields::Pattern(fields) = &mut children {
+                fields.keyword = Node::None;
+            }
+            selected.push(children);
         }
         Ok(selected)
     }

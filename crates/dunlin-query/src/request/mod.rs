@@ -35,6 +35,8 @@ pub struct SearchRequest {
     pub aggregations: Vec<Aggregation>,
     /// The result of the statistics pass, if [`SearchRequest::needs_statistics`].
     pub statistics: Option<ScoringStatistics>,
+    /// The undeclared fields in which quoted numbers and booleans equal plain ones. See [`SearchRequest::create_mixed_request`].
+    pub mixed_paths: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +121,7 @@ impl Default for SearchRequest {
             track_scores: false,
             aggregations: Vec::new(),
             statistics: None,
+            mixed_paths: Vec::new(),
         }
     }
 }

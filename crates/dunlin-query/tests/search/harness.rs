@@ -225,7 +225,11 @@ pub fn run_search(
         };
         merged.merge(&partial, &request)?;
     }
-    let result = merged.finalize(&request)?;
+    let mut result = merged.finalize(&request)?;
+    // The oracle describes the first pass, and only a root reads these to decide on a second one.
+    if request.kind == RequestKind::Search {
+        result.fields.clear();
+    }
     for hit in result.collect_hits() {
         let segment = segments.iter().find(|segment| segment.built.summary.id == hit.segment).unwrap();
         let metadata = &segment.reader.fetch_metadata(&segment.built.bytes, &[hit.row]).unwrap()[0];

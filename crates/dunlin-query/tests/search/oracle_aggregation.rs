@@ -81,7 +81,12 @@ impl<'a> Oracle<'a> {
     fn group_terms(&self, documents: &[&'a Document], terms: &TermsAggregation) -> Groups<'a> {
         let field = &terms.source.field;
         let is_listed = |filter: &TermFilter, key: &Value| match (filter, key) {
-            (TermFilter::Regexp(pattern), Value::String(text)) => {
+            (TermFilter::Regexp(pattern), _) => {
+                let text = &match key {
+                    Value::String(text) => text.clone(),
+                    Value::Boolean(boolean) => boolean.to_string(),
+                    number => number.to_f64().unwrap().to_string(),
+                };
                 REGEXPS.iter().any(|entry| entry.0 == pattern && entry.1(text))
             }
             (TermFilter::Values(literals), _) => literals.iter().any(|literal| {
@@ -324,7 +329,15 @@ impl<'a> Oracle<'a> {
         match &aggregation.kind {
             AggregationKind::Pipeline(_) => AggregationResult::Absent,
             AggregationKind::Metric { source, metric: Metric::ValueCount } => {
-                create_metric(Some(collect_keys(source).len() as f64))
+                let count_values = |document: &&Document| {
+                    let mut keys = list_keys(document, source);
+                    keys.sort();
+                    keys.dedup_by(|left, right| {
+                        left == right && matches!(left, Value::String(_) | Value::Ip(_))
+                    });
+                    keys.len()
+                };
+                create_metric(Some(documents.iter().map(count_values).sum::<usize>() as f64))
             }
             AggregationKind::Metric { source, metric } => {
                 let (numbers, is_date) = collect_numbers(source);

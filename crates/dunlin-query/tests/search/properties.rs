@@ -288,3 +288,48 @@ fn large_segments_agree_with_the_oracle() {
         Fixture::new(2_000_000 + seed, 3_000, 1, 2, limits).check_requests(40);
     }
 }
+
+#[test]
+fn sorts_and_aggregations_of_quoted_values_agree_with_the_oracle_on_plain_ones() {
+    let paths = ["status", "took", "flag"];
+    let mut checked_count = 0;
+    for seed in 0..get_seed_count(24) / 4 {
+        let limits = GroupLimits { max_rows: 70, ..GroupLimits::default() };
+        let mut fixture = Fixture::new(3_000_000 + seed, 150, 1, 1, limits);
+        let (documents, mut random) = (fixture.documents.clone(), Rng::with_seed(seed));
+        let quote_values = |document: &Document| {
+            let mut source: Json = document.source.parse().unwrap();
+            for path in paths.into_iter().filter(|_| random.bool()) {
+                source[path] = match &source[path] {
+                    Json::Null => "".into(),
+                    Json::Number(number) => format!("{:.3}", number.as_f64().unwrap()).into(),
+                    boolean => boolean.to_string().into(),
+                };
+            }
+            Document { source: source.to_string(), ..document.clone() }
+        };
+        let quoted: Vec<_> = documents.iter().map(quote_values).collect();
+        fixture.layouts = vec![vec![Segment::build(0, &fixture.mapping, quoted.iter().collect(), limits)]];
+        let mut generator =
+            RequestGenerator { random, documents: &documents, is_large: false, has_ids: false };
+        for _ in 0..200 {
+            let mixed_paths = paths.map(str::to_owned).into();
+            let request = SearchRequest {
+                query: Query::MatchAll,
+                post_filter: None,
+                mixed_paths,
+                ..generator.generate_request()
+            };
+            // A `.keyword` field and a query on text can tell the spellings apart.
+            let text = serde_json::to_string(&request).unwrap();
+            if paths.iter().any(|path| text.contains(path))
+                && !text.contains(".keyword")
+                && !text.contains("predicate")
+            {
+                fixture.check_request(&request, None, 2);
+                checked_count += 1;
+            }
+        }
+    }
+    assert!(checked_count >= get_seed_count(24), "{checked_count} requests were checked");
+}

@@ -18,6 +18,7 @@ fn splits_as_the_standard_analyzer() {
             "java.lang.Thread.run(Thread.java:840) a_b ___ 1,000 a,b",
             "java.lang.thread.run thread.java 840 a_b 1,000 a b",
         ),
+        ("\x1b[1;38;5;196mERROR\x1b[0m\x1b[Kcafé\x1b(B\x1b[mdone \x1bé \x1b[12", "error café done é 12"),
         ("© m² ™ ¾ → 🇫🇷 #\u{fe0f}\u{20e3}", "© m ™ 🇫🇷 #\u{fe0f}\u{20e3}"),
         ("İSTANBUL ΟΔΟΣ café 日本 カタカナ 🔥 ภาษาไทย", "istanbul οδοσ café 日 本 カタカナ 🔥 ภาษาไทย"),
     ] {

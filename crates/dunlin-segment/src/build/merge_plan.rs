@@ -137,6 +137,7 @@ impl MergePlanner {
         let has_filter = inputs[run.input].reader.get_summary().filter_chunk_count > 0;
         let is_copied = run.rows.len() == statistics.row_count as usize
             && self.is_large(statistics.row_count.into(), statistics.source_bytes)
+            && !run.open_group(inputs).may_have_stale_tokens()
             && (has_filter || !self.has_filter)
             && (self.pending_runs.is_empty() || self.is_large(self.pending_rows, self.pending_bytes));
         if is_copied {

@@ -13,17 +13,21 @@ pub struct ClassFrequency {
 }
 
 impl<'a> StringColumn<'a> {
+    fn count_tokens_by_entry(&self) -> Vec<u32> {
+        let (mut counter, mut buffer) = (PhraseCounter::default(), Vec::new());
+        (0..self.get_entry_count())
+            .map(|ordinal| counter.count_occurrences(self.get_entry_bytes(ordinal, &mut buffer), &[]).0)
+            .collect()
+    }
+
     /// The number of tokens of all values, for BM25's average length.
     pub fn count_all_tokens(&self) -> u64 {
         let value_count = self.get_value_index().get_value_count();
         match &self.entries {
             Entries::Text(text) => text.token_count,
             Entries::Hex(hex) => u64::from(value_count) * hex.count_tokens_per_entry() as u64,
-            Entries::Plain(table) => {
-                let mut counter = PhraseCounter::default();
-                let counts: Vec<u32> = (0..table.len())
-                    .map(|ordinal| counter.count_occurrences(table.get(ordinal), &[]).0)
-                    .collect();
+            Entries::Plain(_) | Entries::StaleText(_) => {
+                let counts = self.count_tokens_by_entry();
                 (0..value_count).map(|value| u64::from(counts[self.get_ordinal(value) as usize])).sum()
             }
         }
@@ -36,7 +40,7 @@ impl<'a> StringColumn<'a> {
             index if index.may_be_multi_valued() => index.match_exists().count_ones(),
             index => index.get_value_count(),
         };
-        let (mut counter, mut counts) = (PhraseCounter::default(), Vec::new());
+        let mut counts = Vec::new();
         match &self.entries {
             // Only a template's last piece can lack a token.
             Entries::Text(text) if is_whole_group && text.template_offsets.find_min_length() >= 2 => {
@@ -52,8 +56,7 @@ impl<'a> StringColumn<'a> {
             }
             Entries::Hex(_) if is_whole_group => return (count_rows_with_values(), self.count_all_tokens()),
             Entries::Hex(hex) => counts.resize(hex.len() as usize, hex.count_tokens_per_entry() as u32),
-            Entries::Plain(table) => counts
-                .extend((0..table.len()).map(|ordinal| counter.count_occurrences(table.get(ordinal), &[]).0)),
+            Entries::Plain(_) | Entries::StaleText(_) => counts = self.count_tokens_by_entry(),
         }
         let (get_class, mut row_count, mut token_count) = (self.get_token_classifier(&[]), 0, 0);
         self.sum_by_row(
@@ -82,7 +85,7 @@ impl<'a> StringColumn<'a> {
                 };
                 Some(counts.map(describe_template).collect())
             }
-            Entries::Plain(_) | Entries::Hex(_) => {
+            Entries::Plain(_) | Entries::Hex(_) | Entries::StaleText(_) => {
                 let (mut counter, mut buffer, mut frequencies) =
                     (PhraseCounter::default(), Vec::new(), Vec::new());
                 self.find_phrase_entries(phrase).visit_ones(|class| {

@@ -10,7 +10,7 @@ use super::substring::{find_substring_candidates, search_substring};
 use super::text::TextEntries;
 use super::text_search::{CompiledPhrase, TextMatches};
 use super::token_matcher::{PhraseCounter, is_ascii_token};
-use crate::analyzer::convert_to_str;
+use crate::analyzer::{convert_to_str, has_escape};
 use crate::interner::has_prefix;
 use crate::packed::{StringTable, find_partition_point, find_partition_point_near};
 use crate::section::{Section, report_malformed};
@@ -33,6 +33,9 @@ pub(super) enum Entries<'a> {
     Plain(StringTable<'a>),
     Hex(HexEntries<'a>),
     Text(TextEntries<'a>),
+    /// Text of format version 1 with escape sequences. Its stored tokens include parts of them, so a search
+    /// rebuilds and tokenizes each entry.
+    StaleText(TextEntries<'a>),
 }
 
 /// Each value refers to an entry. If `is_sorted()`, entries are distinct and in byte order. Otherwise, as in
@@ -53,6 +56,7 @@ impl<'a> StringColumn<'a> {
         main_section: Section<'a>,
         variables_section: Section<'a>,
         row_count: u32,
+        may_have_stale_tokens: bool,
     ) -> Result<Self> {
         let mut reader = main_section.open_reader()?;
         let value_index = ValueIndex::read(&mut reader, row_count)?;
@@ -63,13 +67,18 @@ impl<'a> StringColumn<'a> {
         let entries = match encoding {
             PLAIN | ORDERED_DATES => Entries::Plain(reader.read_string_table()?),
             HEX => Entries::Hex(HexEntries::read(&mut reader)?),
-            TEXT | TEXT_PER_VALUE => Entries::Text(TextEntries::read(&mut reader, variables_section)?),
+            TEXT | TEXT_PER_VALUE => match TextEntries::read(&mut reader, variables_section)? {
+                text if may_have_stale_tokens && has_escape(text.pieces.as_bytes()) => {
+                    Entries::StaleText(text)
+                }
+                text => Entries::Text(text),
+            },
             _ => return Err(report_malformed("string column")),
         };
         let entry_count = match &entries {
             Entries::Plain(table) => table.len(),
             Entries::Hex(hex) => hex.len(),
-            Entries::Text(text) => text.template_ids.len(),
+            Entries::Text(text) | Entries::StaleText(text) => text.template_ids.len(),
         };
         if entry_count == 0 || ordinals.is_none() && entry_count != value_count {
             return Err(report_malformed("string column"));
@@ -95,7 +104,11 @@ impl<'a> StringColumn<'a> {
     }
 
     pub fn is_sorted(&self) -> bool {
-        !matches!(self.entries, Entries::Text(_))
+        matches!(self.entries, Entries::Plain(_) | Entries::Hex(_))
+    }
+
+    pub(crate) fn has_stale_tokens(&self) -> bool {
+        matches!(self.entries, Entries::StaleText(_))
     }
 
     pub(crate) fn has_entry_per_value(&self) -> bool {
@@ -126,7 +139,7 @@ impl<'a> StringColumn<'a> {
         match &self.entries {
             Entries::Plain(table) => table.append_to(ordinal, output),
             Entries::Hex(hex) => hex.append_to(ordinal, output),
-            Entries::Text(text) => text.append_to(ordinal, output),
+            Entries::Text(text) | Entries::StaleText(text) => text.append_to(ordinal, output),
         }
     }
 
@@ -149,12 +162,14 @@ impl<'a> StringColumn<'a> {
             }
             Entries::Plain(table) => ordinals.for_each(|ordinal| table.prefetch_string(ordinal)),
             Entries::Hex(hex) => ordinals.for_each(|ordinal| hex.prefetch(ordinal)),
-            Entries::Text(text) => ordinals.for_each(|ordinal| text.prefetch_entry(ordinal, depth)),
+            Entries::Text(text) | Entries::StaleText(text) => {
+                ordinals.for_each(|ordinal| text.prefetch_entry(ordinal, depth))
+            }
         }
         match &self.entries {
             Entries::Plain(_) => depth < 1,
             Entries::Hex(_) => false,
-            Entries::Text(_) => depth < 3,
+            Entries::Text(_) | Entries::StaleText(_) => depth < 3,
         }
     }
 
@@ -346,7 +361,7 @@ impl<'a> StringColumn<'a> {
                 Some(candidates) => candidates.visit_ones(verify_entry),
                 None => (0..self.entry_count).for_each(verify_entry),
             },
-            Entries::Hex(_) => (0..self.entry_count).for_each(verify_entry),
+            Entries::Hex(_) | Entries::StaleText(_) => (0..self.entry_count).for_each(verify_entry),
         }
         entries
     }

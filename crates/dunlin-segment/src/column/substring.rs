@@ -3,7 +3,7 @@
 use memchr::memmem::Finder;
 
 use crate::Bitmap;
-use crate::analyzer::is_delimiter;
+use crate::analyzer::{has_escape, is_delimiter};
 use crate::packed::StringTable;
 
 /// The entries whose lowercased form may contain one of `substrings`, or `None` if there are no substrings.
@@ -20,6 +20,8 @@ pub(super) fn find_substring_candidates(table: &StringTable<'_>, substrings: &[S
 /// Unless `is_token`, the first set is empty. `needle` is not empty.
 pub(super) fn search_substring(table: &StringTable<'_>, needle: &[u8], is_token: bool) -> (Bitmap, Bitmap) {
     let mut matches = Bitmap::new_empty(table.len());
+    // A part of an escape sequence can be between delimiters, but is no token.
+    let is_token = is_token && !has_escape(table.as_bytes());
     let is_ascii = table.as_bytes().is_ascii();
     let mut candidates = if is_ascii {
         matches.clone()

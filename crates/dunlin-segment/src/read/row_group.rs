@@ -33,7 +33,8 @@ impl<'a> Column<'a> {
     }
 }
 
-/// Rows here are numbered from 0 within the group. Every read needs one round at most.
+/// Rows here are numbered from 0 within the group. Every read needs one round at most, except that a phrase
+/// in text of format version 1 with escape sequences may need two.
 #[derive(Clone, Copy)]
 pub struct RowGroup<'a> {
     pub(crate) reader: &'a SegmentReader,
@@ -199,9 +200,7 @@ impl<'a> RowGroup<'a> {
     }
 
     pub(super) fn open_client_ids(&self, section: Section<'a>) -> Result<Option<StringColumn<'a>>> {
-        (!section.is_absent())
-            .then(|| StringColumn::read(section, Section::default(), self.get_row_count()))
-            .transpose()
+        (!section.is_absent()).then(|| self.open_strings(section, Section::default())).transpose()
     }
 
     fn find_column(&self, column: ColumnId) -> Option<(&'a ColumnLocation, ValueType)> {
@@ -231,13 +230,22 @@ impl<'a> RowGroup<'a> {
         self.find_column(column).is_some_and(|(location, _)| location.sections[1].length > 0)
     }
 
+    pub(crate) fn may_have_stale_tokens(&self) -> bool {
+        self.reader.footer.may_have_stale_tokens
+    }
+
+    #[inline]
+    fn open_strings(&self, main: Section<'a>, variables: Section<'a>) -> Result<StringColumn<'a>> {
+        StringColumn::read(main, variables, self.get_row_count(), self.may_have_stale_tokens())
+    }
+
     fn read_string_sections(&self, [main, variables]: [SectionLocation; 2]) -> ReadResult<StringColumn<'a>> {
         match (self.read_section(main), self.read_section(variables)) {
             (Err(ReadError::NeedChunks(mut ranges)), Err(ReadError::NeedChunks(more))) => {
                 ranges.extend(more.into_iter().filter(|_| main.chunk != variables.chunk));
                 Err(ReadError::NeedChunks(ranges))
             }
-            (main, variables) => Ok(StringColumn::read(main?, variables?, self.get_row_count())?),
+            (main, variables) => Ok(self.open_strings(main?, variables?)?),
         }
     }
 
@@ -254,9 +262,7 @@ impl<'a> RowGroup<'a> {
         [main, variables]: [Section<'a>; 2],
     ) -> Result<Column<'a>> {
         match self.reader.footer.columns[self.get_column_locations()[position].column as usize].value_type {
-            ValueType::String => {
-                StringColumn::read(main, variables, self.get_row_count()).map(Column::Strings)
-            }
+            ValueType::String => self.open_strings(main, variables).map(Column::Strings),
             value_type => NumberColumn::read(main, value_type, self.get_row_count()).map(Column::Numbers),
         }
     }
@@ -306,7 +312,11 @@ impl<'a> RowGroup<'a> {
         } else {
             SectionLocation::default()
         };
-        Ok(Some(self.read_string_sections([main, variables])?.select_phrase(postings, phrase)))
+        let mut strings = self.read_string_sections([main, variables])?;
+        if strings.has_stale_tokens() {
+            strings = self.read_string_sections([main, location.sections[1]])?;
+        }
+        Ok(Some(strings.select_phrase(postings, phrase)))
     }
 
     /// Prefetches the bytes that are read first when `column` is opened, or with `None` the timestamps.

@@ -14,3 +14,4 @@ mod replay;
 mod security;
 mod tls;
 mod transport;
+mod values;

@@ -1,0 +1,45 @@
+# Numbers and booleans that are sent both quoted and plain
+
+## The problem
+
+nginx quotes its numbers, and other services do not. Each value of an undeclared field kept its JSON type, so `200` and `"200"` were
+two buckets, `"9"` sorted above `1000`, `0.25` missed `"0.250"`, and `""` was the slowest request. All four came from other
+projects' bug reports. Elasticsearch coerces the strings if a number arrived first.
+
+## Options
+
+Only the last was built; the others failed on paper.
+
+| Option | Verdict |
+|---|---|
+| Every string that spells a number is one | Gives new wrong answers in fields of strings: versions `1.10` and `1.1` share a bucket, `01234` loses its zero, and keys change type. |
+| Only canonical spellings are numbers | Misses `"0.250"`, and still changes the keys and the order of fields of strings. |
+| Each segment decides by its own columns | A result would change when nginx's segment merges with another service's. |
+| Merge the buckets at the root | Works for `terms` only. Sorts, `composite` and `cardinality` have discarded values by then, and a row with both spellings counts twice. |
+| A pass that lists the kinds of values before each search | Right, but it adds a round to every `terms` panel. |
+| **Report the kinds during the search, and repeat it if a field is mixed** | Chosen. |
+
+`"0.250"` beside `0.25` and `"1.10"` beside `"1.1"` differ only in whether the field has a plain number, so no rule on single values
+serves both. Segments report kinds from their footers, for the paths whose reading could change. That reads no chunk, and is cached with
+the segment's result. A search on a mixed field takes two passes, each with its own cache entries. Neither cost was timed.
+
+## What it gives up
+
+- This is the one exception to [results being independent of the split](query-semantics.md). A field is mixed if the searched segments
+  together have both kinds, and a footer also counts deleted rows and rows outside the time range. If every live row in the range is quoted,
+  such a row decides whether keys are `"200"` or `200`. A search that stops early sees only the segments that it read.
+- A pattern of fields is not inspected, since that would report every column of every segment.
+- A sign is not part of a token, so rows with `-5` are subtracted from the token matches of `5`. A row whose array has both `-5` and the
+  text `error 5` is lost with them.
+
+## Large fractions
+
+`9007199254740993.5` has no float, and the nearest one has another integer part, so a `long` field missed it. Storing the number
+in two columns would count it twice. It is now stored as its integer part, which is less than 1 away, and the source keeps its text.
+As a `double` it can then round to the other neighbour. Segments of format version 1 keep the float.
+
+## Bare NaN
+
+Responses embed sources as bytes, in hits, gets, updates and filters. Accepting `NaN` in the validator would need a rewrite in each of
+them, on the fetch path. Quoting it once at the API costs two substring searches per line, and nothing after it changes. `null` would
+have lost the difference between `NaN` and `-Infinity`.
