@@ -38,7 +38,8 @@ fn fast_paths_agree_with_unicode_path() {
         "a1. é日",
     ];
     let mut alphabets: Vec<Vec<char>> = alphabets.iter().map(|alphabet| alphabet.chars().collect()).collect();
-    alphabets.push((0..128).map(char::from).collect());
+    // Escape sequences are skipped before either path runs.
+    alphabets.push((0..128).filter(|&byte| byte != ESCAPE).map(char::from).collect());
     for alphabet in alphabets.iter().cycle().take(12_000) {
         let text: String = (0..rng.usize(..330)).map(|_| alphabet[rng.usize(..alphabet.len())]).collect();
         let (mut actual, mut expected) = (Vec::new(), Vec::new());
