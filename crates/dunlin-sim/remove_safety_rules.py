@@ -65,6 +65,8 @@ RULES = [
         "std::time::Duration::ZERO",
         ("FileLease",),
     ),
+    Rule("mapping-check", "indexer", "!index.is_valid_for(&known.mapping)", "false", ("CurrentCatalog",)),
+    Rule("refusal-check", "router", "!refused_items.is_empty()", "false", ("CurrentCatalog",)),
     Rule("orphan-sweep", "indexer", "table.is_orphan(object)", "false", ("GarbageCollection",)),
     Rule("deduplication", "indexer", "state.senders.get(&batch.id.sender)", "None", ("NoDuplicate",)),
     Rule(

@@ -14,7 +14,9 @@ use crate::types::*;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Lookup {
     Index(String),
-    WriteTarget(String, AutoCreate),
+    WriteTarget(String),
+    /// As `WriteTarget`, after creating the name if it is unknown.
+    Creation(String, AutoCreate, Option<Arc<IndexQuota>>),
     Expression(String, ResolveOptions),
 }
 
@@ -72,6 +74,7 @@ pub(crate) enum Mutation {
         name: String,
         definition: IndexDefinition,
         is_data_stream: bool,
+        quota: Option<Arc<IndexQuota>>,
     },
     DeleteIndexes(Vec<IndexUuid>),
     UpdateMapping {

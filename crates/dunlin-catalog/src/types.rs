@@ -150,15 +150,49 @@ pub struct WriteTarget {
     pub is_data_stream: bool,
 }
 
-/// What a write to an unknown name may create.
+impl WriteTarget {
+    /// The request flag that this target violates, and what that flag requires.
+    pub(crate) fn find_violated_flag(&self, auto_create: AutoCreate) -> Option<(&'static str, &'static str)> {
+        match auto_create {
+            AutoCreate::RequireAlias if !self.is_alias => Some(("require_alias", "an alias")),
+            // Elasticsearch's built-in template makes every such name a data stream, and shippers rely on that.
+            AutoCreate::DataStream
+                if !self.is_data_stream
+                    && !dunlin_core::matches_wildcard("logs-*-*", &self.metadata.name) =>
+            {
+                Some(("require_data_stream", "a data stream"))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// An API key's `max_indexes`. The catalog checks it in the transaction that creates an index.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IndexQuota {
+    pub key_name: String,
+    /// Selects the indexes that count, hidden ones included.
+    pub expression: String,
+    pub max_index_count: u32,
+}
+
+/// What a write to an unknown name may create, and what it requires of an existing one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AutoCreate {
     /// Nothing: the call fails with `IndexNotFound`.
     Never,
     /// An index, or a data stream if the matching template says so.
     Index,
-    /// A data stream, even without a template.
+    /// A data stream, even without a template. A plain index fails with `IndexNotFound`.
     DataStream,
+    /// Nothing, and any name but an alias fails with `IndexNotFound`.
+    RequireAlias,
+}
+
+impl AutoCreate {
+    pub fn can_create(self) -> bool {
+        matches!(self, Self::Index | Self::DataStream)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{Epoch, Error, IndexUuid, NodeId, SequenceNumber, ShardId, Timestamp};
+use dunlin_core::{Epoch, Error, IndexUuid, Mapping, NodeId, SequenceNumber, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{IndexMetadata, declare_rpc};
@@ -47,6 +47,13 @@ pub struct BatchIndex {
     pub metadata: Option<Arc<IndexMetadata>>,
     /// `Mapping::get_timestamp_format`, with which the owner reads the `@timestamp` of an updated document.
     pub timestamp_format: Option<String>,
+}
+
+impl BatchIndex {
+    /// Whether the sender's validation holds under `mapping`. It must compare all that validation reads of a mapping.
+    pub fn is_valid_for(&self, mapping: &Mapping) -> bool {
+        self.timestamp_format.as_deref() == mapping.get_timestamp_format()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,7 +118,8 @@ pub struct BatchOutcome {
     pub hot_indexes: Vec<IndexUuid>,
 }
 
-/// An `Err` is `VersionConflict`, `DocumentMissing`, `LimitExceeded`, or `StaleCatalog` for a deleted index.
+/// An `Err` is `VersionConflict`, `DocumentMissing`, `LimitExceeded`, or `StaleCatalog` for an index that was
+/// deleted or whose newer mapping fails [`BatchIndex::is_valid_for`].
 pub type OperationOutcome = Result<WriteReceipt, Error>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

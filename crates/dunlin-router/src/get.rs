@@ -63,7 +63,9 @@ impl Router {
         deadline: MonotonicTime,
         session: &mut SessionToken,
     ) -> Vec<Result<GetResult>> {
-        let indexes = join_all(items.iter().map(|item| self.resolve_single_index(&item.target))).await;
+        let indexes =
+            join_all(items.iter().map(|item| self.resolve_single_index(&item.target, is_catalog_refreshed)))
+                .await;
         let mut results: Vec<Result<GetResult>> =
             indexes.into_iter().map(|index| index.map(|index| GetResult { index, document: None })).collect();
         let mut requests = BTreeMap::<ShardId, (Vec<usize>, GetRequest)>::new();
@@ -114,11 +116,15 @@ impl Router {
         results
     }
 
-    async fn resolve_single_index(&self, target: &str) -> Result<Arc<IndexMetadata>> {
+    async fn resolve_single_index(&self, target: &str, bypasses_cache: bool) -> Result<Arc<IndexMetadata>> {
         if target.is_empty() || target == "_all" || target.contains(['*', ',']) {
             return Err(format_error!(IndexNotFound, "no such index [{target}]"));
         }
-        match &*self.catalog.resolve_expression(target, ResolveOptions::default()).await? {
+        let indexes = match bypasses_cache {
+            true => self.catalog.fetch_expression(target, ResolveOptions::default()).await?,
+            false => self.catalog.resolve_expression(target, ResolveOptions::default()).await?,
+        };
+        match &*indexes {
             [] => Err(format_error!(IndexNotFound, "no such index [{target}]")),
             [index] => Ok(index.metadata.clone()),
             indexes => Err(format_error!(

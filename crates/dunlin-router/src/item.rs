@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_catalog::AutoCreate;
+use dunlin_catalog::{AutoCreate, IndexQuota};
 use dunlin_core::limits::MAX_DOCUMENT_ID_BYTES;
 use dunlin_core::{DocumentId, Result, SessionToken, Timestamp, format_error};
 use dunlin_date::DateFormat;
@@ -17,6 +17,8 @@ pub struct BulkWrite {
     pub items: Vec<WriteItem>,
     /// Return only once every later search includes the items.
     pub wait_until_visible: bool,
+    /// Limits the indexes that the write creates.
+    pub index_quota: Option<Arc<IndexQuota>>,
 }
 
 /// An index, alias or data stream.
@@ -48,7 +50,8 @@ pub enum ItemAction {
 
 #[derive(Clone, Debug)]
 pub struct BulkOutcome {
-    /// The index of each target; `None` if it could not be resolved or had no valid item.
+    /// The index of each target; `None` if it could not be resolved or had no valid item. After them come the
+    /// indexes that a target resolved to earlier in the write.
     pub indexes: Vec<Option<Arc<IndexMetadata>>>,
     /// In the order of the items. No error is transient.
     pub items: Vec<Result<WrittenDocument>>,
@@ -57,6 +60,8 @@ pub struct BulkOutcome {
 
 #[derive(Clone, Debug)]
 pub struct WrittenDocument {
+    /// An index into [`BulkOutcome::indexes`].
+    pub index: usize,
     pub id: DocumentId,
     pub receipt: WriteReceipt,
 }

@@ -1,7 +1,8 @@
 //! Routes writes, gets and refreshes from any node to shard owners.
 //!
 //! Invariants: a document is validated before it leaves this crate. A write either fails as a whole with a
-//! transient error, or reports for each item an outcome that a retry would not change.
+//! transient error, or reports for each item an outcome that a retry would not change. No outcome rests on a cached
+//! catalog entry alone: the shard's owner checks the entry of an accepted item, and the catalog that of a refused one.
 
 mod batch;
 mod gate;

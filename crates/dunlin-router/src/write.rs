@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
     CpuPriority, DocumentId, Error, ErrorKind, GeneratedId, HashMap, IndexUuid, MonotonicTime, Result,
@@ -25,7 +24,7 @@ const MAX_INLINE_VALIDATION_BYTES: usize = 512 << 10;
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write that has waited for a shard until this close to its deadline is refused with nothing sent.
 const MIN_SEND_TIME: Duration = Duration::from_millis(1_500);
-/// An item is routed again when its index was deleted or has grown meanwhile.
+/// An item is routed again when its index was deleted, has grown or has a new mapping.
 pub(crate) const MAX_ROUTING_ROUNDS: usize = 4;
 
 /// An item that has no outcome yet: its index in the write, and its timestamp.
@@ -34,12 +33,45 @@ type UnroutedItem = (usize, Timestamp);
 /// The progress of one write.
 struct WriteProgress<'a> {
     write: &'a Arc<BulkWrite>,
+    arrival_time: Timestamp,
     deadline: MonotonicTime,
     indexes: Vec<Option<Arc<IndexMetadata>>>,
+    /// The permanent error of each target that could not be resolved.
+    target_errors: HashMap<usize, Error>,
+    /// The entries that a shard reported as outdated in this round.
+    stale_indexes: BTreeMap<IndexUuid, Arc<IndexMetadata>>,
     outcomes: Vec<Option<Result<WrittenDocument>>>,
     unrouted_items: Vec<UnroutedItem>,
     session: SessionToken,
     may_have_written: bool,
+}
+
+impl WriteProgress<'_> {
+    /// The distinct targets of the items, ascending.
+    fn list_targets(&self, items: &[UnroutedItem]) -> Vec<usize> {
+        let mut is_listed = vec![false; self.write.targets.len()];
+        items.iter().for_each(|&(item_index, _)| is_listed[self.write.items[item_index].target] = true);
+        (0..is_listed.len()).filter(|&target| is_listed[target]).collect()
+    }
+
+    /// Documents that were already written keep referring to the index that holds them.
+    fn replace_indexes(&mut self, resolutions: Vec<(usize, Result<Arc<IndexMetadata>>)>) {
+        let mut moved_positions = HashMap::default();
+        for (target, resolution) in resolutions {
+            let index = resolution.map_err(|error| self.target_errors.insert(target, error)).ok();
+            if let Some(previous) = std::mem::replace(&mut self.indexes[target], index)
+                && self.may_have_written
+            {
+                moved_positions.insert(target, self.indexes.len());
+                self.indexes.push(Some(previous));
+            }
+        }
+        if !moved_positions.is_empty() {
+            for document in self.outcomes.iter_mut().flatten().flatten() {
+                document.index = moved_positions.get(&document.index).copied().unwrap_or(document.index);
+            }
+        }
+    }
 }
 
 impl Router {
@@ -49,8 +81,11 @@ impl Router {
         let arrival_time = self.environment.get_wall_time();
         let mut progress = WriteProgress {
             write: &write,
+            arrival_time,
             deadline: self.environment.get_monotonic_time() + WRITE_TIMEOUT,
             indexes: vec![None; write.targets.len()],
+            target_errors: HashMap::default(),
+            stale_indexes: BTreeMap::new(),
             outcomes: vec![None; write.items.len()],
             unrouted_items: (0..write.items.len()).map(|item_index| (item_index, arrival_time)).collect(),
             session: SessionToken::default(),
@@ -71,7 +106,8 @@ impl Router {
     }
 
     /// Gives each unrouted item its own timestamp, which depends on the mapping of its index, or an error.
-    async fn validate_items(&self, progress: &mut WriteProgress<'_>) -> Result<()> {
+    /// Returns the items that it refused.
+    async fn validate_items(&self, progress: &mut WriteProgress<'_>) -> Result<Vec<UnroutedItem>> {
         let find_index = || {
             let target = find_majority(progress.write.items.iter().map(|item| item.target))?;
             Some(progress.indexes[target].as_ref()?.uuid)
@@ -104,21 +140,73 @@ impl Router {
             self.environment.run_on_cpu_pool(CpuPriority::Foreground, validate).await?
         };
         progress.unrouted_items.reserve(validations.len());
+        let mut refused_items = Vec::new();
         for (item_index, validation) in validations {
             match validation {
                 Ok(timestamp) => progress.unrouted_items.push((item_index, timestamp)),
-                Err(error) => progress.outcomes[item_index] = Some(Err(error)),
+                Err(error) => {
+                    // Without its index's mapping, a document cannot be called invalid.
+                    let item = &progress.write.items[item_index];
+                    let target_error =
+                        progress.target_errors.get(&item.target).filter(|_| !item.source.is_empty());
+                    progress.outcomes[item_index] = Some(Err(target_error.cloned().unwrap_or(error)));
+                    refused_items.push((item_index, progress.arrival_time));
+                }
             }
+        }
+        Ok(refused_items)
+    }
+
+    /// No shard sees a refused item, so the catalog is asked for its target. If an entry was outdated, all items
+    /// are validated again. Nothing has been sent yet, which keeps the items of one id in order.
+    async fn confirm_refusals(
+        &self,
+        progress: &mut WriteProgress<'_>,
+        refused_items: Vec<UnroutedItem>,
+    ) -> Result<()> {
+        let mut targets = progress.list_targets(&refused_items);
+        targets.retain(|&target| progress.indexes[target].is_some());
+        let list_versions = |progress: &WriteProgress| -> Vec<_> {
+            let indexes = targets.iter().map(|&target| progress.indexes[target].as_ref());
+            indexes.map(|index| index.map(|index| (index.uuid, index.version))).collect()
+        };
+        let cached_versions = list_versions(progress);
+        self.fetch_targets(progress, &targets).await?;
+        if list_versions(progress) != cached_versions {
+            progress.unrouted_items.extend(refused_items);
+            progress.unrouted_items.sort_unstable();
+            self.validate_items(progress).await?;
         }
         Ok(())
     }
 
-    /// On success every item has an outcome.
+    /// Shards log a new version before the catalog resolves it, and until then would refuse every repeat.
+    async fn wait_for_newer_entries(&self, progress: &mut WriteProgress<'_>) -> Result<()> {
+        let refresh_index = |index: Arc<IndexMetadata>| async move {
+            match self.catalog.refresh_index(&index, index.version + 1).await {
+                Err(error) if error.kind != ErrorKind::StaleCatalog => Err(error),
+                _ => Ok(()),
+            }
+        };
+        let refreshes =
+            try_join_all(std::mem::take(&mut progress.stale_indexes).into_values().map(refresh_index));
+        let result = self.environment.run_until(progress.deadline, refreshes).await;
+        result.ok_or_else(|| format_error!(Unavailable, "a change of an index has not completed"))?.map(drop)
+    }
+
+    /// On success every item has an outcome. Only the first round reads the catalog cache.
     async fn route_items(&self, progress: &mut WriteProgress<'_>) -> Result<()> {
         for round in 0..MAX_ROUTING_ROUNDS {
-            let target_errors = self.resolve_targets(progress).await?;
-            self.validate_items(progress).await?;
-            let plans = self.plan_batches(progress, &target_errors, round > 0);
+            let mut targets = progress.list_targets(&progress.unrouted_items);
+            if round == 0 {
+                self.resolve_cached_targets(progress, &mut targets);
+            }
+            self.fetch_targets(progress, &targets).await?;
+            let refused_items = self.validate_items(progress).await?;
+            if round == 0 && !refused_items.is_empty() {
+                Box::pin(self.confirm_refusals(progress, refused_items)).await?;
+            }
+            let plans = self.plan_batches(progress, round > 0);
             let gate_deadline = progress.deadline - MIN_SEND_TIME;
             try_join_all(plans.keys().map(|&shard| self.wait_for_gate(shard, gate_deadline))).await?;
             let BulkWrite { items, wait_until_visible, .. } = &**progress.write;
@@ -138,61 +226,58 @@ impl Router {
                 return Ok(());
             }
             progress.unrouted_items.sort_unstable();
+            Box::pin(self.wait_for_newer_entries(progress)).await?;
         }
-        Err(format_error!(Unavailable, "an index was deleted {MAX_ROUTING_ROUNDS} times during the write"))
+        Err(format_error!(Unavailable, "an index changed {MAX_ROUTING_ROUNDS} times during the write"))
     }
 
-    /// Resolves the targets of the unrouted items, and returns the permanent errors by target.
-    async fn resolve_targets(&self, progress: &mut WriteProgress<'_>) -> Result<HashMap<usize, Error>> {
-        let BulkWrite { items, targets, .. } = &**progress.write;
-        let mut is_unresolved = vec![false; targets.len()];
-        for &(item_index, _) in &progress.unrouted_items {
-            is_unresolved[items[item_index].target] = true;
+    /// Removes the cached ones from `targets`. A future for each of hundreds of targets would cost more than their lines.
+    fn resolve_cached_targets(&self, progress: &mut WriteProgress<'_>, targets: &mut Vec<usize>) {
+        let names = targets.iter().map(|&target| &progress.write.targets[target]);
+        let names: Vec<_> = names.map(|target| (target.name.as_str(), target.auto_create)).collect();
+        let mut cached_indexes = self.catalog.get_cached_indexes(&names).into_iter();
+        targets.retain(|&target| {
+            progress.indexes[target] = cached_indexes.next().flatten();
+            progress.indexes[target].is_none()
+        });
+    }
+
+    /// Resolves `targets` at shard 0.
+    async fn fetch_targets(&self, progress: &mut WriteProgress<'_>, targets: &[usize]) -> Result<()> {
+        if targets.is_empty() {
+            return Ok(());
         }
-        // A future for each of hundreds of targets would cost more than their lines.
-        let names: Vec<&str> = targets.iter().map(|target| target.name.as_str()).collect();
-        let cached_indexes = self.catalog.get_cached_indexes(&names);
-        for (target, cached) in cached_indexes.into_iter().enumerate() {
-            if is_unresolved[target] && cached.is_some() {
-                (progress.indexes[target], is_unresolved[target]) = (cached, false);
-            }
-        }
+        let BulkWrite { targets: names, index_quota, .. } = &**progress.write;
+        let catalog = &self.catalog.with_quota(index_quota.clone());
         let resolve_target = |target: usize| async move {
-            let TargetName { name, auto_create } = &targets[target];
-            (target, self.catalog.resolve_write_target(name, *auto_create).await)
+            let TargetName { name, auto_create } = &names[target];
+            (target, catalog.resolve_write_target(name, *auto_create).await.map(|resolved| resolved.metadata))
         };
         // A delete must find the index that an earlier item of the same write creates.
-        let (creating_targets, other_targets): (Vec<_>, Vec<_>) = (0..targets.len())
-            .filter(|&target| is_unresolved[target])
-            .partition(|&target| targets[target].auto_create != AutoCreate::Never);
+        let (creating_targets, other_targets): (Vec<usize>, Vec<usize>) =
+            targets.iter().partition(|&&target| names[target].auto_create.can_create());
         let resolve_all = async {
             let mut resolutions = join_all(creating_targets.into_iter().map(resolve_target)).await;
             resolutions.extend(join_all(other_targets.into_iter().map(resolve_target)).await);
             resolutions
         };
         let resolutions = self.environment.run_until(progress.deadline, resolve_all).await;
-        let mut errors = HashMap::default();
-        for (target, resolution) in
-            resolutions.ok_or_else(|| format_error!(Unavailable, "the catalog did not answer"))?
-        {
-            progress.indexes[target] = match resolution {
-                Ok(resolved) => Some(resolved.metadata),
-                Err(error) if error.kind == ErrorKind::Overloaded => return Err(error),
-                // An index may have been created, but no item was written.
-                Err(error) if error.kind.is_transient() => {
-                    return Err(Error { kind: ErrorKind::Unavailable, ..error });
-                }
-                Err(error) => errors.insert(target, error).and(None),
-            };
+        let resolutions =
+            resolutions.ok_or_else(|| format_error!(Unavailable, "the catalog did not answer"))?;
+        let mut errors = resolutions.iter().filter_map(|(_, resolution)| resolution.as_ref().err());
+        match errors.find(|error| error.kind.is_transient()).cloned() {
+            Some(error) if error.kind == ErrorKind::Overloaded => return Err(error),
+            // An index may have been created, but no item was written.
+            Some(error) => return Err(Error { kind: ErrorKind::Unavailable, ..error }),
+            None => progress.replace_indexes(resolutions),
         }
-        Ok(errors)
+        Ok(())
     }
 
     /// All of one index's items with generated ids go to one of its shards, drawn per write.
     fn plan_batches(
         &self,
         progress: &mut WriteProgress<'_>,
-        target_errors: &HashMap<usize, Error>,
         is_catalog_refreshed: bool,
     ) -> BTreeMap<ShardId, BatchPlan> {
         let mut plans = BTreeMap::<ShardId, BatchPlan>::new();
@@ -208,7 +293,7 @@ impl Router {
         for (item_index, timestamp) in std::mem::take(&mut progress.unrouted_items) {
             let item = &progress.write.items[item_index];
             let Some(index) = &progress.indexes[item.target] else {
-                progress.outcomes[item_index] = target_errors.get(&item.target).cloned().map(Err);
+                progress.outcomes[item_index] = progress.target_errors.get(&item.target).cloned().map(Err);
                 continue;
             };
             let shard = match &item.id {
@@ -222,6 +307,11 @@ impl Router {
                         plan.indexes.push(index.clone());
                         plan.indexes.len() as u32 - 1
                     });
+                    // Two targets may hold different versions of one index. The owner must check the older one.
+                    let planned_index = &mut plan.indexes[batch_index as usize];
+                    if planned_index.version > index.version {
+                        *planned_index = index.clone();
+                    }
                     plan.items.push(PlannedItem { item_index, batch_index, timestamp });
                 }
                 None if is_catalog_refreshed => {
@@ -232,10 +322,7 @@ impl Router {
                     );
                     progress.outcomes[item_index] = Some(Err(error));
                 }
-                None => {
-                    self.catalog.invalidate_index(index);
-                    progress.unrouted_items.push((item_index, timestamp));
-                }
+                None => progress.unrouted_items.push((item_index, timestamp)),
             }
         }
         plans
@@ -251,11 +338,14 @@ impl Router {
         progress.session.advance_shard(shard, batch.last_sequence);
         for (planned, outcome) in plan.items.iter().zip(batch.expand_outcomes(plan.items.len())) {
             if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleCatalog) {
-                self.catalog.invalidate_index(&plan.indexes[planned.batch_index as usize]);
+                let index = &plan.indexes[planned.batch_index as usize];
+                if progress.stale_indexes.insert(index.uuid, index.clone()).is_none() {
+                    self.catalog.invalidate_index(index);
+                }
                 progress.unrouted_items.push((planned.item_index, planned.timestamp));
                 continue;
             }
-            let WriteItem { id, .. } = &progress.write.items[planned.item_index];
+            let WriteItem { id, target, .. } = &progress.write.items[planned.item_index];
             progress.outcomes[planned.item_index] = Some(outcome.map(|receipt| {
                 let generated_id = GeneratedId {
                     shard,
@@ -264,6 +354,7 @@ impl Router {
                     timestamp: planned.timestamp,
                 };
                 WrittenDocument {
+                    index: *target,
                     id: id.clone().map_or(DocumentId::Generated(generated_id), DocumentId::Client),
                     receipt,
                 }

@@ -4,6 +4,7 @@
 //! `workload` records a `history` of client requests while `faults` or `scenarios` act, and `check` tests that
 //! history against the promises. Invariant: a run is a function of its seed.
 
+mod catalog_workload;
 mod check;
 mod cluster;
 mod executor;

@@ -42,6 +42,8 @@ fn create_target(expression: &str) -> SearchTarget {
         ..ResolveOptions::default()
     };
     let parse_alias_filter = |_: &[u8], _| Err(format_error!(Internal, "the workload defines no alias"));
+    // The indexes of `catalog_workload` are not in the history.
+    let expression = if expression == "*" { "*,-catalog-*" } else { expression };
     SearchTarget::Expression(IndexExpression { text: expression.to_owned(), options, parse_alias_filter })
 }
 
@@ -91,7 +93,7 @@ impl Workload {
     }
 
     /// Runs `call` on a ready node and records the request. The result is `None` if no response came.
-    async fn send_request<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub async fn send_request<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         kind: RequestKind,
         call: impl FnOnce(NodeClients) -> F,
@@ -343,7 +345,7 @@ impl Workload {
         let mut history = self.history.lock();
         for (item_index, write) in history.writes[first_number..][..item_count].iter_mut().enumerate() {
             write.outcome = match &result {
-                Some(Ok(outcome)) => convert_item_outcome(outcome, item_index, bulk.items[item_index].target),
+                Some(Ok(outcome)) => convert_item_outcome(outcome, item_index),
                 Some(Err(error)) if error.kind != ErrorKind::OutcomeUnknown => WriteOutcome::Refused,
                 _ => WriteOutcome::Unknown,
             };
@@ -567,9 +569,10 @@ impl Workload {
     }
 }
 
-fn convert_item_outcome(outcome: &BulkOutcome, item_index: usize, target: usize) -> WriteOutcome {
-    match (&outcome.items[item_index], &outcome.indexes[target]) {
-        (Ok(written), Some(index)) => {
+fn convert_item_outcome(outcome: &BulkOutcome, item_index: usize) -> WriteOutcome {
+    match &outcome.items[item_index] {
+        Ok(written) => {
+            let index = outcome.indexes[written.index].as_ref().expect("an acknowledged item has an index");
             let (id, receipt) = (written.id.encode(index.uuid), written.receipt);
             let shard = match &written.id {
                 DocumentId::Generated(id) => id.shard,
@@ -584,8 +587,7 @@ fn convert_item_outcome(outcome: &BulkOutcome, item_index: usize, target: usize)
             };
             WriteOutcome::Acknowledged { position, effect: receipt.effect, id }
         }
-        (Err(error), _) if error.kind == ErrorKind::VersionConflict => WriteOutcome::Conflict,
-        (Err(_), _) => WriteOutcome::Refused,
-        (Ok(_), None) => panic!("an acknowledged item has no index"),
+        Err(error) if error.kind == ErrorKind::VersionConflict => WriteOutcome::Conflict,
+        Err(_) => WriteOutcome::Refused,
     }
 }

@@ -19,6 +19,8 @@ fn check_random_faults(seeds: Range<u64>) {
         "writes acknowledged",
         "writes undecided",
         "rows checked",
+        "catalog writes checked",
+        "catalog cycles completed",
         "store objects deleted, data",
         "store requests with a fault",
     ] {

@@ -29,7 +29,8 @@ fn select_data_streams(
 }
 
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
-    request.get_catalog()?.create_data_stream(&authorize_creation(request).await?).await?;
+    let (name, catalog) = authorize_creation(request)?;
+    catalog.create_data_stream(&name).await?;
     Ok(Reply::create_acknowledgement())
 }
 

@@ -29,10 +29,10 @@ pub(super) fn list_uuids(indexes: &[IndexDescription]) -> Vec<IndexUuid> {
     indexes.iter().map(|index| index.metadata.uuid).collect()
 }
 
-/// The name of an index or data stream that the caller may create.
-pub(super) async fn authorize_creation(request: &Request<'_>) -> Result<String> {
+/// The name of an index or data stream that the caller may create, and a catalog client that applies its quota.
+pub(super) fn authorize_creation(request: &Request<'_>) -> Result<(String, dunlin_catalog::CatalogClient)> {
     let name = request.authorize_name(request.get_expression())?;
-    request.admit_new_indexes(&[&name]).await?.remove(0).map(|()| name)
+    Ok((name, request.get_catalog()?.with_quota(request.principal.create_index_quota())))
 }
 
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
@@ -46,8 +46,8 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
             "the alias [{name}] may contain {{index}} only in a template"
         ));
     }
-    let name = authorize_creation(request).await?;
-    request.get_catalog()?.create_index(&name, definition).await?;
+    let (name, catalog) = authorize_creation(request)?;
+    catalog.create_index(&name, definition).await?;
     Ok(Reply::from_json(json!({"acknowledged": true, "shards_acknowledged": true, "index": name})))
 }
 

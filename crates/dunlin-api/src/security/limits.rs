@@ -1,9 +1,9 @@
 //! What one API key may consume. Rates are counted on each node, so they need no coordination.
 
-use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dunlin_catalog::ResolveOptions;
+use dunlin_catalog::IndexQuota;
 use dunlin_core::{Result, format_error};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,6 @@ const BURST_DURATION: Duration = Duration::from_secs(2);
 /// A write over the rate is delayed this long at most, and otherwise refused.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(1);
 const SHARING_DURATION: Duration = Duration::from_secs(30);
-/// An index that this node admitted counts toward the limit for this long, even if the catalog lacks it yet.
-const CREATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Fields are stored by position, and are named as in the API.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,7 +62,6 @@ pub(super) struct KeyUsage {
     searches: RateLimiter,
     write_bytes: RateLimiter,
     body_budget: KeyBodyBudget,
-    admitted_indexes: Mutex<HashMap<String, Instant>>,
 }
 
 /// The time at which the admitted work is paid for.
@@ -105,6 +102,17 @@ impl RecentWriters {
 }
 
 impl Principal {
+    /// `max_indexes`, which counts the indexes that the key can write. `None` for a cluster administrator.
+    pub fn create_index_quota(&self) -> Option<Arc<IndexQuota>> {
+        (!self.is_cluster_admin()).then(|| {
+            Arc::new(IndexQuota {
+                key_name: self.name.clone(),
+                expression: self.list_patterns(Privileges::WRITE).collect::<Vec<_>>().join(","),
+                max_index_count: self.limits.max_indexes,
+            })
+        })
+    }
+
     pub fn get_body_budget(&self) -> Option<&KeyBodyBudget> {
         self.key_id.as_ref().map(|_| &self.usage.body_budget)
     }
@@ -139,41 +147,6 @@ impl Request<'_> {
             }
             None => Err(format_error!(Overloaded, "API key [{name}] exceeds its [{limit_name}] of {rate}")),
         }
-    }
-
-    /// One result for each of `names`, which do not exist yet. The limit counts the indexes that the key can
-    /// write. Nodes that create indexes at the same moment may each admit up to the remainder.
-    pub async fn admit_new_indexes(&self, names: &[&str]) -> Result<Vec<Result<()>>> {
-        let Principal { limits, usage, name: key_name, .. } = self.principal;
-        if self.principal.is_cluster_admin() || names.is_empty() {
-            return Ok(vec![Ok(()); names.len()]);
-        }
-        let patterns = self.principal.list_patterns(Privileges::WRITE).collect::<Vec<_>>().join(",");
-        let options =
-            ResolveOptions { ignore_unavailable: true, expand_hidden: true, ..ResolveOptions::default() };
-        let indexes = self.get_catalog()?.resolve_expression(&patterns, options).await?;
-        let existing_names: HashSet<&str> =
-            indexes.iter().map(|index| index.metadata.name.as_str()).collect();
-        let mut admitted = usage.admitted_indexes.lock();
-        admitted.retain(|_, time| time.elapsed() < CREATION_TIMEOUT);
-        let mut index_count = existing_names.len()
-            + admitted.keys().filter(|name| !existing_names.contains(name.as_str())).count();
-        let limit = limits.max_indexes;
-        let admit_index = |&name: &&str| {
-            dunlin_catalog::validate_index_name(name)?;
-            if !existing_names.contains(name) && !admitted.contains_key(name) {
-                if index_count >= limit as usize {
-                    return Err(format_error!(
-                        LimitExceeded,
-                        "cannot create [{name}]: API key [{key_name}] has its [max_indexes] of {limit}"
-                    ));
-                }
-                index_count += 1;
-                admitted.insert(name.to_owned(), Instant::now());
-            }
-            Ok(())
-        };
-        Ok(names.iter().map(admit_index).collect())
     }
 }
 

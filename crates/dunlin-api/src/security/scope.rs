@@ -50,7 +50,7 @@ impl Request<'_> {
         let catalog = self.get_catalog()?;
         let lenient_options = ResolveOptions { ignore_unavailable: true, allow_no_indices: true, ..options };
         let has_indexes = async |terms: &str| {
-            catalog.resolve_expression(terms, lenient_options).await.map(|indexes| !indexes.is_empty())
+            catalog.fetch_expression(terms, lenient_options).await.map(|indexes| !indexes.is_empty())
         };
         // The catalog recognizes an exclusion only after a wildcard.
         let mut terms = vec![EMPTY_WILDCARD.to_owned()];

@@ -171,5 +171,6 @@ fn create_deletions(response: &SearchResponse, wait_until_visible: bool) -> Resu
         targets: names.map(|name| TargetName { name, auto_create: AutoCreate::Never }).collect(),
         items: response.rows.iter().map(create_item).collect::<Result<_>>()?,
         wait_until_visible,
+        index_quota: None,
     })
 }

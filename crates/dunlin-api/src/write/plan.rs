@@ -7,11 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
-use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
+use dunlin_core::{Error, Result, Timestamp, format_error};
 use dunlin_dsl::SourceFilter;
 use dunlin_protocol::{IndexMetadata, StoredDocument};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, TargetName, WriteItem, WrittenDocument};
-use futures::future::join_all;
 
 use super::action::{Action, ActionKind};
 use crate::index_names::evaluate_name;
@@ -31,10 +30,8 @@ pub(crate) struct WritePlan {
     write: BulkWrite,
     /// One per action. One that is not refused stands for the next item of `write`.
     actions: Vec<PlannedAction>,
-    /// By name as sent, in one map for each combination of `AutoCreate` and `require_alias`.
-    target_positions: [foldhash::HashMap<String, usize>; 6],
-    /// Parallel to the targets of `write`.
-    requires_alias: Vec<bool>,
+    /// By name as sent, in one map for each `AutoCreate`.
+    target_positions: [foldhash::HashMap<String, usize>; 4],
 }
 
 struct PlannedAction {
@@ -118,14 +115,12 @@ impl WritePlan {
     fn find_target(&mut self, action: &Action) -> Result<usize> {
         let name = action.index.as_deref().ok_or_else(|| create_validation_error("index is missing"))?;
         let auto_create = match action {
-            Action { kind: ActionKind::Delete, .. } | Action { requires_alias: true, .. } => {
-                AutoCreate::Never
-            }
+            Action { requires_alias: true, .. } => AutoCreate::RequireAlias,
+            Action { kind: ActionKind::Delete, .. } => AutoCreate::Never,
             Action { requires_data_stream: true, .. } => AutoCreate::DataStream,
             _ => AutoCreate::Index,
         };
-        let positions =
-            &mut self.target_positions[auto_create as usize * 2 + usize::from(action.requires_alias)];
+        let positions = &mut self.target_positions[auto_create as usize];
         if let Some(&position) = positions.get(name) {
             return Ok(position);
         }
@@ -138,9 +133,8 @@ impl WritePlan {
         self.write
             .targets
             .push(TargetName { name: evaluate_name(name, self.now)?.into_owned(), auto_create });
-        self.requires_alias.push(action.requires_alias);
-        positions.insert(name.to_owned(), self.requires_alias.len() - 1);
-        Ok(self.requires_alias.len() - 1)
+        positions.insert(name.to_owned(), self.write.targets.len() - 1);
+        Ok(self.write.targets.len() - 1)
     }
 
     pub(super) async fn execute(mut self, request: &Request<'_>) -> Result<CompletedWrite> {
@@ -149,10 +143,10 @@ impl WritePlan {
         self.target_positions = Default::default();
         self.write.wait_until_visible = request.read_refresh()?;
         request.admit_write().await?;
-        if !request.principal.is_cluster_admin() || self.requires_alias.contains(&true) {
-            let target_errors = Box::pin(self.check_targets(request)).await?;
-            self.refuse_items(request, &target_errors);
+        if !request.principal.is_cluster_admin() {
+            self.refuse_unauthorized_items(request);
         }
+        self.write.index_quota = request.principal.create_index_quota();
         let write = Arc::new(self.write);
         let outcome = router.write_documents(write.clone()).await?;
         request.session.record_write(&outcome.session);
@@ -164,40 +158,11 @@ impl WritePlan {
         Ok(completed)
     }
 
-    /// One result per target. No error in it is transient.
-    async fn check_targets(&self, request: &Request<'_>) -> Result<Vec<Result<()>>> {
-        let catalog = request.get_catalog()?;
-        // Whether the write would create the target.
-        let checks = self.write.targets.iter().zip(&self.requires_alias).map(|(target, &requires_alias)| async move {
-            let TargetName { name, auto_create } = target;
-            request.principal.check_privileges(name, Privileges::WRITE)?;
-            match catalog.resolve_write_target(name, AutoCreate::Never).await {
-                Ok(resolved) if resolved.is_alias || !requires_alias => Ok(false),
-                Err(error) if error.kind != ErrorKind::IndexNotFound => Err(error),
-                _ if requires_alias => Err(format_error!(
-                    IndexNotFound,
-                    "no such index [{name}] and [require_alias] request flag is [true] and [{name}] is not an alias"
-                )),
-                _ => Ok(*auto_create != AutoCreate::Never),
-            }
-        });
-        let checks = join_all(checks).await;
-        if let Some(error) =
-            checks.iter().find_map(|check| check.as_ref().err().filter(|error| error.kind.is_transient()))
-        {
-            return Err(error.clone());
-        }
-        let new_targets = self.write.targets.iter().zip(&checks).filter(|(_, check)| **check == Ok(true));
-        let new_names: Vec<&str> = new_targets.map(|(target, _)| target.name.as_str()).collect();
-        let mut admissions = request.admit_new_indexes(&new_names).await?.into_iter();
-        Ok(checks
-            .into_iter()
-            .map(|check| if check? { admissions.next().unwrap_or(Ok(())) } else { Ok(()) })
-            .collect())
-    }
-
-    fn refuse_items(&mut self, request: &Request, target_results: &[Result<()>]) {
+    fn refuse_unauthorized_items(&mut self, request: &Request) {
         let BulkWrite { items, targets, .. } = &mut self.write;
+        let check_target =
+            |target: &TargetName| request.principal.check_privileges(&target.name, Privileges::WRITE);
+        let target_results: Vec<_> = targets.iter().map(check_target).collect();
         let mut actions = self.actions.iter_mut().filter(|action| action.refusal.is_none());
         items.retain_mut(|item| {
             let (Some(action), name) = (actions.next(), &targets[item.target].name) else { return false };
@@ -247,7 +212,7 @@ impl CompletedWrite {
             let (item, result) = items.next()?;
             let result = match result {
                 Ok(document) => Ok(WrittenItem {
-                    index: self.outcome.indexes[item.target].as_ref()?,
+                    index: self.outcome.indexes[document.index].as_ref()?,
                     document,
                     source: source_filter
                         .as_deref()

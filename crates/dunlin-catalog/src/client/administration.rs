@@ -72,8 +72,14 @@ impl CatalogClient {
         definition: IndexDefinition,
         is_data_stream: bool,
     ) -> Result<Arc<IndexMetadata>> {
-        self.send_mutation(Mutation::CreateIndex { name: name.to_owned(), definition, is_data_stream })
-            .await?;
+        let quota = self.1.clone();
+        self.send_mutation(Mutation::CreateIndex {
+            name: name.to_owned(),
+            definition,
+            is_data_stream,
+            quota,
+        })
+        .await?;
         let metadata = self.run_with_timeout(READ_TIMEOUT, self.fetch_index(name)).await;
         metadata.map_err(|error| {
             format_error!(OutcomeUnknown, "index [{name}] was created, but cannot be read back: {error}")

@@ -15,7 +15,7 @@ use quick_cache::{UnitWeighter, Weighter};
 
 use crate::messages::{FoundIndex, Lookup, ResultTag};
 use crate::records::{SchemaKey, build_metadata};
-use crate::{ResolvedIndex, WriteTarget};
+use crate::{AutoCreate, ResolvedIndex, WriteTarget};
 
 const MAX_NAME_COUNT: usize = 100_000;
 const MAX_OUTDATED_COUNT: u64 = 10_000;
@@ -81,13 +81,20 @@ impl CatalogCache {
         self.indexes.get(&hash_name(name)).filter(|cached| cached.metadata.name == name)
     }
 
-    /// [`Self::get_index`] of each name. Each pass is a short loop, so that the CPU overlaps its cache misses.
-    pub fn get_indexes(&self, names: &[&str]) -> Vec<Option<Arc<IndexMetadata>>> {
-        let hashes: Vec<u64> = names.iter().map(|name| hash_name(name)).collect();
-        let candidates: Vec<_> = hashes.iter().map(|hash| Some(&self.indexes.get(hash)?.metadata)).collect();
+    /// [`Self::get_index`] of each name whose entry meets its requirement. Each pass is a short loop, so that the CPU
+    /// overlaps its cache misses.
+    pub fn get_indexes(&self, targets: &[(&str, AutoCreate)]) -> Vec<Option<Arc<IndexMetadata>>> {
+        let hashes: Vec<u64> = targets.iter().map(|(name, _)| hash_name(name)).collect();
+        let find_candidate = |(hash, &(_, auto_create)): (&u64, &(&str, AutoCreate))| {
+            let cached = self.indexes.get(hash)?;
+            cached.find_violated_flag(auto_create).is_none().then_some(&cached.metadata)
+        };
+        let candidates: Vec<_> = hashes.iter().zip(targets).map(find_candidate).collect();
         candidates.iter().flatten().for_each(|metadata| metadata.prefetch());
-        let matches = candidates.into_iter().zip(names);
-        matches.map(|(metadata, name)| metadata.filter(|metadata| metadata.name == *name).cloned()).collect()
+        let matches = candidates.into_iter().zip(targets);
+        matches
+            .map(|(metadata, (name, _))| metadata.filter(|metadata| metadata.name == *name).cloned())
+            .collect()
     }
 
     /// Keeps a newer version, and another index of the same name.

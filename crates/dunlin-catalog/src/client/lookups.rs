@@ -10,7 +10,6 @@ use tokio::sync::oneshot;
 
 use super::cache::Resolution;
 use super::{CatalogClient, READ_TIMEOUT};
-use crate::AutoCreate;
 use crate::messages::{Lookup, LookupRequest, LookupResponse, LookupResult};
 
 const MAX_QUEUED_LOOKUP_COUNT: usize = 200_000;
@@ -35,7 +34,7 @@ impl CatalogClient {
     /// The caller applies a timeout.
     pub(super) async fn run_lookup(&self, lookup: Lookup) -> Result<Resolution> {
         let (lane, max_task_count) = match lookup {
-            Lookup::WriteTarget(_, AutoCreate::Index | AutoCreate::DataStream) => (Lane::Creation, 64),
+            Lookup::Creation(..) => (Lane::Creation, 64),
             _ => (Lane::Read, 2),
         };
         let (sender, receiver) = oneshot::channel();

@@ -1,7 +1,8 @@
 //! The catalog client of every indexer and searcher: the calls of the write and search paths.
 //!
-//! Invariant: a cached index name needs no request, so it keeps working while shard 0 fails over. Wildcards,
-//! aliases and unknown names are checked with shard 0 on every call.
+//! Invariants: a cached index name needs no request, so it keeps working while shard 0 fails over. Wildcards,
+//! aliases and unknown names are checked with shard 0 on every call. A cached entry may be of any age, so it decides
+//! an outcome only if one of the index's shards then checks it. Any other decision must bypass the cache.
 
 mod administration;
 mod cache;
@@ -32,7 +33,7 @@ const GROWTH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A call that needs shard 0 waits through a failover: a read for at most 8 s, a change for at most 30 s.
 #[derive(Clone)]
-pub struct CatalogClient(Arc<ClientState>);
+pub struct CatalogClient(Arc<ClientState>, Option<Arc<IndexQuota>>);
 
 struct ClientState {
     environment: Environment,
@@ -47,14 +48,22 @@ struct ClientState {
 
 impl CatalogClient {
     pub fn new(environment: &Environment, membership: Membership) -> Self {
-        Self(Arc::new(ClientState {
-            environment: environment.clone(),
-            membership,
-            cache: Mutex::new(CatalogCache::new()),
-            queues: Default::default(),
-            outage_deadline: Mutex::default(),
-            growth_request_times: Mutex::default(),
-        }))
+        Self(
+            Arc::new(ClientState {
+                environment: environment.clone(),
+                membership,
+                cache: Mutex::new(CatalogCache::new()),
+                queues: Default::default(),
+                outage_deadline: Mutex::default(),
+                growth_request_times: Mutex::default(),
+            }),
+            None,
+        )
+    }
+
+    /// A handle to the same client that creates indexes only within `quota`.
+    pub fn with_quota(&self, quota: Option<Arc<IndexQuota>>) -> Self {
+        Self(self.0.clone(), quota)
     }
 
     /// The index of this exact name, from the cache if possible. Fails with `IndexNotFound`, for an alias too.
@@ -65,22 +74,23 @@ impl CatalogClient {
         }
     }
 
-    /// The index that a write to `name` goes to. A cached index name needs no request; concurrent calls are batched.
+    /// The index that a write to `name` goes to. Bypasses the cache, and corrects it. Concurrent calls are batched.
     pub async fn resolve_write_target(&self, name: &str, auto_create: AutoCreate) -> Result<WriteTarget> {
-        if let Some(target) = self.get_cached_index(name) {
-            return Ok(target);
-        }
         let resolve = async {
-            let mut attempt = AutoCreate::Never;
+            let mut lookup = Lookup::WriteTarget(name.to_owned());
             loop {
-                match self.fetch_target(Lookup::WriteTarget(name.to_owned(), attempt)).await {
+                match self.fetch_target(lookup.clone()).await {
+                    Ok(target) if target.metadata.name == name => return Ok(target),
                     Ok(target) => {
-                        return Ok(WriteTarget { is_alias: target.metadata.name != name, ..target });
+                        self.0.cache.lock().remove_name(name);
+                        return Ok(WriteTarget { is_alias: true, ..target });
                     }
-                    Err(error)
-                        if error.kind == ErrorKind::IndexNotFound && auto_create != AutoCreate::Never =>
-                    {
-                        attempt = auto_create
+                    Err(error) if error.kind == ErrorKind::IndexNotFound => {
+                        self.0.cache.lock().remove_name(name);
+                        if !auto_create.can_create() {
+                            return Err(error);
+                        }
+                        lookup = Lookup::Creation(name.to_owned(), auto_create, self.1.clone());
                     }
                     // An index of this name is still being deleted.
                     Err(error) if error.kind == ErrorKind::Unavailable => {
@@ -90,7 +100,17 @@ impl CatalogClient {
                 }
             }
         };
-        self.run_with_timeout(READ_TIMEOUT, resolve).await
+        let result = self.run_with_timeout(READ_TIMEOUT, resolve).await;
+        let violated_flag = match &result {
+            Ok(target) => target.find_violated_flag(auto_create),
+            Err(error) => (error.kind == ErrorKind::IndexNotFound && auto_create == AutoCreate::RequireAlias)
+                .then_some(("require_alias", "an alias")),
+        };
+        let Some((flag, requirement)) = violated_flag else { return result };
+        Err(format_error!(
+            IndexNotFound,
+            "no such index [{name}] and [{flag}] request flag is [true] and [{name}] is not {requirement}"
+        ))
     }
 
     /// The indexes of an expression such as `a,b*,-c` (empty or `_all` for all), in name order. A list of cached
@@ -113,19 +133,28 @@ impl CatalogClient {
         {
             return Ok(indexes);
         }
+        self.fetch_expression(expression, options).await
+    }
+
+    /// As [`Self::resolve_expression`], but always checked with shard 0 after this call began.
+    pub async fn fetch_expression(
+        &self,
+        expression: &str,
+        options: ResolveOptions,
+    ) -> Result<Arc<[ResolvedIndex]>> {
         let is_outage = self
             .0
             .outage_deadline
             .lock()
             .is_some_and(|deadline| self.0.environment.get_monotonic_time() < deadline);
-        let lookup = self.run_lookup(lookup);
+        let lookup = self.run_lookup(Lookup::Expression(expression.to_owned(), options));
         Ok(self
             .run_with_timeout(if is_outage { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT }, lookup)
             .await?
             .indexes)
     }
 
-    /// The entry of `index` at `minimum_version` or later, for when a view reports that version. Fails with
+    /// The entry of `index` at `minimum_version` or later, for when a shard reports that version. Fails with
     /// `StaleCatalog` if the index was deleted.
     pub async fn refresh_index(
         &self,
@@ -179,9 +208,9 @@ impl CatalogClient {
         });
     }
 
-    /// The index of each exact name that is cached.
-    pub fn get_cached_indexes(&self, names: &[&str]) -> Vec<Option<Arc<IndexMetadata>>> {
-        self.0.cache.lock().get_indexes(names)
+    /// The index of each exact name that is cached and meets the requirement of its `AutoCreate`.
+    pub fn get_cached_indexes(&self, targets: &[(&str, AutoCreate)]) -> Vec<Option<Arc<IndexMetadata>>> {
+        self.0.cache.lock().get_indexes(targets)
     }
 
     fn get_cached_index(&self, name: &str) -> Option<WriteTarget> {

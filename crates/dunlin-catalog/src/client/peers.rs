@@ -31,7 +31,7 @@ impl CatalogClient {
         // The client's membership holds the server.
         let state = Arc::downgrade(&self.0);
         server.register_handler(move |CachedIndexRequest(name)| {
-            let client = state.upgrade().map(Self);
+            let client = state.upgrade().map(|state| Self(state, None));
             async move {
                 let Some(client) = client else { return Ok(None) };
                 if client.get_cached_index(&name).is_none() {

@@ -22,7 +22,12 @@ const MAX_COMPOSED_SCHEMA_COUNT: usize = 256;
 
 impl Transaction<'_> {
     /// Creates `name` for a write, unless it is an index or an alias.
-    pub fn create_missing_index(&mut self, name: &str, auto_create: AutoCreate) -> Result<()> {
+    pub fn create_missing_index(
+        &mut self,
+        name: &str,
+        auto_create: AutoCreate,
+        quota: Option<&Arc<IndexQuota>>,
+    ) -> Result<()> {
         if self.get_state().find_index(name).is_some() || self.get_state().aliases.contains_key(name) {
             return Ok(());
         }
@@ -30,6 +35,7 @@ impl Transaction<'_> {
             name,
             &IndexDefinition::default(),
             (auto_create == AutoCreate::DataStream).then_some(true),
+            quota,
         )
     }
 
@@ -63,8 +69,12 @@ impl Transaction<'_> {
         name: &str,
         definition: &IndexDefinition,
         is_data_stream: Option<bool>,
+        quota: Option<&Arc<IndexQuota>>,
     ) -> Result<()> {
         self.check_name_is_free(name)?;
+        if let Some(quota) = quota {
+            self.working.quota_checker.check_creation(&self.working.state, quota, name)?;
+        }
         let templates = self.get_state().list_applicable_templates(name);
         let stream_template = templates.last().filter(|template| template.is_data_stream);
         if let (Some(template), Some(false)) = (stream_template, is_data_stream) {

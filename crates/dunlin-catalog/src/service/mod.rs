@@ -5,6 +5,7 @@ mod definitions;
 mod index_changes;
 mod ownership;
 mod placement;
+mod quota;
 mod resolve;
 mod state;
 mod transaction;

@@ -21,7 +21,6 @@ use super::state::CatalogState;
 use super::transaction::{Transaction, WorkingState};
 use crate::messages::*;
 use crate::records::{ENTRY_FORMAT, EntryKey, IndexRecord, build_metadata};
-use crate::types::AutoCreate;
 
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_QUEUED_CHANGE_COUNT: usize = 100_000;
@@ -130,8 +129,8 @@ impl Ownership {
     pub async fn handle_lookups(&self, LookupRequest(lookups): LookupRequest) -> Result<LookupResponse> {
         let creations: Vec<_> = (lookups.iter().enumerate())
             .filter_map(|(index, (lookup, _))| match lookup {
-                Lookup::WriteTarget(name, auto_create) if *auto_create != AutoCreate::Never => {
-                    Some((index, name, *auto_create))
+                Lookup::Creation(name, auto_create, quota) => {
+                    Some((index, name, *auto_create, quota.as_ref()))
                 }
                 _ => None,
             })
@@ -140,9 +139,9 @@ impl Ownership {
         if !creations.is_empty() {
             self.change_state(|working| {
                 working.placer.start_group();
-                for (index, name, auto_create) in creations {
+                for (index, name, auto_create, quota) in creations {
                     let result = self.run_transaction(working, |transaction| {
-                        transaction.create_missing_index(name, auto_create)
+                        transaction.create_missing_index(name, auto_create, quota)
                     });
                     errors.extend(result.err().map(|error| (index, error)));
                 }

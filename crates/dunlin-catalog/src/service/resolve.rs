@@ -157,7 +157,9 @@ impl CatalogState {
             Lookup::Index(name) => {
                 vec![(self.find_index(name).ok_or_else(|| create_not_found_error(name))?, Vec::new())]
             }
-            Lookup::WriteTarget(name, _) => vec![(self.resolve_write_target(name)?, Vec::new())],
+            Lookup::WriteTarget(name) | Lookup::Creation(name, ..) => {
+                vec![(self.resolve_write_target(name)?, Vec::new())]
+            }
             Lookup::Expression(expression, options) => self.resolve_expression(expression, *options)?,
         };
         let mut hasher = Xxh3Default::new();

@@ -9,6 +9,7 @@ use dunlin_cluster::ClusterState;
 use dunlin_core::{Environment, HashMap, IndexUuid, MonotonicTime, Result, format_error};
 
 use super::placement::IndexPlacer;
+use super::quota::QuotaChecker;
 use super::state::CatalogState;
 use crate::TemplateKind;
 use crate::messages::Mutation;
@@ -27,6 +28,7 @@ pub(super) struct WorkingState {
     /// The schema that a list of templates gives, so that a large one is not merged and hashed per index.
     pub composed_schemas: BTreeMap<Vec<TemplateKey>, (SchemaKey, Arc<Schema>)>,
     pub placer: IndexPlacer,
+    pub quota_checker: QuotaChecker,
     pub growth_times: HashMap<IndexUuid, MonotonicTime>,
 }
 
@@ -133,8 +135,8 @@ impl Transaction<'_> {
 
     fn apply_mutation(&mut self, mutation: &Mutation) -> Result<()> {
         match mutation {
-            Mutation::CreateIndex { name, definition, is_data_stream } => {
-                self.create_index(name, definition, Some(*is_data_stream))
+            Mutation::CreateIndex { name, definition, is_data_stream, quota } => {
+                self.create_index(name, definition, Some(*is_data_stream), quota.as_ref())
             }
             Mutation::DeleteIndexes(indexes) => {
                 for record in indexes.iter().filter_map(|uuid| self.copy_record(*uuid)).collect::<Vec<_>>() {

@@ -93,6 +93,25 @@ async fn concurrent_creations_share_writes_uuids_and_one_stored_mapping() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn quota_is_exact_under_concurrent_creations_and_after_deletions() {
+    let fixture = Fixture::start().await;
+    fixture.create_indexes(&["other-1", "other-2"]).await;
+    let quota = Arc::new(IndexQuota { key_name: "key".into(), expression: "a-*".into(), max_index_count: 5 });
+    let create_index = async |number: usize| {
+        let (client, name) = (fixture.create_client().with_quota(Some(quota.clone())), format!("a-{number}"));
+        let result = match number % 2 {
+            0 => client.create_index(&name, Default::default()).await,
+            _ => client.resolve_write_target(&name, AutoCreate::Index).await.map(|target| target.metadata),
+        };
+        result.inspect_err(|error| assert_eq!(error.kind, ErrorKind::LimitExceeded)).map(|index| index.uuid)
+    };
+    let uuids: Vec<_> = join_all((0..20).map(&create_index)).await.into_iter().flatten().collect();
+    assert_eq!(uuids.len(), 5);
+    fixture.client.delete_indexes(uuids[..2].to_vec()).await.unwrap();
+    assert_eq!(join_all((20..40).map(&create_index)).await.into_iter().flatten().count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuses_invalid_and_taken_names() {
     let fixture = Fixture::start().await;
     fixture.create_indexes(&["logs", ".kibana", "日志-é"]).await;
@@ -170,7 +189,7 @@ async fn wildcard_sees_every_change_and_cached_names_outlast_catalog_outage() {
     // The owner is fenced, and no successor exists.
     fixture.storage.lock().epoch += 1;
     assert_eq!(reader.resolve_expression("a2,a1", options).await.unwrap().len(), 2);
-    assert_eq!(reader.resolve_write_target("a2", AutoCreate::Index).await.unwrap().metadata.name, "a2");
+    assert_eq!(reader.get_cached_indexes(&[("a2", AutoCreate::Index)])[0].as_ref().unwrap().name, "a2");
     assert_eq!(get_error_kind(reader.resolve_expression("a*", options).await), Some(ErrorKind::Unavailable));
     assert_eq!(
         get_error_kind(reader.create_index("a1", Default::default()).await),

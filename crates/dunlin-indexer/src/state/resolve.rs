@@ -86,8 +86,13 @@ pub(crate) fn resolve_batch(
     let mut record = Record { arrival_time, ..state.create_record() };
     state.prefetch_indexes(batch.indexes.iter().map(|index| &index.uuid));
     let mut outdated_indexes = Vec::new();
+    let mut remapped_indexes = dunlin_core::HashSet::default();
     for index in batch.indexes.iter().filter(|index| !state.deleted_indexes.contains(&index.uuid)) {
-        if state.indexes.get(&index.uuid).is_none_or(|known| known.settings.version < index.version) {
+        let settings = state.indexes.get(&index.uuid).map(|known| &known.settings);
+        if settings.is_some_and(|known| known.version > index.version && !index.is_valid_for(&known.mapping))
+        {
+            remapped_indexes.insert(index.uuid);
+        } else if settings.is_none_or(|known| known.version < index.version) {
             match &index.metadata {
                 Some(metadata) => record.index_changes.push((index.uuid, Some((&**metadata).into()))),
                 None => outdated_indexes.push(index.uuid),
@@ -97,7 +102,7 @@ pub(crate) fn resolve_batch(
     if !outdated_indexes.is_empty() {
         return Ok(Resolution::NeedMetadata(outdated_indexes));
     }
-    let mut resolver = Resolver::new(state, batch, lookups, &record);
+    let mut resolver = Resolver { remapped_indexes, ..Resolver::new(state, batch, lookups, &record) };
     let exceptions = resolver.resolve_operations(max_id_count)?;
     if !resolver.lookups.is_attempt_complete() {
         return Ok(Resolution::NeedReads);
@@ -124,6 +129,8 @@ struct Resolver<'a> {
     /// The documents that earlier operations of the batch have written, with the range of their id.
     written_documents: HashMap<(u32, &'a str), (Document, Range<u32>)>,
     updated_bytes: usize,
+    /// The indexes whose documents the sender must validate again, with a newer mapping.
+    remapped_indexes: dunlin_core::HashSet<IndexUuid>,
 }
 
 impl<'a> Resolver<'a> {
@@ -148,6 +155,7 @@ impl<'a> Resolver<'a> {
             writes: writes.collect(),
             written_documents: HashMap::with_capacity_and_hasher(id_count, Default::default()),
             updated_bytes: 0,
+            remapped_indexes: Default::default(),
         }
     }
 
@@ -156,7 +164,9 @@ impl<'a> Resolver<'a> {
         let mut exceptions = Vec::new();
         for (operation_index, operation) in (0..).zip(&self.batch.operations) {
             let uuid = self.batch.indexes[operation.index as usize].uuid;
-            let outcome = if self.state.deleted_indexes.contains(&uuid) {
+            let outcome = if self.remapped_indexes.contains(&uuid) {
+                Err(format_error!(StaleCatalog, "the mapping has changed"))
+            } else if self.state.deleted_indexes.contains(&uuid) {
                 Err(create_deleted_index_error(uuid))
             } else if !operation.id.is_empty()
                 && matches!(operation.action, Action::Index | Action::Create)

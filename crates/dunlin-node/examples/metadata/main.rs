@@ -193,7 +193,7 @@ impl Benchmark {
         let (action, condition, source) = (ItemAction::Index, Default::default(), "{}".into());
         let item = WriteItem { target: 0, action, condition, id: None, source };
         let items = (0..targets.len()).map(|target| WriteItem { target, ..item.clone() }).collect();
-        let write = Arc::new(BulkWrite { targets, items, wait_until_visible: false });
+        let write = Arc::new(BulkWrite { targets, items, ..BulkWrite::default() });
         let sum_metric = |name| self.indexers.iter().map(|indexer| indexer.get_metric(name)).sum::<f64>();
         let (start_bytes, start_count) =
             (sum_metric("indexer_uploaded_bytes_total"), sum_metric("indexer_commits_total"));

@@ -41,6 +41,8 @@ pub enum Promise {
     NoDuplicate,
     /// Rows, counts, versions and effects are those that the writes imply.
     Correctness,
+    /// A write is decided by a catalog state that is no older than the last acknowledged change.
+    CurrentCatalog,
     /// Once the faults end, every request succeeds.
     Progress,
     /// No panic, busy loop or error that indicates a defect.

@@ -8,6 +8,7 @@ mod client;
 mod harness;
 
 mod administration;
+mod catalog_changes;
 mod documents;
 mod paging;
 mod replay;

@@ -163,6 +163,7 @@ async fn isolates_and_limits_tenants() {
         keeps_aliases_inside_the_scope,
         binds_scrolls_to_their_key,
         limits_indexes,
+        limits_indexes_after_deletions,
         limits_open_scrolls,
         limits_rates,
     );
@@ -307,6 +308,17 @@ async fn limits_indexes(administrator: Client) {
     {
         tenant.with_node(node_number).assert_error(request_line, "{}", 400, "max_indexes").await;
     }
+}
+
+async fn limits_indexes_after_deletions(administrator: Client) {
+    let role = json!({"indices": [{"names": ["quota-a", "quota-b"], "privileges": ["admin"]}]});
+    let tenant = create_key(&administrator, role, json!({"max_indexes": 1})).await.0.with_node(1);
+    tenant.fetch_json("POST /quota-a/_doc", "{}").await;
+    administrator.with_node(0).fetch_json("DELETE /quota-a", "").await;
+    tenant.fetch_json("POST /quota-b/_doc", "{}").await;
+    tenant.assert_error("POST /quota-a/_doc", "{}", 400, "max_indexes").await;
+    administrator.with_node(0).fetch_json("DELETE /quota-b", "").await;
+    assert_eq!(tenant.count_documents("quota-*").await, 0);
 }
 
 async fn limits_open_scrolls(administrator: Client) {
