@@ -23,7 +23,7 @@ pub fn count_bulk_actions(body: &Bytes, now: Timestamp) -> Result<usize> {
 
 /// Returns the documents.
 pub fn convert_otlp_logs(body: Bytes, is_json: bool, now: Timestamp) -> Result<Vec<Bytes>> {
-    Ok(otlp::plan_logs(&otlp::decode_logs(body, is_json)?, "logs-", now)?.list_sources().collect())
+    Ok(otlp::plan_logs(body, is_json, "logs-", now)?.list_sources().collect())
 }
 
 pub fn evaluate_index_expression(expression: &str, now: Timestamp) -> Result<String> {

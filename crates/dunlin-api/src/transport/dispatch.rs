@@ -22,6 +22,7 @@ use super::routes::{RouteMatch, decode_path, find_route};
 use super::server::{Api, create_coordinator_error};
 use super::session::{ConnectionSession, Session};
 use crate::security::{Access, check_origin};
+use crate::write::otlp;
 
 /// Probes and scrapers address a node by its IP address, which its certificate rarely names. They send no secret.
 const PLAIN_HTTP_PATHS: [&str; 2] = ["/_ready", "/metrics"];
@@ -51,18 +52,7 @@ impl Api {
             true => Err(format_error!(InvalidArgument, "this node requires TLS: use https:// in the URL")),
             false => self.dispatch_request(&head, &mut body, connection).await,
         };
-        if result.as_ref().is_err_and(|error| error.kind.is_transient())
-            && let Ok(route) = find_route(&head.method, &decode_path(head.uri.path())?)
-        {
-            self.metrics.count_refusal(route.endpoint.access);
-        }
-        let reply = match result {
-            Ok(reply) => reply,
-            Err(error) if error.kind.is_transient() && is_rsyslog_write(&head.method, &head.headers) => {
-                return Err(error);
-            }
-            Err(error) => Reply::from_error(&error),
-        };
+        let reply = result.or_else(|error| self.report_failure(&head, error))?;
         if reply.status.is_client_error() || reply.status.is_server_error() {
             Box::pin(discard_body(&mut body, Instant::now())).await;
         }
@@ -72,6 +62,24 @@ impl Api {
             response.headers_mut().remove(WWW_AUTHENTICATE);
         }
         Ok(response)
+    }
+
+    /// Counts a refusal, and formats `error` for the endpoint's protocol. An error closes the connection.
+    fn report_failure(&self, head: &Parts, error: Error) -> Result<Reply> {
+        let segments = decode_path(head.uri.path()).unwrap_or_default();
+        let Ok(RouteMatch { endpoint, .. }) = find_route(&head.method, &segments) else {
+            return Ok(Reply::from_error(&error));
+        };
+        if error.kind.is_transient() {
+            self.metrics.count_refusal(endpoint.access);
+        }
+        if endpoint.path.ends_with("/v1/logs") {
+            Ok(otlp::create_error_reply(&head.headers, error))
+        } else if error.kind.is_transient() && is_rsyslog_write(&head.method, &head.headers) {
+            Err(error)
+        } else {
+            Ok(Reply::from_error(&error))
+        }
     }
 
     async fn dispatch_request(

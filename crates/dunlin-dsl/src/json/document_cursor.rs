@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use dunlin_core::{Result, format_error};
 use dunlin_segment::{scan_string, unescape_string};
 
-pub(crate) struct DocumentCursor<'a> {
+pub struct DocumentCursor<'a> {
     rest: &'a str,
 }
 

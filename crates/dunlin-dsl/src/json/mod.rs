@@ -5,7 +5,7 @@ mod node;
 mod tree;
 mod writer;
 
-pub(crate) use document_cursor::DocumentCursor;
+pub use document_cursor::DocumentCursor;
 pub use node::{Node, ObjectReader};
 pub use tree::{Json, borrow_string, trim_body};
 pub use writer::JsonWriter;

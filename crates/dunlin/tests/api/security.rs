@@ -349,6 +349,18 @@ async fn limits_rates(administrator: Client) {
     tenant.assert_error("POST /rates/_doc", &document, 429, "[write_bytes_per_second]").await;
     second_tenant.assert_error("POST /shared/_doc", &document, 429, "[shared_write_bytes_per_second]").await;
 
+    let exporter = tenant.with_node(2).with_header("content-type", "application/json");
+    let fetch_refusal_count = async || -> u64 {
+        let metrics = exporter.send_request("GET /metrics", "").await.text;
+        let value = metrics.lines().find_map(|line| line.strip_prefix("dunlin_http_refused_writes_total "));
+        value.unwrap().parse().unwrap()
+    };
+    exporter.send_request("POST /rates/_doc", &document).await;
+    let refusal_count = fetch_refusal_count().await;
+    let logs = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [{}]}]}]});
+    exporter.assert_error("POST /v1/logs", logs, 429, r#"{"message":"#).await;
+    assert!(fetch_refusal_count().await > refusal_count);
+
     // rsyslog would drop its batch after a 429, so it gets a closed connection.
     let rsyslog =
         tenant.with_header("accept", "*/*").with_header("content-type", "application/json; charset=utf-8");
