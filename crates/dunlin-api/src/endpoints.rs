@@ -173,7 +173,7 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     DELETE "/_security/api_key", ClusterAdmin, BODY, [] => keys::serve_invalidation;
 
     // The paths of Elasticsearch 6, which rsyslog uses by default.
-    POST "/{index}/{type}", WRITE, BODY, [WRITING, CONDITION] => document::serve_index;
+    POST "/{index}/{type}", WRITE, BODY, [WRITING, CONDITION] => document::serve_typed_index;
     POST|PUT "/{index}/{type}/_bulk", WRITE, BODY, [WRITING, SOURCE] => bulk::serve_bulk;
-    POST|PUT "/{index}/{type}/{id}", WRITE, BODY, [WRITING, CONDITION] => document::serve_index;
+    POST|PUT "/{index}/{type}/{id}", WRITE, BODY, [WRITING, CONDITION] => document::serve_typed_index;
 };

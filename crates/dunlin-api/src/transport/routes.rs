@@ -11,6 +11,22 @@ use super::{Reply, Request};
 use crate::endpoints::ENDPOINTS;
 use crate::security::Access;
 
+/// First segments of other products' ingest paths.
+const API_ROOTS: [&str; 12] = [
+    "api",
+    "bulk",
+    "collector",
+    "ingest",
+    "inputs",
+    "insert",
+    "intake",
+    "loki",
+    "otlp",
+    "receiver",
+    "rest",
+    "services",
+];
+
 pub(crate) type Handler = for<'a> fn(&'a Request<'a>) -> BoxFuture<'a, Result<Reply>>;
 
 pub(crate) struct Endpoint {
@@ -70,7 +86,7 @@ pub(super) fn find_route<'a>(
             }
             "{name}" => !route.name.insert(segment).is_empty(),
             "{id}" => !route.name.insert(segment).starts_with('_'),
-            "{type}" => !segment.starts_with('_') && !is_endpoint_name(segment),
+            "{type}" => !segment.starts_with('_') && !is_endpoint_name(segment) && !is_foreign_path(segments),
             _ => expected == segment || expected.starts_with('{'),
         });
         if !is_match {
@@ -93,6 +109,22 @@ fn is_endpoint_name(segment: &str) -> bool {
         .contains(&segment)
 }
 
+/// Whether a path of the form `/{index}/{type}[/...]` belongs to another product's API, such as `/v1/traces` or
+/// `/services/collector/event`: its index or type is a version, or its index is one of `API_ROOTS`.
+fn is_foreign_path(segments: &[Cow<str>]) -> bool {
+    let [index, type_name, rest @ ..] = segments else { return false };
+    let has_id = rest.iter().any(|segment| segment != "_bulk");
+    // The default types of Logstash 6 and Beats 6, and of rsyslog, which puts no id in a path.
+    let has_default_type = type_name == "doc" || (type_name == "events" && !has_id);
+    let has_api_root = API_ROOTS.contains(&index.as_ref()) || matches!(index.as_bytes(), [b'0'..=b'9']);
+    is_api_version(index) || is_api_version(type_name) || (has_api_root && !has_default_type)
+}
+
+/// Matches `v1`, `v0.4` and `v1beta1`.
+fn is_api_version(segment: &str) -> bool {
+    matches!(segment.as_bytes(), [b'v', b'0'..=b'9', ..]) && !segment.contains(['-', '_'])
+}
+
 /// Splits before decoding, so an encoded slash stays inside its segment. Repeated leading slashes come from a
 /// base URL that ends with one. Any other empty segment is a missing name, and dropping it would select
 /// another endpoint: `DELETE /logs//` must not delete the index.
@@ -110,6 +142,22 @@ pub(super) fn decode_path(path: &str) -> Result<Vec<Cow<'_, str>>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn typed_paths_exclude_the_paths_of_other_products() {
+        let has_route = |path| find_route(&Method::POST, &decode_path(path).unwrap()).is_ok();
+        let foreign_paths = "/services/collector /services/collector/event /services/collector/raw /api/v2/logs \
+            /v1/input/key /v1/traces /v1/metrics /v1development/profiles /otlp/v1/logs /loki/api/v1/push \
+            /api/prom/push /log/v1 /intake/v2/events /1/events/app /api/events/raw /insert/jsonline /v0.4/traces";
+        for path in foreign_paths.split(' ') {
+            assert!(!has_route(path), "{path}");
+        }
+        let own_paths = "/logs/events /logs/custom /logs/custom/v1 /logs/custom/_bulk /api/events /api/doc/1 \
+            /api/events/_bulk /v1-logs/events /v1/_doc /services/_doc/1 /v1/logs";
+        for path in own_paths.split(' ') {
+            assert!(has_route(path), "{path}");
+        }
+    }
 
     #[test]
     fn no_route_is_shadowed_by_an_earlier_one() {

@@ -1,7 +1,8 @@
 //! Writes of one document.
 
-use dunlin_core::{Result, format_error};
-use dunlin_dsl::json::JsonWriter;
+use dunlin_core::{ErrorKind, Result, format_error};
+use dunlin_dsl::json::{JsonWriter, trim_body};
+use http::Method;
 
 use super::action::{Action, ActionKind};
 use super::plan::WritePlan;
@@ -10,6 +11,31 @@ use crate::transport::{Reply, Request};
 
 pub(crate) async fn serve_index(request: &Request<'_>) -> Result<Reply> {
     serve_write(request, ActionKind::Index).await
+}
+
+/// A path of Elasticsearch 6 may be the ingest path of an unknown product, which posts every line to one URL. Such a
+/// request must not overwrite a document, or create an index for a body that cannot be stored.
+pub(crate) async fn serve_typed_index(request: &Request<'_>) -> Result<Reply> {
+    let path = request.head.uri.path();
+    if !trim_body(&request.require_body()?).starts_with(b"{") {
+        return Err(format_error!(
+            InvalidDocument,
+            "[{path}] is read as /{{index}}/{{type}}, but the body is not a JSON object"
+        ));
+    }
+    let is_elasticsearch_request = request.head.method == Method::PUT
+        || !request.parameters.is_empty()
+        || matches!(path.rsplit('/').nth(1), Some("doc" | "events"));
+    if request.name.is_none() || is_elasticsearch_request {
+        return serve_index(request).await;
+    }
+    serve_create(request).await.map_err(|mut error| {
+        if error.kind == ErrorKind::VersionConflict {
+            error.message +=
+                "; POST /{index}/{type}/{id} does not overwrite a document: use PUT or the type [_doc]";
+        }
+        error
+    })
 }
 
 pub(crate) async fn serve_create(request: &Request<'_>) -> Result<Reply> {

@@ -21,6 +21,7 @@ async fn serves_document_endpoints() {
         gets_several_documents_and_sources,
         deletes_by_query,
         stores_otlp_logs,
+        refuses_the_ingest_paths_of_other_products,
     );
 }
 
@@ -233,6 +234,23 @@ async fn deletes_by_query(client: Client) {
     let response = client.fetch_json("POST /purged/_delete_by_query?refresh", &query).await;
     assert_eq!([&response["total"], &response["deleted"], &response["batches"]], [11_894, 11_894, 2]);
     assert_eq!(client.count_documents("purged").await, 100);
+}
+
+async fn refuses_the_ingest_paths_of_other_products(client: Client) {
+    for path in ["services/collector/event", "api/v2/logs", "v1/traces"] {
+        client.assert_error(&format!("POST /{path}"), "{}", 400, "no handler").await;
+    }
+    client.assert_error("POST /vendor/batch", "[{}]", 400, "not a JSON object").await;
+    for index in ["services", "api", "v1", "vendor"] {
+        client.assert_error(&format!("GET /{index}"), "", 404, "no such index").await;
+    }
+    client.fetch_json("POST /typed/logs/push", "{}").await;
+    client.assert_error("POST /typed/logs/push", "{}", 409, "use PUT").await;
+    for request_line in
+        ["PUT /typed/logs/push", "POST /typed/doc/push", "POST /typed/logs/push?op_type=index"]
+    {
+        assert_eq!(client.fetch_json(request_line, "{}").await["result"], "updated");
+    }
 }
 
 async fn stores_otlp_logs(client: Client) {
