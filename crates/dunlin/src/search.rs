@@ -57,7 +57,7 @@ pub struct Hits {
 pub struct Hit {
     #[serde(rename = "_index")]
     pub index: String,
-    #[serde(rename = "_source")]
+    #[serde(rename = "_source", default)]
     source: Box<RawValue>,
     /// The timestamp in nanoseconds, and `_doc`.
     pub sort: (i64, i64),

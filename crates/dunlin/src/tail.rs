@@ -3,6 +3,9 @@
 //! Each poll counts the matching lines per time bucket, and reads the buckets whose count has changed, so a late line
 //! is found like a new one. A search sees a prefix of each shard's operations, so within a bucket the highest printed
 //! `_doc` value of an index and a shard separates the printed lines from the new ones.
+//!
+//! A delete or an overwrite can cancel out a new line in a count. Each poll therefore also lists the new `_doc` values
+//! of at least one shard, in rotation, and invalidates the count of any bucket that has an unprinted one.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -17,6 +20,8 @@ use crate::search::{Hit, QueryArguments, parse_duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PAGE_SIZE: usize = 5_000;
+/// The first page of a shard scan, which mostly holds lines that were scanned before.
+const FIRST_SCAN_PAGE_SIZE: usize = 500;
 const BUCKET_MILLISECONDS: i64 = 5_000;
 /// Below the limit on a response's buckets. With a line in every bucket, they span 69 hours.
 const MAX_BUCKET_COUNT: usize = 50_000;
@@ -38,12 +43,29 @@ pub struct TailArguments {
 /// What the last read of one time bucket found.
 #[derive(Default)]
 struct BucketProgress {
+    /// 0 forces a read, since the histogram has no empty bucket.
     line_count: u64,
     /// By index and shard.
-    highest_doc_values: HashMap<(String, u64), u64>,
+    highest_doc_values: HashMap<(String, i64), i64>,
+}
+
+/// Hits get the sort values `_doc` and the timestamp in nanoseconds.
+fn create_doc_order_request(selection: &QueryArguments, time_bounds: Value) -> Value {
+    let mut request = selection.create_request(time_bounds);
+    request["sort"] =
+        json!([{"_doc": "asc"}, {"@timestamp": {"order": "asc", "numeric_type": "date_nanos"}}]);
+    request
+}
+
+fn get_shard(hit: &Hit) -> i64 {
+    hit.sort.0 >> SEQUENCE_BITS
 }
 
 impl BucketProgress {
+    fn is_printed(&self, hit: &Hit) -> bool {
+        self.highest_doc_values.get(&(hit.index.clone(), get_shard(hit))) >= Some(&hit.sort.0)
+    }
+
     /// Reads the bucket from `start_milliseconds` to before `end_milliseconds`, and returns its new lines, oldest first.
     async fn fetch_new_hits(
         &mut self,
@@ -53,9 +75,7 @@ impl BucketProgress {
         end_milliseconds: i64,
     ) -> Result<Vec<Hit>> {
         let mut request =
-            selection.create_request(json!({"gte": start_milliseconds, "lt": end_milliseconds}));
-        request["sort"] =
-            json!([{"_doc": "asc"}, {"@timestamp": {"order": "asc", "numeric_type": "date_nanos"}}]);
+            create_doc_order_request(selection, json!({"gte": start_milliseconds, "lt": end_milliseconds}));
         request["size"] = PAGE_SIZE.into();
         let mut new_hits = Vec::new();
         self.line_count = 0;
@@ -64,10 +84,8 @@ impl BucketProgress {
             let cursor = hits.last().filter(|_| hits.len() == PAGE_SIZE).map(|hit| json!(hit.sort));
             self.line_count += hits.len() as u64;
             for mut hit in hits {
-                let doc_value = hit.sort.0 as u64;
-                let key = (hit.index.clone(), doc_value >> SEQUENCE_BITS);
-                if self.highest_doc_values.get(&key).is_none_or(|&highest| doc_value > highest) {
-                    self.highest_doc_values.insert(key, doc_value);
+                if !self.is_printed(&hit) {
+                    self.highest_doc_values.insert((hit.index.clone(), get_shard(&hit)), hit.sort.0);
                     // The sort values in the order that `print_hits` expects.
                     hit.sort = (hit.sort.1, hit.sort.0);
                     new_hits.push(hit);
@@ -78,6 +96,53 @@ impl BucketProgress {
         }
         new_hits.sort_unstable_by_key(|hit| hit.sort);
         Ok(new_hits)
+    }
+}
+
+/// A cyclic scan of the matching lines in `_doc` order, which skips what earlier cycles have covered.
+#[derive(Default)]
+struct ShardScan {
+    /// `None` at the start of a cycle.
+    cursor: Option<(i64, i64)>,
+    /// By shard.
+    highest_sort_values: HashMap<i64, (i64, i64)>,
+}
+
+impl ShardScan {
+    /// Scans until a page ends with a line that was scanned before, or the cycle ends.
+    async fn invalidate_stale_buckets(
+        &mut self,
+        client: &ClusterClient,
+        selection: &QueryArguments,
+        start_milliseconds: i64,
+        buckets: &mut BTreeMap<i64, BucketProgress>,
+    ) -> Result<()> {
+        let mut request = create_doc_order_request(selection, json!({"gte": start_milliseconds}));
+        request["_source"] = false.into();
+        let mut page_size = FIRST_SCAN_PAGE_SIZE;
+        loop {
+            request["size"] = page_size.into();
+            request["search_after"] = json!(self.cursor);
+            let hits = selection.send_search(client, SEARCH_PARAMETERS, &request).await?.hits.hits;
+            let mut is_last_hit_new = false;
+            for hit in &hits {
+                is_last_hit_new = self.highest_sort_values.get(&get_shard(hit)) < Some(&hit.sort);
+                if !is_last_hit_new {
+                    continue;
+                }
+                self.highest_sort_values.insert(get_shard(hit), hit.sort);
+                let key = hit.sort.1.div_euclid(BUCKET_MILLISECONDS * 1_000_000) * BUCKET_MILLISECONDS;
+                if let Some(progress) = buckets.get_mut(&key).filter(|progress| !progress.is_printed(hit)) {
+                    progress.line_count = 0;
+                }
+            }
+            let last_hit = hits.last().filter(|_| hits.len() == page_size);
+            self.cursor = last_hit.and_then(|hit| self.highest_sort_values.get(&get_shard(hit)).copied());
+            if self.cursor.is_none() || !is_last_hit_new {
+                return Ok(());
+            }
+            page_size = PAGE_SIZE;
+        }
     }
 }
 
@@ -102,7 +167,9 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     let (client, selection) = (ClusterClient::new(&arguments.cluster)?, &arguments.selection);
     let mut start_milliseconds = Timestamp::now().checked_sub(arguments.since)?.as_millisecond();
     let mut buckets = BTreeMap::<i64, BucketProgress>::new();
+    let mut scan = ShardScan::default();
     loop {
+        scan.invalidate_stale_buckets(&client, selection, start_milliseconds, &mut buckets).await?;
         for (key, line_count) in fetch_bucket_counts(&client, selection, start_milliseconds).await? {
             let progress = buckets.entry(key).or_default();
             if progress.line_count == line_count {

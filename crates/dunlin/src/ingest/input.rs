@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::io::{BufRead, Read};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use dunlin_core::limits::MAX_DOCUMENT_BYTES;
 use jiff::Timestamp;
@@ -11,14 +11,15 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio::sync::mpsc;
 
+use super::file_type::{
+    MIN_PADDING_BYTES, WIDE_ENCODING, find_unsupported_type, has_wide_characters, is_binary, is_binary_line,
+};
+
 const CONTROL_SEQUENCE_START: &str = "\x1b[";
-/// Files that start with these bytes have no lines of UTF-8.
-const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 4] =
-    [(b"\x1f\x8b", "gzip"), (b"\x28\xb5\x2f\xfd", "zstd"), (b"\xff\xfe", "UTF-16"), (b"\xfe\xff", "UTF-16")];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum InputFormat {
-    /// A line that starts with `{"` is JSON, and any other is text.
+    /// A line that is a JSON object is stored as it is, and any other is text.
     Auto,
     /// Every line is a JSON object.
     Ndjson,
@@ -27,7 +28,7 @@ pub enum InputFormat {
 }
 
 pub struct InputLine {
-    /// From 1, counting blank lines.
+    /// From 1, counting blank lines. Unique: NUL padding inside a line counts as a line break.
     pub number: u64,
     /// A JSON object on one line, or the reason why the line is refused.
     pub document: Result<String, String>,
@@ -40,9 +41,13 @@ pub fn read_lines(
     sender: &mpsc::Sender<InputLine>,
 ) -> Result<()> {
     let first_bytes = input.fill_buf()?;
-    for (signature, name) in UNSUPPORTED_SIGNATURES {
-        ensure!(!first_bytes.starts_with(signature), "it is {name}; convert it to uncompressed UTF-8");
+    if let Some(name) = find_unsupported_type(first_bytes) {
+        bail!("it is {name}; convert it to uncompressed UTF-8");
     }
+    ensure!(
+        format != InputFormat::Auto || !is_binary(first_bytes),
+        "it is binary; convert it to uncompressed UTF-8, or pass --format text or --format ndjson"
+    );
     ensure!(
         format != InputFormat::Auto || !is_json_without_lines(first_bytes),
         "it is a JSON array or indented JSON; convert it to one object a line with `jq -c '.[]'` or `jq -c .`, \
@@ -52,27 +57,68 @@ pub fn read_lines(
         format == InputFormat::Text || !has_only_carriage_returns(first_bytes),
         "its lines end with CR alone; convert it with `tr '\\r' '\\n'`, or pass --format text"
     );
-    let mut bytes = Vec::new();
-    for number in 1.. {
+    let (mut bytes, mut number, mut has_warned) = (Vec::new(), 0, false);
+    let mut is_binary_data = false;
+    loop {
         bytes.clear();
+        skip_nul_bytes(&mut input)?;
         if input.by_ref().take(MAX_DOCUMENT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
-            break;
+            return Ok(());
         }
-        let document = if bytes.len() > MAX_DOCUMENT_BYTES && !bytes.ends_with(b"\n") {
-            input.skip_until(b'\n')?;
-            Err(format!("longer than {MAX_DOCUMENT_BYTES} bytes"))
-        } else {
-            match str::from_utf8(&bytes).map(trim_line).map(remove_color_codes) {
-                Ok(line) if line.trim().is_empty() => continue,
-                Ok(line) => convert_line(&line, format),
-                Err(error) => Err(error.to_string()),
+        is_binary_data = format == InputFormat::Auto && is_binary_line(&bytes, is_binary_data);
+        let text = if bytes.len() > MAX_DOCUMENT_BYTES && !bytes.ends_with(b"\n") {
+            // The record after long padding is read as the next line.
+            if !bytes.ends_with(&[0; MIN_PADDING_BYTES]) {
+                input.skip_until(b'\n')?;
             }
+            Err(format!("longer than {MAX_DOCUMENT_BYTES} bytes"))
+        } else if is_binary_data {
+            Err("binary data instead of UTF-8".into())
+        } else if bytes.contains(&0) && has_wide_characters(&bytes) {
+            Err(format!("{WIDE_ENCODING} instead of UTF-8"))
+        } else {
+            Ok(String::from_utf8_lossy(&bytes))
         };
-        if sender.blocking_send(InputLine { number, document }).is_err() {
-            break;
+        if matches!(text, Ok(Cow::Owned(_))) && !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!("invalid UTF-8 is replaced with U+FFFD, first in line {}", number + 1);
+        }
+        let mut remaining_text = Some(text.as_deref().unwrap_or_default());
+        while let Some(records) = remaining_text {
+            let record;
+            (record, remaining_text) = split_at_padding(records);
+            number += 1;
+            let document = match (&text, remove_color_codes(trim_line(record))) {
+                (Err(reason), _) => Err(reason.clone()),
+                (_, line) if line.trim().is_empty() => continue,
+                (_, line) => convert_line(&line, format),
+            };
+            if sender.blocking_send(InputLine { number, document }).is_err() {
+                return Ok(());
+            }
         }
     }
-    Ok(())
+}
+
+/// A file that was truncated while its writer kept its offset starts with any number of NUL bytes.
+fn skip_nul_bytes(input: &mut impl BufRead) -> Result<()> {
+    loop {
+        match input.fill_buf()?.iter().take_while(|&&byte| byte == 0).count() {
+            0 => return Ok(()),
+            nul_count => input.consume(nul_count),
+        }
+    }
+}
+
+/// Returns the first record of `line`, and the rest if there is another. A run of NUL bytes separates records if it has
+/// `MIN_PADDING_BYTES` or precedes a JSON object.
+fn split_at_padding(line: &str) -> (&str, Option<&str>) {
+    let line = trim_line(line);
+    let records = line.match_indices('\0').find_map(|(index, _)| {
+        let rest = line[index..].trim_start_matches('\0');
+        let is_separator = line.len() - rest.len() - index >= MIN_PADDING_BYTES || rest.starts_with("{\"");
+        is_separator.then_some((&line[..index], Some(rest)))
+    });
+    records.unwrap_or((line, None))
 }
 
 /// Whether a file starts with an array of objects, or with an object whose first key is on a later line. Its lines
@@ -102,31 +148,120 @@ fn remove_color_codes(line: &str) -> Cow<'_, str> {
 
 /// Concatenated files have a byte order mark on lines other than the first.
 fn trim_line(line: &str) -> &str {
-    line.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n'])
+    line.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n', '\0'])
+}
+
+fn check_json_object(line: &str) -> Result<(), String> {
+    if !line.trim_start().starts_with('{') {
+        return Err("not a JSON object".into());
+    }
+    let parse_json = |text: &str| serde_json::from_str::<IgnoredAny>(text).map(drop);
+    // A record with an unquoted NaN or Infinity, as Python writes them, is not a line of text.
+    parse_json(line).or_else(|error| {
+        parse_json(&line.replace("NaN", "0").replace("Infinity", "0"))
+            .map_err(|_| format!("invalid JSON at column {}", error.column()))
+    })
 }
 
 fn convert_line(line: &str, format: InputFormat) -> Result<String, String> {
-    let members = line.trim_start().strip_prefix('{').map(str::trim_start);
-    let is_json = members.is_some_and(|members| members.starts_with('"') || members.trim_end() == "}");
-    if format == InputFormat::Text || (format == InputFormat::Auto && !is_json) {
-        // The read time keeps the order of the lines, which the arrival times of concurrent bulks would not.
-        let document = json!({"@timestamp": Timestamp::now().to_string(), "message": line}).to_string();
-        return if document.len() > MAX_DOCUMENT_BYTES {
-            Err(format!("longer than {MAX_DOCUMENT_BYTES} bytes as JSON"))
-        } else {
-            Ok(document)
-        };
+    if format != InputFormat::Text {
+        let result = check_json_object(line);
+        if result.is_ok() || format == InputFormat::Ndjson {
+            return result.map(|()| line.to_owned());
+        }
     }
-    match serde_json::from_str::<IgnoredAny>(line) {
-        Ok(_) if is_json => Ok(line.to_owned()),
-        Ok(_) => Err("not a JSON object".into()),
-        Err(error) => Err(format!("invalid JSON at column {}", error.column())),
+    // The read time keeps the order of the lines, which the arrival times of concurrent bulks would not.
+    let document = json!({"@timestamp": Timestamp::now().to_string(), "message": line}).to_string();
+    if document.len() > MAX_DOCUMENT_BYTES {
+        return Err(format!("longer than {MAX_DOCUMENT_BYTES} bytes as JSON"));
     }
+    Ok(document)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Each line is its `message`, its whole document if it has none, or `{"refused": REASON}`.
+    fn read_values(input: &[u8], format: InputFormat) -> Result<serde_json::Value> {
+        let (sender, mut receiver) = mpsc::channel(1_000);
+        read_lines(std::io::BufReader::new(input), format, &sender)?;
+        let lines: Vec<_> = std::iter::from_fn(|| receiver.try_recv().ok()).collect();
+        assert!(lines.is_sorted_by(|left, right| left.number < right.number));
+        let values = lines.into_iter().map(|line| match line.document {
+            Ok(text) => {
+                let document: serde_json::Value = serde_json::from_str(&text).unwrap();
+                document.get("message").unwrap_or(&document).clone()
+            }
+            Err(reason) => json!({"refused": reason}),
+        });
+        Ok(values.collect())
+    }
+
+    #[track_caller]
+    fn assert_refused(input: &[u8], expected_cause: &str) {
+        let message = read_values(input, InputFormat::Auto).unwrap_err().to_string();
+        assert!(message.contains(expected_cause), "{message}");
+    }
+
+    #[test]
+    fn refuses_wide_encodings_without_a_byte_order_mark() {
+        for text in ["{\"a\":1}\r\n", "no line feed", "ошибка\nсоединения\n", "连接失败\n上传超时\n"]
+        {
+            for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+                assert_refused(&Vec::from_iter(text.encode_utf16().flat_map(encode_unit)), "UTF-16");
+            }
+            assert_refused(&Vec::from_iter(text.chars().map(u32::from).flat_map(u32::to_be_bytes)), "UTF-32");
+        }
+        let values = read_values(b"a first line in UTF-8\nw\0i\0d\0e\0\n\0", InputFormat::Auto).unwrap();
+        assert_eq!(
+            values,
+            json!(["a first line in UTF-8", {"refused": "UTF-16 or UTF-32 instead of UTF-8"}])
+        );
+    }
+
+    #[test]
+    fn refuses_binary_files() {
+        assert_refused(b"\xfd7zXZ\0\0\x04", "xz");
+        assert_refused(b"BZh91AY&SY", "bzip2");
+        assert_refused(&[&b"a.log"[..], &[0; 252], b"ustar"].concat(), "tar");
+        assert_refused(b"BZh9\x17rE8P\x90\0\0\0\0", "bzip2");
+        assert_refused(&b"\x07\0\0\0pts/0\0\0\0\0\0root\0\0\0\0\0".repeat(20), "binary");
+        let mut random_bytes = [0; 500];
+        fastrand::Rng::with_seed(1).fill(&mut random_bytes);
+        assert_refused(&random_bytes, "binary");
+        assert!(read_values(&random_bytes, InputFormat::Text).is_ok());
+        let line = "a line of text before and after binary data ".repeat(50);
+        let input = [line.as_bytes(), b"\x1f\x8b", b"ab", &random_bytes, line.as_bytes()].join(&b'\n');
+        let values = read_values(&input, InputFormat::Auto).unwrap();
+        let stored_lines: Vec<_> =
+            values.as_array().unwrap().iter().filter_map(|value| value.as_str()).collect();
+        assert_eq!(stored_lines, [&line, &line]);
+    }
+
+    #[test]
+    fn removes_nul_padding() {
+        for nul_count in [1, 3, 4_096] {
+            let input = "_{\"number\":1}\n_{\"number\":2}_{\"cut_{\"number\":3}_\n_"
+                .replace('_', &"\0".repeat(nul_count));
+            let expected = json!([{"number": 1}, {"number": 2}, "{\"cut", {"number": 3}]);
+            assert_eq!(read_values(input.as_bytes(), InputFormat::Auto).unwrap(), expected);
+        }
+        let input = "\0".repeat(MAX_DOCUMENT_BYTES + 9) + "{\"a\":1}";
+        assert_eq!(read_values(input.as_bytes(), InputFormat::Ndjson).unwrap(), json!([{"a": 1}]));
+    }
+
+    #[test]
+    fn stores_every_line_of_text() {
+        let input = b"{\"a\":1} was sent\ncaf\xe9\n{\"a\":\"\xe9\"}\n8=FIX\x019=5\x01\nBZh one\0two";
+        let expected = json!(["{\"a\":1} was sent", "caf\u{fffd}", {"a": "\u{fffd}"}, "8=FIX\x019=5\x01", "BZh one\0two"]);
+        assert_eq!(read_values(input, InputFormat::Auto).unwrap(), expected);
+        assert_eq!(
+            read_values(input, InputFormat::Ndjson).unwrap()[0]["refused"],
+            "invalid JSON at column 9"
+        );
+        assert_eq!(convert_line("{\"a\":NaN}", InputFormat::Auto).unwrap(), "{\"a\":NaN}");
+    }
 
     #[test]
     fn refuses_files_whose_lines_are_not_documents() {

@@ -3,6 +3,7 @@
 //! Invariant: each line is stored exactly once or reported. Its id is the run's random prefix and its line number,
 //! so a repeated `create` gets a 409, which means that an earlier attempt stored it.
 
+mod file_type;
 mod input;
 
 use std::fmt::Write;

@@ -13,8 +13,8 @@ use jiff::{SignedDuration, Timestamp};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::process::{Child, Command};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout, Command};
 
 use crate::harness::{Api, DUNLIN, DevCluster, wait_until};
 
@@ -54,12 +54,10 @@ fn format_numbers(numbers: std::ops::Range<u64>) -> String {
 async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
     let cluster = DevCluster::start(&SMALL_CLUSTER).await;
     let (url, path) = (&cluster.api.url, cluster.directory.path().join("input.log"));
-    let lines: [&[u8]; 8] = [
+    let lines: [&[u8]; 6] = [
         "\u{feff}{\"@timestamp\":\"2026-01-02T03:04:05Z\",\"message\":\"журнал\",\"n\":1.50}".as_bytes(),
         b"  ",
-        b"{\"message\":\"truncated",
         b"{\"@timestamp\":\"yesterday\"}",
-        b"caf\xe9",
         &vec![b'x'; 17 << 20],
         "{main} \u{1b}[2J \u{9b}0m \u{202e} \"quoted\"".as_bytes(),
         b"no final newline",
@@ -69,7 +67,7 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
     assert!(!output.is_success);
     assert_eq!(output.stdout, "Stored 3 lines in files.\n", "{}", output.stderr);
     let prefixes: Vec<&str> = output.stderr.lines().filter_map(|line| line.split(':').next()).collect();
-    assert_eq!(prefixes, ["line 3", "line 4", "line 5", "line 6", "error"]);
+    assert_eq!(prefixes, ["line 3", "line 4", "error"]);
 
     let text = cluster.run_command(&["search"]).await;
     let rows: Vec<&str> = text.lines().collect();
@@ -80,12 +78,13 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
     assert_eq!(cluster.run_command(&["search", "-n", "1"]).await.trim_end(), rows[2]);
     let text = cluster.run_command(&["search", "quoted", "--json", "--since", "1d"]).await;
     assert!(text.trim_end().chars().all(|character| matches!(character, ' '..='~')), "{text:?}");
-    assert_eq!(serde_json::from_str::<Value>(&text).unwrap()["message"], str::from_utf8(lines[6]).unwrap());
+    assert_eq!(serde_json::from_str::<Value>(&text).unwrap()["message"], str::from_utf8(lines[4]).unwrap());
 
     for (arguments, input, expected_cause) in [
         (&["ingest", "-"][..], &b"\x1f\x8b\x08"[..], "gzip"),
         (&["ingest", "-", "--index", "A/b"], b"text", "--index"),
         (&["ingest", "-", "--format", "ndjson"], b"[1]", "line 1: not a JSON object"),
+        (&["ingest", "-", "--format", "ndjson"], b"{\"message\":\"truncated", "line 1: invalid JSON"),
         (&["search", "--index", "absent"], b"", "absent"),
         (&["search", "(unclosed"], b"", "400"),
     ] {
@@ -144,15 +143,44 @@ async fn tail_prints_late_lines_and_repeats_none() {
         input.extend(numbers.clone().map(|number| format!("{}\n", format_line(number, true))));
         let output = run_with_input(&cluster.api.url, &["ingest", "-", "--index", "live"], input.as_bytes());
         assert!(output.await.is_success);
-        let mut printed_numbers = BTreeSet::new();
-        for _ in numbers.clone() {
-            let line = tokio::time::timeout(Duration::from_secs(90), lines.next_line()).await.unwrap();
-            let document: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
-            printed_numbers.insert(document["number"].as_u64().unwrap());
-        }
-        assert_eq!(printed_numbers, numbers.collect());
+        assert_printed_numbers(&mut lines, numbers).await;
     }
     assert!(tokio::time::timeout(Duration::from_secs(2), lines.next_line()).await.is_err());
+}
+
+#[tokio::test]
+async fn tail_prints_lines_that_leave_a_count_unchanged() {
+    let cluster = DevCluster::start(&SMALL_CLUSTER).await;
+    let mut child = spawn_command(&cluster.api.url, &["tail", "--json", "--since", "1h"]);
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let (time, client) =
+        (Timestamp::now().to_string(), reqwest::Client::builder().no_proxy().build().unwrap());
+    let format_action = |kind: &str, number: u64| {
+        format!("{}\n", json!({kind: {"_index": format!("live-{}", number % 4), "_id": number}}))
+    };
+    // Each index has more lines than the first page of a scan. Each later bulk replaces one line of one index.
+    for numbers in std::iter::once(0..2_400_u64).chain((2_400..2_408).map(|number| number..number + 1)) {
+        let mut body =
+            numbers.start.checked_sub(2_400).map(|id| format_action("delete", id)).unwrap_or_default();
+        body.extend(numbers.clone().map(|number| {
+            format!("{}{}\n", format_action("index", number), json!({"@timestamp": time, "number": number}))
+        }));
+        let response = client.post(format!("{}/_bulk", cluster.api.url)).body(body).send().await.unwrap();
+        assert!(response.text().await.unwrap().contains(r#""errors":false"#));
+        assert_printed_numbers(&mut lines, numbers).await;
+    }
+    assert!(tokio::time::timeout(Duration::from_secs(2), lines.next_line()).await.is_err());
+}
+
+/// Asserts that the next lines hold `numbers`, in any order.
+async fn assert_printed_numbers(lines: &mut Lines<BufReader<ChildStdout>>, numbers: std::ops::Range<u64>) {
+    let mut printed_numbers = BTreeSet::new();
+    for _ in numbers.clone() {
+        let line = tokio::time::timeout(Duration::from_secs(90), lines.next_line()).await.unwrap();
+        let document: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
+        printed_numbers.insert(document["number"].as_u64().unwrap());
+    }
+    assert_eq!(printed_numbers, numbers.collect());
 }
 
 #[tokio::test]
