@@ -16,6 +16,7 @@ VERSION_MESSAGE = f"has format version {NEWER_VERSION}, but this release reads"
 # The SHA-256 of each fixture that a release wrote. A new format gets a new file, so no entry ever changes.
 RELEASED_FIXTURE_HASHES = {
     "bucket-v1.zip": "82cea12e79b392528b80217d11a418208dc53620a088cc078a67790796b8ef83",
+    "segment-v1-escapes.bin": "240d41b9ead6f39f9583f4cb348a95d1ce84156d177bd72185a8e3f679cba3bc",
     "segment-v1.bin": "9bc6ba8632ba3b1f279bfb3c957cfb66bdf5ce9c00076e2b8fdd2e40a9e588f0",
 }
 

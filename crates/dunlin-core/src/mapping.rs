@@ -26,6 +26,32 @@ pub enum FieldType {
     DateNanos,
     Ip,
     Boolean,
+    /// A float with 11 significant bits.
+    HalfFloat,
+    /// A multiple of 1 / `scaling_factor`, which is a positive `f64`.
+    ScaledFloat {
+        factor_bits: u64,
+    },
+}
+
+impl FieldType {
+    /// `value` at the precision of a `half_float` or a `scaled_float`. It is monotonic and keeps finite values finite.
+    pub fn round_float(self, value: f64) -> f64 {
+        let rounded = match self {
+            Self::HalfFloat => {
+                let exponent = ((value as f32).to_bits() >> 23 & 0xff) as i32 - 127;
+                let step = 2_f64.powi(exponent.max(-14) - 10);
+                (f64::from(value as f32) / step).round_ties_even() * step
+            }
+            // Java rounds a tie up, also below zero.
+            Self::ScaledFloat { factor_bits } => {
+                let factor = f64::from_bits(factor_bits);
+                (value * factor + 0.5).floor() / factor
+            }
+            _ => value,
+        };
+        rounded.clamp(f64::MIN, f64::MAX)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,7 +59,7 @@ pub struct FieldMapping {
     pub field_type: FieldType,
     /// False for `"index": false`.
     pub is_indexed: bool,
-    /// A keyword longer than this many characters is treated as absent.
+    /// A keyword longer than this many UTF-16 units is treated as absent.
     pub ignore_above: Option<u32>,
     /// The `format` of a date field.
     pub date_format: Option<String>,

@@ -2,7 +2,7 @@
 //!
 //! A stored value that does not fit, such as a word in a `long` field, is treated as absent.
 
-use dunlin_core::{Result, TimeRange, Timestamp, format_error};
+use dunlin_core::{FieldType, Result, TimeRange, Timestamp, format_error};
 use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
 use dunlin_segment::{Number, ValueType, parse_timestamp};
 use multiversion::multiversion;
@@ -41,6 +41,8 @@ pub(crate) enum Conversion {
     Long,
     Double,
     Float,
+    /// A `half_float` or a `scaled_float`. As in Lucene, a literal is rounded only in a test of equality.
+    Rounded(FieldType),
     /// Without a format: ISO 8601 strings, and numbers as milliseconds.
     Date {
         format: Option<DateFormat>,
@@ -123,14 +125,19 @@ impl Conversion {
 
     /// Whether [`Self::narrow_floats`] converts values of `value_type`.
     pub fn accepts_floats(&self, value_type: ValueType) -> bool {
-        matches!(self, Self::Metric | Self::Long | Self::Double | Self::Float | Self::Boolean)
-            && self.accepts_all(value_type)
+        matches!(
+            self,
+            Self::Metric | Self::Long | Self::Double | Self::Float | Self::Rounded(_) | Self::Boolean
+        ) && self.accepts_all(value_type)
     }
 
     /// As [`Self::convert_number`] and [`Value::to_f64`], for many stored values that were read as floats.
     pub fn narrow_floats(&self, value_type: ValueType, values: &mut [f64]) {
         match (self, value_type) {
             (Self::Float, _) => round_all_to_f32(values),
+            (Self::Rounded(field_type), _) => {
+                values.iter_mut().for_each(|value| *value = field_type.round_float(*value))
+            }
             (Self::Long, ValueType::Float) => values.iter_mut().for_each(|value| *value = value.trunc()),
             _ => {}
         }
@@ -178,6 +185,7 @@ impl Conversion {
             (Self::Long, Value::Float(float)) => Value::from_float(float.trunc()),
             (Self::Long | Self::Numbers | Self::Metric, _) => number,
             (Self::Double, _) => Value::Float(float),
+            (Self::Rounded(field_type), _) => Value::Float(field_type.round_float(float)),
             (Self::Float, _) => Value::Float(round_to_f32(float)),
             (Self::Date { has_nanoseconds, .. }, _) => {
                 let fraction = (float.fract() * NANOSECONDS_PER_MILLISECOND as f64) as i64;
@@ -224,7 +232,7 @@ impl Conversion {
                 scalar => scalar,
             },
             Self::Scalars | Self::Timestamp { .. } => None,
-            Self::Numbers | Self::Long | Self::Double | Self::Float => parse_number(),
+            Self::Numbers | Self::Long | Self::Double | Self::Float | Self::Rounded(_) => parse_number(),
             Self::Metric => parse_date(false).or_else(|| Value::parse_scalar(text)),
             Self::IsoDates => parse_date(true),
             Self::Date { format: None, has_nanoseconds } => {
@@ -271,6 +279,8 @@ impl Conversion {
             },
             Self::Keyword { .. } => value.assign_string(text),
             Self::Scalars => value = text.parse().map_or(value, Value::Boolean),
+            Self::Rounded(FieldType::HalfFloat) => Self::Float.convert_string(text, &mut value),
+            Self::Rounded(_) => Self::Double.convert_string(text, &mut value),
             Self::Long => Self::Numbers.convert_string(text, &mut value),
             Self::Boolean if text == "0" || text == "1" => value = Value::Boolean(text == "1"),
             _ => self.convert_string(text, &mut value),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{FieldMapping, Mapping, Result, format_error, matches_wildcard};
+use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error, matches_wildcard};
 
 use super::state::CatalogState;
 use crate::records::Schema;
@@ -93,7 +93,13 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
     let mut mapping = Mapping::clone(&schema.mapping);
     mapping.merge_string_templates(addition);
     for (path, field) in &addition.fields {
-        let Some(declared) = mapping.fields.insert(path.clone(), field.clone()) else { continue };
+        let Some(mut declared) = mapping.fields.insert(path.clone(), field.clone()) else { continue };
+        // Version 0.1.0 stored these types without their precision, and a client may send its mapping again.
+        if let (FieldType::Float, FieldType::HalfFloat) | (FieldType::Double, FieldType::ScaledFloat { .. }) =
+            (declared.field_type, field.field_type)
+        {
+            declared.field_type = field.field_type;
+        }
         if declared.field_type != field.field_type {
             let [old_type, new_type] =
                 [declared.field_type, field.field_type].map(|name| format!("{name:?}").to_lowercase());

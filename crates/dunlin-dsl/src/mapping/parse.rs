@@ -115,8 +115,20 @@ impl<'a> MappingParser<'a> {
                 FieldType::Keyword
             }
             "long" | "integer" | "short" | "byte" | "unsigned_long" => FieldType::Long,
-            "double" | "scaled_float" => FieldType::Double,
-            "float" | "half_float" => FieldType::Float,
+            "double" => FieldType::Double,
+            "scaled_float" => match object.take_value("scaling_factor", Node::read_float)? {
+                Some(factor) if factor.is_normal() && factor > 0.0 => {
+                    FieldType::ScaledFloat { factor_bits: factor.to_bits() }
+                }
+                Some(factor) => {
+                    return Err(definition.create_invalid_error(format_args!(
+                        "[scaling_factor] must be a positive number, got [{factor}]"
+                    )));
+                }
+                None => FieldType::Double,
+            },
+            "float" => FieldType::Float,
+            "half_float" => FieldType::HalfFloat,
             "date" => FieldType::Date,
             "date_nanos" => FieldType::DateNanos,
             "ip" => FieldType::Ip,

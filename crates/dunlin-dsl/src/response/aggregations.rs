@@ -202,7 +202,12 @@ fn get_typed_name<'a>(
             match field_type {
                 _ if has_key(|value| matches!(value, Value::String(_) | Value::Ip(_))) => "sterms",
                 _ if has_key(|value| matches!(value, Value::Float(_))) => "dterms",
-                Some(FieldType::Double | FieldType::Float) => "dterms",
+                Some(
+                    FieldType::Double
+                    | FieldType::Float
+                    | FieldType::HalfFloat
+                    | FieldType::ScaledFloat { .. },
+                ) => "dterms",
                 None | Some(FieldType::Text | FieldType::Keyword | FieldType::Ip) if buckets.is_empty() => {
                     "sterms"
                 }

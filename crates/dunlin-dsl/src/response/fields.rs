@@ -226,8 +226,9 @@ impl Selection<'_> {
                 Value::Float(value) => Some(Value::Integer(value as i64)),
                 integer => Some(integer),
             },
-            Some(FieldType::Double) => {
-                text.parse().ok().filter(|value: &f64| value.is_finite()).map(Value::Float)
+            Some(field_type @ (FieldType::Double | FieldType::HalfFloat | FieldType::ScaledFloat { .. })) => {
+                let value = text.parse().ok().filter(|value: &f64| value.is_finite())?;
+                Some(Value::Float(field_type.round_float(value)))
             }
             Some(FieldType::Float) => text
                 .parse()
@@ -256,7 +257,7 @@ impl Selection<'_> {
             (Value::Integer(value), Some(format)) => json.write_string(&format.format_number(*value as f64)),
             (Value::Float(value), Some(format)) => json.write_string(&format.format_number(*value)),
             (Value::Float(value), None)
-                if self.get_type() == Some(FieldType::Float)
+                if matches!(self.get_type(), Some(FieldType::Float | FieldType::HalfFloat))
                     && self.request.origin != FieldOrigin::DocValueFields =>
             {
                 json.write_raw(format_float(*value as f32))

@@ -105,6 +105,7 @@ impl<'a> FieldResolver<'a> {
             FieldType::Long => Conversion::Long,
             FieldType::Double => Conversion::Double,
             FieldType::Float => Conversion::Float,
+            FieldType::HalfFloat | FieldType::ScaledFloat { .. } => Conversion::Rounded(field.field_type),
             FieldType::Date | FieldType::DateNanos => {
                 Conversion::Date { format: parse_format()?, has_nanoseconds }
             }

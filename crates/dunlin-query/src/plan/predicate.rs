@@ -243,8 +243,11 @@ fn read_extent(conversion: &Conversion, literal: &Literal) -> Result<[Value; 2]>
 }
 
 fn read_equal_range(conversion: &Conversion, literal: &Literal) -> Result<ValueRange> {
-    read_extent(conversion, literal)
-        .map(|[least, greatest]| (Bound::Included(least), Bound::Included(greatest)))
+    let round_value = |value| match (conversion, value) {
+        (Conversion::Rounded(field_type), Value::Float(float)) => Value::Float(field_type.round_float(float)),
+        (_, value) => value,
+    };
+    Ok(read_extent(conversion, literal)?.map(round_value).map(Bound::Included).into())
 }
 
 pub(crate) fn read_range(

@@ -71,6 +71,7 @@ pub fn convert_json(json: &Json, field: &str) -> Option<Value> {
         Some(FieldType::Float) => text.parse::<f32>().ok().map(|float| Value::Float(float.into())),
         Some(FieldType::Date | FieldType::DateNanos) => parse_date(&text).map(Value::DateNanos),
         Some(FieldType::Ip) => text.parse().ok().map(Value::Ip),
+        Some(field_type) => panic!("no generated field has the type {field_type:?}"),
     }
 }
 

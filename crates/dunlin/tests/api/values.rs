@@ -12,7 +12,8 @@ async fn reads_irregular_values() {
         reads_quoted_values_as_plain_ones,
         keeps_the_text_of_a_field_of_strings,
         stores_non_finite_numbers,
-        converts_declared_values
+        converts_declared_values,
+        rounds_declared_floats
     );
 }
 
@@ -195,4 +196,40 @@ async fn converts_declared_values(client: Client) {
         json!({"signed": [9_007_199_254_740_993_u64], "address": ["fe80::1"]})
     );
     assert_eq!(response["aggregations"]["tags"]["value"], 2);
+}
+
+async fn rounds_declared_floats(client: Client) {
+    let properties =
+        json!({"half": {"type": "half_float"}, "scaled": {"type": "scaled_float", "scaling_factor": 100.0}});
+    let unrounded = json!({"half": {"type": "float"}, "scaled": {"type": "double"}});
+    client.fetch_json("PUT /rounded", json!({"mappings": {"properties": unrounded}})).await;
+    client.fetch_json("PUT /rounded/_mapping", json!({"properties": properties})).await;
+    write_sources(
+        &client,
+        "rounded",
+        0,
+        &[r#"{"half":77.2,"scaled":"0.126"}"#, r#"{"half":2049,"scaled":0.134}"#],
+    )
+    .await;
+    let mapping = client.fetch_json("GET /rounded/_mapping", "").await;
+    for (field, expected) in [("half", json!([77.1875, 2048.0])), ("scaled", json!([0.13]))] {
+        assert_eq!(mapping["rounded"]["mappings"]["properties"][field], properties[field]);
+        let search = json!({"aggs": {"outer": {"terms": {"field": field}}}});
+        let response = client.fetch_json("POST /rounded/_search", search).await;
+        assert_eq!(collect_values(&response["aggregations"]["outer"]["buckets"], "/key"), expected);
+    }
+    for (text, expected_count) in [
+        ("half:77.19", 1),
+        ("half:>2048", 0),
+        ("scaled:0.131", 2),
+        ("scaled:>0.129", 2),
+        ("scaled:>=0.131", 0),
+    ] {
+        let search = json!({"query": {"query_string": {"query": text}}});
+        assert_eq!(
+            client.fetch_json("POST /rounded/_count", search).await["count"],
+            expected_count,
+            "{text}"
+        );
+    }
 }
