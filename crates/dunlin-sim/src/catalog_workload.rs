@@ -196,7 +196,17 @@ impl Cycle {
             ..BulkWrite::default()
         });
         let acknowledged_count = self.progress.lock().acknowledged_count;
-        let write = |clients: NodeClients| async move { clients.router.write_documents(bulk).await };
+        let resolves_first = cluster.executor.draw_bool(0.3);
+        let write = |clients: NodeClients| async move {
+            if resolves_first {
+                // As a search would, this may copy an outdated entry from a peer's cache.
+                let _ = clients
+                    .catalog
+                    .resolve_expression(&bulk.targets[0].name, ResolveOptions::default())
+                    .await;
+            }
+            clients.router.write_documents(bulk).await
+        };
         // It is not recorded as a bulk, since scenarios time those and this one may wait for a change.
         let (span, Some(Ok(outcome))) =
             self.run.workload.send_request(RequestKind::Administration, write, |_| None).await

@@ -24,6 +24,9 @@ use super::principal::{ClusterPrivilege, Principal};
 use crate::transport::server::create_coordinator_error;
 
 const GENERATION_VALIDITY: Duration = Duration::from_millis(4_500);
+/// A revocation is acknowledged after this long, when no node trusts an older generation, even on a 10% slower clock.
+pub(super) const REVOCATION_DELAY: Duration =
+    Duration::from_millis(GENERATION_VALIDITY.as_millis() as u64 * 10 / 9);
 /// An older generation is read again in the background, so that steady traffic never waits for the catalog.
 const GENERATION_REFRESH_AGE: Duration = Duration::from_millis(1_500);
 /// Ids that were never valid here cannot take more of the catalog than this.

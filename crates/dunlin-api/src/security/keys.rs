@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use super::Privileges;
+use super::authentication::REVOCATION_DELAY;
 use super::key_record::*;
 use super::principal::{ClusterPrivilege, Grant, Permissions};
 use crate::admin::{convert_to_value, parse_stored_json};
@@ -192,6 +193,9 @@ pub(crate) async fn serve_invalidation(request: &Request<'_>) -> Result<Reply> {
     catalog
         .put_resource(namespace, key, generate_random_text(KEY_ID_LENGTH)?.into(), ResourceCondition::None)
         .await?;
+    if !keys.is_empty() {
+        request.api.environment.sleep(REVOCATION_DELAY).await;
+    }
     let list_ids = |was_invalidated| {
         Vec::from_iter(
             keys.iter().filter(|(_, record)| record.is_invalidated == was_invalidated).map(|(id, _)| id),

@@ -214,8 +214,6 @@ async fn revokes_a_key_on_every_node(administrator: Client) {
         tenant.with_node(node_number).fetch_json("GET /", "").await;
     }
     administrator.fetch_json("DELETE /_security/api_key", json!({"id": key["id"]})).await;
-    // This is the promised bound, which no slowness of the machine can break.
-    tokio::time::sleep(Duration::from_secs(5)).await;
     for node_number in 0..3 {
         tenant.with_node(node_number).assert_error("GET /", "", 401, "invalidated").await;
     }
