@@ -60,11 +60,11 @@ fn format_address(machine: usize) -> Address {
 impl Cluster {
     pub fn new(executor: &Executor, settings: Settings) -> Arc<Self> {
         let breakpoints = Breakpoints::default();
-        let world = Process::new(executor, usize::MAX, Role::Coordinator, 0.0, &breakpoints);
+        let world = Process::new(executor, usize::MAX, Role::Coordinator, 0.0, None, &breakpoints);
         let environment = Environment::new(Arc::new(ProcessHost(world.clone())));
         Arc::new(Self {
             executor: executor.clone(),
-            network: Network::new(executor),
+            network: Network::new(executor, if settings.capacity.is_some() { 0.000_2 } else { 0.005 }),
             store: SimulatedStore::new(
                 executor,
                 &environment,
@@ -116,6 +116,21 @@ impl Cluster {
             .collect()
     }
 
+    pub fn get_node(&self, machine: usize) -> Option<RunningNode> {
+        self.machines.lock()[machine].node.clone()
+    }
+
+    /// Each shard that has an owner, with that owner's machine.
+    pub fn list_owner_machines(&self) -> Vec<(u16, usize)> {
+        let Some(state) = self.get_state() else { return Vec::new() };
+        let machines: BTreeMap<_, _> =
+            (0..self.count_machines()).map(|machine| (format_address(machine), machine)).collect();
+        let find_machine = |shard| machines.get(&state.get_shard_owner(ShardId(shard))?.rpc_address);
+        (0..state.shard_owners.len() as u16)
+            .filter_map(|shard| Some((shard, *find_machine(shard)?)))
+            .collect()
+    }
+
     /// The state that some running, unpaused node holds.
     pub fn get_state(&self) -> Option<Arc<ClusterState>> {
         let memberships = self
@@ -137,8 +152,14 @@ impl Cluster {
     /// Does nothing if a node runs there. The disk keeps what an earlier node left, unless it was erased.
     pub fn start_node(self: &Arc<Self>, machine: usize) {
         let Machine { role, disk, node: node @ None } = &mut self.machines.lock()[machine] else { return };
-        let process =
-            Process::new(&self.executor, machine, *role, self.settings.max_clock_drift, &self.breakpoints);
+        let process = Process::new(
+            &self.executor,
+            machine,
+            *role,
+            self.settings.max_clock_drift,
+            self.settings.capacity,
+            &self.breakpoints,
+        );
         tracing::info!("starting {role:?} p{} on machine {machine}", process.id);
         let environment = Environment::new(Arc::new(ProcessHost(process.clone())));
         let running = RunningNode {

@@ -1,7 +1,8 @@
 //! A single-threaded executor with virtual time, whose tasks belong to processes that can be paused and killed.
 //!
 //! Invariants: every choice comes from one seeded generator. Time advances by [`POLL_DURATION`] per poll, so
-//! events in different polls never tie, and jumps to the next timer when no task is ready.
+//! events in different polls never tie, and jumps to the next timer when no task is ready. The tasks of a process
+//! with a limited CPU wait until the work charged to it earlier is done.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -16,6 +17,8 @@ use std::time::Duration;
 use dunlin_core::HashMap;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+
+use crate::capacity::POLL_COST;
 
 const POLL_DURATION: Duration = Duration::from_micros(1);
 /// A run that needs more polls has a busy loop.
@@ -42,6 +45,8 @@ pub struct Executor(Arc<Shared>);
 
 struct Shared {
     now_nanos: AtomicU64,
+    poll_duration: Duration,
+    max_poll_count: u64,
     random: Mutex<fastrand::Rng>,
     /// Apart from `state`, so that a waker can be used under any other lock.
     ready_tasks: Arc<Mutex<VecDeque<Arc<TaskWaker>>>>,
@@ -54,7 +59,26 @@ struct State {
     /// A task is absent while it is polled.
     tasks: HashMap<u64, (ProcessId, BoxFuture<'static, ()>)>,
     timers: BTreeMap<(Duration, u64), Waker>,
+    /// Ready tasks that wait for their process's CPU, by the time at which they get it.
+    queued_tasks: BTreeMap<(Duration, u64), Arc<TaskWaker>>,
     processes: Vec<ProcessState>,
+}
+
+struct Cpu {
+    speed: f64,
+    core_count: u32,
+    idle_time: Duration,
+    used_time: Duration,
+}
+
+impl Cpu {
+    /// Returns the time at which the work starts.
+    fn enqueue_work(&mut self, now: Duration, cost: Duration) -> Duration {
+        let (start_time, duration) = (self.idle_time.max(now), cost.div_f64(self.speed));
+        self.used_time += duration;
+        self.idle_time = start_time + duration / self.core_count;
+        start_time
+    }
 }
 
 #[derive(Default)]
@@ -62,6 +86,8 @@ struct ProcessState {
     pause_count: usize,
     is_killed: bool,
     parked_tasks: Vec<Arc<TaskWaker>>,
+    /// `None` is infinitely fast.
+    cpu: Option<Cpu>,
 }
 
 struct TaskWaker {
@@ -89,8 +115,19 @@ pub struct ExecutionSummary {
 
 impl Executor {
     pub fn new(seed: u64) -> Self {
+        Self::create_with_limits(seed, POLL_DURATION, MAX_POLL_COUNT)
+    }
+
+    /// For millions of polls per virtual second, whose cost is charged to their own process only.
+    pub fn create_for_load(seed: u64) -> Self {
+        Self::create_with_limits(seed, Duration::from_nanos(1), u64::MAX)
+    }
+
+    fn create_with_limits(seed: u64, poll_duration: Duration, max_poll_count: u64) -> Self {
         Self(Arc::new(Shared {
             now_nanos: AtomicU64::new(0),
+            poll_duration,
+            max_poll_count,
             random: Mutex::new(fastrand::Rng::with_seed(seed)),
             ready_tasks: Arc::default(),
             state: Mutex::new(State { processes: vec![ProcessState::default()], ..State::default() }),
@@ -133,6 +170,22 @@ impl Executor {
         let processes = &mut self.0.state.lock().processes;
         processes.push(ProcessState::default());
         processes.len() - 1
+    }
+
+    pub fn limit_cpu(&self, process: ProcessId, speed: f64, core_count: u32) {
+        self.0.state.lock().processes[process].cpu =
+            Some(Cpu { speed, core_count, idle_time: Duration::ZERO, used_time: Duration::ZERO });
+    }
+
+    /// Delays the later tasks of `process`, if its CPU is limited.
+    pub fn charge_cpu(&self, process: ProcessId, cost: Duration) {
+        if let Some(cpu) = &mut self.0.state.lock().processes[process].cpu {
+            cpu.enqueue_work(self.get_time(), cost);
+        }
+    }
+
+    pub fn get_cpu_time(&self, process: ProcessId) -> Duration {
+        self.0.state.lock().processes[process].cpu.as_ref().map_or(Duration::ZERO, |cpu| cpu.used_time)
     }
 
     pub fn spawn_in_process(&self, process: ProcessId, task: BoxFuture<'static, ()>) {
@@ -229,12 +282,12 @@ impl Executor {
         let mut summary = ExecutionSummary { trace_hash: 0, poll_count: 0, failures: Vec::new() };
         while !is_finished.load(Relaxed) && PANIC_MESSAGES.with_borrow(Vec::is_empty) {
             let Some(task) =
-                self.take_ready_task(is_shuffled).filter(|_| summary.poll_count < MAX_POLL_COUNT)
+                self.take_ready_task(is_shuffled).filter(|_| summary.poll_count < self.0.max_poll_count)
             else {
                 summary.failures.push(format!("a deadlock or busy loop at {}", format_log_prefix()));
                 break;
             };
-            let time = self.0.now_nanos.fetch_add(POLL_DURATION.as_nanos() as u64, Relaxed);
+            let time = self.0.now_nanos.fetch_add(self.0.poll_duration.as_nanos() as u64, Relaxed);
             summary.trace_hash = (summary.trace_hash.rotate_left(23) ^ time ^ task.id << 40)
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15);
             summary.poll_count += 1;
@@ -256,18 +309,34 @@ impl Executor {
             {
                 timer.remove().wake();
             }
-            let mut ready_tasks = self.0.ready_tasks.lock();
-            let index =
-                if is_shuffled && ready_tasks.len() > 1 { self.draw_index(0..ready_tasks.len()) } else { 0 };
-            match ready_tasks.swap_remove_front(index) {
-                Some(task) if state.processes[task.process].pause_count > 0 => {
-                    state.processes[task.process].parked_tasks.push(task)
+            let now = self.get_time();
+            let queued_task =
+                state.queued_tasks.first_entry().filter(|task| task.key().0 <= now).map(|task| task.remove());
+            let has_waited = queued_task.is_some();
+            let task = queued_task.or_else(|| {
+                let mut ready_tasks = self.0.ready_tasks.lock();
+                let task_count = ready_tasks.len();
+                ready_tasks.swap_remove_front(if is_shuffled && task_count > 1 {
+                    self.draw_index(0..task_count)
+                } else {
+                    0
+                })
+            });
+            let Some(task) = task else {
+                let (time, _) = state.timers.keys().take(1).chain(state.queued_tasks.keys().take(1)).min()?;
+                self.0.now_nanos.store(u64::try_from(time.as_nanos()).ok()?, Relaxed);
+                continue;
+            };
+            let process = &mut state.processes[task.process];
+            if process.pause_count > 0 {
+                process.parked_tasks.push(task);
+                continue;
+            }
+            match process.cpu.as_mut().filter(|_| !has_waited).map(|cpu| cpu.enqueue_work(now, POLL_COST)) {
+                Some(start_time) if start_time > now => {
+                    _ = state.queued_tasks.insert((start_time, task.id), task)
                 }
-                Some(task) => return Some(task),
-                None => self
-                    .0
-                    .now_nanos
-                    .store(u64::try_from(state.timers.first_key_value()?.0.0.as_nanos()).ok()?, Relaxed),
+                _ => return Some(task),
             }
         }
     }

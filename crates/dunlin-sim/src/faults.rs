@@ -24,6 +24,10 @@ pub enum Fault {
     CrashOfEveryCoordinator,
     RollingRestart,
     Pause,
+    /// One node runs for 100 ms of every 500 ms.
+    SlowNode,
+    /// One data or log prefix answers after 20 s.
+    SlowPrefix,
     /// A pause, or a crash, at a chosen step of a commit, merge, deletion, takeover or search.
     StopAtStep,
     /// Cuts one node off from all peers, or splits the machines in two; in one direction or both.
@@ -48,7 +52,7 @@ pub enum Fault {
     Scaling,
 }
 
-const FAULTS: [Fault; 26] = {
+const FAULTS: [Fault; 28] = {
     use Fault::*;
     [
         Crash,
@@ -59,6 +63,8 @@ const FAULTS: [Fault; 26] = {
         RollingRestart,
         Pause,
         Pause,
+        SlowNode,
+        SlowPrefix,
         StopAtStep,
         StopAtStep,
         Partition,
@@ -158,6 +164,17 @@ pub async fn finish_pause(cluster: &Cluster, process: &Process, duration: Durati
     executor.resume_process(process.id);
 }
 
+/// Lets `process` run for 100 ms of every 500 ms, for `duration`.
+pub async fn throttle_process(cluster: &Cluster, process: &Process, duration: Duration) {
+    let executor = &cluster.executor;
+    for _ in 0..duration.as_millis() / 500 {
+        executor.pause_process(process.id);
+        executor.sleep_seconds(0.4).await;
+        executor.resume_process(process.id);
+        executor.sleep_seconds(0.1).await;
+    }
+}
+
 pub async fn block_links(
     cluster: &Cluster,
     first_side: &[usize],
@@ -212,6 +229,14 @@ pub async fn inject_fault(cluster: &Arc<Cluster>, fault: Fault, duration: Durati
         Fault::Pause => {
             executor.pause_process(process.id);
             finish_pause(cluster, &process, duration).await;
+        }
+        Fault::SlowNode => throttle_process(cluster, &process, duration).await,
+        Fault::SlowPrefix => {
+            let (kind, prefix_count) = executor.choose_value([("data", 8), ("log", 4)]);
+            cluster
+                .store
+                .add_slow_prefix(format!("{kind}-{}/", executor.draw_index(0..prefix_count)), duration);
+            executor.sleep(duration).await;
         }
         Fault::StopAtStep => {
             use Step::*;

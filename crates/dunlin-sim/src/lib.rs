@@ -2,14 +2,17 @@
 //!
 //! `executor`, `process`, `network` and `store` replace the outside world. `cluster` starts nodes in it,
 //! `workload` records a `history` of client requests while `faults` or `scenarios` act, and `check` tests that
-//! history against the promises. Invariant: a run is a function of its seed.
+//! history against the promises. `load` runs an incident on machines of limited
+//! `capacity` instead. Invariant: a run is a function of its seed.
 
+mod capacity;
 mod catalog_workload;
 mod check;
 mod cluster;
 mod executor;
 mod faults;
 mod history;
+pub mod load;
 mod network;
 mod process;
 mod run;

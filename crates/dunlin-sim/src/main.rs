@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use dunlin_sim::load::{LoadOptions, run_load};
 use dunlin_sim::{Report, Scenario, format_log_prefix, run_seed};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
@@ -17,8 +18,10 @@ const MAX_PRINTED_VIOLATION_COUNT: usize = 3;
 /// Runs Dunlin clusters under seeded simulation and checks every promise. Exits with 1 if one is broken.
 #[derive(Parser)]
 struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The first seed.
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, global = true, default_value_t = 0)]
     seed: u64,
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
@@ -36,11 +39,17 @@ struct Arguments {
     #[arg(long)]
     check_replay: bool,
     /// A log filter: `info` shows faults and node events, `debug` adds requests, `trace` adds store requests.
-    #[arg(long, value_name = "FILTER")]
+    #[arg(long, global = true, value_name = "FILTER")]
     log: Option<String>,
     /// Prints the totals of faults, requests and node counters.
     #[arg(long)]
     counts: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Runs an incident on machines of limited CPU and bandwidth, and reports latencies and counts.
+    Load(LoadOptions),
 }
 
 #[derive(Default)]
@@ -86,6 +95,11 @@ fn main() -> ExitCode {
             .with_target(false)
             .with_ansi(false)
             .init();
+    }
+    if let Some(Command::Load(options)) = arguments.command {
+        let report = run_load(arguments.seed, options);
+        println!("{report}");
+        return if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     }
     let (start_time, started_count, totals) =
         (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));

@@ -1,4 +1,4 @@
-//! TCP between simulated machines, with latency, partitions and resets.
+//! TCP between simulated machines, with latency, bandwidth, partitions and resets.
 //!
 //! Invariant: a stream delivers a prefix of what was written, in order. A blocked link reports nothing, and
 //! delivers what it held back once it is restored.
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
+use crate::capacity::FLOW_WINDOW_BYTES;
 use crate::executor::Executor;
 use crate::process::Process;
 
@@ -37,6 +38,8 @@ struct NetworkState {
     blocked_tasks: Vec<Waker>,
     pipes: Vec<Weak<Mutex<Pipe>>>,
     extra_latency_seconds: f64,
+    /// The share of packets that take up to 50 ms.
+    late_packet_probability: f64,
 }
 
 /// One direction of a connection.
@@ -49,8 +52,9 @@ struct Pipe {
 }
 
 impl Network {
-    pub fn new(executor: &Executor) -> Self {
-        Self { executor: executor.clone(), state: Arc::default() }
+    pub fn new(executor: &Executor, late_packet_probability: f64) -> Self {
+        let state = NetworkState { late_packet_probability, ..NetworkState::default() };
+        Self { executor: executor.clone(), state: Arc::new(Mutex::new(state)) }
     }
 
     pub fn create_transport(&self, process: &Arc<Process>) -> Arc<dyn Transport> {
@@ -84,8 +88,9 @@ impl Network {
     }
 
     fn draw_latency(&self) -> Duration {
-        let max_seconds = if self.executor.draw_bool(0.005) { 0.05 } else { 0.001 };
-        self.executor.draw_duration(0.000_1..max_seconds + self.state.lock().extra_latency_seconds)
+        let state = self.state.lock();
+        let max_seconds = if self.executor.draw_bool(state.late_packet_probability) { 0.05 } else { 0.001 };
+        self.executor.draw_duration(0.000_1..max_seconds + state.extra_latency_seconds)
     }
 
     fn poll_link(&self, link: Link, context: &Context<'_>) -> Poll<()> {
@@ -101,7 +106,10 @@ impl Network {
         let pipe =
             Arc::new(Mutex::new(Pipe { link, packets: VecDeque::new(), reader: None, is_reset: false }));
         let pipes = &mut self.state.lock().pipes;
-        pipes.retain(|pipe| pipe.strong_count() > 0);
+        if pipes.len() == pipes.capacity() {
+            pipes.retain(|pipe| pipe.strong_count() > 0);
+            pipes.reserve(pipes.len());
+        }
         pipes.push(Arc::downgrade(&pipe));
         pipe
     }
@@ -129,12 +137,21 @@ impl Transport for ProcessTransport {
         let [outbound, inbound] = links.map(|link| network.create_pipe(link));
         let remote = Stream {
             network: network.clone(),
-            process: peer,
+            process: peer.clone(),
+            peer: self.process.clone(),
+            writable_time: Duration::ZERO,
             inbound: outbound.clone(),
             outbound: inbound.clone(),
         };
         accept_queue.send(remote).map_err(|_| io::ErrorKind::ConnectionRefused)?;
-        Ok(Box::new(Stream { network: network.clone(), process: self.process.clone(), inbound, outbound }))
+        Ok(Box::new(Stream {
+            network: network.clone(),
+            process: self.process.clone(),
+            peer,
+            writable_time: Duration::ZERO,
+            inbound,
+            outbound,
+        }))
     }
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
@@ -161,13 +178,17 @@ impl Listener for ProcessListener {
 struct Stream {
     network: Network,
     process: Arc<Process>,
+    peer: Arc<Process>,
+    /// When the bytes written so far have passed the links of both machines.
+    writable_time: Duration,
     inbound: Arc<Mutex<Pipe>>,
     outbound: Arc<Mutex<Pipe>>,
 }
 
 impl Stream {
     fn send_packet(&self, bytes: Bytes) {
-        let arrival_time = self.network.executor.get_time() + self.network.draw_latency();
+        let arrival_time =
+            self.network.executor.get_time().max(self.writable_time) + self.network.draw_latency();
         let mut pipe = self.outbound.lock();
         pipe.packets.push_back((arrival_time, bytes));
         if let Some(reader) = pipe.reader.take() {
@@ -212,14 +233,25 @@ impl AsyncRead for Stream {
 }
 
 impl AsyncWrite for Stream {
-    fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         let executor = &self.network.executor;
+        if executor.get_time() < self.writable_time {
+            executor.schedule_wake(self.writable_time, context.waker().clone());
+            return Poll::Pending;
+        }
+        let bytes = &bytes[..bytes.len().min(FLOW_WINDOW_BYTES)];
         let length = if bytes.len() > 1 && executor.draw_bool(0.02) {
             executor.draw_index(1..bytes.len())
         } else {
             bytes.len()
         };
         if length > 0 {
+            let send_time = self.process.transfer_bytes(&self.process.outbound, length);
+            self.writable_time = send_time.max(self.peer.transfer_bytes(&self.peer.inbound, length));
             self.send_packet(Bytes::copy_from_slice(&bytes[..length]));
         }
         Poll::Ready(Ok(length))

@@ -13,6 +13,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::capacity::{BACKGROUND_JOB_COST, Capacity, FOREGROUND_JOB_COST, LinkQueue};
 use crate::executor::{Executor, ProcessId};
 
 /// The wall time at which every run starts: 2027-01-01T00:00:00Z.
@@ -66,6 +67,10 @@ pub struct Process {
     pub machine: usize,
     pub role: Role,
     pub faults: Mutex<ProcessFaults>,
+    pub outbound: LinkQueue,
+    pub inbound: LinkQueue,
+    /// `None` is unlimited.
+    capacity: Option<Capacity>,
     /// Monotonic seconds per true second.
     clock_rate: f64,
     monotonic_origin: Duration,
@@ -79,17 +84,26 @@ impl Process {
         machine: usize,
         role: Role,
         max_drift: f64,
+        capacity: Option<Capacity>,
         breakpoints: &Breakpoints,
     ) -> Arc<Self> {
+        let (id, mut core_count) = (executor.create_process(), executor.choose_value([1, 2, 4]));
+        if let Some(capacity) = capacity {
+            core_count = if role == Role::Searcher { 1 } else { 2 };
+            executor.limit_cpu(id, executor.draw_f64(capacity.min_cpu_speed..1.0), core_count as u32);
+        }
         Arc::new(Self {
             executor: executor.clone(),
-            id: executor.create_process(),
+            id,
+            outbound: LinkQueue::default(),
+            inbound: LinkQueue::default(),
+            capacity,
             machine,
             role,
             faults: Mutex::default(),
             clock_rate: 1.0 + max_drift * executor.choose_value([-1.0, -0.3, 0.0, 0.3, 1.0]),
             monotonic_origin: executor.draw_duration(86_400.0..200_000.0),
-            core_count: executor.choose_value([1, 2, 4]),
+            core_count,
             breakpoints: breakpoints.clone(),
         })
     }
@@ -106,6 +120,15 @@ impl Process {
             self.executor.pause_process(self.id);
             self.executor.sleep(Duration::ZERO).await;
         }
+    }
+
+    /// Charges one message to the CPU and to `link`, and returns the time at which it has passed the link.
+    pub fn transfer_bytes(&self, link: &LinkQueue, byte_count: usize) -> Duration {
+        let now = self.executor.get_time();
+        self.capacity.map_or(now, |capacity| {
+            self.executor.charge_cpu(self.id, capacity.compute_transfer_cost(byte_count));
+            link.enqueue_bytes(now, byte_count, capacity.megabytes_per_second * 1e6)
+        })
     }
 
     /// Mostly short, with a tail of up to `max_seconds`.
@@ -158,8 +181,13 @@ impl Host for ProcessHost {
             if priority == CpuPriority::Background {
                 process.reach_step(Step::BackgroundJob).await;
             }
-            let max_seconds = if priority == CpuPriority::Background { 3.0 } else { 0.2 };
-            process.executor.sleep(process.draw_work_duration(max_seconds)).await;
+            let (cost, max_seconds) = match priority {
+                CpuPriority::Background => (BACKGROUND_JOB_COST, 3.0),
+                CpuPriority::Foreground => (FOREGROUND_JOB_COST, 0.2),
+            };
+            process.executor.charge_cpu(process.id, cost);
+            let duration = process.capacity.map_or_else(|| process.draw_work_duration(max_seconds), |_| cost);
+            process.executor.sleep(duration).await;
             job();
         }));
     }
@@ -169,7 +197,7 @@ impl Host for ProcessHost {
     }
 
     fn get_cpu_time(&self) -> Duration {
-        Duration::ZERO
+        self.0.executor.get_cpu_time(self.0.id)
     }
 }
 

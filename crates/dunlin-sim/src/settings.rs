@@ -9,6 +9,7 @@ use dunlin_indexer::IndexerConfig;
 use dunlin_searcher::{FillPolicy, SearcherConfig};
 use dunlin_store::LatencyProfile;
 
+use crate::capacity::Capacity;
 use crate::executor::Executor;
 
 /// Keeps any two monotonic clocks within the 10% that the leases assume.
@@ -27,6 +28,8 @@ pub struct Settings {
     /// Whether a pause may also stop a monotonic clock. That breaks the assumption of the ownership lease, so
     /// only the promises that need no clock are checked.
     pub has_stopping_clocks: bool,
+    /// Of every machine. `None` is unlimited.
+    pub capacity: Option<Capacity>,
     pub store_latency: LatencyProfile,
     pub list_page_length: usize,
     /// Of the index whose rows expire during the run.
@@ -56,6 +59,7 @@ impl Settings {
             is_shuffled: true,
             max_clock_drift: 0.0,
             has_stopping_clocks: false,
+            capacity: None,
             store_latency: LatencyProfile::CLOUD,
             list_page_length: dunlin_store::MAX_KEYS_PER_REQUEST,
             retention: Duration::from_secs(30),
@@ -125,6 +129,7 @@ impl Settings {
             is_shuffled: random.draw_bool(0.7),
             max_clock_drift: random.choose_value([0.0, MAX_CLOCK_DRIFT]),
             has_stopping_clocks: random.draw_bool(0.1),
+            capacity: None,
             store_latency: if is_fast_store { fast_store } else { LatencyProfile::CLOUD },
             // Short pages on a slow store would make every listing take many seconds.
             list_page_length: random.choose_value(if is_fast_store {

@@ -17,11 +17,13 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::capacity::{FLOW_WINDOW_BYTES, LinkQueue};
 use crate::executor::Executor;
 use crate::process::{Process, Step};
 
 /// The longest time by which an undecided request takes effect late.
 pub const MAX_LATE_EFFECT_SECONDS: f64 = 20.0;
+const SLOW_PREFIX_DELAY: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Default)]
 pub struct StoreFaults {
@@ -33,6 +35,8 @@ pub struct StoreFaults {
     pub outage_count: usize,
     /// Requests are held until this time.
     pub stall_end_time: Duration,
+    /// The rate at which the store takes the bodies of all PUTs together.
+    pub inbound_bytes_per_second: Option<f64>,
 }
 
 /// What the checkers know of the store's past.
@@ -56,6 +60,9 @@ pub struct SimulatedStore {
     page_length: usize,
     pub faults: Mutex<StoreFaults>,
     pub log: Mutex<StoreLog>,
+    pub inbound: LinkQueue,
+    /// Each with the time until which it is slow.
+    slow_prefixes: Mutex<Vec<(String, Duration)>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -98,7 +105,21 @@ impl SimulatedStore {
             page_length,
             faults: Mutex::default(),
             log: Mutex::default(),
+            inbound: LinkQueue::default(),
+            slow_prefixes: Mutex::default(),
         })
+    }
+
+    /// Holds each request for a key under `prefix` for `SLOW_PREFIX_DELAY`, or until `duration` has passed.
+    pub fn add_slow_prefix(&self, prefix: String, duration: Duration) {
+        tracing::info!("{prefix} is slow for {duration:?}");
+        self.slow_prefixes.lock().push((prefix, self.executor.get_time() + duration));
+    }
+
+    fn get_prefix_delay(&self, key: &str) -> Duration {
+        let prefixes = self.slow_prefixes.lock();
+        let end_times = prefixes.iter().filter(|(prefix, _)| key.starts_with(prefix)).map(|(_, time)| *time);
+        end_times.max().unwrap_or_default().saturating_sub(self.executor.get_time()).min(SLOW_PREFIX_DELAY)
     }
 
     pub fn create_backend(self: &Arc<Self>, process: &Arc<Process>) -> Arc<dyn StoreBackend> {
@@ -163,6 +184,23 @@ impl ProcessBackend {
         }
     }
 
+    /// Returns once a body of `byte_count` bytes has passed the links on its way.
+    async fn transfer_body(&self, byte_count: usize, is_upload: bool) {
+        let Self { store, process } = self;
+        for offset in (0..byte_count.max(1)).step_by(FLOW_WINDOW_BYTES) {
+            let (now, length) = (store.executor.get_time(), (byte_count - offset).min(FLOW_WINDOW_BYTES));
+            let mut end_time =
+                process.transfer_bytes(if is_upload { &process.outbound } else { &process.inbound }, length);
+            if is_upload {
+                let rate = store.faults.lock().inbound_bytes_per_second.unwrap_or(f64::INFINITY);
+                end_time = end_time.max(store.inbound.enqueue_bytes(now, length, rate));
+            }
+            if end_time > now {
+                store.executor.sleep(end_time - now).await;
+            }
+        }
+    }
+
     /// `apply` is told whether its caller will learn the outcome.
     async fn send_request<T: Send + 'static>(
         &self,
@@ -179,6 +217,7 @@ impl ProcessBackend {
         }
         let (mut delay_before, mut delay_after) = store.latency.draw_delays(|| executor.draw_f64(0.0..1.0));
         delay_before += store.faults.lock().stall_end_time.saturating_sub(executor.get_time());
+        delay_before += store.get_prefix_delay(description.1);
         let early_failure = executor.sleep(delay_before + delay_after);
         match fate {
             Fate::Refused(error) => return early_failure.map(|()| Err(error)).await,
@@ -219,24 +258,27 @@ impl StoreBackend for ProcessBackend {
             self.process.reach_step(Step::SearcherRead).await;
         }
         let owned_key = key.to_owned();
-        self.send_request(("GET", key), false, move |store, _| {
-            let mut result = complete_request(store.objects.get_object(&owned_key, range));
-            let is_corrupted = !owned_key.starts_with("meta/")
-                && store.executor.draw_bool(store.faults.lock().corruption_probability);
-            if let Some(object) =
-                result.as_mut().ok().filter(|object| is_corrupted && !object.bytes.is_empty())
-            {
-                let mut bytes = object.bytes.to_vec();
-                bytes[store.executor.draw_index(0..object.bytes.len())] ^=
-                    1 << store.executor.draw_index(0..8);
-                object.bytes = bytes.into();
-                store.log.lock().corrupted_read_count += 1;
-            }
-            store.log.lock().deleted_object_read_count +=
-                u64::from(is_data && result == Err(BackendError::NotFound));
-            result
-        })
-        .await
+        let result = self
+            .send_request(("GET", key), false, move |store, _| {
+                let mut result = complete_request(store.objects.get_object(&owned_key, range));
+                let is_corrupted = !owned_key.starts_with("meta/")
+                    && store.executor.draw_bool(store.faults.lock().corruption_probability);
+                if let Some(object) =
+                    result.as_mut().ok().filter(|object| is_corrupted && !object.bytes.is_empty())
+                {
+                    let mut bytes = object.bytes.to_vec();
+                    bytes[store.executor.draw_index(0..object.bytes.len())] ^=
+                        1 << store.executor.draw_index(0..8);
+                    object.bytes = bytes.into();
+                    store.log.lock().corrupted_read_count += 1;
+                }
+                store.log.lock().deleted_object_read_count +=
+                    u64::from(is_data && result == Err(BackendError::NotFound));
+                result
+            })
+            .await;
+        self.transfer_body(result.as_ref().map_or(0, |object| object.bytes.len()), false).await;
+        result
     }
 
     async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
@@ -247,6 +289,7 @@ impl StoreBackend for ProcessBackend {
             Some(ParsedKey::Data { .. }) => self.process.reach_step(Step::DataPut).await,
             _ => {}
         }
+        self.transfer_body(body.iter().map(Bytes::len).sum(), true).await;
         let (owned_key, is_conditional) = (key.to_owned(), condition != PutCondition::None);
         let apply = move |store: &SimulatedStore, _| {
             complete_request(store.objects.put_object(&owned_key, body, condition))

@@ -36,7 +36,7 @@ pub struct Workload {
     pub is_stopped: AtomicBool,
 }
 
-fn create_target(expression: &str) -> SearchTarget {
+pub fn create_target(expression: &str) -> SearchTarget {
     let options = ResolveOptions {
         ignore_unavailable: expression.starts_with(TEMPORARY_PREFIX),
         ..ResolveOptions::default()

@@ -1,0 +1,63 @@
+//! The bandwidth and CPU speed of a simulated machine, which make work queue.
+//!
+//! The costs are those measured on small virtual machines (`journal/load-simulation.md`). CPU time is charged for
+//! task polls, pool jobs, messages and bytes. The rows that a search scans cost nothing.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+/// A flow has at most this many bytes in a link's queue, so concurrent flows share the link, as under TCP.
+pub const FLOW_WINDOW_BYTES: usize = 128 << 10;
+pub const POLL_COST: Duration = Duration::from_micros(10);
+pub const FOREGROUND_JOB_COST: Duration = Duration::from_micros(500);
+pub const BACKGROUND_JOB_COST: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Capacity {
+    /// Of each machine, in each direction.
+    #[arg(long, default_value_t = 125.0)]
+    pub megabytes_per_second: f64,
+    /// The CPU time to send a message, and again to receive it.
+    #[arg(long, default_value_t = 100.0)]
+    pub message_cost_micros: f64,
+    /// The same for each byte.
+    #[arg(long, default_value_t = 20.0)]
+    pub byte_cost_nanos: f64,
+    /// The slowest machine's CPU speed, relative to the fastest one's. Each machine draws its own.
+    #[arg(long, default_value_t = 0.75)]
+    pub min_cpu_speed: f64,
+}
+
+impl Capacity {
+    pub(crate) fn compute_transfer_cost(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(
+            self.message_cost_micros / 1e6 + self.byte_cost_nanos * byte_count as f64 / 1e9,
+        )
+    }
+}
+
+/// One direction of a network interface. It sends in order of arrival.
+#[derive(Default)]
+pub struct LinkQueue(Mutex<LinkState>);
+
+#[derive(Default)]
+struct LinkState {
+    idle_time: Duration,
+    byte_count: u64,
+}
+
+impl LinkQueue {
+    /// Returns the time at which the last of `byte_count` bytes has passed.
+    pub fn enqueue_bytes(&self, now: Duration, byte_count: usize, bytes_per_second: f64) -> Duration {
+        let state = &mut *self.0.lock();
+        state.byte_count += byte_count as u64;
+        state.idle_time =
+            state.idle_time.max(now) + Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
+        state.idle_time
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.0.lock().byte_count
+    }
+}

@@ -1,0 +1,113 @@
+//! The size, timeline and disturbance of a load run. The defaults are the node counts of the `tenth` profile.
+
+use std::time::Duration;
+
+use crate::capacity::Capacity;
+use crate::settings::Settings;
+
+const DESIGN_LINES_PER_INDEXER_SECOND: f64 = 33_333.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Disturbance {
+    /// One indexer in 20 and one searcher in 20 run for 100 ms of every 500 ms. No client connects to them.
+    SlowNodes,
+    /// Every indexer runs for 100 ms of every 500 ms.
+    AllIndexersSlow,
+    /// One data prefix answers after 20 s.
+    SlowDataPrefix,
+    /// One log prefix answers after 20 s.
+    SlowLogPrefix,
+    /// The whole store stalls for 1 s every 30 s.
+    Stalls,
+    /// For 30 s, the store takes half the bytes that were sent before.
+    NarrowStore,
+    /// An indexer is killed, and returns after 30 s.
+    IndexerKilled,
+    /// A searcher is paused for 30 s. No client connects to it.
+    SearcherPaused,
+}
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct LoadOptions {
+    #[arg(long, default_value_t = 6)]
+    pub indexers: usize,
+    /// Before and after the surge.
+    #[arg(long, default_value_t = 20)]
+    pub searchers: usize,
+    /// Multiplies the searchers and the search rate on the plateau.
+    #[arg(long, default_value_t = 7.5)]
+    pub surge_factor: f64,
+    /// Each has one index. Their rates are Zipf with exponent 1.
+    #[arg(long, default_value_t = 400)]
+    pub services: usize,
+    /// The indexers' byte limits shrink with it, so they fill as fast as at 33,000 lines/s per indexer.
+    #[arg(long, default_value_t = 4_000.0)]
+    pub line_rate: f64,
+    #[arg(long, default_value_t = 100.0)]
+    pub bulk_rate: f64,
+    /// Before and after the surge.
+    #[arg(long, default_value_t = 400.0)]
+    pub search_rate: f64,
+    /// Multiplies the phases: 60 s normal, 120 s of ramp, 180 s of plateau and 60 s of scale-in.
+    #[arg(long, default_value_t = 0.2)]
+    pub time_scale: f64,
+    /// Begins with the plateau, and ends with it at the latest.
+    #[arg(long, value_enum)]
+    pub disturbance: Option<Disturbance>,
+    #[arg(long, default_value_t = 64)]
+    pub memory_cache_mb: u64,
+    #[command(flatten)]
+    pub capacity: Capacity,
+}
+
+/// Times from the start of the load.
+#[derive(Clone, Copy)]
+pub struct Timeline {
+    pub ramp_start: Duration,
+    pub plateau_start: Duration,
+    pub plateau_end: Duration,
+    pub end: Duration,
+}
+
+impl Timeline {
+    /// The time over which the load and the added searchers leave.
+    pub fn get_decline_duration(&self) -> Duration {
+        (self.end - self.plateau_end).mul_f64(0.8)
+    }
+
+    /// 0 at normal load, and 1 on the plateau.
+    pub fn get_intensity(&self, elapsed: Duration) -> f64 {
+        let rise =
+            elapsed.saturating_sub(self.ramp_start).div_duration_f64(self.plateau_start - self.ramp_start);
+        let decline = elapsed.saturating_sub(self.plateau_end).div_duration_f64(self.get_decline_duration());
+        rise.min(1.0 - decline).max(0.0)
+    }
+}
+
+impl LoadOptions {
+    pub(super) fn create_timeline(&self) -> Timeline {
+        let [ramp_start, plateau_start, plateau_end, end] =
+            [60.0, 180.0, 360.0, 420.0].map(|seconds| Duration::from_secs_f64(seconds * self.time_scale));
+        Timeline { ramp_start, plateau_start, plateau_end, end }
+    }
+
+    /// Production's defaults, apart from the caches and the byte limits that follow `line_rate`.
+    pub(super) fn create_settings(&self) -> Settings {
+        let mut settings = Settings {
+            capacity: Some(self.capacity),
+            coordinator: Default::default(),
+            indexer: Default::default(),
+            searcher: Default::default(),
+            cache: dunlin_cache::CacheConfig { memory_bytes: self.memory_cache_mb << 20, disk_bytes: 0 },
+            ..Settings::create_standard()
+        };
+        let divisor =
+            (DESIGN_LINES_PER_INDEXER_SECOND * self.indexers as f64 / self.line_rate).max(1.0) as usize;
+        let indexer = &mut settings.indexer;
+        indexer.hot_index_bytes_per_second /= divisor as u64;
+        indexer.commit_bytes /= divisor;
+        indexer.max_uncommitted_bytes /= divisor;
+        indexer.max_unconfirmed_bytes /= divisor;
+        settings
+    }
+}
