@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::matches_wildcard;
+use crate::PathRule;
 
 /// The top-level key that holds a row's timestamp.
 pub const TIMESTAMP_FIELD: &str = "@timestamp";
@@ -66,7 +66,7 @@ pub struct FieldMapping {
     /// For a multi-field or a field alias, the path whose values it reads.
     pub source_path: Option<String>,
     /// An option that Dunlin lacks and that would change results, such as `analyzer: english`. A search
-    /// that names the field is refused.
+    /// that reads the field is refused.
     pub unsupported_option: Option<String>,
 }
 
@@ -88,21 +88,8 @@ impl FieldMapping {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mapping {
     pub fields: BTreeMap<String, FieldMapping>,
-    /// The first one that selects an undeclared path decides how its strings are searched.
-    pub string_templates: Vec<StringTemplate>,
-}
-
-/// A dynamic template that applies to strings. An empty list of patterns sets no condition.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct StringTemplate {
-    pub name: String,
-    /// Patterns for the last part of a path.
-    pub names: Vec<String>,
-    pub excluded_names: Vec<String>,
-    pub paths: Vec<String>,
-    pub excluded_paths: Vec<String>,
-    /// The strings are keywords, not text.
-    pub is_keyword: bool,
+    /// What applies to paths by pattern. Of the dynamic templates, the first that selects a path decides.
+    pub rules: Vec<PathRule>,
 }
 
 impl Mapping {
@@ -113,31 +100,6 @@ impl Mapping {
         let is_iso_format = |name: &str| name.trim_end_matches("_nanos").ends_with("date_optional_time");
         Some(format)
             .filter(|format| !format.trim_end_matches("||epoch_millis").split("||").all(is_iso_format))
-    }
-
-    /// Whether a dynamic template makes the strings at the undeclared `path` keywords.
-    pub fn has_keyword_strings(&self, path: &str) -> bool {
-        let name = path.rsplit('.').next().unwrap_or(path);
-        let is_selected = |text, included: &[String], excluded: &[String]| {
-            let matches_any =
-                |patterns: &[String]| patterns.iter().any(|pattern| matches_wildcard(pattern, text));
-            (included.is_empty() || matches_any(included)) && !matches_any(excluded)
-        };
-        let template = self.string_templates.iter().find(|template| {
-            is_selected(name, &template.names, &template.excluded_names)
-                && is_selected(path, &template.paths, &template.excluded_paths)
-        });
-        template.is_some_and(|template| template.is_keyword)
-    }
-
-    /// Each of `other`'s templates replaces the one of the same name, or else comes last.
-    pub fn merge_string_templates(&mut self, other: &Self) {
-        for template in &other.string_templates {
-            match self.string_templates.iter_mut().find(|earlier| earlier.name == template.name) {
-                Some(earlier) => earlier.clone_from(template),
-                None => self.string_templates.push(template.clone()),
-            }
-        }
     }
 
     /// Whether the strings at `path` can be searched as text, directly or through a multi-field.

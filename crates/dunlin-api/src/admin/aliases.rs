@@ -23,7 +23,11 @@ struct RequestedAction {
 }
 
 pub(super) fn take_definition(object: &mut ObjectReader) -> Result<AliasDefinition> {
-    object.ignore_keys(&["routing", "index_routing", "search_routing"]);
+    for key in ["routing", "index_routing", "search_routing"] {
+        if let Some(node) = object.take_node(key) {
+            return Err(node.create_unsupported_error(format_args!("[{key}] in an alias")));
+        }
+    }
     object.refuse_enabled(&["is_hidden"])?;
     let filter = object.take_node("filter").map(serialize_node);
     filter.as_ref().map(|filter| dunlin_dsl::parse_query(filter, 0)).transpose()?;

@@ -1,13 +1,13 @@
 //! Creating, describing, refreshing and deleting indexes.
 
 use dunlin_catalog::{IndexDefinition, IndexDescription, ResolveOptions};
-use dunlin_core::{IndexUuid, Result, format_error};
+use dunlin_core::{IndexUuid, Mapping, Result, format_error};
 use dunlin_dsl::json::{Node, ObjectReader};
 use serde_json::{Value, json};
 
-use super::{aliases, serialize_node, settings};
+use super::{aliases, parse_stored_json, serialize_node, settings};
 use crate::index_names::evaluate_expression;
-use crate::read::fields::describe_listed_indexes;
+use crate::read::fields::{ListedIndex, describe_listed_indexes, list_fields};
 use crate::transport::request::read_resolve_options;
 use crate::transport::{Reply, Request};
 
@@ -82,11 +82,50 @@ pub(crate) async fn serve_description(request: &Request<'_>) -> Result<Reply> {
     .await
 }
 
+/// In Elasticsearch, a new `dynamic` or dynamic template leaves existing fields unchanged. Here it would change them.
+fn check_stored_fields(index: &ListedIndex, addition: &Mapping) -> Result<()> {
+    let current = &*index.description.metadata.mapping;
+    let mut updated = current.clone();
+    updated.merge_rules(addition);
+    let is_changed = |path: &&String| {
+        let is_declared = current.fields.contains_key(*path) || addition.fields.contains_key(*path);
+        let [before, after] = [current, &updated].map(|mapping| {
+            let template =
+                (!is_declared).then(|| (mapping.find_field(path), mapping.has_keyword_strings(path)));
+            mapping.find_excluding_option(path, is_declared).is_none().then_some(template)
+        });
+        *path != dunlin_core::TIMESTAMP_FIELD && before.is_some() && before != after
+    };
+    index.stored_fields.keys().find(is_changed).map_or(Ok(()), |path| {
+        Err(format_error!(
+            Unsupported,
+            "[dynamic], [dynamic_templates], [enabled] or [nested] would change the existing field [{path}]; declare that field in the same request"
+        ))
+    })
+}
+
 pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply> {
-    let source = request.require_body()?;
+    let mut source = request.require_body()?.to_vec();
     let mapping = dunlin_dsl::parse_mapping(&source)?;
-    let indexes = list_uuids(&request.describe_indexes().await?);
-    request.get_catalog()?.update_mapping(indexes, mapping, source.to_vec().into()).await?;
+    let indexes = request.describe_indexes().await?;
+    // A mapping that an index already has is parsed again, which applies the options that release 0.1.0 ignored.
+    let value = parse_stored_json(&source).ok();
+    let find_equal_source = |index: &IndexDescription| {
+        index
+            .mapping_sources
+            .iter()
+            .find(|stored| value.is_some() && parse_stored_json(stored).ok() == value)
+            .cloned()
+    };
+    source = indexes.first().and_then(find_equal_source).map_or(source, Vec::from);
+    if !mapping.rules.is_empty() {
+        for index in Box::pin(list_fields(request, &dunlin_query::Query::MatchAll)).await? {
+            if find_equal_source(&index.description).is_none() {
+                check_stored_fields(&index, &mapping)?;
+            }
+        }
+    }
+    request.get_catalog()?.update_mapping(list_uuids(&indexes), mapping, source.into()).await?;
     Ok(Reply::create_acknowledgement())
 }
 

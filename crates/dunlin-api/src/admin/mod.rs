@@ -4,6 +4,7 @@ pub(crate) mod aliases;
 pub(crate) mod data_streams;
 pub(crate) mod indexes;
 pub(crate) mod lifecycle;
+mod routing;
 pub(crate) mod settings;
 pub(crate) mod templates;
 

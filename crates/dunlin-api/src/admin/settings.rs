@@ -21,6 +21,20 @@ const INERT_SETTINGS: &str = "analysis analyze auto_expand_replicas blocks codec
     queries query refresh_interval replication requests routing routing_partition_size search shard similarity \
     soft_deletes sort store translog unassigned write";
 
+/// Of `mapping.*`: Dunlin has its own limits, and always stores a malformed value.
+const INERT_MAPPING_SUFFIXES: [&str; 4] =
+    [".limit", ".ignore_malformed", ".ignore_dynamic_beyond_limit", ".synthetic_source_keep"];
+
+/// These definitions apply to fields that do not name them. A search on a field that names another is refused.
+const DEFAULT_DEFINITION_PREFIXES: [&str; 6] = [
+    "analysis.analyzer.default.",
+    "analysis.analyzer.default_search.",
+    "analysis.analyzer.default_search_quoted.",
+    "analysis.analyzer.standard.",
+    "analysis.normalizer.default.",
+    "similarity.default.",
+];
+
 pub(super) fn read_settings(root: Node) -> Result<IndexSettings> {
     let mut settings = IndexSettings::default();
     read_members(root, "", &mut settings)?;
@@ -51,9 +65,14 @@ fn read_setting(name: &str, node: Node, settings: &mut IndexSettings) -> Result<
         ("default_pipeline" | "final_pipeline", value) => value != "_none",
         ("blocks", value) => value != "false",
         ("mode", value) => !matches!(value, "standard" | "logsdb"),
-        _ => ["analysis.analyzer.default.", "analysis.analyzer.default_search.", "similarity.default."]
-            .iter()
-            .any(|prefix| name.starts_with(prefix)),
+        ("mapping", value) if name == "mapping.coerce" => value != "true",
+        ("mapping", value) if name == "mapping.source.mode" => value.eq_ignore_ascii_case("disabled"),
+        ("mapping", _) => !INERT_MAPPING_SUFFIXES.iter().any(|suffix| name.ends_with(suffix)),
+        ("query", value) => !matches!(
+            (name, value),
+            ("query.default_field", _) | ("query.parse.allow_unmapped_fields", "true")
+        ),
+        _ => DEFAULT_DEFINITION_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
     };
     match name {
         "number_of_shards" => settings.home_shard_count = Some(node.read_integer()?),

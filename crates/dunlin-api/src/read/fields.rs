@@ -22,7 +22,7 @@ const MAPPING_CACHE_BYTES: u64 = 8 << 20;
 
 pub(crate) struct ListedIndex {
     pub description: IndexDescription,
-    stored_fields: BTreeMap<String, ValueKinds>,
+    pub stored_fields: BTreeMap<String, ValueKinds>,
 }
 
 impl ListedIndex {
@@ -98,7 +98,7 @@ async fn list_index(
 }
 
 /// The path's indexes with their fields. An index in which `filter` matches nothing is left out.
-async fn list_fields(request: &Request<'_>, filter: &Query) -> Result<Vec<ListedIndex>> {
+pub(crate) async fn list_fields(request: &Request<'_>, filter: &Query) -> Result<Vec<ListedIndex>> {
     let descriptions = stream::iter(request.describe_indexes().await?);
     let listings =
         descriptions.map(|index| list_index(request, index, filter)).buffered(CONCURRENT_SEARCH_COUNT);

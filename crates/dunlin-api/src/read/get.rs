@@ -16,12 +16,13 @@ struct DocumentRequest {
     id: String,
     source_filter: SourceFilter,
     version: Option<u64>,
+    has_routing: bool,
 }
 
 impl DocumentRequest {
     /// The members of `object` override the URL.
     fn take_from(request: &Request, object: &mut ObjectReader) -> Result<Self> {
-        object.ignore_keys(&["_type", "routing", "version_type"]);
+        object.ignore_keys(&["_type", "version_type"]);
         let take_name = |object: &mut ObjectReader, key: &str, default: Option<&str>| {
             let name = object.take_value(key, Node::read_string)?.or(default.map(str::to_owned));
             name.ok_or_else(|| create_validation_error(format_args!("{} is missing", &key[1..])))
@@ -46,7 +47,9 @@ impl DocumentRequest {
             .find_parameter("version")
             .map(|text| Node::from_root(&Json::from_text(text)).read_integer());
         let source_filter = object.take_value("_source", read_source_filter)?;
+        let routing = object.take_value("routing", Node::read_text)?.or(request.find_parameter("routing"));
         Ok(Self {
+            has_routing: routing.is_some_and(|routing| !routing.is_empty()),
             index: take_name(object, "_index", request.index)?,
             id: take_name(object, "_id", request.name)?,
             source_filter: source_filter
@@ -81,7 +84,16 @@ async fn fetch_documents(
     let create_item = |document: &DocumentRequest| {
         Ok(GetItem { target: request.authorize_name(&document.index)?, id: document.id.clone() })
     };
-    let items: Vec<Result<GetItem>> = documents.iter().map(create_item).collect();
+    let mut items: Vec<Result<GetItem>> = documents.iter().map(create_item).collect();
+    let routed_documents = documents.iter().filter(|document| document.has_routing);
+    let refusals = request
+        .list_routing_refusals(routed_documents.map(|document| document.index.clone()).collect())
+        .await?;
+    for (item, document) in items.iter_mut().zip(documents) {
+        if let Some(error) = refusals.get(&document.index).filter(|_| document.has_routing) {
+            *item = Err(error.clone());
+        }
+    }
     let router = &request.api.get_clients()?.router;
     let outcome = router.get_documents(&items.iter().flatten().cloned().collect::<Vec<_>>()).await;
     request.session.record_read(&outcome.session);

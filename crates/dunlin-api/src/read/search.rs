@@ -27,6 +27,9 @@ impl Request<'_> {
         expression: &str,
         parameters: &Parameters,
     ) -> Result<SearchTarget> {
+        if parameters.iter().any(|(name, value)| name == "routing" && !value.is_empty()) {
+            self.check_routing(expression).await?;
+        }
         let (text, options) =
             self.authorize_expression(expression, read_resolve_options(parameters)?).await?;
         Ok(SearchTarget::Expression(IndexExpression {

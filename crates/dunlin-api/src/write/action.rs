@@ -19,7 +19,8 @@ use crate::transport::Request;
 use crate::transport::response::create_validation_error;
 
 /// These URL parameters mean the same as the members of an action line.
-const MEMBER_PARAMETERS: [&str; 8] = [
+const MEMBER_PARAMETERS: [&str; 9] = [
+    "routing",
     "if_seq_no",
     "if_primary_term",
     "version",
@@ -62,6 +63,7 @@ pub(crate) struct Action<'a> {
     pub index: Option<Cow<'a, str>>,
     pub id: Option<String>,
     pub condition: WriteCondition,
+    pub has_routing: bool,
     pub requires_alias: bool,
     pub requires_data_stream: bool,
     /// For an update: what to return of the resulting document.
@@ -112,6 +114,7 @@ impl<'a> Action<'a> {
                 (Peek::Null, _) => parser.known_null().ok()?,
                 (Peek::String, 0) => self.index = Some(borrow_string(text, parser.known_str().ok()?)),
                 (Peek::String, 1) => self.id = Some(parser.known_str().ok()?.to_owned()),
+                (Peek::String, 3) => self.has_routing = !parser.known_str().ok()?.is_empty(),
                 (Peek::String, _) => drop(parser.known_str().ok()?),
                 _ => return None,
             }
@@ -137,8 +140,13 @@ impl<'a> Action<'a> {
     fn take_members(&mut self, object: &mut ObjectReader) -> Result<()> {
         self.index = object.take_value("_index", Node::read_string)?.map(Cow::from).or(self.index.take());
         self.id = object.take_value("_id", Node::read_string)?.or(self.id.take());
-        // An id is unique in its index whatever its routing, and an owner applies an update atomically.
-        object.ignore_keys(&["_type", "routing", "_routing", "retry_on_conflict", "_retry_on_conflict"]);
+        for key in ["routing", "_routing"] {
+            self.has_routing = object
+                .take_value(key, Node::read_text)?
+                .map_or(self.has_routing, |routing| !routing.is_empty());
+        }
+        // An owner applies an update atomically.
+        object.ignore_keys(&["_type", "retry_on_conflict", "_retry_on_conflict"]);
         match object.take_value("op_type", Node::read_text)? {
             Some("create") if self.kind == ActionKind::Index => self.kind = ActionKind::Create,
             Some(name) if name != self.kind.get_name() => {

@@ -27,6 +27,8 @@ const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
 #[derive(Default)]
 pub(crate) struct WritePlan {
     now: Timestamp,
+    /// The ascending indexes of the items of `write` that have both an id and a routing value.
+    routed_items: Vec<usize>,
     write: BulkWrite,
     /// One per action. One that is not refused stands for the next item of `write`.
     actions: Vec<PlannedAction>,
@@ -108,7 +110,27 @@ impl WritePlan {
         let (item_action, source) = action.read_body(body)?;
         let target = self.find_target(action)?;
         let (condition, id) = (action.condition, action.id.take());
+        self.routed_items.extend((action.has_routing && id.is_some()).then_some(self.write.items.len()));
         self.write.items.push(WriteItem { target, action: item_action, condition, id, source });
+        Ok(())
+    }
+
+    /// Must run before any other item is removed.
+    async fn refuse_routed_items(&mut self, request: &Request<'_>) -> Result<()> {
+        let BulkWrite { items, targets, .. } = &mut self.write;
+        let names =
+            self.routed_items.iter().map(|&index| targets[items[index].target].name.clone()).collect();
+        let errors = request.list_routing_refusals(names).await?;
+        let mut actions = self.actions.iter_mut().filter(|action| action.refusal.is_none()).enumerate();
+        items.retain_mut(|item| {
+            let (Some((index, action)), name) = (actions.next(), &targets[item.target].name) else {
+                return false;
+            };
+            let error = errors.get(name).filter(|_| self.routed_items.binary_search(&index).is_ok()).cloned();
+            action.refusal =
+                error.map(|error| Box::new(Refusal { index: Some(name.clone()), id: item.id.take(), error }));
+            action.refusal.is_none()
+        });
         Ok(())
     }
 
@@ -141,6 +163,9 @@ impl WritePlan {
         let router = &request.api.get_clients()?.router;
         // Freed now, its keys are still in the CPU cache when the next request allocates its own.
         self.target_positions = Default::default();
+        if !self.routed_items.is_empty() {
+            Box::pin(self.refuse_routed_items(request)).await?;
+        }
         self.write.wait_until_visible = request.read_refresh()?;
         request.admit_write().await?;
         if !request.principal.is_cluster_admin() {

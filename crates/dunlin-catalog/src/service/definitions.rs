@@ -50,6 +50,13 @@ impl IndexSettings {
         }
     }
 
+    /// `index.query.default_field`, which is a JSON array or a comma-separated list. An empty list resets it.
+    pub(super) fn get_default_fields(&self) -> Option<Vec<String>> {
+        let text = self.other.get("query.default_field")?;
+        let names = text.split(',').map(str::trim).filter(|name| !name.is_empty());
+        Some(serde_json::from_str(text).unwrap_or_else(|_| names.map(str::to_owned).collect()))
+    }
+
     pub(super) fn merge_settings(&mut self, overrides: &Self) {
         self.home_shard_count = overrides.home_shard_count.or(self.home_shard_count);
         self.retention = overrides.retention.or(self.retention);
@@ -82,7 +89,10 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
             }
         }
         mapping.fields.extend(fields.clone());
-        mapping.merge_string_templates(&definition.mapping);
+        mapping.merge_rules(&definition.mapping);
+        if let Some(fields) = definition.settings.get_default_fields() {
+            mapping.set_default_fields(fields);
+        }
         mapping_sources.extend(Some(definition.mapping_source.clone()).filter(|source| !source.is_empty()));
     }
     Schema { mapping: Arc::new(mapping), mapping_sources }
@@ -91,7 +101,7 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
 /// The schema of an existing index after a mapping update. Refuses what its segments could not answer.
 pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes) -> Result<Schema> {
     let mut mapping = Mapping::clone(&schema.mapping);
-    mapping.merge_string_templates(addition);
+    mapping.merge_rules(addition);
     for (path, field) in &addition.fields {
         let Some(mut declared) = mapping.fields.insert(path.clone(), field.clone()) else { continue };
         // Version 0.1.0 stored these types without their precision, and a client may send its mapping again.
@@ -108,7 +118,11 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
                 "mapper [{path}] cannot be changed from type [{old_type}] to [{new_type}]"
             ));
         }
-        if (FieldMapping { ignore_above: field.ignore_above, ..declared }) != *field {
+        // Release 0.1.0 recorded fewer unsupported options, so the same JSON may now add one.
+        let unsupported_option =
+            field.unsupported_option.clone().filter(|_| schema.mapping_sources.contains(source));
+        let unsupported_option = unsupported_option.or(declared.unsupported_option.clone());
+        if (FieldMapping { ignore_above: field.ignore_above, unsupported_option, ..declared }) != *field {
             return Err(format_error!(
                 InvalidArgument,
                 "mapper [{path}] is already declared, and only its ignore_above can change"

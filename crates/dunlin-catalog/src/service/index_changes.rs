@@ -135,10 +135,10 @@ impl Transaction<'_> {
         definition: &IndexDefinition,
     ) -> Result<SchemaKey> {
         let cache = &mut self.working.composed_schemas;
-        let cache_key =
-            (definition.mapping.fields.is_empty() && definition.mapping_source.is_empty()).then(|| {
-                templates.iter().map(|template| (template.kind, template.name.clone())).collect::<Vec<_>>()
-            });
+        let cache_key = (definition.mapping.fields.is_empty()
+            && definition.mapping_source.is_empty()
+            && definition.settings.get_default_fields().is_none())
+        .then(|| templates.iter().map(|template| (template.kind, template.name.clone())).collect::<Vec<_>>());
         let (key, schema) = match cache_key.as_ref().and_then(|cache_key| cache.get(cache_key)) {
             Some(cached) => cached.clone(),
             None => {
@@ -207,6 +207,13 @@ impl Transaction<'_> {
                 InvalidArgument,
                 "number_of_shards of index [{name}] cannot be changed"
             ));
+        }
+        if let Some(fields) = settings.get_default_fields() {
+            let mut schema = Schema::clone(self.get_state().get_schema(record.get_latest_version().schema)?);
+            Arc::make_mut(&mut schema.mapping).set_default_fields(fields);
+            let key = schema.compute_key()?;
+            self.put_schema(key, Arc::new(schema));
+            record.change_version(|version| version.schema = key);
         }
         record.settings.merge_settings(settings);
         encode_definition("index's settings", &record.settings)?;

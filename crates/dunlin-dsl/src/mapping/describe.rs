@@ -6,7 +6,7 @@ use bytes::Bytes;
 use dunlin_core::{Mapping, Result};
 use dunlin_query::ValueKinds;
 
-use super::parse::take_string_templates;
+use super::parse_mapping;
 use super::{join_path, unwrap_mapping_type};
 use crate::json::{Json, JsonWriter, Node};
 
@@ -41,15 +41,30 @@ impl IndexFields<'_> {
             self.mapping_sources.iter().map(|source| Json::parse(source)).collect::<Result<Vec<_>>>()?;
         let subfields = Json::parse(br#"{"keyword":{"type":"keyword"}}"#)?;
         let type_names = ["text", "date", "double", "long", "boolean"].map(Json::from_text);
-        let keyword_name = Json::from_text("keyword");
+        let mut template_definitions = BTreeMap::new();
         let (mut description, mut templates) = (Description::default(), Mapping::default());
-        for source in &sources {
+        for (source, json) in sources.iter().zip(self.mapping_sources) {
             let root = unwrap_mapping_type(Node::from_root(source))?;
             description.merge_definition(root, None)?;
-            let string_templates = take_string_templates(&mut root.read_object()?)?;
-            templates.merge_string_templates(&Mapping { string_templates, ..Mapping::default() });
+            // Release 0.1.0 stored mappings that are now refused.
+            templates.merge_rules(&parse_mapping(json).unwrap_or_default());
+            let elements = root.read_object()?.take_node("dynamic_templates");
+            for element in elements.into_iter().flat_map(Node::iterate_elements) {
+                for (name, node) in element.read_members()? {
+                    let Some(mapping) = node.read_object()?.take_node("mapping") else { continue };
+                    let members = mapping.read_members()?.into_iter();
+                    let members = members.filter(|(_, node)| node.read_text() != Ok("{dynamic_type}"));
+                    template_definitions
+                        .insert(name, Definition::from_iter(members.map(|(key, node)| (key, node.value))));
+                }
+            }
         }
         for (path, kinds) in self.stored_fields {
+            if path != dunlin_core::TIMESTAMP_FIELD
+                && templates.find_excluding_option(path, false).is_some_and(|option| option != "type: nested")
+            {
+                continue;
+            }
             let has_kind = [
                 kinds.has_strings,
                 kinds.has_dates,
@@ -59,8 +74,13 @@ impl IndexFields<'_> {
             ];
             let Some(index) = has_kind.iter().position(|&has_kind| has_kind) else { continue };
             description.fields.entry(path.clone()).or_insert_with(|| {
-                if kinds.has_strings && templates.has_keyword_strings(path) {
-                    return [("type", &keyword_name)].into();
+                let rule = templates.find_template_index(path).map(|index| &templates.rules[index]);
+                let rule = rule.filter(|_| kinds.has_strings || templates.find_field(path).is_some());
+                if let Some(mut definition) =
+                    rule.and_then(|rule| template_definitions.get(&*rule.name)).cloned()
+                {
+                    definition.entry("type").or_insert(&type_names[index]);
+                    return definition;
                 }
                 [("type", &type_names[index])]
                     .into_iter()

@@ -1,7 +1,9 @@
 //! Mapping JSON: parsing it to a [`Mapping`](dunlin_core::Mapping), and describing an index's fields.
 
 mod describe;
+mod dynamic_template;
 mod field_caps;
+mod options;
 mod parse;
 
 pub use describe::{IndexFields, write_mapping};

@@ -1,16 +1,18 @@
 //! Parses the `mappings` of an index or a template.
 //!
 //! Shippers install templates with options that Dunlin lacks, and send nothing until they are accepted. So
-//! such a field is accepted, and a search that names it is refused (`FieldMapping::unsupported_option`).
+//! such a field is accepted, and a search that reads it is refused (`FieldMapping::unsupported_option`).
 
-use dunlin_core::{ErrorKind, FieldMapping, FieldType, Mapping, Result, StringTemplate};
+use dunlin_core::{ErrorKind, FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, Result, RuleEffect};
 use dunlin_date::DateFormat;
 
+use super::dynamic_template::read_dynamic_template;
+use super::options::{take_root_options, take_unsupported_option};
 use super::{join_path, unwrap_mapping_type};
 use crate::json::{Json, Node, ObjectReader};
 
 const MAX_FIELD_COUNT: usize = 100_000;
-const MAX_TEMPLATE_COUNT: usize = 1_000;
+const MAX_RULE_COUNT: usize = 4_096;
 const MAX_PATH_BYTES: usize = 1_024;
 
 const KEYWORD_TYPES: [&str; 4] = ["keyword", "constant_keyword", "wildcard", "version"];
@@ -52,27 +54,31 @@ pub fn parse_mapping(json: &[u8]) -> Result<Mapping> {
     let tree = Json::parse(json)?;
     let mut parser = MappingParser::default();
     unwrap_mapping_type(Node::from_root(&tree))?.read_object_with(|root| {
-        // Every field of every document is stored and searchable, as docs/search.md describes.
-        root.ignore_keys(&[
-            "dynamic",
-            "date_detection",
-            "dynamic_date_formats",
-            "numeric_detection",
-            "enabled",
-            "subobjects",
-            "_meta",
-            "_source",
-            "_routing",
-            "_all",
-            "_field_names",
-            "_size",
-            "_data_stream_timestamp",
-        ]);
-        root.refuse_enabled(&["runtime", "derived"])?;
+        take_root_options(root)?;
+        parser.take_object_options(root, String::new())?;
         parser.take_properties(root, "")?;
-        parser.mapping.string_templates.extend(take_string_templates(root)?);
+        for element in root.take_node("dynamic_templates").into_iter().flat_map(Node::iterate_elements) {
+            for (name, definition) in element.read_members()? {
+                parser.mapping.rules.extend(read_dynamic_template(name, definition)?);
+            }
+        }
+        if parser.mapping.rules.len() > MAX_RULE_COUNT {
+            return Err(root.node.create_error(
+                ErrorKind::LimitExceeded,
+                format_args!(
+                    "the mapping exceeds the limit of {MAX_RULE_COUNT} dynamic templates and object options"
+                ),
+            ));
+        }
         Ok(())
     })?;
+    parser.resolve_references()
+}
+
+/// Parses one field's definition as if it were declared at `path`.
+pub(super) fn parse_field(definition: Node, path: &str) -> Result<Mapping> {
+    let mut parser = MappingParser::default();
+    parser.read_field(definition, path.to_owned(), None)?;
     parser.resolve_references()
 }
 
@@ -92,7 +98,27 @@ impl<'a> MappingParser<'a> {
         Ok(())
     }
 
-    /// Options that are not read here only tune how Elasticsearch stores a field.
+    fn add_object_rule(&mut self, prefix: String, effect: RuleEffect) {
+        self.mapping.rules.push(PathRule { name: prefix, effect, ..PathRule::default() });
+    }
+
+    /// `prefix` is the object's path and a period, or empty for the root.
+    fn take_object_options(&mut self, object: &mut ObjectReader, prefix: String) -> Result<()> {
+        // A dotted name and an object are the same path either way.
+        object.ignore_keys(&["subobjects", "disable_objects", "synthetic_source_keep"]);
+        if let Some(is_enabled) = object.take_value("enabled", Node::read_boolean)? {
+            self.add_object_rule(prefix.clone(), RuleEffect::Enabled(is_enabled));
+        }
+        if let Some(node) = object.take_node("dynamic") {
+            let value = node.read_text()?;
+            let is_dynamic = node
+                .read_boolean()
+                .map_err(|_| node.create_unsupported_error(format_args!("[dynamic: {value:.100}]")))?;
+            self.add_object_rule(prefix, RuleEffect::Dynamic(is_dynamic));
+        }
+        Ok(())
+    }
+
     fn read_field(&mut self, definition: Node<'a>, path: String, source_path: Option<&str>) -> Result<()> {
         if path.len() > MAX_PATH_BYTES || self.mapping.fields.len() >= MAX_FIELD_COUNT {
             return Err(definition.create_error(
@@ -105,7 +131,17 @@ impl<'a> MappingParser<'a> {
         // A path may be both a value and an object, and `_mapping` describes the properties of any type.
         self.take_properties(&mut object, &path)?;
         let field_type = match type_name {
-            "object" | "nested" | "passthrough" => return Ok(()),
+            "object" | "nested" => {
+                // With either option, the values are also fields of the enclosing document.
+                if type_name == "nested"
+                    && !(object.take_flag("include_in_parent")? | object.take_flag("include_in_root")?)
+                {
+                    self.add_object_rule(format!("{path}."), RuleEffect::Nested);
+                }
+                self.take_object_options(&mut object, format!("{path}."))?;
+                return object.refuse_remaining();
+            }
+            "passthrough" => return Err(definition.create_unsupported_error("[type: passthrough]")),
             "alias" => {
                 self.aliases.push((path, object.require_node("path")?));
                 return Ok(());
@@ -133,7 +169,10 @@ impl<'a> MappingParser<'a> {
             "date_nanos" => FieldType::DateNanos,
             "ip" => FieldType::Ip,
             "boolean" => FieldType::Boolean,
-            _ if UNDECLARED_TYPES.contains(&type_name) => return Ok(()),
+            _ if UNDECLARED_TYPES.contains(&type_name) => {
+                self.add_object_rule(format!("{path}."), RuleEffect::Dynamic(true));
+                return Ok(());
+            }
             _ => {
                 return Err(definition.create_invalid_error(format_args!(
                     "No handler for type [{type_name}] declared on field [{path}]"
@@ -142,27 +181,36 @@ impl<'a> MappingParser<'a> {
         };
         if matches!(type_name, "flattened" | "flat_object") {
             // Every value below the field is a keyword, whatever the dynamic templates say.
-            let template = StringTemplate {
+            self.mapping.rules.push(PathRule {
                 name: format!("{path}.*"),
                 paths: vec![format!("{path}.*")],
-                is_keyword: true,
-                ..StringTemplate::default()
-            };
-            self.mapping.string_templates.push(template);
+                effect: RuleEffect::Template(Box::new(FieldTemplate {
+                    field: FieldMapping::new(FieldType::Keyword),
+                    multi_fields: Default::default(),
+                    is_for_strings_only: false,
+                })),
+                ..PathRule::default()
+            });
+            self.add_object_rule(format!("{path}."), RuleEffect::Dynamic(true));
         }
         let read_format = |node: Node| {
             node.locate_error(DateFormat::parse(node.read_text()?)).and_then(|_| node.read_string())
         };
+        let multi_fields = object.take_value("fields", Node::read_members)?.unwrap_or_default();
+        let copy_targets = object.take_value("copy_to", Node::read_strings)?.unwrap_or_default();
         let field = FieldMapping {
             field_type,
             is_indexed: object.take_value("index", Node::read_boolean)?.unwrap_or(true),
             ignore_above: object.take_integer("ignore_above")?,
             date_format: object.take_value("format", read_format)?,
             source_path: source_path.map(str::to_owned),
-            unsupported_option: take_unsupported_option(&mut object, type_name),
+            unsupported_option: match UNSUPPORTED_TYPES.contains(&type_name) {
+                true => Some(format!("type: {type_name}")),
+                false => take_unsupported_option(&mut object)?,
+            },
         };
-        self.copy_targets.extend(object.take_value("copy_to", Node::read_strings)?.unwrap_or_default());
-        for (name, definition) in object.take_value("fields", Node::read_members)?.unwrap_or_default() {
+        self.copy_targets.extend(copy_targets);
+        for (name, definition) in multi_fields {
             self.read_field(definition, join_path(&path, name), source_path.or(Some(&path)))?;
         }
         if self.mapping.fields.insert(path.clone(), field.clone()).is_some_and(|previous| previous != field) {
@@ -190,61 +238,4 @@ impl<'a> MappingParser<'a> {
         }
         Ok(self.mapping)
     }
-}
-
-pub(super) fn take_string_templates(root: &mut ObjectReader) -> Result<Vec<StringTemplate>> {
-    let mut templates = Vec::new();
-    for element in root.take_node("dynamic_templates").into_iter().flat_map(Node::iterate_elements) {
-        for (name, definition) in element.read_members()? {
-            templates.extend(read_string_template(name, definition)?);
-        }
-        if templates.len() > MAX_TEMPLATE_COUNT {
-            return Err(element.create_error(
-                ErrorKind::LimitExceeded,
-                format_args!("the mapping exceeds the limit of {MAX_TEMPLATE_COUNT} dynamic templates"),
-            ));
-        }
-    }
-    Ok(templates)
-}
-
-/// `None` for a dynamic template that cannot select a string.
-fn read_string_template(name: &str, definition: Node) -> Result<Option<StringTemplate>> {
-    let mut object = definition.read_object()?;
-    if let Some(node) = object.take_node("match_pattern").filter(|node| node.read_text() != Ok("simple")) {
-        return Err(node.create_unsupported_error("[match_pattern] in a dynamic template"));
-    }
-    let mapping = object.take_value("mapping", Node::read_object)?;
-    let type_name = mapping.and_then(|mut mapping| mapping.take_node("type")?.read_text().ok());
-    let mut take_patterns = |key| object.take_value(key, Node::read_strings).map(Option::unwrap_or_default);
-    let template = StringTemplate {
-        name: name.to_owned(),
-        names: take_patterns("match")?,
-        excluded_names: take_patterns("unmatch")?,
-        paths: take_patterns("path_match")?,
-        excluded_paths: take_patterns("path_unmatch")?,
-        is_keyword: type_name.is_some_and(|name| KEYWORD_TYPES.contains(&name)),
-    };
-    let (types, excluded_types) =
-        (take_patterns("match_mapping_type")?, take_patterns("unmatch_mapping_type")?);
-    let names_strings = |types: &[String]| types.iter().any(|name| name == "string" || name == "*");
-    // A template without any condition applies only where a bulk action names it.
-    let is_selected = if types.is_empty() {
-        !template.names.is_empty() || !template.paths.is_empty()
-    } else {
-        names_strings(&types)
-    };
-    Ok((is_selected && !names_strings(&excluded_types)).then_some(template))
-}
-
-fn take_unsupported_option(object: &mut ObjectReader, type_name: &str) -> Option<String> {
-    if UNSUPPORTED_TYPES.contains(&type_name) {
-        return Some(format!("type: {type_name}"));
-    }
-    ["analyzer", "search_analyzer", "search_quote_analyzer", "normalizer", "null_value", "script"]
-        .iter()
-        .find_map(|key| match object.take_node(key)?.read_text() {
-            Ok("standard" | "default") if key.ends_with("analyzer") => None,
-            value => Some(format!("{key}: {:.100}", value.unwrap_or("..."))),
-        })
 }

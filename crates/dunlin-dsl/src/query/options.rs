@@ -1,7 +1,10 @@
 //! Parameters that several queries share.
 
 use dunlin_core::{Result, format_error};
-use dunlin_query::{FieldPattern, Fuzziness, MinimumShouldMatch, MinimumShouldMatchRule, Operator, Query};
+use dunlin_query::{
+    DEFAULT_FIELDS_PATTERN, FieldPattern, Fuzziness, MinimumShouldMatch, MinimumShouldMatchRule, Operator,
+    Query,
+};
 
 use crate::json::{Node, ObjectReader};
 
@@ -41,7 +44,7 @@ pub(super) fn take_operator(object: &mut ObjectReader, key: &str) -> Result<Oper
     Ok(object.take_choice(key, &[("or", Operator::Or), ("and", Operator::And)])?.unwrap_or_default())
 }
 
-/// Reads `fields`, such as `["message^2", "error.*"]`. The default is every field.
+/// Reads `fields`, such as `["message^2", "error.*"]`. The default is the index's default fields.
 pub(super) fn take_field_patterns(object: &mut ObjectReader) -> Result<Vec<FieldPattern>> {
     let read_pattern = |node: Node| {
         let text = node.read_text()?;
@@ -49,7 +52,9 @@ pub(super) fn take_field_patterns(object: &mut ObjectReader) -> Result<Vec<Field
         Ok(FieldPattern { pattern: pattern.to_owned(), boost: node.locate_error(parse_boost(boost))? })
     };
     let patterns = object.take_value("fields", |node| node.read_list(read_pattern))?;
-    Ok(patterns.filter(|patterns| !patterns.is_empty()).unwrap_or_else(|| select_field("*")))
+    Ok(patterns
+        .filter(|patterns| !patterns.is_empty())
+        .unwrap_or_else(|| select_field(DEFAULT_FIELDS_PATTERN)))
 }
 
 pub(super) fn select_field(pattern: &str) -> Vec<FieldPattern> {
@@ -59,7 +64,9 @@ pub(super) fn select_field(pattern: &str) -> Vec<FieldPattern> {
 /// Reads `lenient`, which is on by default when all fields are searched.
 pub(super) fn take_leniency(object: &mut ObjectReader, fields: &[FieldPattern]) -> Result<bool> {
     let is_lenient = object.take_value("lenient", Node::read_boolean)?;
-    Ok(is_lenient.unwrap_or_else(|| fields.iter().any(|field| field.pattern == "*")))
+    Ok(is_lenient.unwrap_or_else(|| {
+        fields.iter().any(|field| matches!(&*field.pattern, "*" | DEFAULT_FIELDS_PATTERN))
+    }))
 }
 
 pub(super) fn read_minimum_should_match(node: Node) -> Result<MinimumShouldMatch> {

@@ -53,7 +53,7 @@ pub(super) fn read_query_string(
     object.refuse_enabled(&["escape"])?;
     let mut default_fields = take_field_patterns(object)?;
     if let Some(node) = object.take_node("default_field") {
-        if default_fields != select_field("*") {
+        if !selects_all_fields(&default_fields) {
             return Err(node
                 .create_invalid_error("cannot use [fields] parameter in conjunction with [default_field]"));
         }
@@ -255,7 +255,7 @@ impl<'a> SyntaxParser<'a> {
                 return self.build_field_query(Some(&remove_escapes(name)), Predicate::Exists);
             }
             Token::Term("*")
-                if field.map_or(self.default_fields == select_field("*"), |field| field == "*") =>
+                if field.map_or(selects_all_fields(&self.default_fields), |field| field == "*") =>
             {
                 self.parser.count_clauses(1)?;
                 return Ok(Query::MatchAll);
@@ -342,6 +342,10 @@ pub(super) fn build_prefix(prefix: String, is_analyzed: bool, operator: Operator
         return Predicate::Match(MatchOptions { is_prefix: true, ..MatchOptions::new(value, operator) });
     }
     Predicate::Prefix { prefix, case_mode: CaseMode::Normalized }
+}
+
+fn selects_all_fields(fields: &[FieldPattern]) -> bool {
+    matches!(fields, [field] if matches!(&*field.pattern, "*" | dunlin_query::DEFAULT_FIELDS_PATTERN))
 }
 
 fn selects_one_field(fields: &[FieldPattern]) -> bool {

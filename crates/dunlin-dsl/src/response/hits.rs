@@ -124,8 +124,7 @@ fn is_32_bit_float(key: &SortKey, value: f64, mapping: &Mapping) -> bool {
     f64::from(value as f32) == value
         && match key {
             SortKey::Field(name) => mapping
-                .fields
-                .get(name)
+                .find_field(name)
                 .is_some_and(|field| matches!(field.field_type, FieldType::Float | FieldType::HalfFloat)),
             key => *key == SortKey::Score,
         }

@@ -146,7 +146,7 @@ impl ResponseWriter<'_> {
 
     /// The declaration of the first searched index that has one.
     fn find_declaration(&self, field: &str) -> Option<&FieldMapping> {
-        self.response.indexes.iter().find_map(|index| index.mapping.fields.get(field))
+        self.response.indexes.iter().find_map(|index| index.mapping.find_field(field))
     }
 
     fn select_date_format(&self, format: &ValueFormat) -> DateFormat {

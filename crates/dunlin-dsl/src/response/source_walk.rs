@@ -77,7 +77,15 @@ impl<'a> FieldLister<'a> {
 
     /// The path itself, then its multi-fields and aliases.
     pub fn list_fields(&self, path: &str) -> Vec<PathField<'a>> {
-        let declared = self.mapping.fields.get(path);
+        let is_declared = path == dunlin_core::TIMESTAMP_FIELD || self.mapping.fields.contains_key(path);
+        if self
+            .mapping
+            .find_excluding_option(path, is_declared)
+            .is_some_and(|option| option != "type: nested")
+        {
+            return Vec::new();
+        }
+        let declared = self.mapping.find_field(path);
         let mut fields = vec![PathField { name: path.to_owned(), declared, is_dynamic_keyword: false }];
         if declared.is_none() && !self.mapping.has_keyword_strings(path) {
             fields.push(PathField { name: format!("{path}.keyword"), declared, is_dynamic_keyword: true });

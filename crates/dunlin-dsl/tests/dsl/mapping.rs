@@ -56,7 +56,7 @@ fn parses_multi_fields_and_aliases() {
 #[test]
 fn first_matching_dynamic_template_decides() {
     let templates = json!([
-        {"numbers": {"match_mapping_type": "long", "mapping": {"type": "keyword"}}},
+        {"numbers": {"match_mapping_type": "long", "mapping": {"type": "integer"}}},
         {"on_request": {"mapping": {"type": "keyword"}}},
         {"messages": {"match": "*message", "path_unmatch": "labels.*", "mapping": {"type": "text"}}},
         {"strings": {"match_mapping_type": "string", "unmatch": "note", "mapping": {"type": "keyword"}}},

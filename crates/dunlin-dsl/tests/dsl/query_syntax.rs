@@ -36,7 +36,7 @@ fn describe_query(query: &Query) -> String {
         other => format!("{other:?}"),
     };
     match field_query.fields[0].pattern.as_str() {
-        "*" => predicate,
+        "*" | dunlin_query::DEFAULT_FIELDS_PATTERN => predicate,
         field => format!("{field}:{predicate}"),
     }
 }

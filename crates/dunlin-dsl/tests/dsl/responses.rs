@@ -19,15 +19,16 @@ pub const SOURCE: &str = r#"{"message": "Card <declined> for a \"naïve\" user",
 /// One hit, whose source is [`SOURCE`].
 pub fn build_response(sort_values: Vec<Value>, aggregations: Vec<AggregationResult>) -> SearchResponse {
     let (segment, sequence) = (SegmentId::default(), SequenceNumber(7));
+    let mut mapping_json = crate::mapping::build_mapping_json();
+    // With an unsupported analyzer, a query without a field is refused.
+    mapping_json["properties"]["title"]["analyzer"] = "standard".into();
     let index = IndexMetadata {
         uuid: IndexUuid(1),
         name: "logs".into(),
         version: 1,
         shards: vec![ShardId(1)],
         home_shard_count: 1,
-        mapping: Arc::new(
-            parse_mapping(crate::mapping::build_mapping_json().to_string().as_bytes()).unwrap(),
-        ),
+        mapping: Arc::new(parse_mapping(mapping_json.to_string().as_bytes()).unwrap()),
         retention_seconds: None,
         id_window_seconds: None,
         creation_time: 0,

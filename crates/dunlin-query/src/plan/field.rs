@@ -11,6 +11,8 @@ use crate::conversion::Conversion;
 
 pub(crate) const KEYWORD_SUFFIX: &str = ".keyword";
 pub(crate) const KEYWORD: Conversion = Conversion::Keyword { ignore_above: None };
+const UNSUPPORTED_METADATA_FIELDS: [&str; 7] =
+    ["_id", "_seq_no", "_version", "_routing", "_source", "_field_names", "_ignored"];
 
 /// Where the values of a field are stored.
 #[derive(Clone, Debug, PartialEq)]
@@ -70,6 +72,10 @@ impl ValueField {
     }
 }
 
+pub(super) fn create_option_error(name: &str, option: &str) -> dunlin_core::Error {
+    format_error!(Unsupported, "field [{name}] is declared with [{option}], which is not supported")
+}
+
 pub(crate) struct FieldResolver<'a> {
     mapping: &'a Mapping,
     /// Receives every declaration that was used, for the cache key.
@@ -115,39 +121,61 @@ impl<'a> FieldResolver<'a> {
         Ok((Source::Columns(path.to_owned()), FieldClass::Typed(conversion)))
     }
 
-    /// Returns one or two parts, as in [`ValueField`].
-    pub fn resolve_name(&mut self, name: &str) -> Result<Vec<(Source, FieldClass)>> {
-        if let Some(field) = self.mapping.fields.get(name) {
-            if let Some(option) = &field.unsupported_option {
-                return Err(format_error!(
-                    Unsupported,
-                    "field [{name}] is declared with [{option}], which is not supported"
-                ));
-            }
-            return Ok(vec![self.resolve_declared(name, field)?]);
+    fn resolve_supported(&mut self, name: &str, field: &FieldMapping) -> Result<(Source, FieldClass)> {
+        match &field.unsupported_option {
+            Some(option) => Err(create_option_error(name, option)),
+            None => self.resolve_declared(name, field),
         }
+    }
+
+    /// Returns one or two parts, as in [`ValueField`], or none if the mapping keeps `name` only in `_source`.
+    pub fn resolve_name(&mut self, name: &str) -> Result<Vec<(Source, FieldClass)>> {
+        let mapping = self.mapping;
+        let declared = mapping.fields.get(name);
+        match mapping.find_excluding_option(name, declared.is_some()) {
+            _ if name == TIMESTAMP_FIELD
+                || name == "_index"
+                || UNSUPPORTED_METADATA_FIELDS.contains(&name) => {}
+            Some(option @ "type: nested") => return Err(create_option_error(name, option)),
+            Some(option) => {
+                (name, option).hash(&mut self.hasher);
+                return Ok(Vec::new());
+            }
+            None => {}
+        }
+        if let Some(field) = declared {
+            return Ok(vec![self.resolve_supported(name, field)?]);
+        }
+        let multi_field = name.rfind('.').map(|offset| name.split_at(offset)).and_then(|(path, suffix)| {
+            let field = mapping.find_template(path)?.multi_fields.get(suffix)?;
+            (!mapping.fields.contains_key(path)).then_some((path, field))
+        });
+        let multi_field = multi_field.map(|(path, field)| self.resolve_supported(path, field)).transpose()?;
         let part = match name {
             TIMESTAMP_FIELD => (
                 Source::Timestamp,
                 FieldClass::Typed(Conversion::Date { format: None, has_nanoseconds: false }),
             ),
             "_index" => (Source::IndexName, FieldClass::Typed(KEYWORD)),
-            "_id" | "_seq_no" | "_version" | "_routing" | "_source" | "_field_names" | "_ignored" => {
+            _ if UNSUPPORTED_METADATA_FIELDS.contains(&name) => {
                 return Err(format_error!(
                     Unsupported,
                     "this use of the metadata field [{name}] is not supported"
                 ));
             }
-            _ => {
-                let has_keyword_strings = self.mapping.has_keyword_strings(name);
-                has_keyword_strings.hash(&mut self.hasher);
-                (Source::Columns(name.to_owned()), FieldClass::Undeclared { has_keyword_strings })
-            }
+            _ => match mapping.find_field(name) {
+                Some(field) => self.resolve_supported(name, field)?,
+                None => {
+                    let has_keyword_strings = self.mapping.has_keyword_strings(name);
+                    has_keyword_strings.hash(&mut self.hasher);
+                    (Source::Columns(name.to_owned()), FieldClass::Undeclared { has_keyword_strings })
+                }
+            },
         };
         let keyword = name
             .strip_suffix(KEYWORD_SUFFIX)
             .map(|path| (Source::Columns(path.to_owned()), FieldClass::Typed(KEYWORD)));
-        Ok(keyword.into_iter().chain([part]).collect())
+        Ok(multi_field.or(keyword).into_iter().chain([part]).collect())
     }
 
     pub fn resolve_values(&mut self, name: &str, usage: Usage) -> Result<ValueField> {
@@ -181,8 +209,14 @@ impl<'a> FieldResolver<'a> {
                 (_, conversion) => Ok((source, conversion.with_precision(false))),
             }
         };
-        Ok(ValueField {
-            parts: self.resolve_name(name)?.into_iter().map(convert_part).collect::<Result<_>>()?,
-        })
+        let parts = self.resolve_name(name)?;
+        if parts.is_empty() {
+            let option = self.mapping.find_excluding_option(name, false).unwrap_or_default();
+            return Err(format_error!(
+                Unsupported,
+                "field [{name}] cannot be sorted or aggregated, because its object has [{option}]"
+            ));
+        }
+        Ok(ValueField { parts: parts.into_iter().map(convert_part).collect::<Result<_>>()? })
     }
 }

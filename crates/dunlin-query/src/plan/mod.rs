@@ -5,6 +5,7 @@ mod cost;
 pub(crate) mod field;
 pub(crate) mod mixed;
 pub(crate) mod node;
+mod pattern;
 mod predicate;
 mod query;
 mod ranking;

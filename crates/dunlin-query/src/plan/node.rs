@@ -4,7 +4,7 @@
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use dunlin_core::{HashMap, HashSet, TimeRange, matches_wildcard};
+use dunlin_core::{HashMap, HashSet, Mapping, TimeRange, matches_wildcard};
 use dunlin_segment::FilterProbe;
 
 use super::field::{KEYWORD_SUFFIX, Source};
@@ -86,7 +86,11 @@ pub(crate) struct PatternFields {
     pub is_keyword_redundant: bool,
     /// The selected declared fields by the path that they read, each with its name.
     pub declared: HashMap<String, Vec<(String, Arc<Node>)>>,
-    /// The distinct nodes of `declared`.
+    /// The mapping's rules, without its fields.
+    pub rules: Mapping,
+    /// Parallel to the rules: the fields that a dynamic template gives to a path, by suffix. The first has no suffix.
+    pub template_nodes: Vec<Vec<(String, Arc<Node>)>>,
+    /// The distinct nodes of `declared` and `template_nodes`.
     pub declared_nodes: Vec<Arc<Node>>,
     /// The declared names that match the pattern, with or without `.keyword`.
     pub declared_names: HashSet<String>,
@@ -128,7 +132,16 @@ impl PatternFields {
         for (name, node) in self.declared.get(path).into_iter().flatten() {
             output.push((BoundField { name: (name, ""), source }, node));
         }
-        if self.declared_names.contains(path) {
+        if self.declared_names.contains(path) || self.rules.find_excluding_option(path, false).is_some() {
+            return;
+        }
+        if let Some(index) = self.rules.find_template_index(path) {
+            for (suffix, node) in &self.template_nodes[index] {
+                let name = [path, suffix].concat();
+                if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
+                    output.push((BoundField { name: (path, suffix), source }, node));
+                }
+            }
             return;
         }
         let is_selected = matches_wildcard(&self.pattern, path);

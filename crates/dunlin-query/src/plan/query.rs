@@ -1,15 +1,12 @@
 //! Compiles a query into nodes, and separates its time range from it.
 
-use std::sync::Arc;
-
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
-use dunlin_core::{ErrorKind, HashMap, HashSet, Result, TimeRange, format_error, matches_wildcard};
+use dunlin_core::{ErrorKind, Result, TimeRange, format_error, matches_wildcard};
 
 use super::Compiler;
-use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
-use super::node::{BoolNode, FieldSelector, Node, PatternFields, SelectedFields, ValueRanges};
-use super::predicate::{analyze_text, compile_predicate, is_implied_by_tokens, read_range};
-use crate::conversion::Conversion;
+use super::field::{FieldClass, FieldResolver, Source};
+use super::node::{BoolNode, FieldSelector, Node, SelectedFields, ValueRanges};
+use super::predicate::{analyze_text, compile_predicate, read_range};
 use crate::*;
 
 /// Replaces the required ranges on `@timestamp` with `MatchAll`, and returns their intersection.
@@ -127,15 +124,11 @@ impl Compiler<'_> {
             return Ok(BoolNode { must, ..BoolNode::default() }.simplify());
         }
         let mut selectors = Vec::new();
-        for FieldPattern { pattern, boost } in &query.fields {
-            let fields = self
-                .select_fields(pattern, query)
-                .map_err(|error| error.add_context(format_args!("field [{pattern}]")))?;
+        for (boost, fields) in self.select_boosted_fields(query)? {
             let can_match =
                 |fields: &SelectedFields| !matches!(fields, SelectedFields::One { node: Node::None, .. });
-            selectors.extend(
-                fields.into_iter().filter(can_match).map(|fields| FieldSelector { boost: *boost, fields }),
-            );
+            selectors
+                .extend(fields.into_iter().filter(can_match).map(|fields| FieldSelector { boost, fields }));
         }
         Ok(if selectors.is_empty() {
             Node::None
@@ -144,7 +137,7 @@ impl Compiler<'_> {
         })
     }
 
-    fn select_fields(&mut self, pattern: &str, query: &FieldQuery) -> Result<Vec<SelectedFields>> {
+    pub(super) fn select_fields(&mut self, pattern: &str, query: &FieldQuery) -> Result<Vec<SelectedFields>> {
         let predicate = &query.predicate;
         let select_one =
             |name: &str, source, node| SelectedFields::One { name: name.to_owned(), source, node };
@@ -201,42 +194,5 @@ impl Compiler<'_> {
             selected.push(children);
         }
         Ok(selected)
-    }
-
-    fn select_pattern(&mut self, pattern: &str, predicate: &Predicate) -> Result<SelectedFields> {
-        let mut nodes: Vec<(FieldClass, Arc<Node>)> = Vec::new();
-        let mut declared: HashMap<String, Vec<_>> = HashMap::default();
-        let mut declared_names = HashSet::default();
-        for (name, field) in &self.resolver.get_mapping().fields {
-            let is_selected = matches_wildcard(pattern, name);
-            if !is_selected && !matches_wildcard(pattern, &[name, KEYWORD_SUFFIX].concat()) {
-                continue;
-            }
-            declared_names.insert(name.clone());
-            let ((Source::Columns(path), class), true) =
-                (self.resolver.resolve_declared(name, field)?, is_selected)
-            else {
-                continue;
-            };
-            let index = nodes.iter().position(|entry| entry.0 == class).unwrap_or(nodes.len());
-            if index == nodes.len() {
-                nodes.push((class.clone(), Arc::new(self.compile_counted(predicate, &class, true)?)));
-            }
-            declared.entry(path).or_default().push((name.clone(), nodes[index].1.clone()));
-        }
-        Ok(SelectedFields::Pattern(Box::new(PatternFields {
-            matching_paths: None,
-            pattern: pattern.to_owned(),
-            undeclared: self.compile_counted(
-                predicate,
-                &FieldClass::Undeclared { has_keyword_strings: false },
-                false,
-            )?,
-            keyword: self.compile_counted(predicate, &FieldClass::Typed(Conversion::Strings), false)?,
-            is_keyword_redundant: is_implied_by_tokens(predicate)?,
-            declared,
-            declared_nodes: nodes.into_iter().map(|entry| entry.1).collect(),
-            declared_names,
-        })))
     }
 }

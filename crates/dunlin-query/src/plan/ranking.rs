@@ -48,7 +48,13 @@ impl PatternFields {
     fn find_matching_paths(&self, statistics: &ScoringStatistics) -> Option<Vec<String>> {
         let no_statistics = &ScoringStatistics::default();
         let needs_term = |node: &Node| node.find_max_score(BoundField::NONE, no_statistics).is_none();
-        if !needs_term(&self.undeclared) || !needs_term(&self.keyword) {
+        let is_listed = |(suffix, node): &(String, std::sync::Arc<Node>)| {
+            matches!(suffix.as_str(), "" | KEYWORD_SUFFIX) && needs_term(node)
+        };
+        if !needs_term(&self.undeclared)
+            || !needs_term(&self.keyword)
+            || !self.template_nodes.iter().flatten().all(is_listed)
+        {
             return None;
         }
         let names =

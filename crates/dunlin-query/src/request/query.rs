@@ -98,6 +98,9 @@ pub struct FieldQuery {
     pub is_lenient: bool,
 }
 
+/// The pattern of a query that names no field. It selects the index's default fields, or else every field.
+pub const DEFAULT_FIELDS_PATTERN: &str = "**";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FieldPattern {
     /// A dotted path, `_id` or `_index`. `*` stands for any characters, so `*` alone is every field.

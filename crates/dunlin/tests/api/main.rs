@@ -10,6 +10,7 @@ mod harness;
 mod administration;
 mod catalog_changes;
 mod documents;
+mod mappings;
 mod paging;
 mod replay;
 mod security;

@@ -1,0 +1,161 @@
+//! The parts of a mapping that apply to many paths: dynamic templates, object options and default fields.
+//!
+//! Invariant: rules are applied only when a query runs, so a change of them needs no change of a segment.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FieldMapping, FieldType, Mapping, matches_wildcard};
+
+/// An empty list of patterns sets no condition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PathRule {
+    /// A dynamic template's name. For an object's option, the object's path and a period, or nothing for the root.
+    pub name: String,
+    /// Patterns for the last part of a path.
+    pub names: Vec<String>,
+    pub excluded_names: Vec<String>,
+    pub paths: Vec<String>,
+    pub excluded_paths: Vec<String>,
+    pub effect: RuleEffect,
+}
+
+/// Variants are stored by position: append new ones. Release 0.1.0 stored a boolean, which encodes as the first two.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RuleEffect {
+    #[default]
+    TextStrings,
+    KeywordStrings,
+    Template(Box<FieldTemplate>),
+    /// An object's `enabled`.
+    Enabled(bool),
+    /// An object's `dynamic`.
+    Dynamic(bool),
+    /// The object has the type `nested`.
+    Nested,
+    /// `paths` is the setting `index.query.default_field`.
+    DefaultFields,
+}
+
+/// The `mapping` of a dynamic template.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FieldTemplate {
+    pub field: FieldMapping,
+    /// By suffix, such as `.raw`.
+    pub multi_fields: BTreeMap<String, FieldMapping>,
+    /// `field` only makes strings text or keywords. Other values keep their JSON types.
+    pub is_for_strings_only: bool,
+}
+
+impl PathRule {
+    fn is_template(&self) -> bool {
+        matches!(self.effect, RuleEffect::TextStrings | RuleEffect::KeywordStrings | RuleEffect::Template(_))
+    }
+
+    fn selects_path(&self, path: &str) -> bool {
+        let is_selected = |text, included: &[String], excluded: &[String]| {
+            let matches_any =
+                |patterns: &[String]| patterns.iter().any(|pattern| matches_wildcard(pattern, text));
+            (included.is_empty() || matches_any(included)) && !matches_any(excluded)
+        };
+        is_selected(path, &self.paths, &self.excluded_paths)
+            && is_selected(path.rsplit('.').next().unwrap_or(path), &self.names, &self.excluded_names)
+    }
+
+    pub fn get_template(&self) -> Option<&FieldTemplate> {
+        if let RuleEffect::Template(template) = &self.effect { Some(template) } else { None }
+    }
+
+    pub fn has_keyword_strings(&self) -> bool {
+        self.effect == RuleEffect::KeywordStrings
+            || self.get_template().is_some_and(|template| template.field.field_type == FieldType::Keyword)
+    }
+}
+
+impl Mapping {
+    /// The index in `rules` of the dynamic template that applies to the undeclared `path`.
+    pub fn find_template_index(&self, path: &str) -> Option<usize> {
+        self.rules.iter().position(|rule| rule.is_template() && rule.selects_path(path))
+    }
+
+    pub fn find_template(&self, path: &str) -> Option<&FieldTemplate> {
+        self.rules[self.find_template_index(path)?].get_template()
+    }
+
+    /// The declaration of `path`, or else the type that a dynamic template gives to all its values.
+    pub fn find_field(&self, path: &str) -> Option<&FieldMapping> {
+        self.fields.get(path).or_else(|| {
+            let template = self.find_template(path).filter(|_| path != crate::TIMESTAMP_FIELD)?;
+            (!template.is_for_strings_only).then_some(&template.field)
+        })
+    }
+
+    /// Whether a dynamic template makes the strings at the undeclared `path` keywords.
+    pub fn has_keyword_strings(&self, path: &str) -> bool {
+        self.find_template_index(path).is_some_and(|index| self.rules[index].has_keyword_strings())
+    }
+
+    /// The option of an enclosing object because of which `path` is only in `_source`.
+    pub fn find_excluding_option(&self, path: &str, is_declared: bool) -> Option<&'static str> {
+        // The name's length and the value of the innermost `dynamic`.
+        let mut innermost = None;
+        // The path of a disabled object or of a geo field may itself hold a scalar.
+        let contains_path =
+            |rule: &&PathRule| path.starts_with(&rule.name) || rule.name.strip_suffix('.') == Some(path);
+        for rule in self.rules.iter().filter(contains_path) {
+            match rule.effect {
+                RuleEffect::Enabled(false) => return Some("enabled: false"),
+                RuleEffect::Nested => return Some("type: nested"),
+                RuleEffect::Dynamic(is_dynamic) => {
+                    innermost = innermost.max(Some((rule.name.len(), is_dynamic)))
+                }
+                _ => {}
+            }
+        }
+        (!is_declared && matches!(innermost, Some((_, false)))).then_some("dynamic: false")
+    }
+
+    /// Each of `other`'s rules replaces the one of the same kind and name, or else comes last.
+    pub fn merge_rules(&mut self, other: &Self) {
+        let get_kind = |rule: &PathRule| (!rule.is_template()).then(|| std::mem::discriminant(&rule.effect));
+        for rule in &other.rules {
+            let is_replaced =
+                |earlier: &&mut PathRule| earlier.name == rule.name && get_kind(earlier) == get_kind(rule);
+            match self.rules.iter_mut().find(is_replaced) {
+                Some(earlier) => earlier.clone_from(rule),
+                None => self.rules.push(rule.clone()),
+            }
+        }
+    }
+
+    /// The fields of a query that names none, each with an optional `^boost`. `None` is every field.
+    pub fn get_default_fields(&self) -> Option<&[String]> {
+        self.rules.iter().find(|rule| rule.effect == RuleEffect::DefaultFields).map(|rule| &rule.paths[..])
+    }
+
+    /// An empty list selects every field.
+    pub fn set_default_fields(&mut self, paths: Vec<String>) {
+        self.rules.retain(|rule| rule.effect != RuleEffect::DefaultFields);
+        if !paths.is_empty() {
+            self.rules.push(PathRule { paths, effect: RuleEffect::DefaultFields, ..PathRule::default() });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode_message, encode_message};
+
+    #[test]
+    fn decodes_the_templates_of_release_0_1_0() {
+        let no_patterns = Vec::<String>::new();
+        let create_template =
+            |path, is_keyword| ("name", &no_patterns, &no_patterns, vec![path], &no_patterns, is_keyword);
+        let stored =
+            (Mapping::default().fields, vec![create_template("message", false), create_template("*", true)]);
+        let mapping: Mapping = decode_message(&encode_message(&stored).unwrap()).unwrap();
+        assert_eq!(["message", "host"].map(|path| mapping.has_keyword_strings(path)), [false, true]);
+    }
+}

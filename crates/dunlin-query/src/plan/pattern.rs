@@ -1,0 +1,171 @@
+//! Selects the fields of a pattern, and the default fields of an index.
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use dunlin_core::{FieldMapping, HashMap, HashSet, Mapping, PathRule, Result, RuleEffect, matches_wildcard};
+
+use super::Compiler;
+use super::field::{FieldClass, KEYWORD_SUFFIX, Source, create_option_error};
+use super::node::{Node, PatternFields, SelectedFields};
+use crate::conversion::Conversion;
+use crate::*;
+
+/// One predicate, compiled once for each class of field.
+type ClassNodes = Vec<(FieldClass, Arc<Node>)>;
+
+/// Whether a pattern reads `field`. Fails on an unsupported option that changes which words or terms match.
+fn check_pattern_field(name: &str, field: &FieldMapping, predicate: &Predicate) -> Result<bool> {
+    let Some(option) = &field.unsupported_option else { return Ok(true) };
+    match option.split(':').next().unwrap_or_default() {
+        "index" => Ok(false),
+        "type" | "path" | "dynamic_templates" | "value" => Ok(true),
+        _ if *predicate == Predicate::Exists => Ok(true),
+        _ => Err(create_option_error(name, option)),
+    }
+}
+
+/// False only if no path matches both `pattern` and `rule`.
+fn may_overlap(pattern: &str, rule: &PathRule) -> bool {
+    let has_same_prefix = |other: &String| {
+        let mut pairs =
+            pattern.bytes().zip(other.bytes()).take_while(|pair| pair.0 != b'*' && pair.1 != b'*');
+        pairs.all(|(left, right)| left == right)
+    };
+    !pattern.is_empty() && (rule.paths.is_empty() || rule.paths.iter().any(has_same_prefix))
+}
+
+impl Compiler<'_> {
+    /// The fields of each pattern of `query`, with its boost.
+    pub(super) fn select_boosted_fields(
+        &mut self,
+        query: &FieldQuery,
+    ) -> Result<Vec<(f32, Vec<SelectedFields>)>> {
+        let mapping = self.resolver.get_mapping();
+        let mut patterns: Vec<_> =
+            query.fields.iter().map(|field| (field.pattern.as_str(), field.boost)).collect();
+        let mut selected = Vec::new();
+        if let ([(DEFAULT_FIELDS_PATTERN, _)], Some(defaults)) = (&patterns[..], mapping.get_default_fields())
+        {
+            defaults.hash(&mut self.resolver.hasher);
+            // Filebeat lists about 1,000 declared fields, which share a few compiled predicates.
+            let is_plain = |name: &&str| *name != TIMESTAMP_FIELD && mapping.fields.contains_key(*name);
+            let (names, others): (Vec<_>, Vec<_>) = defaults.iter().map(String::as_str).partition(is_plain);
+            selected
+                .push((1.0, vec![self.select_names("", &names.into_iter().collect(), &query.predicate)?]));
+            patterns = Vec::from_iter(others.into_iter().map(|text| {
+                text.rsplit_once('^')
+                    .and_then(|(name, boost)| Some((name, boost.parse().ok()?)))
+                    .unwrap_or((text, 1.0))
+            }));
+        }
+        for (pattern, boost) in patterns {
+            let fields = self.select_fields(pattern, query);
+            selected
+                .push((boost, fields.map_err(|error| error.add_context(format_args!("field [{pattern}]")))?));
+        }
+        Ok(selected)
+    }
+
+    pub(super) fn select_pattern(&mut self, pattern: &str, predicate: &Predicate) -> Result<SelectedFields> {
+        self.select_names(pattern, &HashSet::default(), predicate)
+    }
+
+    fn compile_shared(
+        &mut self,
+        predicate: &Predicate,
+        class: FieldClass,
+        nodes: &mut ClassNodes,
+    ) -> Result<Arc<Node>> {
+        if let Some((_, node)) = nodes.iter().find(|entry| entry.0 == class) {
+            return Ok(node.clone());
+        }
+        let node = Arc::new(self.compile_counted(predicate, &class, true)?);
+        nodes.push((class, node.clone()));
+        Ok(node)
+    }
+
+    /// The suffix and class of each field that `rule` gives to a path.
+    fn list_template_classes<'r>(
+        &mut self,
+        rule: &'r PathRule,
+        predicate: &Predicate,
+    ) -> Result<Vec<(&'r str, FieldClass)>> {
+        let undeclared = ("", FieldClass::Undeclared { has_keyword_strings: rule.has_keyword_strings() });
+        let template = match &rule.effect {
+            RuleEffect::Template(template) => template,
+            RuleEffect::TextStrings => {
+                return Ok(vec![undeclared, (KEYWORD_SUFFIX, FieldClass::Typed(Conversion::Strings))]);
+            }
+            RuleEffect::KeywordStrings => return Ok(vec![undeclared]),
+            _ => return Ok(Vec::new()),
+        };
+        let mut classes = Vec::from_iter(template.is_for_strings_only.then_some(undeclared));
+        let main_field = (!template.is_for_strings_only).then_some(("", &template.field));
+        let multi_fields = template.multi_fields.iter().map(|(suffix, field)| (suffix.as_str(), field));
+        for (suffix, field) in main_field.into_iter().chain(multi_fields) {
+            if check_pattern_field(&rule.name, field, predicate)? {
+                classes.push((suffix, self.resolver.resolve_declared("", field)?.1));
+            }
+        }
+        Ok(classes)
+    }
+
+    /// Selects the fields that match `pattern`, and the declared fields in `names`.
+    fn select_names(
+        &mut self,
+        pattern: &str,
+        names: &HashSet<&str>,
+        predicate: &Predicate,
+    ) -> Result<SelectedFields> {
+        let mapping = self.resolver.get_mapping();
+        let mut nodes = ClassNodes::new();
+        let mut declared: HashMap<String, Vec<_>> = HashMap::default();
+        let mut declared_names = HashSet::default();
+        for (name, field) in &mapping.fields {
+            let is_selected = matches_wildcard(pattern, name) || names.contains(name.as_str());
+            if !is_selected && !matches_wildcard(pattern, &[name, KEYWORD_SUFFIX].concat()) {
+                continue;
+            }
+            declared_names.insert(name.clone());
+            if let (Source::Columns(path), class) = self.resolver.resolve_declared(name, field)?
+                && is_selected
+                && mapping.find_excluding_option(name, true).is_none()
+                && check_pattern_field(name, field, predicate)?
+            {
+                declared
+                    .entry(path)
+                    .or_default()
+                    .push((name.clone(), self.compile_shared(predicate, class, &mut nodes)?));
+            }
+        }
+        let is_relevant =
+            |rule: &&PathRule| rule.effect != RuleEffect::DefaultFields && may_overlap(pattern, rule);
+        let rules: Vec<_> = mapping.rules.iter().filter(is_relevant).cloned().collect();
+        rules.hash(&mut self.resolver.hasher);
+        let mut template_nodes = Vec::new();
+        for rule in &rules {
+            let classes = self.list_template_classes(rule, predicate)?;
+            let compile_class = |(suffix, class): (&str, _)| {
+                Ok((suffix.to_owned(), self.compile_shared(predicate, class, &mut nodes)?))
+            };
+            template_nodes.push(classes.into_iter().map(compile_class).collect::<Result<_>>()?);
+        }
+        Ok(SelectedFields::Pattern(Box::new(PatternFields {
+            matching_paths: None,
+            pattern: pattern.to_owned(),
+            undeclared: self.compile_counted(
+                predicate,
+                &FieldClass::Undeclared { has_keyword_strings: false },
+                false,
+            )?,
+            keyword: self.compile_counted(predicate, &FieldClass::Typed(Conversion::Strings), false)?,
+            is_keyword_redundant: super::predicate::is_implied_by_tokens(predicate)?,
+            declared,
+            rules: Mapping { rules, ..Mapping::default() },
+            template_nodes,
+            declared_nodes: nodes.into_iter().map(|entry| entry.1).collect(),
+            declared_names,
+        })))
+    }
+}

@@ -1,0 +1,182 @@
+//! Each option of a mapping, an index or an alias takes effect or is refused by name.
+
+use serde_json::{Value, json};
+
+use crate::client::*;
+
+#[tokio::test]
+async fn applies_or_refuses_mapping_options() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    run_cases!(
+        client,
+        refuses_definitions_by_name,
+        refuses_searches_that_read_an_unsupported_option,
+        applies_dynamic_templates,
+        applies_object_options,
+        applies_default_fields,
+        refuses_routing_across_shards,
+    );
+}
+
+async fn create_index(client: &Client, index: &str, definition: Value, documents: &[Value]) {
+    client.fetch_json(&format!("PUT /{index}"), definition).await;
+    for document in documents {
+        client.fetch_json(&format!("POST /{index}/_doc?refresh=true"), document).await;
+    }
+}
+
+fn build_query(text: &str) -> Value {
+    json!({"query": {"query_string": {"query": text}}})
+}
+
+async fn assert_counts(client: &Client, index: &str, cases: &[(&str, u64)]) {
+    for (text, expected) in cases {
+        let response = client.fetch_json(&format!("POST /{index}/_search"), build_query(text)).await;
+        assert_eq!(response["hits"]["total"]["value"], *expected, "{text}");
+    }
+}
+
+async fn refuses_definitions_by_name(client: Client) {
+    let template = json!({"numbers": {"match_mapping_type": "long", "mapping": {"type": "keyword"}}});
+    for (definition, fragment) in [
+        (json!({"mappings": {"dynamic": "strict"}}), "[dynamic: strict]"),
+        (json!({"mappings": {"properties": {"a": {"dynamic": "runtime"}}}}), "[dynamic: runtime]"),
+        (json!({"mappings": {"_source": {"excludes": ["secret"]}}}), "[_source.excludes]"),
+        (json!({"mappings": {"_source": {"enabled": false}}}), "[_source.enabled]"),
+        (json!({"mappings": {"_routing": {"required": true}}}), "[_routing.required]"),
+        (json!({"mappings": {"numeric_detection": true}}), "[numeric_detection]"),
+        (json!({"mappings": {"dynamic_templates": [template]}}), "match_mapping_type: long"),
+        (json!({"settings": {"index.mapping.ignore_above": 5}}), "[index.mapping.ignore_above]"),
+        (json!({"aliases": {"routed-alias": {"search_routing": "1"}}}), "[search_routing]"),
+    ] {
+        client.assert_error("PUT /refused", definition, 400, fragment).await;
+    }
+}
+
+async fn refuses_searches_that_read_an_unsupported_option(client: Client) {
+    let field = json!({"type": "keyword", "normalizer": "lowercase"});
+    let templates =
+        json!([{"strings": {"match_mapping_type": "string", "match": "level", "mapping": field}}]);
+    for (index, mappings) in [
+        ("normalized", json!({"properties": {"level": field}})),
+        ("normalized-template", json!({"dynamic_templates": templates})),
+    ] {
+        create_index(
+            &client,
+            index,
+            json!({"mappings": mappings}),
+            &[json!({"level": "ERROR", "app": "cart"})],
+        )
+        .await;
+        for text in ["level:error", "error", "lev*:error"] {
+            client
+                .assert_error(&format!("POST /{index}/_search"), build_query(text), 400, "normalizer")
+                .await;
+        }
+        assert_counts(&client, index, &[("app:cart", 1), ("app:*", 1)]).await;
+    }
+}
+
+async fn applies_dynamic_templates(client: Client) {
+    let templates = json!([
+        {"addresses": {"match": "*_ip", "match_mapping_type": "string", "mapping": {"type": "ip"}}},
+        {"counts": {"path_match": "counts.*", "mapping": {"type": "long"}}},
+        {"codes": {"match": "code", "mapping": {"type": "keyword"}}},
+        {"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword", "ignore_above": 20, "fields": {"text": {"type": "text"}}}}},
+    ]);
+    let document = json!({"client_ip": "10.1.2.3", "counts": {"a": 2.9}, "code": 9, "status": 9, "note": "Card declined"});
+    create_index(&client, "templated", json!({"mappings": {"dynamic_templates": templates}}), &[document])
+        .await;
+    let cases = [
+        (r#"client_ip:"10.0.0.0/8""#, 1),
+        ("counts.a:2", 1),
+        ("counts.*:2", 1),
+        ("code:>10", 1),
+        ("status:>10", 0),
+        ("note:card", 0),
+        ("*ote:card", 0),
+        ("note.text:card", 1),
+        ("card", 1),
+    ];
+    assert_counts(&client, "templated", &cases).await;
+    let mapping = client.fetch_json("GET /templated/_mapping", "").await;
+    assert_eq!(mapping["templated"]["mappings"]["properties"]["client_ip"], json!({"type": "ip"}));
+}
+
+async fn applies_object_options(client: Client) {
+    let properties = json!({
+        "message": {"type": "text"},
+        "raw": {"enabled": false},
+        "labels": {"dynamic": true},
+        "users": {"type": "nested", "properties": {"name": {"type": "keyword"}}},
+    });
+    let document = json!({"message": "one", "raw": {"a": "two"}, "labels": {"a": "three"}, "users": [{"name": "four"}], "other": "five"});
+    create_index(
+        &client,
+        "objects",
+        json!({"mappings": {"dynamic": false, "properties": properties}}),
+        &[document],
+    )
+    .await;
+    let cases = [
+        ("one", 1),
+        ("three", 1),
+        ("labels.a:three", 1),
+        ("two four five", 0),
+        ("raw.a:two", 0),
+        ("raw:*", 0),
+        ("other:five", 0),
+        ("other.keyword:five", 0),
+    ];
+    assert_counts(&client, "objects", &cases).await;
+    client.assert_error("POST /objects/_search", build_query("users.name:four"), 400, "type: nested").await;
+    client.assert_error("POST /objects/_search", json!({"sort": "other"}), 400, "dynamic: false").await;
+
+    create_index(&client, "updated", json!({}), &[json!({"a": "one"})]).await;
+    client.assert_error("PUT /updated/_mapping", json!({"dynamic": false}), 400, "existing field [a]").await;
+    client
+        .fetch_json("PUT /updated/_mapping", json!({"dynamic": false, "properties": {"a": {"type": "text"}}}))
+        .await;
+    assert_counts(&client, "updated", &[("one", 1)]).await;
+}
+
+async fn applies_default_fields(client: Client) {
+    let definition = json!({
+        "settings": {"index": {"query": {"default_field": ["message", "fields.*"]}}},
+        "mappings": {"date_detection": false, "properties": {"message": {"type": "text", "norms": false}}},
+    });
+    client
+        .fetch_json("PUT /_index_template/beat", json!({"index_patterns": "beat", "template": definition}))
+        .await;
+    create_index(
+        &client,
+        "beat",
+        json!({}),
+        &[json!({"message": "one", "fields": {"a": "two"}, "other": "three"})],
+    )
+    .await;
+    assert_counts(&client, "beat", &[("one AND two", 1), ("three", 0), ("*:three", 1), ("*", 1)]).await;
+    client.fetch_json("PUT /beat/_settings", json!({"query.default_field": "other"})).await;
+    assert_counts(&client, "beat", &[("one", 0), ("three", 1)]).await;
+    client.fetch_json("PUT /beat/_settings", json!({"query.default_field": null})).await;
+    assert_counts(&client, "beat", &[("one", 1), ("three", 1)]).await;
+}
+
+async fn refuses_routing_across_shards(client: Client) {
+    client.fetch_json("PUT /one-shard/_doc/1?routing=a", "{}").await;
+    client.fetch_json("GET /one-shard/_doc/1?routing=b", "").await;
+    create_index(&client, "sharded", json!({"settings": {"number_of_shards": 2}}), &[]).await;
+    for request_line in
+        ["PUT /sharded/_doc/1", "GET /sharded/_doc/1", "DELETE /sharded/_doc/1", "POST /sharded/_search"]
+    {
+        client.assert_error(&format!("{request_line}?routing=a"), "{}", 400, "[routing]").await;
+    }
+    client.assert_error("POST /sharded/_delete_by_query?routing=a", build_query("*"), 400, "[routing]").await;
+    let actions =
+        [json!({"routing": "a"}), json!({"_id": "1", "routing": "a"}), json!({"_id": "1", "routing": null})];
+    let body = actions.map(|action| format!("{}\n{{}}\n", json!({"index": action}))).concat();
+    assert_eq!(
+        list_item_statuses(&client.fetch_json("POST /sharded/_bulk", body).await),
+        json!([201, 400, 201])
+    );
+}
