@@ -40,6 +40,7 @@ that is only an identifier therefore gets a constant score and no pass.
 
 Clients see `@timestamp` in milliseconds, and rows have nanoseconds. Sorting by nanoseconds would make `search_after: [ms, _doc]`
 skip or repeat rows, so the sort key is the millisecond. Early termination reads to the end of the last millisecond for that reason.
+[dates.md](dates.md) later restored the order within a millisecond.
 
 ## How it is tested
 

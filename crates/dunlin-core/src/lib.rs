@@ -23,7 +23,10 @@ pub use mapping::{FieldMapping, FieldType, Mapping, TIMESTAMP_FIELD};
 pub use path_rules::{FieldTemplate, PathRule, RuleEffect};
 pub use segment_summary::{ChunkRange, SegmentSummary};
 pub use session::{FOREIGN_TOKEN_MESSAGE, SessionToken};
-pub use time::{MonotonicTime, TimeRange, Timestamp};
+pub use time::{
+    MonotonicTime, TimeRange, Timestamp, convert_from_milliseconds, convert_from_nanoseconds,
+    convert_to_milliseconds, convert_to_nanoseconds, find_millisecond_end, find_millisecond_start,
+};
 pub use wildcard::matches_wildcard;
 
 /// A hash map whose iteration order is a function of its operations, so that simulations replay.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use dunlin_core::{Result, Timestamp, format_error};
+use dunlin_core::{Result, Timestamp, convert_from_nanoseconds, convert_to_nanoseconds, format_error};
 use jiff::tz::TimeZone;
 
 use crate::named_formats::find_named_format;
@@ -72,7 +72,7 @@ impl DateFormat {
     /// Parses a date without date math. `zone` applies when `text` has no offset. With `round_up`, as for
     /// `gt` and `lte`, a missing hour, minute, second or fraction takes its highest value.
     pub fn parse_date(&self, text: &str, zone: &TimeZone, round_up: bool) -> Option<Timestamp> {
-        self.parse_nanoseconds(text, zone, round_up).map(saturate_timestamp)
+        self.parse_nanoseconds(text, zone, round_up).map(convert_from_nanoseconds)
     }
 
     /// Evaluates a date, `now-1h/m` or `2026-01-02||+1M/d`. With `round_up`, rounding gives the last
@@ -84,10 +84,10 @@ impl DateFormat {
         zone: &TimeZone,
         round_up: bool,
     ) -> Result<Timestamp> {
-        self.evaluate_unbounded_date_math(text, now, zone, round_up).map(saturate_timestamp)
+        self.evaluate_unbounded_date_math(text, now, zone, round_up).map(convert_from_nanoseconds)
     }
 
-    /// As [`Self::evaluate_date_math`], with no saturation at the years 1677 and 2262.
+    /// As [`Self::evaluate_date_math`], with no saturation and in nanoseconds since the epoch.
     pub fn evaluate_unbounded_date_math(
         &self,
         text: &str,
@@ -113,14 +113,22 @@ impl DateFormat {
             .map_err(|cause| format_error!(InvalidArgument, "invalid date math [{text:.200}]: {cause}"))
     }
 
-    /// Appends the instant `nanoseconds` after the epoch, as a local time of `zone`.
-    pub fn write_date(&self, output: &mut String, nanoseconds: impl Into<i128>, zone: &TimeZone) {
+    /// Appends `timestamp`, as a local time of `zone`.
+    pub fn write_date(&self, output: &mut String, timestamp: Timestamp, zone: &TimeZone) {
+        self.write_nanoseconds(output, convert_to_nanoseconds(timestamp), zone);
+    }
+
+    /// As [`Self::write_date`], for the instant `nanoseconds` after the epoch.
+    pub fn write_nanoseconds(&self, output: &mut String, nanoseconds: i128, zone: &TimeZone) {
         match &self.alternatives[0] {
-            Alternative::Epoch { unit_digits } => {
-                write::write_epoch(output, nanoseconds.into(), *unit_digits)
-            }
-            Alternative::Pattern(items) => write::write_date(output, items, nanoseconds.into(), zone),
+            Alternative::Epoch { unit_digits } => write::write_epoch(output, nanoseconds, *unit_digits),
+            Alternative::Pattern(items) => write::write_date(output, items, nanoseconds, zone),
         }
+    }
+
+    /// Whether dates are written as a count of units since the epoch.
+    pub fn writes_epoch_number(&self) -> bool {
+        matches!(self.alternatives[0], Alternative::Epoch { .. })
     }
 
     fn parse_nanoseconds(&self, text: &str, zone: &TimeZone, round_up: bool) -> Option<i128> {
@@ -129,8 +137,4 @@ impl DateFormat {
             Alternative::Pattern(items) => read::read_date(items, text, zone, round_up),
         })
     }
-}
-
-fn saturate_timestamp(nanoseconds: i128) -> Timestamp {
-    nanoseconds.clamp(Timestamp::MIN.into(), Timestamp::MAX.into()) as Timestamp
 }

@@ -5,7 +5,7 @@ use jiff::tz::TimeZone;
 
 use crate::NANOSECONDS_PER_MILLISECOND;
 use crate::rounding::{CalendarUnit, Interval, Rounding};
-use crate::zone::{clamp_instant, read_digits};
+use crate::zone::{CYCLE_NANOSECONDS, clamp_instant, needs_earlier_cycle, read_digits};
 
 const MAX_OPERATION_BYTES: usize = 128;
 
@@ -19,7 +19,8 @@ pub(crate) fn apply_operations(
     if operations.len() > MAX_OPERATION_BYTES {
         return Err(format!("its operations are longer than {MAX_OPERATION_BYTES} bytes"));
     }
-    let mut instant = clamp_instant(anchor);
+    let shift = if needs_earlier_cycle(anchor) { CYCLE_NANOSECONDS } else { 0 };
+    let mut instant = clamp_instant(anchor - shift);
     let mut rest = operations;
     while let Some(operator) = rest.chars().next() {
         rest = &rest[operator.len_utf8()..];
@@ -44,7 +45,8 @@ pub(crate) fn apply_operations(
             _ => return Err(format!("the operator [{operator}] is not supported")),
         };
     }
-    Ok(instant.as_nanosecond())
+    // A saturated result must follow every date of the year 9999.
+    Ok(instant.as_nanosecond() + if instant == jiff::Timestamp::MAX { CYCLE_NANOSECONDS } else { shift })
 }
 
 fn read_unit(text: &str, count: i64) -> Result<(CalendarUnit, Span), String> {

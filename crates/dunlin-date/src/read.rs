@@ -4,7 +4,7 @@ use jiff::civil::{Date, ISOWeekDate, Time, Weekday};
 use jiff::tz::TimeZone;
 
 use crate::pattern::{COMPONENT_COUNT, Component, Item, MONTH_NAMES, WEEKDAY_NAMES};
-use crate::zone::{parse_time_zone, read_digits, read_offset};
+use crate::zone::{CYCLE_NANOSECONDS, CYCLE_YEARS, parse_time_zone, read_digits, read_offset};
 
 #[derive(Clone, Default)]
 struct ParsedDate {
@@ -20,10 +20,13 @@ pub(crate) fn read_date(items: &[Item], text: &str, zone: &TimeZone, round_up: b
         return None;
     }
     let local_time = parsed.build_date()?.to_datetime(parsed.build_time(round_up)?);
-    // Every valid civil time converts except the last hours of the year 9999, which saturate.
-    let instant =
-        parsed.zone.as_ref().unwrap_or(zone).to_timestamp(local_time).unwrap_or(jiff::Timestamp::MAX);
-    Some(instant.as_nanosecond())
+    let zone = parsed.zone.as_ref().unwrap_or(zone);
+    if let Ok(instant) = zone.to_timestamp(local_time) {
+        return Some(instant.as_nanosecond());
+    }
+    // jiff's instants end on 9999-12-30.
+    let earlier_time = local_time.with().year(local_time.year() - CYCLE_YEARS).build().ok()?;
+    Some(zone.to_timestamp(earlier_time).ok()?.as_nanosecond() + CYCLE_NANOSECONDS)
 }
 
 impl ParsedDate {

@@ -9,7 +9,7 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use crate::NANOSECONDS_PER_MILLISECOND;
-use crate::zone::clamp_instant;
+use crate::zone::{CYCLE_MILLISECONDS, clamp_instant, needs_earlier_cycle};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CalendarUnit {
@@ -67,7 +67,7 @@ impl Rounding {
         let time = time.saturating_sub(self.offset_milliseconds);
         let start = match self.interval {
             Interval::Fixed(width) => self.round_down_fixed(time, width),
-            Interval::Calendar(unit) => self.convert_date(self.find_first_date(time, unit)),
+            Interval::Calendar(unit) => self.find_calendar_boundary(time, unit, |date| date),
         };
         start.saturating_add(self.offset_milliseconds)
     }
@@ -85,7 +85,7 @@ impl Rounding {
                     CalendarUnit::Week => 1.week(),
                     _ => 1.day(),
                 };
-                self.convert_date(self.find_first_date(time, unit).saturating_add(span))
+                self.find_calendar_boundary(time, unit, |date| date.saturating_add(span))
             }
         };
         if start > time { start.saturating_add(self.offset_milliseconds) } else { i64::MAX }
@@ -131,6 +131,18 @@ impl Rounding {
                 _ => return next,
             }
         }
+    }
+
+    /// The first instant of the date that `select_date` returns for the first date of the `unit` that contains `time`.
+    fn find_calendar_boundary(
+        &self,
+        time: i64,
+        unit: CalendarUnit,
+        select_date: impl FnOnce(Date) -> Date,
+    ) -> i64 {
+        let nanoseconds = i128::from(time) * i128::from(NANOSECONDS_PER_MILLISECOND);
+        let shift = if needs_earlier_cycle(nanoseconds) { CYCLE_MILLISECONDS } else { 0 };
+        self.convert_date(select_date(self.find_first_date(time - shift, unit))).saturating_add(shift)
     }
 
     fn find_first_date(&self, time: i64, unit: CalendarUnit) -> Date {

@@ -33,7 +33,12 @@ fn parses_formats() {
     for text in ["", "2026-04-31", "2026-1-2", "2026-01-02T25", "yesterday", "2026-01-02Té"] {
         assert_eq!(DateFormat::default().parse_date(text, &TimeZone::UTC, false), None, "{text}");
     }
-    assert_eq!(DateFormat::default().parse_date("9999-12-31", &TimeZone::UTC, true), Some(i64::MAX));
+    assert_eq!(
+        DateFormat::default()
+            .parse_date("9999-12-31", &TimeZone::UTC, true)
+            .map(dunlin_core::convert_to_milliseconds),
+        Some(253_402_300_799_999)
+    );
     assert!(DateFormat::parse("yyyy-bb").unwrap_err().message.contains("[b]"));
     assert!(parse_time_zone("Mars/Olympus").is_err());
 }

@@ -4,26 +4,30 @@ use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
 
 use crate::pattern::{Component, Item, MONTH_NAMES, WEEKDAY_NAMES};
-use crate::zone::clamp_instant;
+use crate::zone::{CYCLE_NANOSECONDS, CYCLE_YEARS, clamp_instant, needs_earlier_cycle};
 
 struct LocalDate<'a> {
     time: DateTime,
+    /// Added to the year of `time`.
+    year_shift: i16,
     offset: Offset,
     zone: &'a TimeZone,
 }
 
 pub(crate) fn write_date(output: &mut String, items: &[Item], nanoseconds: i128, zone: &TimeZone) {
-    let instant = clamp_instant(nanoseconds);
+    let (shift, year_shift) =
+        if needs_earlier_cycle(nanoseconds) { (CYCLE_NANOSECONDS, CYCLE_YEARS) } else { (0, 0) };
+    let instant = clamp_instant(nanoseconds - shift);
     let offset = zone.to_offset(instant);
-    LocalDate { time: offset.to_datetime(instant), offset, zone }.write_items(output, items);
+    LocalDate { time: offset.to_datetime(instant), year_shift, offset, zone }.write_items(output, items);
 }
 
 impl LocalDate<'_> {
     fn get_component(&self, component: Component) -> i32 {
         let time = self.time;
         match component {
-            Component::Year => time.year().into(),
-            Component::WeekYear => time.iso_week_date().year().into(),
+            Component::Year => (time.year() + self.year_shift).into(),
+            Component::WeekYear => (time.iso_week_date().year() + self.year_shift).into(),
             Component::Month => time.month().into(),
             Component::Week => time.iso_week_date().week().into(),
             Component::Day => time.day().into(),
@@ -45,7 +49,10 @@ impl LocalDate<'_> {
                 Item::Literal(literal) => output.push(literal),
                 Item::DecimalSeparator => output.push('.'),
                 Item::Number { component, width, .. } => {
-                    write_padded(output, self.get_component(component), width)
+                    let value = self.get_component(component);
+                    // ISO 8601 gives a year of five digits a sign.
+                    output.extend((value > 9_999 && component == Component::Year).then_some('+'));
+                    write_padded(output, value, width)
                 }
                 Item::ShortYear(component) => {
                     write_padded(output, self.get_component(component).rem_euclid(100), 2)

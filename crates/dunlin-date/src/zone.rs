@@ -53,3 +53,13 @@ pub(crate) fn clamp_instant(nanoseconds: i128) -> jiff::Timestamp {
         nanoseconds.clamp(jiff::Timestamp::MIN.as_nanosecond(), jiff::Timestamp::MAX.as_nanosecond());
     jiff::Timestamp::from_nanosecond(clamped).unwrap_or_default()
 }
+
+/// The Gregorian calendar, and so every zone's recurring rule, repeats after this many years.
+pub(crate) const CYCLE_YEARS: i16 = 400;
+pub(crate) const CYCLE_MILLISECONDS: i64 = 146_097 * 86_400_000;
+pub(crate) const CYCLE_NANOSECONDS: i128 = CYCLE_MILLISECONDS as i128 * 1_000_000;
+
+/// jiff's instants end on 9999-12-30, so those from the year 9570 on are computed one cycle earlier.
+pub(crate) fn needs_earlier_cycle(nanoseconds: i128) -> bool {
+    nanoseconds >= 19 * CYCLE_NANOSECONDS
+}

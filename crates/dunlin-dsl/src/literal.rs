@@ -7,6 +7,7 @@ use std::time::Duration;
 use dunlin_core::{Result, TimeRange, Timestamp, format_error};
 use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone, parse_time_zone};
 use dunlin_query::{Literal, TimeZoneId};
+use dunlin_segment::starts_like_date;
 
 use crate::json::{Json, Node, ObjectReader};
 
@@ -75,13 +76,7 @@ impl DateOptions {
         let evaluate = |format: &DateFormat, text: &str| {
             let start = format.evaluate_date_math(text, self.now, &self.zone, false)?;
             let end = format.evaluate_date_math(text, self.now, &self.zone, true)?;
-            let fraction = text.rsplit_once(['.', ',']).map_or("", |(_, fraction)| fraction);
-            let is_precise = end % NANOSECONDS_PER_MILLISECOND != 0
-                || fraction.bytes().take_while(u8::is_ascii_digit).count() > 3;
-            Ok(TimeRange {
-                start,
-                end: end.saturating_add(if is_precise { 0 } else { NANOSECONDS_PER_MILLISECOND - 1 }),
-            })
+            Ok(TimeRange { start, end })
         };
         if is_string {
             return match &self.format {
@@ -103,14 +98,33 @@ impl DateOptions {
     }
 }
 
-/// RFC 3339 also allows a space or a `t` before the time, and a `z` after it. Documents may have them too.
+/// Rewrites the other spellings that are detected in documents: `yyyy/mm/dd`, a space or a `t` before the time, and
+/// after it a space, a `z` or `+00:00Z`.
 fn normalize_iso_date(text: &str) -> Cow<'_, str> {
-    match text.as_bytes() {
-        [_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b't', b'0'..=b'9', ..] => {
-            format!("{}T{}", &text[..10], text[11..].replace('z', "Z")).into()
-        }
-        _ => text.into(),
+    let Some((date, rest)) = text.split_at_checked(10).filter(|_| starts_like_date(text.as_bytes())) else {
+        return text.into();
+    };
+    if !date.contains('/') && !rest.contains([' ', 't', 'z']) && !rest.contains("+00:00Z") {
+        return text.into();
     }
+    let date = date.replace('/', "-");
+    match rest.as_bytes() {
+        // A zone name such as `Europe/Vaduz` keeps its letters.
+        [b' ' | b't' | b'T', b'0'..=b'9', .., b'0'..=b'9', b'z'] => {
+            format!("{date}T{}Z", &rest[1..rest.len() - 1])
+        }
+        [b' ' | b't' | b'T', b'0'..=b'9', ..] => {
+            let time = rest[1..].replace("+00:00Z", "Z");
+            match time.split_once(' ') {
+                Some((time, zone)) if zone.starts_with(['+', '-', 'Z', 'U', 'G']) => {
+                    format!("{date}T{time}{zone}")
+                }
+                _ => format!("{date}T{time}"),
+            }
+        }
+        _ => date + rest,
+    }
+    .into()
 }
 
 /// Parses one of Elasticsearch's time values, such as `500ms`, `30s`, `5m`, `2h` or `7d`.

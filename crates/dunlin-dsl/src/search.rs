@@ -12,7 +12,7 @@ use crate::json::{Json, Node, ObjectReader};
 use crate::literal::read_duration;
 use crate::parameters::{Parameters, apply_parameters, find_parameter, read_flag};
 use crate::query::QueryParser;
-use crate::sort::take_sort;
+use crate::sort::{assign_fraction_orders, take_sort};
 use crate::source_filter::SourceFilter;
 
 const UNSUPPORTED_KEYS: &[&str] = &[
@@ -137,6 +137,7 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
         && search_after.is_none_or(|node| node.iterate_elements().len() > request.sort.len())
     {
         request.sort.push(SortField::new(SortKey::Doc, order));
+        assign_fraction_orders(&mut request.sort);
     }
     if let Some(node) = search_after {
         let (value_count, key_count) = (node.iterate_elements().len(), request.sort.len());

@@ -32,14 +32,24 @@ pub(crate) fn take_sort(
 ) -> Result<(Vec<SortField>, Vec<Option<DateFormat>>)> {
     let keys = object.take_value("sort", list_sort_keys)?.unwrap_or_default();
     parser.count_clauses(keys.len())?;
-    let (fields, formats): (Vec<_>, _) = keys
+    let (mut fields, formats): (Vec<_>, _) = keys
         .into_iter()
         .map(|(name, options)| read_sort_field(parser, name, options))
         .collect::<Result<_>>()?;
     if !needs_values && fields == [SortField::new(SortKey::Score, SortOrder::Descending)] {
         return Ok(Default::default());
     }
+    assign_fraction_orders(&mut fields);
     Ok((fields, formats))
+}
+
+/// Makes a sort by `@timestamp` and then `_doc` keep the order of time within a millisecond.
+pub(crate) fn assign_fraction_orders(fields: &mut [SortField]) {
+    let mut time_order = None;
+    for field in fields {
+        field.fraction_order = time_order.filter(|_| field.key == SortKey::Doc);
+        time_order = (field.is_timestamp() && !field.uses_nanoseconds).then_some(field.order);
+    }
 }
 
 fn read_sort_field(

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use dunlin_core::{FieldMapping, FieldType, Result};
+use dunlin_core::{FieldMapping, FieldType, Result, Timestamp};
 use dunlin_date::{DateFormat, TimeZone};
 
 use crate::json::ObjectReader;
@@ -64,8 +64,8 @@ impl ValueFormat {
     }
 }
 
-pub(crate) fn format_date(format: &DateFormat, nanoseconds: impl Into<i128>, zone: &TimeZone) -> String {
+pub(crate) fn format_date(format: &DateFormat, timestamp: Timestamp, zone: &TimeZone) -> String {
     let mut text = String::with_capacity(32);
-    format.write_date(&mut text, nanoseconds, zone);
+    format.write_date(&mut text, timestamp, zone);
     text
 }

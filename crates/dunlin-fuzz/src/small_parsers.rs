@@ -34,7 +34,7 @@ pub fn check_date(input: &[u8]) {
     for round_up in [false, true] {
         let time = accept_client_error(format.evaluate_unbounded_date_math(expression, NOW, &zone, round_up));
         let mut output = String::new();
-        format.write_date(&mut output, time.unwrap_or(NOW.into()), &zone);
+        format.write_nanoseconds(&mut output, time.unwrap_or(NOW.into()), &zone);
         format.parse_date(&output, &zone, round_up);
     }
 }

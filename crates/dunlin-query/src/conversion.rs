@@ -2,12 +2,14 @@
 //!
 //! A stored value that does not fit, such as a word in a `long` field, is treated as absent.
 
-use dunlin_core::{FieldType, Result, TimeRange, Timestamp, format_error};
+use dunlin_core::{
+    FieldType, Result, TimeRange, Timestamp, convert_from_milliseconds, convert_from_nanoseconds,
+    find_millisecond_end, find_millisecond_start, format_error,
+};
 use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
-use dunlin_segment::{Number, ValueType, parse_timestamp};
+use dunlin_segment::{Number, ValueType, parse_timestamp, starts_like_date};
 use multiversion::multiversion;
 
-use crate::value::convert_to_nanoseconds;
 use crate::{Literal, Value};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -54,12 +56,7 @@ pub(crate) enum Conversion {
 
 /// Parses a string that starts with a full ISO 8601 date. Other strings are rejected after a few bytes.
 pub(crate) fn parse_iso_date(text: &str) -> Option<Timestamp> {
-    starts_like_iso_date(text.as_bytes()).then(|| parse_timestamp(text))?
-}
-
-#[inline]
-fn starts_like_iso_date(text: &[u8]) -> bool {
-    matches!(text, [b'0'..=b'9', _, _, _, b'-', _, _, b'-', _, _, ..])
+    starts_like_date(text.as_bytes()).then(|| parse_timestamp(text))?
 }
 
 fn convert_raw_number(number: Number) -> Value {
@@ -189,8 +186,9 @@ impl Conversion {
             (Self::Float, _) => Value::Float(round_to_f32(float)),
             (Self::Date { has_nanoseconds, .. }, _) => {
                 let fraction = (float.fract() * NANOSECONDS_PER_MILLISECOND as f64) as i64;
+                let nanoseconds = i128::from(float as i64) * i128::from(NANOSECONDS_PER_MILLISECOND);
                 Value::from_timestamp(
-                    convert_to_nanoseconds(float as i64).saturating_add(fraction),
+                    convert_from_nanoseconds(nanoseconds + i128::from(fraction)),
                     *has_nanoseconds,
                 )
             }
@@ -204,7 +202,7 @@ impl Conversion {
         match self {
             Self::Raw | Self::Strings => true,
             Self::Keyword { ignore_above } => ignore_above.is_none_or(|limit| text.len() <= limit as usize),
-            Self::RawWithDates { .. } => !starts_like_iso_date(text),
+            Self::RawWithDates { .. } => !starts_like_date(text),
             _ => false,
         }
     }
@@ -235,6 +233,12 @@ impl Conversion {
             Self::Numbers | Self::Long | Self::Double | Self::Float | Self::Rounded(_) => parse_number(),
             Self::Metric => parse_date(false).or_else(|| Value::parse_scalar(text)),
             Self::IsoDates => parse_date(true),
+            // `yyyy-mm` is too short to be detected as a date, but is one in a date field.
+            Self::Date { format: None, has_nanoseconds }
+                if matches!(text.as_bytes(), [_, _, _, b'0'..=b'9', b'-', _, _]) =>
+            {
+                parse_timestamp(text).map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds))
+            }
             Self::Date { format: None, has_nanoseconds } => {
                 parse_date(*has_nanoseconds).or_else(parse_number)
             }
@@ -256,18 +260,18 @@ impl Conversion {
             Self::Raw | Self::RawWithDates { .. } if !literal.is_string => {
                 value = match (self, text.parse(), text.parse()) {
                     (_, Ok(boolean), _) => Value::Boolean(boolean),
-                    (Self::RawWithDates { has_nanoseconds: true }, _, Ok(timestamp)) => {
-                        Value::DateNanos(timestamp)
+                    (Self::RawWithDates { has_nanoseconds: true }, _, Ok(nanoseconds)) => {
+                        Value::DateNanos(convert_from_nanoseconds(nanoseconds))
                     }
                     _ => Value::parse_number(text).unwrap_or(value),
                 }
             }
             Self::Timestamp { has_nanoseconds } | Self::Date { has_nanoseconds, .. } => {
-                let timestamp = match text.parse() {
-                    Ok(timestamp) if *has_nanoseconds => timestamp,
+                let timestamp = match (text.parse(), text.parse()) {
+                    (Ok(nanoseconds), _) if *has_nanoseconds => convert_from_nanoseconds(nanoseconds),
                     // Sort values are epoch milliseconds whatever the field's format.
-                    Ok(milliseconds) if !literal.is_string && literal.default_format_zone.is_some() => {
-                        convert_to_nanoseconds(milliseconds)
+                    (_, Ok(milliseconds)) if !literal.is_string && literal.default_format_zone.is_some() => {
+                        convert_from_milliseconds(milliseconds)
                     }
                     _ => self.read_time_range(literal)?.start,
                 };
@@ -288,8 +292,19 @@ impl Conversion {
         if value.is_missing() { Err(self.create_literal_error(literal)) } else { Ok(value) }
     }
 
-    /// Reads `literal` as a date, in the field's declared format if that applies.
+    /// The instants that `literal` stands for. Except in a `date_nanos` field, those are whole milliseconds.
     pub fn read_time_range(&self, literal: &Literal) -> Result<TimeRange> {
+        let range = self.parse_time_range(literal)?;
+        Ok(match self {
+            Self::Timestamp { has_nanoseconds: true } | Self::Date { has_nanoseconds: true, .. } => range,
+            _ => {
+                TimeRange { start: find_millisecond_start(range.start), end: find_millisecond_end(range.end) }
+            }
+        })
+    }
+
+    /// Reads `literal` as a date, in the field's declared format if that applies.
+    fn parse_time_range(&self, literal: &Literal) -> Result<TimeRange> {
         if let (Self::Date { format: Some(format), .. }, Some(zone)) = (self, &literal.default_format_zone) {
             let zone = zone.load_zone()?;
             let bounds =

@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 use std::net::{IpAddr, Ipv6Addr};
 
-use dunlin_core::Timestamp;
+use dunlin_core::{Timestamp, convert_to_milliseconds, convert_to_nanoseconds, find_millisecond_start};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
 use dunlin_segment::parse_large_integer_part;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ pub enum Value {
     /// Only above `i64::MAX`.
     Unsigned(u64),
     Float(f64),
-    /// A whole number of milliseconds, in nanoseconds. Clients see milliseconds.
+    /// The start of a millisecond. Clients see milliseconds.
     Date(Timestamp),
     /// Clients see nanoseconds.
     DateNanos(Timestamp),
@@ -38,14 +38,6 @@ struct SplitNumber {
     rest: f64,
 }
 
-pub(crate) fn convert_to_milliseconds(timestamp: Timestamp) -> i64 {
-    timestamp.div_euclid(NANOSECONDS_PER_MILLISECOND)
-}
-
-pub(crate) fn convert_to_nanoseconds(milliseconds: i64) -> Timestamp {
-    milliseconds.saturating_mul(NANOSECONDS_PER_MILLISECOND)
-}
-
 pub(crate) fn convert_to_ipv6(address: IpAddr) -> Ipv6Addr {
     match address {
         IpAddr::V4(address) => address.to_ipv6_mapped(),
@@ -59,7 +51,7 @@ impl Value {
         if has_nanoseconds {
             Self::DateNanos(timestamp)
         } else {
-            Self::Date(convert_to_nanoseconds(convert_to_milliseconds(timestamp)))
+            Self::Date(find_millisecond_start(timestamp))
         }
     }
 
@@ -181,10 +173,11 @@ impl Value {
             Self::Float(float) if float.abs() > 1.2e30 => (float.signum() as i128 * i128::MAX, float),
             // The subtraction is exact, and the addition turns -0.0 into 0.0.
             Self::Float(float) => (float.trunc() as i128, float - float.trunc() + 0.0),
-            Self::Date(timestamp) | Self::DateNanos(timestamp) => (
-                (timestamp / NANOSECONDS_PER_MILLISECOND).into(),
-                (timestamp % NANOSECONDS_PER_MILLISECOND) as f64 / NANOSECONDS_PER_MILLISECOND as f64,
-            ),
+            Self::Date(timestamp) | Self::DateNanos(timestamp) => {
+                let (nanoseconds, unit) =
+                    (convert_to_nanoseconds(timestamp), i128::from(NANOSECONDS_PER_MILLISECOND));
+                (nanoseconds / unit, (nanoseconds % unit) as f64 / unit as f64)
+            }
             _ => (0, 0.0),
         };
         SplitNumber { whole, rest }

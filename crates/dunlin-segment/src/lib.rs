@@ -37,7 +37,7 @@ pub use column::{
 };
 pub use document::number_text::parse_large_integer_part;
 pub use document::string_text::{scan_string, unescape_string};
-pub use document::{parse_timestamp, validate_document, validate_document_with_format};
+pub use document::{parse_timestamp, starts_like_date, validate_document, validate_document_with_format};
 pub use filter::{FilterProbe, hash_client_id};
 pub use packed::PackedArray;
 pub use read::{ColumnId, ColumnInfo, FetchedRow, RowGroup, RowMetadata, SegmentReader, verify_segment};

@@ -31,7 +31,7 @@ pub struct ColumnInfo<'a> {
     pub id: ColumnId,
     pub path: &'a str,
     pub value_type: ValueType,
-    /// Every value is a string that starts with `yyyy-mm-dd` and that [`crate::parse_timestamp`] accepts. Rows
+    /// Every value is a string that starts with a full date and that [`crate::parse_timestamp`] accepts. Rows
     /// that a merge has dropped may still count.
     pub has_only_dates: bool,
 }

@@ -60,7 +60,7 @@ pub struct Hit {
     #[serde(rename = "_source", default)]
     source: Box<RawValue>,
     /// The timestamp in nanoseconds, and `_doc`.
-    pub sort: (i64, i64),
+    pub sort: (i128, i128),
 }
 
 pub fn parse_duration(text: &str) -> Result<SignedDuration> {
@@ -102,8 +102,10 @@ impl QueryArguments {
 
 /// The time, the index, `message`, and the other fields as `name=JSON`.
 fn format_hit(hit: &Hit) -> String {
-    let time = Timestamp::from_nanosecond(hit.sort.0.into()).unwrap_or_default();
-    let mut words = vec![format!("{time:.3}"), hit.index.clone()];
+    // `Timestamp` lacks the last day of the year 9999.
+    let offset = jiff::SignedDuration::from_millis(hit.sort.0.div_euclid(1_000_000) as i64);
+    let time = jiff::civil::date(1970, 1, 1).at(0, 0, 0, 0).saturating_add(offset);
+    let mut words = vec![format!("{time:.3}Z"), hit.index.clone()];
     match serde_json::from_str::<Map<String, Value>>(hit.source.get()) {
         Ok(mut fields) => {
             fields.shift_remove("@timestamp");

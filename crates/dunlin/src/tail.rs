@@ -46,7 +46,7 @@ struct BucketProgress {
     /// 0 forces a read, since the histogram has no empty bucket.
     line_count: u64,
     /// By index and shard.
-    highest_doc_values: HashMap<(String, i64), i64>,
+    highest_doc_values: HashMap<(String, i128), i128>,
 }
 
 /// Hits get the sort values `_doc` and the timestamp in nanoseconds.
@@ -57,7 +57,12 @@ fn create_doc_order_request(selection: &QueryArguments, time_bounds: Value) -> V
     request
 }
 
-fn get_shard(hit: &Hit) -> i64 {
+/// The values are strings, because the nanoseconds of a distant year exceed the 64 bits of a JSON number here.
+fn format_cursor((doc_value, nanoseconds): (i128, i128)) -> Value {
+    json!([doc_value.to_string(), nanoseconds.to_string()])
+}
+
+fn get_shard(hit: &Hit) -> i128 {
     hit.sort.0 >> SEQUENCE_BITS
 }
 
@@ -81,7 +86,7 @@ impl BucketProgress {
         self.line_count = 0;
         loop {
             let hits = selection.send_search(client, SEARCH_PARAMETERS, &request).await?.hits.hits;
-            let cursor = hits.last().filter(|_| hits.len() == PAGE_SIZE).map(|hit| json!(hit.sort));
+            let cursor = hits.last().filter(|_| hits.len() == PAGE_SIZE).map(|hit| format_cursor(hit.sort));
             self.line_count += hits.len() as u64;
             for mut hit in hits {
                 if !self.is_printed(&hit) {
@@ -103,9 +108,9 @@ impl BucketProgress {
 #[derive(Default)]
 struct ShardScan {
     /// `None` at the start of a cycle.
-    cursor: Option<(i64, i64)>,
+    cursor: Option<(i128, i128)>,
     /// By shard.
-    highest_sort_values: HashMap<i64, (i64, i64)>,
+    highest_sort_values: HashMap<i128, (i128, i128)>,
 }
 
 impl ShardScan {
@@ -122,7 +127,7 @@ impl ShardScan {
         let mut page_size = FIRST_SCAN_PAGE_SIZE;
         loop {
             request["size"] = page_size.into();
-            request["search_after"] = json!(self.cursor);
+            request["search_after"] = json!(self.cursor.map(format_cursor));
             let hits = selection.send_search(client, SEARCH_PARAMETERS, &request).await?.hits.hits;
             let mut is_last_hit_new = false;
             for hit in &hits {
@@ -131,7 +136,8 @@ impl ShardScan {
                     continue;
                 }
                 self.highest_sort_values.insert(get_shard(hit), hit.sort);
-                let key = hit.sort.1.div_euclid(BUCKET_MILLISECONDS * 1_000_000) * BUCKET_MILLISECONDS;
+                let key = (hit.sort.1.div_euclid(1_000_000) as i64).div_euclid(BUCKET_MILLISECONDS)
+                    * BUCKET_MILLISECONDS;
                 if let Some(progress) = buckets.get_mut(&key).filter(|progress| !progress.is_printed(hit)) {
                     progress.line_count = 0;
                 }

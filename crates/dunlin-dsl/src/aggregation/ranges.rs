@@ -75,7 +75,8 @@ impl AggregationReader<'_, '_> {
 
 /// Elasticsearch orders buckets by their bounds. The keys of one `range_type` ascend with the bounds.
 fn compute_sort_key(bound: &Literal, range_type: RangeType) -> u128 {
-    let milliseconds = bound.time_range.map(|range| range.start as f64 / 1e6);
+    let milliseconds =
+        bound.time_range.map(|range| dunlin_core::convert_to_nanoseconds(range.start) as f64 / 1e6);
     let number = match (range_type, bound.text.parse()) {
         (RangeType::Ip, Ok(IpAddr::V4(address))) => return address.to_ipv6_mapped().to_bits(),
         (RangeType::Ip, Ok(IpAddr::V6(address))) => return address.to_bits(),

@@ -1,7 +1,7 @@
 //! The `aggregations` object, and the results that have buckets.
 
-use dunlin_core::{FieldType, Result};
-use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND};
+use dunlin_core::{FieldType, Result, convert_to_milliseconds};
+use dunlin_date::DateFormat;
 use dunlin_query::{AggregationResult, Bucket, BucketKey, Value};
 
 use super::hits::write_value;
@@ -126,7 +126,7 @@ impl ResponseWriter<'_> {
     fn write_key_value(&mut self, value: &Value, date_format: Option<&DateFormat>, format: &ValueFormat) {
         match (value, date_format) {
             (Value::DateNanos(time), None) => {
-                self.json.write_integer(time.div_euclid(NANOSECONDS_PER_MILLISECOND));
+                self.json.write_integer(convert_to_milliseconds(*time));
             }
             _ => write_value(&mut self.json, value, date_format, &format.zone),
         }

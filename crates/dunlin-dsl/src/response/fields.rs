@@ -4,11 +4,11 @@
 use std::cmp::Ordering;
 use std::rc::Rc;
 
-use dunlin_core::{FieldType, Result, Timestamp, format_error, matches_wildcard};
-use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
+use dunlin_core::{FieldType, Result, Timestamp, find_millisecond_start, format_error, matches_wildcard};
+use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{HitRow, TIMESTAMP_FIELD, Value};
-use dunlin_segment::parse_timestamp;
+use dunlin_segment::{parse_timestamp, starts_like_date};
 
 use super::hits::write_value;
 use super::source_walk::{FieldLister, PathCache, PathField, Scalar, visit_scalars};
@@ -207,17 +207,29 @@ impl Selection<'_> {
         self.field.declared.map(|field| field.field_type)
     }
 
+    /// Without a requested format, a date in another spelling than ISO 8601 is returned as it was sent.
+    fn is_formatted_as_date(&self, text: &str) -> bool {
+        let has_format = self.request.format.date_format.is_some() && !self.field.is_dynamic_keyword;
+        is_iso_date(text)
+            || (has_format && starts_like_date(text.as_bytes()) && parse_timestamp(text).is_some())
+    }
+
     fn convert_time(&self, time: Timestamp) -> Value {
-        if self.get_type() == Some(FieldType::DateNanos) {
+        // A pattern writes only the digits that it names, while an epoch number would gain a fraction.
+        let keeps_nanoseconds = match self.get_type() {
+            None => !self.date_format.writes_epoch_number(),
+            Some(field_type) => field_type == FieldType::DateNanos,
+        };
+        if keeps_nanoseconds {
             return Value::DateNanos(time);
         }
-        Value::Date(time.saturating_sub(time.rem_euclid(NANOSECONDS_PER_MILLISECOND)))
+        Value::Date(find_millisecond_start(time))
     }
 
     fn convert_scalar(&self, scalar: Scalar) -> Option<Value> {
         let text = Some(scalar.text).filter(|_| self.field.accepts_value(scalar))?;
         match self.get_type() {
-            None if scalar.is_string && is_iso_date(text) => parse_timestamp(text)
+            None if scalar.is_string && self.is_formatted_as_date(text) => parse_timestamp(text)
                 .filter(|_| !self.field.is_dynamic_keyword)
                 .map(|time| self.convert_time(time)),
             None if !scalar.is_string => text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text)),

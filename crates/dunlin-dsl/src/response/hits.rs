@@ -3,8 +3,10 @@
 use std::cell::OnceCell;
 use std::collections::hash_map::Entry;
 
-use dunlin_core::{DocumentId, FieldType, HashMap, Mapping, Result};
-use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
+use dunlin_core::{
+    DocumentId, FieldType, HashMap, Mapping, Result, convert_to_milliseconds, convert_to_nanoseconds,
+};
+use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{Hit, HitRow, SearchResponse, SortKey, TotalHits, Value};
 
@@ -157,8 +159,9 @@ pub(super) fn write_value(
         (Value::Date(time) | Value::DateNanos(time), Some(format)) => {
             json.write_string(&format_date(format, *time, zone))
         }
-        (Value::Date(time), None) => json.write_integer(time.div_euclid(NANOSECONDS_PER_MILLISECOND)),
-        (Value::Integer(value) | Value::DateNanos(value), _) => json.write_integer(*value),
+        (Value::Date(time), None) => json.write_integer(convert_to_milliseconds(*time)),
+        (Value::DateNanos(time), None) => json.write_integer(convert_to_nanoseconds(*time)),
+        (Value::Integer(value), _) => json.write_integer(*value),
         (Value::Unsigned(value), _) => json.write_integer(*value),
         (Value::Float(value), _) => json.write_double(*value),
         (Value::Boolean(value), _) => json.write_integer(u8::from(*value)),

@@ -9,7 +9,7 @@ use super::hits::{HitList, write_value};
 use super::{ResponseWriter, create_mismatch_error};
 use crate::aggregation::{AggregationFormat, Layout};
 use crate::json::format_double;
-use crate::value_format::{ValueFormat, format_date};
+use crate::value_format::ValueFormat;
 
 impl ResponseWriter<'_> {
     pub(super) fn write_metric(
@@ -83,7 +83,9 @@ impl ResponseWriter<'_> {
         for (name, value) in numbers.iter().filter_map(|&(name, value)| Some((name, value?))) {
             let text = if is_date {
                 let nanoseconds = i128::from(value as i64) * i128::from(NANOSECONDS_PER_MILLISECOND);
-                format_date(&self.select_date_format(format), nanoseconds, &format.zone)
+                let mut text = String::new();
+                self.select_date_format(format).write_nanoseconds(&mut text, nanoseconds, &format.zone);
+                text
             } else if let Some(number_format) = &format.number_format {
                 number_format.format_number(value)
             } else {

@@ -1,6 +1,7 @@
 //! The keys and bounds of the buckets of `range`, `date_range` and `ip_range`.
 
-use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND};
+use dunlin_core::convert_to_milliseconds;
+use dunlin_date::DateFormat;
 use dunlin_query::Literal;
 
 use crate::aggregation::{AggregationFormat, Layout, NamedRange, RangeType};
@@ -36,7 +37,7 @@ fn find_range<'a>(
             is_declared.then(|| date_format.evaluate_date_math(&literal.text, 0, zone, false).ok()).flatten();
         match declared_time.or(literal.time_range.map(|range| range.start)) {
             Some(time) => Bound::Number(
-                time.div_euclid(NANOSECONDS_PER_MILLISECOND) as f64,
+                convert_to_milliseconds(time) as f64,
                 Some(format_date(date_format, time, zone)),
             ),
             None => Bound::Text(literal.text.clone()),

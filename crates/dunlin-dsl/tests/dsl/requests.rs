@@ -57,7 +57,7 @@ fn evaluates_dates_in_bounds() {
     for (bounds, start, length) in [
         (json!({"gte": "now-5s/m"}), NOW - 5 * SECOND, 60 * SECOND),
         (json!({"gte": 1_767_323_045_000_i64}), NOW, SECOND / 1_000),
-        (json!({"gte": 1.767_323_045e9, "format": "epoch_second"}), NOW, SECOND / 1_000),
+        (json!({"gte": 1.767_323_045e9, "format": "epoch_second"}), NOW, 1),
         (json!({"gte": "1767323045000", "format": "epoch_millis"}), NOW, SECOND / 1_000),
         (json!({"gte": "2026-01-02T04:04:05", "time_zone": "Europe/Berlin"}), NOW, SECOND),
         (json!({"gte": "2026-01-02 03:04:05"}), NOW, SECOND),

@@ -4,7 +4,7 @@
 //! aggregation and parent bucket. A bucket aggregation splits its rows by key and passes each part to its
 //! children, so every kernel sees a batch of rows.
 
-use dunlin_core::{Result, SegmentId, TimeRange};
+use dunlin_core::{Result, SegmentId, TimeRange, convert_from_milliseconds, convert_to_milliseconds};
 use dunlin_date::Rounding;
 use dunlin_segment::Bitmap;
 
@@ -19,7 +19,6 @@ use super::state::{BucketState, CollectContext, State};
 use crate::partial::{PartialAggregation, PartialBucket, PartialStats, normalize_counts};
 use crate::plan::aggregation::{AggregationPlan, MetricKind, Operation};
 use crate::plan::node::Node;
-use crate::value::{convert_to_milliseconds, convert_to_nanoseconds};
 use crate::{BucketKey, Value};
 
 /// In a row group of at least this many rows, the searches for the first buckets' ends overlap their cache misses.
@@ -69,7 +68,7 @@ impl TimeSlices<'_> {
                 for start in
                     starts.skip(1).take(MAX_PREFETCHED_BUCKETS).take_while(|&start| start <= last_time)
                 {
-                    timestamps.prefetch_bound(convert_to_nanoseconds(start));
+                    timestamps.prefetch_bound(convert_from_milliseconds(start));
                 }
             }
             let mut rows = Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() };
@@ -78,7 +77,7 @@ impl TimeSlices<'_> {
                 let end = match self.rounding.next_bucket(time) {
                     next_start if next_start > last_time => u32::MAX,
                     next_start => {
-                        timestamps.count_values_below(convert_to_nanoseconds(next_start)).max(row + 1)
+                        timestamps.count_values_below(convert_from_milliseconds(next_start)).max(row + 1)
                     }
                 };
                 self.slices.push((end, self.rounding.round_down(time)));

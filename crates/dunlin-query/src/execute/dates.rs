@@ -2,7 +2,7 @@
 
 use std::ops::{Bound, Range};
 
-use dunlin_core::Timestamp;
+use dunlin_core::{Timestamp, convert_from_milliseconds, convert_to_milliseconds};
 use dunlin_date::Rounding;
 use dunlin_segment::{Bitmap, OrderedDates, StringColumn};
 
@@ -10,7 +10,6 @@ use super::group::{StoredColumn, ValueColumn};
 use crate::Value;
 use crate::conversion::Conversion;
 use crate::plan::node::ValueRanges;
-use crate::value::{convert_to_milliseconds, convert_to_nanoseconds};
 
 /// Finding the end of a bucket costs about as much as converting this many entries.
 const ENTRIES_PER_BUCKET_SEARCH: usize = 32;
@@ -76,7 +75,8 @@ pub(crate) fn list_bucket_runs(
 ) -> Vec<Range<u32>> {
     let find_run = |start: u32| {
         let second_start: Timestamp = dates.get_second_start(start).filter(|_| start < entry_count)?;
-        let next_bucket = convert_to_nanoseconds(rounding.next_bucket(convert_to_milliseconds(second_start)));
+        let next_bucket =
+            convert_from_milliseconds(rounding.next_bucket(convert_to_milliseconds(second_start)));
         Some(start..dates.find_second(next_bucket).start).filter(|run| !run.is_empty())
     };
     let runs = std::iter::successors(find_run(0), |previous| find_run(previous.end));

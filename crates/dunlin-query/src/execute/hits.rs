@@ -3,7 +3,10 @@
 use std::cmp::Ordering;
 use std::ops::{Bound, ControlFlow, RangeBounds};
 
-use dunlin_core::{Result, SegmentId, SegmentSummary, SequenceNumber, TimeRange, Timestamp};
+use dunlin_core::{
+    Result, SegmentId, SegmentSummary, SequenceNumber, TimeRange, Timestamp, find_millisecond_end,
+    find_millisecond_start,
+};
 use dunlin_segment::{Bitmap, Number, NumberColumn, ValueIndex, ValueType};
 
 use super::group::{GroupReader, StoredColumn, ValueColumn};
@@ -14,7 +17,6 @@ use crate::partial::TopHits;
 use crate::partial::hit_order::compute_doc_value;
 use crate::plan::aggregation::{HitPlan, SortColumn, convert_to_sort_value};
 use crate::plan::node::{Leaf, ValueRanges};
-use crate::value::{convert_to_milliseconds, convert_to_nanoseconds};
 use crate::{Hit, SortKey, SortMode, SortOrder, Value};
 
 #[derive(Clone, Copy)]
@@ -112,11 +114,9 @@ impl HitPlan {
         } else {
             (worst_time, cursor)
         };
-        let round_down = |timestamp: Timestamp| convert_to_nanoseconds(convert_to_milliseconds(timestamp));
         TimeRange {
-            start: start.map_or(Timestamp::MIN, round_down),
-            end: end
-                .map_or(Timestamp::MAX, |end| round_down(end).saturating_add(convert_to_nanoseconds(1) - 1)),
+            start: start.map_or(Timestamp::MIN, find_millisecond_start),
+            end: end.map_or(Timestamp::MAX, find_millisecond_end),
         }
     }
 

@@ -3,7 +3,7 @@
 //! Keys get dense ids. Rows are counted or split by their stored codes, and only then is each code that occurs
 //! converted and looked up: once per row group, or once per segment while its dictionary stays the same.
 
-use dunlin_core::Result;
+use dunlin_core::{Result, convert_from_milliseconds, convert_to_milliseconds};
 use hashbrown::HashTable;
 
 use super::dates::list_bucket_runs;
@@ -14,7 +14,6 @@ use super::term_counter::TermCounter;
 use crate::conversion::Conversion;
 use crate::partial::{PartialStats, TermCounts};
 use crate::plan::aggregation::{KeySource, KeyTransform};
-use crate::value::{convert_to_milliseconds, convert_to_nanoseconds};
 use crate::{BucketKey, Value};
 
 /// The code has not been converted yet.
@@ -278,7 +277,7 @@ impl<'a> KeyReader<'a> {
                     let next_start = rounding.next_bucket(convert_to_milliseconds(stored.get_i64(row)));
                     let part;
                     (part, rows) = rows.split_at_row(
-                        stored.count_values_below(convert_to_nanoseconds(next_start)).max(row + 1),
+                        stored.count_values_below(convert_from_milliseconds(next_start)).max(row + 1),
                     );
                     table.value = column.conversion.convert_number(stored.get_number(row));
                     let part_rows = if needs_rows { part.list_rows(&mut partition.rows) } else { &[] };

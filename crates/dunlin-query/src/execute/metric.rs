@@ -1,6 +1,6 @@
 //! Collects metrics: gathers the values of some rows into a buffer, then runs one kernel over it.
 
-use dunlin_core::{HashSet, Result};
+use dunlin_core::{HashSet, Result, convert_to_milliseconds};
 use dunlin_segment::Bitmap;
 
 use super::group::{GroupReader, StoredColumn, ValueColumn, gather_floats, visit_value_indexes};
@@ -11,7 +11,6 @@ use crate::conversion::Conversion;
 use crate::partial::{DistinctSketch, PartialAggregation, PartialStats, QuantileSketch};
 use crate::plan::aggregation::MetricKind;
 use crate::plan::field::ValueField;
-use crate::value::convert_to_milliseconds;
 
 /// Adding to a sketch costs time in proportion to its size, so values are added at least this many at once.
 const SKETCH_BATCH_SIZE: usize = 4_096;

@@ -9,12 +9,11 @@ use std::cmp::Ordering;
 use std::rc::Rc;
 
 use dunlin_core::limits::MAX_BUCKETS;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, convert_from_milliseconds, convert_to_milliseconds, format_error};
 use dunlin_date::Rounding;
 use path::{PathTarget, ResolvedPath};
 
 use crate::partial::{PartialAggregation, PartialBucket, PartialStats, QuantileSketch};
-use crate::value::{convert_to_milliseconds, convert_to_nanoseconds};
 use crate::*;
 
 /// The results of aggregations in all buckets together; each percentile counts as one.
@@ -215,7 +214,7 @@ impl Finalizer<'_> {
     fn finalize_bucket(&mut self, aggregation: &Aggregation, candidate: &Candidate) -> Result<Bucket> {
         let key = match (&aggregation.kind, candidate.key) {
             (AggregationKind::DateHistogram(_), BucketKey::Value(Value::Integer(milliseconds))) => {
-                BucketKey::Value(Value::Date(convert_to_nanoseconds(*milliseconds)))
+                BucketKey::Value(Value::Date(convert_from_milliseconds(*milliseconds)))
             }
             (AggregationKind::Histogram(histogram), BucketKey::Value(Value::Float(index))) => {
                 BucketKey::Value(Value::Float(index * histogram.interval + histogram.offset))

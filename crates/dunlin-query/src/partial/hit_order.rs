@@ -5,7 +5,8 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use crate::value::convert_to_milliseconds;
+use dunlin_core::{convert_to_milliseconds, find_millisecond_start};
+
 use crate::{Hit, SortField, SortKey, SortMissing, SortOrder, TIMESTAMP_FIELD, Value};
 
 const SEQUENCE_BITS: u32 = 42;
@@ -19,21 +20,58 @@ impl SortOrder {
 }
 
 impl SortField {
-    pub(crate) fn is_timestamp(&self) -> bool {
+    pub fn is_timestamp(&self) -> bool {
         matches!(&self.key, SortKey::Field(name) if name == TIMESTAMP_FIELD)
     }
 
     pub(crate) fn compare_values(&self, left: &Value, right: &Value) -> Ordering {
+        if self.fraction_order.is_some()
+            && let (Some(left), Some(right)) = (read_doc_key(left), read_doc_key(right))
+        {
+            return self.compare_doc_keys(left, right);
+        }
         compare_with_missing(left, right, self.order, self.missing == SortMissing::First)
+    }
+
+    fn compare_doc_keys(&self, left: DocKey, right: DocKey) -> Ordering {
+        let fraction_ordering =
+            self.fraction_order.map_or(Ordering::Equal, |order| order.apply_to(left.0.cmp(&right.0)));
+        fraction_ordering.then(self.order.apply_to(left.1.cmp(&right.1)))
+    }
+
+    /// Whether `text` is a `nanoseconds:doc` sort value of this key.
+    pub(crate) fn accepts_doc_text(&self, text: &str) -> bool {
+        self.fraction_order.is_some() && parse_doc_key(text).is_some()
     }
 
     /// The value of a key that needs no column besides time and sequence number.
     pub(crate) fn derive_value(&self, hit: &Hit) -> Value {
         match self.key {
             SortKey::Score => Value::Float(hit.score.unwrap_or(0.0).into()),
-            SortKey::Doc => Value::Integer(hit.get_doc_value() as i64),
+            SortKey::Doc => match hit.get_doc_key() {
+                (fraction @ 1.., doc) if self.fraction_order.is_some() => {
+                    Value::String(format!("{fraction}:{doc}"))
+                }
+                (_, doc) => Value::Integer(doc),
+            },
             SortKey::Field(_) => Value::from_timestamp(hit.timestamp, self.uses_nanoseconds),
         }
+    }
+}
+
+/// The nanoseconds of a row's timestamp within its millisecond, and its `_doc` value.
+type DocKey = (i64, i64);
+
+fn parse_doc_key(text: &str) -> Option<DocKey> {
+    let (fraction, doc) = text.split_once(':')?;
+    fraction.parse().ok().zip(doc.parse().ok())
+}
+
+fn read_doc_key(value: &Value) -> Option<DocKey> {
+    match value {
+        Value::Integer(doc) => Some((0, *doc)),
+        Value::String(text) => parse_doc_key(text),
+        _ => None,
     }
 }
 
@@ -59,6 +97,10 @@ impl Hit {
     /// The `_doc` sort value.
     pub fn get_doc_value(&self) -> u64 {
         compute_doc_value(self.segment.shard, self.sequence.0)
+    }
+
+    fn get_doc_key(&self) -> DocKey {
+        (self.timestamp - find_millisecond_start(self.timestamp), self.get_doc_value() as i64)
     }
 
     pub(crate) fn get_sort_value(&self, index: usize, field: &SortField) -> Cow<'_, Value> {
@@ -118,6 +160,8 @@ impl<'a> HitOrder<'a> {
             {
                 let milliseconds = [left, right].map(|hit| convert_to_milliseconds(hit.timestamp));
                 field.order.apply_to(milliseconds[0].cmp(&milliseconds[1]))
+            } else if is_derived && field.key == SortKey::Doc {
+                field.compare_doc_keys(left.get_doc_key(), right.get_doc_key())
             } else {
                 field.compare_values(&left.get_sort_value(index, field), &right.get_sort_value(index, field))
             };

@@ -126,7 +126,7 @@ impl KeyTransform {
             (Self::DateHistogram { rounding, has_date_keys }, Some(number)) => {
                 let start = rounding.round_down(number as i64);
                 *value = if *has_date_keys {
-                    Value::Date(value::convert_to_nanoseconds(start))
+                    Value::Date(dunlin_core::convert_from_milliseconds(start))
                 } else {
                     Value::Integer(start)
                 };
@@ -271,6 +271,9 @@ impl Compiler<'_> {
             let conversion = match (column, &key.key) {
                 (Some(column), _) => column.field.get_conversion(),
                 (None, SortKey::Score) => &Conversion::Float,
+                (None, _) if literal.as_ref().is_some_and(|literal| key.accepts_doc_text(&literal.text)) => {
+                    &Conversion::Strings
+                }
                 (None, _) => &Conversion::Long,
             };
             literal.as_ref().map_or(Ok(Value::Missing), |literal| read_sort_literal(conversion, literal))

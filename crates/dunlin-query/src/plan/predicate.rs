@@ -21,6 +21,8 @@ use crate::{CaseMode, Literal, MatchOptions, Operator, Predicate, RangeBound, Va
 /// Up to this many values of a `terms` query are separate exact clauses, which can skip row groups. More are
 /// one set, tested against each dictionary entry.
 const MAX_EXACT_TERM_COUNT: usize = 8;
+/// The numbers that a `term` query on an undeclared field also reads as epoch milliseconds: 1973 to 9999.
+const EPOCH_TERM_MAGNITUDES: std::ops::Range<f64> = 1e11..2.535e14;
 
 pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Result<Node> {
     match (class, predicate) {
@@ -295,16 +297,25 @@ fn compile_undeclared(predicate: &Predicate, has_keyword_strings: bool) -> Resul
                 numbers,
                 compile_range(Conversion::IsoDates).unwrap_or(Node::None),
             ])),
-            Err(_) => compile_range(Conversion::Date { format: None, has_nanoseconds: true }).or_else(|_| {
-                let booleans = compile_range(Conversion::Scalars).unwrap_or(Node::None);
-                Ok(Node::create_union(vec![compile_strings()?, booleans]))
-            }),
+            Err(_) => {
+                compile_range(Conversion::Date { format: None, has_nanoseconds: false }).or_else(|_| {
+                    let booleans = compile_range(Conversion::Scalars).unwrap_or(Node::None);
+                    Ok(Node::create_union(vec![compile_strings()?, booleans]))
+                })
+            }
         };
     }
     let literals = list_equal_values(predicate).unwrap_or_default();
+    // Testing dates reads whole string columns, which a search of every field for a numeric identifier must not do.
+    let is_epoch_term = |number: Value| {
+        matches!(predicate, Predicate::Term { .. } | Predicate::Terms(_))
+            && number.to_f64().is_some_and(|number| EPOCH_TERM_MAGNITUDES.contains(&number.abs()))
+    };
     let date_ranges: Vec<ValueRange> = literals
         .iter()
-        .filter(|literal| literal.time_range.is_some() && Value::parse_number(&literal.text).is_none())
+        .filter(|literal| {
+            literal.time_range.is_some() && Value::parse_number(&literal.text).is_none_or(is_epoch_term)
+        })
         .map(|literal| read_equal_range(&Conversion::IsoDates, literal))
         .collect::<Result<_>>()?;
     let mut text = compile_strings()?;

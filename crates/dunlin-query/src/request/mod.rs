@@ -72,11 +72,21 @@ pub struct SortField {
     pub mode: Option<SortMode>,
     /// `numeric_type: date_nanos`. Otherwise only a field declared as `date_nanos` sorts below milliseconds.
     pub uses_nanoseconds: bool,
+    /// For `_doc` after a `@timestamp` key in milliseconds: that key's order. Rows are then compared by the nanoseconds
+    /// within their millisecond first. Unless those are 0, the sort value is the string `nanoseconds:doc`.
+    pub fraction_order: Option<SortOrder>,
 }
 
 impl SortField {
     pub const fn new(key: SortKey, order: SortOrder) -> Self {
-        Self { key, order, missing: SortMissing::Last, mode: None, uses_nanoseconds: false }
+        Self {
+            key,
+            order,
+            missing: SortMissing::Last,
+            mode: None,
+            uses_nanoseconds: false,
+            fraction_order: None,
+        }
     }
 }
 

@@ -14,8 +14,7 @@ pub struct Literal {
     /// False for a JSON number or boolean. Only `search_after`, `after` and `missing` depend on it.
     pub is_string: bool,
     /// `text` read as a date, with date math, `format` and `time_zone` applied, or `None` if it is no date.
-    /// `start` is the date rounded down and `end` the date rounded up, at least to the last nanosecond of
-    /// its millisecond unless `text` is more precise.
+    /// `start` is the date rounded down and `end` the date rounded up. A field in milliseconds widens it.
     pub time_range: Option<TimeRange>,
     /// The request's time zone, if the request names no format and `text` does not refer to `now`. A field
     /// that is declared with a `format` then reads `text` in that format first.

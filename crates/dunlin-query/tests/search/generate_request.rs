@@ -268,6 +268,7 @@ impl RequestGenerator<'_> {
                 mode: this
                     .generate_option(30, |this| this.pick(&modes[..if name == "count" { 5 } else { 2 }])),
                 uses_nanoseconds: name == "@timestamp" && this.random.u8(..5) == 0,
+                fraction_order: None,
             }
         };
         self.generate_list(1..4, generate_key)

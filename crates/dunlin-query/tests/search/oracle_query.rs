@@ -119,7 +119,9 @@ fn list_equal_literals(predicate: &Predicate) -> Vec<&Literal> {
 type Extent = Option<(Value, Value)>;
 
 fn read_date_extent(literal: &Literal) -> Extent {
-    literal.time_range.map(|range| (Value::DateNanos(range.start), Value::DateNanos(range.end)))
+    let range = literal.time_range?;
+    let [start, end] = [range.start, range.end].map(|time| time.saturating_sub(time.rem_euclid(MILLISECOND)));
+    Some((Value::DateNanos(start), Value::DateNanos(end.saturating_add(MILLISECOND - 1))))
 }
 
 fn read_number_extent(literal: &Literal) -> Extent {
@@ -128,7 +130,10 @@ fn read_number_extent(literal: &Literal) -> Extent {
 
 fn read_extent(literal: &Literal, field: &str) -> Extent {
     match (get_field_type(field)?, literal.text.split_once('/')) {
-        (FieldType::Date | FieldType::DateNanos, _) => read_date_extent(literal),
+        (FieldType::Date, _) => read_date_extent(literal),
+        (FieldType::DateNanos, _) => {
+            literal.time_range.map(|range| (Value::DateNanos(range.start), Value::DateNanos(range.end)))
+        }
         (FieldType::Long, _) => read_number_extent(literal),
         (FieldType::Boolean, _) if literal.text == "0" || literal.text == "1" => {
             Some((Value::Boolean(literal.text == "1"), Value::Boolean(literal.text == "1")))

@@ -1,20 +1,20 @@
 //! Dictionaries of ISO 8601 dates whose byte order is their order in time, to the second.
 //!
 //! That holds while the writers of a field use one offset. Within a second it often does not: `.1Z` follows `.15Z`.
+//! A second here is 10^9 consecutive values of [`Timestamp`], which is longer for a distant date.
 
 use dunlin_core::Timestamp;
 
 use super::strings::Entries;
 use crate::StringColumn;
-use crate::document::timestamp_text::parse_timestamp_bytes;
+use crate::document::timestamp_text::{parse_timestamp_bytes, starts_like_date};
 use crate::packed::{StringTable, find_partition_point};
 
 const NANOS_PER_SECOND: i64 = 1_000_000_000;
 
-/// Parses a timestamp that starts with `yyyy-mm-dd`.
+/// Parses a timestamp that starts with `yyyy-mm-dd` or `yyyy/mm/dd`.
 pub(super) fn parse_full_date(string: &[u8]) -> Option<Timestamp> {
-    matches!(string, [b'0'..=b'9', _, _, _, b'-', _, _, b'-', _, _, ..])
-        .then(|| parse_timestamp_bytes(string))?
+    starts_like_date(string).then(|| parse_timestamp_bytes(string))?
 }
 
 fn parse_second(string: &[u8]) -> Option<i64> {

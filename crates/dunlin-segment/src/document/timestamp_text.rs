@@ -1,16 +1,25 @@
 //! Parsing `@timestamp`, and writing it again in the form that the source had.
 
-use dunlin_core::Timestamp;
+use dunlin_core::{Timestamp, convert_from_nanoseconds};
 
 const NANOS_PER_SECOND: i64 = 1_000_000_000;
+/// A common value for "never". As microseconds, this range would be 9 hours of 1978.
+const YEAR_9999_MILLISECONDS: std::ops::Range<i64> = 253_370_764_800_000..253_402_387_200_000;
 
 /// Parses an ISO 8601 date with optional time and offset (UTC if absent), or an epoch number.
 ///
 /// The date may use `/`, the time may follow a space, and the fraction may follow a comma. An epoch number
 /// is in seconds from 10^8 to below 10^10, in microseconds from 10^13, in nanoseconds from 10^16, and
-/// otherwise in milliseconds. Returns `None` outside the years 1677 to 2262.
+/// otherwise in milliseconds, as are the milliseconds of the year 9999. Returns `None` outside the range of
+/// [`Timestamp`].
 pub fn parse_timestamp(text: &str) -> Option<Timestamp> {
     parse_timestamp_bytes(text.as_bytes().trim_ascii())
+}
+
+/// Whether `text` has the separators of `yyyy-mm-dd` or `yyyy/mm/dd`, by which a date is detected in any field.
+#[inline]
+pub fn starts_like_date(text: &[u8]) -> bool {
+    matches!(text, [b'0'..=b'9', _, _, _, first @ (b'-' | b'/'), _, _, second, _, _, ..] if first == second)
 }
 
 pub(crate) fn parse_timestamp_bytes(text: &[u8]) -> Option<Timestamp> {
@@ -39,15 +48,18 @@ pub(crate) fn parse_epoch_number(text: &[u8]) -> Option<Timestamp> {
         let mut digits = integer.iter().chain(fraction).chain(std::iter::repeat(&b'0')).take(digit_count);
         digits.try_fold(0_i64, |value, digit| value.checked_mul(10)?.checked_add(i64::from(digit - b'0')))
     };
-    if is_negative {
-        return shift_decimal_point(6).map(|nanos| -nanos);
-    }
-    shift_decimal_point(match shift_decimal_point(0)? {
+    let whole_units = shift_decimal_point(0)?;
+    let unit_digits = match whole_units {
+        _ if is_negative || YEAR_9999_MILLISECONDS.contains(&whole_units) => 6,
         100_000_000..10_000_000_000 => 9,
         ..10_000_000_000_000 => 6,
         10_000_000_000_000..10_000_000_000_000_000 => 3,
         _ => 0,
-    })
+    };
+    let nanoseconds = shift_decimal_point(unit_digits)
+        .map_or_else(|| i128::from(whole_units) * 10_i128.pow(unit_digits as u32), i128::from);
+    Some(convert_from_nanoseconds(if is_negative { -nanoseconds } else { nanoseconds }))
+        .filter(|&timestamp| timestamp > Timestamp::MIN)
 }
 
 #[inline(always)]
@@ -107,7 +119,7 @@ fn parse_calendar_time(mut text: &[u8]) -> Option<(Timestamp, TimestampStyle)> {
         + (minute - offset_minutes) * 60
         + second;
     let timestamp =
-        i64::try_from(i128::from(seconds) * i128::from(NANOS_PER_SECOND) + i128::from(nanos)).ok()?;
+        convert_from_nanoseconds(i128::from(seconds) * i128::from(NANOS_PER_SECOND) + i128::from(nanos));
     Some((timestamp, TimestampStyle(style | zone_form << 6 | ((offset_minutes + 2_048) as u32) << 8)))
 }
 
@@ -118,21 +130,25 @@ fn parse_zone(mut text: &[u8]) -> Option<(u32, i64)> {
         b"Z" | b"z" | b"UTC" | b"GMT" => return Some((1, 0)),
         _ => {}
     }
+    text = text.strip_prefix(b"UTC").or(text.strip_prefix(b"GMT")).unwrap_or(text);
     let sign = if take_byte(&mut text, b"+-")? == b'-' { -1 } else { 1 };
     let hours = take_two_digits(&mut text)?;
     let has_colon = take_byte(&mut text, b":").is_some();
     let minutes = if has_colon || !text.is_empty() { take_two_digits(&mut text)? } else { 0 };
-    (text.is_empty() && hours <= 18 && minutes <= 59)
+    // Python's `isoformat() + "Z"` gives `+00:00Z`. After any other offset, `Z` is a contradiction.
+    let is_complete = text.is_empty() || (text == b"Z" && hours + minutes == 0);
+    (is_complete && hours <= 18 && minutes <= 59)
         .then_some((if has_colon { 2 } else { 3 }, sign * (hours * 60 + minutes)))
 }
 
 /// Counts in years that start in March, so that the leap day is last.
 fn count_days_since_epoch(year: i64, month: i64, day: i64) -> i64 {
-    let (year, month) = if month > 2 { (year, month - 3) } else { (year - 1, month + 9) };
-    year * 365 + year / 4 - year / 100 + year / 400 + (153 * month + 2) / 5 + day - 719_469
+    // One more cycle of 400 years, or 146,097 days, keeps the dividends positive in the year 0.
+    let (year, month) = if month > 2 { (year + 400, month - 3) } else { (year + 399, month + 9) };
+    year * 365 + year / 4 - year / 100 + year / 400 + (153 * month + 2) / 5 + day - 719_469 - 146_097
 }
 
-/// The inverse of [`count_days_since_epoch`], for the years of a [`Timestamp`].
+/// The inverse of [`count_days_since_epoch`], for the years 1677 to 2262.
 fn convert_to_date(days_since_epoch: i64) -> (u32, u32, u32) {
     let quarter_days = 4 * (days_since_epoch + 719_468) as u32 + 3;
     let (century, quarter_days) = (quarter_days / 146_097, (quarter_days % 146_097) | 3);
@@ -177,6 +193,7 @@ impl TimestampStyle {
         }
     }
 
+    /// Reads `timestamp` as nanoseconds. A more distant date therefore matches no style, and its text is stored.
     pub fn write_timestamp(self, timestamp: Timestamp, output: &mut Vec<u8>) {
         let digit_count = (self.0 & 15).min(9);
         if self.0 & Self::IS_EPOCH_INTEGER != 0 {

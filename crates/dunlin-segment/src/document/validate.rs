@@ -18,7 +18,8 @@ const PATH_BYTES_ALLOWANCE: usize = 1 << 20;
 
 /// Checks that `source` is a UTF-8 JSON object within the limits and returns its `@timestamp`.
 ///
-/// A null `@timestamp` counts as absent. If the key repeats, the last value applies.
+/// A null `@timestamp` counts as absent, and an array of one value as that value.
+/// If the key repeats, the last value applies.
 pub fn validate_document(source: &[u8]) -> Result<Option<Timestamp>> {
     validate_document_with_format(source, None)
 }
@@ -190,9 +191,24 @@ fn unescape(content: &[u8]) -> Cow<'_, [u8]> {
     Cow::Owned(value)
 }
 
+/// `elements` is the valid JSON between the brackets.
+#[cold]
+fn parse_timestamp_array(elements: &[u8], format: Option<&DateFormat>) -> Result<Option<Timestamp>> {
+    let string_end =
+        if elements.starts_with(b"\"") { scan_string(elements, 1).map_or(0, |(end, _)| end) } else { 0 };
+    if elements[string_end..].contains(&b',') {
+        return Err(format_error!(
+            InvalidDocument,
+            "failed to parse field [{TIMESTAMP_FIELD}]: the array has more than one value"
+        ));
+    }
+    parse_timestamp_value(elements, format)
+}
+
 fn parse_timestamp_value(value: &[u8], format: Option<&DateFormat>) -> Result<Option<Timestamp>> {
     let (content, common_timestamp) = match value {
-        b"null" => return Ok(None),
+        b"null" | b"" => return Ok(None),
+        [b'[', elements @ .., _] => return parse_timestamp_array(elements.trim_ascii(), format),
         [b'"', content @ .., _] => (content, parse_timestamp_bytes(content)),
         _ => (value, parse_epoch_number(value)),
     };
@@ -205,12 +221,16 @@ fn parse_timestamp_value(value: &[u8], format: Option<&DateFormat>) -> Result<Op
         // `parse_date` saturates.
         Some(Timestamp::MIN | Timestamp::MAX) => None,
         Some(timestamp) => Some(timestamp),
-        None => common_timestamp.or_else(|| parse_timestamp(text)).or_else(|| parse_log_timestamp(text)),
+        None => common_timestamp.or_else(|| {
+            // Access logs put the time in brackets.
+            let text = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')).unwrap_or(text);
+            parse_timestamp(text).or_else(|| parse_log_timestamp(text))
+        }),
     };
     timestamp.map(Some).ok_or_else(|| {
         format_error!(
             InvalidDocument,
-            "failed to parse field [{TIMESTAMP_FIELD}]: {} is not an ISO 8601 date or an epoch number within the years 1677 to 2262{}",
+            "failed to parse field [{TIMESTAMP_FIELD}]: {} is not an ISO 8601 date or an epoch number within the years 0 to 9999{}",
             String::from_utf8_lossy(&value[..value.len().min(100)]),
             format.map_or(String::new(), |format| format!(", and does not have the format [{}]", format.as_str()))
         )

@@ -41,8 +41,8 @@ fn parses_timestamp_variants() {
         "2026-01-02T24:00",
         "2026-01-02T03:04:05.Z",
         "2026-01-02T03:04:05+19:00",
-        "0001-01-01",
-        "9999-12-31",
+        "2026-01-02T03:04:05+01:00Z",
+        "-999999999999999",
         "1e30",
         "1.2.3",
     ] {
@@ -55,7 +55,7 @@ fn timestamps_of_every_year_round_trip_without_a_column() {
     let mut generator = Generator::new(2);
     let mut documents = generator.generate_documents(3_000, 0, 0);
     for document in &mut documents {
-        document.timestamp = generator.rng.i64(..);
+        document.timestamp = generator.rng.i64(-9_223_000_000_000_000_000..9_223_000_000_000_000_000);
         document.source = format!(
             "{{\"@timestamp\":\"{:.9}\"}}",
             jiff::Timestamp::from_nanosecond(document.timestamp.into()).unwrap()
@@ -84,7 +84,7 @@ fn errors_name_the_cause() {
             ErrorKind::InvalidDocument,
             "[@timestamp]: \"2026-04-31T00:00:00Z\"",
         ),
-        (b"{\"@timestamp\":[1]}", ErrorKind::InvalidDocument, "[@timestamp]: [1]"),
+        (b"{\"@timestamp\":[1,2]}", ErrorKind::InvalidDocument, "more than one value"),
         (nested.as_bytes(), ErrorKind::LimitExceeded, "128 levels"),
         (long_paths.as_bytes(), ErrorKind::LimitExceeded, "field paths"),
         (oversized.as_bytes(), ErrorKind::LimitExceeded, "limit of 16777216 bytes"),

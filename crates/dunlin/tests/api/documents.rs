@@ -133,7 +133,7 @@ async fn reads_the_timestamps_of_common_loggers(client: Client) {
         assert_eq!(client.fetch_json(&format!("GET /spellings/_source/{number}"), "").await, document);
     }
     assert_eq!(fetch_timestamps(&client, "spellings").await, json!(vec!["1767323039000"; spellings.len()]));
-    for text in ["01/02/2026", "Jan  2 03:04:05", "31/Apr/2026:03:04:05 +0000", "02/Jan/9999:03:04:05 +0000"]
+    for text in ["01/02/2026", "Jan  2 03:04:05", "31/Apr/2026:03:04:05 +0000", "02/Jan/99999:03:04:05 +0000"]
     {
         client.assert_error("POST /spellings/_doc", json!({"@timestamp": text}), 400, text).await;
     }
@@ -267,7 +267,7 @@ async fn stores_otlp_logs(client: Client) {
     let client = client.with_header("content-type", "application/json");
     assert_eq!(
         client.fetch_json("POST /v1/logs?refresh", logs).await["partialSuccess"]["rejectedLogRecords"],
-        "1"
+        json!(null)
     );
     let response = client.fetch_json("GET /logs-check_out/_search?q=attributes.http.status:502", "").await;
     let expected = json!([{
@@ -280,7 +280,7 @@ async fn stores_otlp_logs(client: Client) {
         "resource": {"attributes": {"service.name": "Check/Out"}},
     }]);
     assert_eq!(collect_values(&response["hits"]["hits"], "/_source"), expected);
-    assert_eq!(client.count_documents("logs-check_out").await, 2);
+    assert_eq!(client.count_documents("logs-check_out").await, 3);
     client
         .with_header("content-type", "application/x-protobuf")
         .assert_error("POST /v1/logs", "text", 400, "OTLP")

@@ -9,6 +9,7 @@ mod harness;
 
 mod administration;
 mod catalog_changes;
+mod dates;
 mod documents;
 mod mappings;
 mod paging;
