@@ -41,6 +41,7 @@ impl IndexFields<'_> {
             self.mapping_sources.iter().map(|source| Json::parse(source)).collect::<Result<Vec<_>>>()?;
         let subfields = Json::parse(br#"{"keyword":{"type":"keyword"}}"#)?;
         let type_names = ["text", "date", "double", "long", "boolean"].map(Json::from_text);
+        let keyword_name = Json::from_text("keyword");
         let mut template_definitions = BTreeMap::new();
         let (mut description, mut templates) = (Description::default(), Mapping::default());
         for (source, json) in sources.iter().zip(self.mapping_sources) {
@@ -81,6 +82,10 @@ impl IndexFields<'_> {
                 {
                     definition.entry("type").or_insert(&type_names[index]);
                     return definition;
+                }
+                // The rule of a `flattened` field has no definition.
+                if rule.is_some_and(|rule| rule.has_keyword_strings()) {
+                    return [("type", &keyword_name)].into();
                 }
                 [("type", &type_names[index])]
                     .into_iter()

@@ -101,6 +101,11 @@ async fn applies_dynamic_templates(client: Client) {
     assert_counts(&client, "templated", &cases).await;
     let mapping = client.fetch_json("GET /templated/_mapping", "").await;
     assert_eq!(mapping["templated"]["mappings"]["properties"]["client_ip"], json!({"type": "ip"}));
+
+    let definition = json!({"mappings": {"properties": {"tags": {"type": "flattened"}}}});
+    create_index(&client, "flattened", definition, &[json!({"tags": {"a": "b"}})]).await;
+    let mapping = client.fetch_json("GET /flattened/_mapping", "").await;
+    assert_eq!(mapping["flattened"]["mappings"]["properties"]["tags.a"], json!({"type": "keyword"}));
 }
 
 async fn applies_object_options(client: Client) {
