@@ -41,5 +41,9 @@ As a `double` it can then round to the other neighbour. Segments of format versi
 ## Bare NaN
 
 Responses embed sources as bytes, in hits, gets, updates and filters. Accepting `NaN` in the validator would need a rewrite in each of
-them, on the fetch path. Quoting it once at the API costs two substring searches per line, and nothing after it changes. `null` would
+them, on the fetch path. Quoting it once at the API costs one substring search per line, and nothing after it changes. `null` would
 have lost the difference between `NaN` and `-Infinity`.
+
+C's `printf` writes `nan` and `inf`, which also occur in `tenant` and `info`, so the search includes the next delimiter. On one 270-byte line
+(the minimum of 200 runs on a busy machine), two `memmem` searches for Python's words alone took 36 ns. For all words `AhoCorasick` took 109 ns,
+its packed searcher 51 ns, and the packed searcher with no pattern below 4 bytes 36 ns (chosen).

@@ -34,7 +34,14 @@ CPU seconds of a whole `dev` cluster for 60,000 records, in three alternating ru
 
 ## `dunlin ingest`
 
-Bytes become text with `String::from_utf8_lossy`. Guessing Latin-1 would be wrong for every other legacy encoding, and look right. That change
+| Option for invalid UTF-8 | Outcome |
+|---|---|
+| Refuse the line, as 0.1.0 did | One truncated character loses a line. |
+| Guess Latin-1 | Wrong for every other legacy encoding, and it looks right. |
+| U+FFFD and a warning (the first fix) | `Müller` was stored unfindable with exit status 0, and no argument could load it correctly. |
+| U+FFFD and a final error, unless `--encoding` or a byte order mark states the encoding (chosen) | No line is lost, and a script notices. `encoding_rs` decodes. |
+
+A byte order mark is unambiguous, so UTF-16 with one, which Windows PowerShell's `>` writes, is decoded. Replacing invalid bytes
 alone would store all of a compressed file, where 0.1.0 stored only its valid fragments, so binary data needs a check of its own. The share of control
 bytes is not enough: compressed data has 9%, and FIX messages, which separate fields with 0x01, can have more. Binary data must also be invalid UTF-8 and
 use six different control bytes. The check runs on each line too, because `cat app.log*` puts rotated `.gz` files after plain text.

@@ -24,3 +24,4 @@ pub use security::{Access, Privileges};
 pub use transport::routes::list_endpoints;
 pub use transport::server::{ApiConfig, ApiServer};
 pub use transport::tls::TlsIdentity;
+pub use write::non_finite::quote_non_finite_numbers;

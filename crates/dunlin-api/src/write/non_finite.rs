@@ -1,18 +1,26 @@
-//! Quotes the bare `NaN`, `Infinity` and `-Infinity` that Python and other writers put in JSON.
+//! Quotes the bare non-finite numbers in JSON: Python's `NaN` and `Infinity`, C's `nan` and `inf`, and Go's `+Inf`.
 //!
 //! Invariant: valid JSON is returned unchanged, and only valid JSON is stored, so a response can embed a source as it is.
 
 use std::sync::LazyLock;
 
+use aho_corasick::packed::Searcher;
 use bytes::Bytes;
 use dunlin_segment::scan_string;
-use memchr::memmem::Finder;
 
-const WORDS: [&str; 2] = ["NaN", "Infinity"];
+/// A word precedes its prefixes.
+const WORDS: [&str; 5] = ["NaN", "Infinity", "nan", "inf", "Inf"];
+/// Only a source that contains one of these is scanned. The delimiters exclude `info` and `tenant`.
+/// A pattern below 4 bytes would shorten the fingerprint of every pattern.
+const PREFILTER_PATTERNS: [&str; 17] = [
+    "NaN,", "NaN}", "NaN]", "NaN ", "NaN\n", "NaN\r", "NaN\t", "Infinity", "nan,", "nan}", "nan]", "inf,",
+    "inf}", "inf]", "Inf,", "Inf}", "Inf]",
+];
 
 pub fn quote_non_finite_numbers(source: Bytes) -> Bytes {
-    static FINDERS: LazyLock<[Finder; 2]> = LazyLock::new(|| WORDS.map(Finder::new));
-    if FINDERS.iter().all(|finder| finder.find(&source).is_none()) {
+    // `None` on a CPU without the SIMD instructions.
+    static PREFILTER: LazyLock<Option<Searcher>> = LazyLock::new(|| Searcher::new(PREFILTER_PATTERNS));
+    if PREFILTER.as_ref().is_some_and(|prefilter| prefilter.find(&source).is_none()) {
         return source;
     }
     let (mut output, mut copied_end) = (Vec::new(), 0);
@@ -47,6 +55,8 @@ mod tests {
         for (source, expected) in [
             (r#"{"a":NaN,"b":[-Infinity, Infinity,-1]}"#, r#"{"a":"NaN","b":["-Infinity", "Infinity",-1]}"#),
             (r#"{"NaN":"x\":NaN\\","b":NaN}"#, r#"{"NaN":"x\":NaN\\","b":"NaN"}"#),
+            (r#"{"a":-nan}"#, r#"{"a":"-nan"}"#),
+            (r#"{"a":[inf,+Inf],"b":"inf,"}"#, r#"{"a":["inf","+Inf"],"b":"inf,"}"#),
             (r#"{"a":"NaN"}"#, r#"{"a":"NaN"}"#),
             (r#"{"a":"NaN"#, r#"{"a":"NaN"#),
             (r#"{"NaN":-"#, r#"{"NaN":-"#),

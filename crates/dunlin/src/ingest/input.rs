@@ -1,11 +1,14 @@
 //! Turns the lines of a file into JSON documents.
 
 use std::borrow::Cow;
-use std::io::{BufRead, Read};
+use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
+use dunlin_api::quote_non_finite_numbers;
 use dunlin_core::limits::MAX_DOCUMENT_BYTES;
+use encoding_rs::{Encoding, UTF_8};
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use jiff::Timestamp;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -34,14 +37,12 @@ pub struct InputLine {
     pub document: Result<String, String>,
 }
 
-/// Sends every line that is not blank. Blocks, and returns early if the receiver is dropped.
-pub fn read_lines(
-    mut input: impl BufRead,
-    format: InputFormat,
-    sender: &mpsc::Sender<InputLine>,
-) -> Result<()> {
-    let first_bytes = input.fill_buf()?;
+fn check_first_bytes(first_bytes: &[u8], format: InputFormat) -> Result<()> {
     if let Some(name) = find_unsupported_type(first_bytes) {
+        ensure!(
+            name != WIDE_ENCODING,
+            "it is {name}; pass --encoding utf-16le or utf-16be, or convert it to UTF-8"
+        );
         bail!("it is {name}; convert it to uncompressed UTF-8");
     }
     ensure!(
@@ -57,13 +58,51 @@ pub fn read_lines(
         format == InputFormat::Text || !has_only_carriage_returns(first_bytes),
         "its lines end with CR alone; convert it with `tr '\\r' '\\n'`, or pass --format text"
     );
-    let (mut bytes, mut number, mut has_warned) = (Vec::new(), 0, false);
+    Ok(())
+}
+
+/// Sends every line that is not blank. Blocks, and returns early if the receiver is dropped.
+///
+/// A byte order mark overrides `encoding`. With neither, invalid UTF-8 is ambiguous: its lines are sent with U+FFFD, and
+/// the result is an error.
+pub fn read_lines(
+    mut input: impl BufRead,
+    format: InputFormat,
+    encoding: Option<&'static Encoding>,
+    sender: &mpsc::Sender<InputLine>,
+) -> Result<()> {
+    let first_bytes = input.fill_buf()?;
+    match Encoding::for_bom(first_bytes).map(|(encoding, _)| encoding).or(encoding) {
+        // The byte 0x0a can be part of another character, so decoding precedes the split into lines.
+        Some(encoding) if !encoding.is_ascii_compatible() => {
+            check_first_bytes(encoding.decode(first_bytes).0.as_bytes(), format)?;
+            let decoder = DecodeReaderBytesBuilder::new().encoding(Some(encoding)).build(input);
+            send_lines(BufReader::new(decoder), format, Some(UTF_8), sender)
+        }
+        encoding => {
+            check_first_bytes(first_bytes, format)?;
+            send_lines(input, format, encoding, sender)
+        }
+    }
+}
+
+fn send_lines(
+    mut input: impl BufRead,
+    format: InputFormat,
+    encoding: Option<&'static Encoding>,
+    sender: &mpsc::Sender<InputLine>,
+) -> Result<()> {
+    let (mut bytes, mut number, mut first_invalid_line_number) = (Vec::new(), 0, None);
     let mut is_binary_data = false;
     loop {
         bytes.clear();
         skip_nul_bytes(&mut input)?;
         if input.by_ref().take(MAX_DOCUMENT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
-            return Ok(());
+            let Some(line_number) = first_invalid_line_number else { return Ok(()) };
+            bail!(
+                "invalid UTF-8 was stored as U+FFFD, first in line {line_number}; pass the file's encoding, \
+                 as in --encoding latin1, or --encoding utf-8 to accept the replacement"
+            );
         }
         is_binary_data = format == InputFormat::Auto && is_binary_line(&bytes, is_binary_data);
         let text = if bytes.len() > MAX_DOCUMENT_BYTES && !bytes.ends_with(b"\n") {
@@ -77,11 +116,12 @@ pub fn read_lines(
         } else if bytes.contains(&0) && has_wide_characters(&bytes) {
             Err(format!("{WIDE_ENCODING} instead of UTF-8"))
         } else {
-            Ok(String::from_utf8_lossy(&bytes))
+            let (text, has_invalid_bytes) = encoding.unwrap_or(UTF_8).decode_without_bom_handling(&bytes);
+            if has_invalid_bytes && encoding.is_none() {
+                first_invalid_line_number.get_or_insert(number + 1);
+            }
+            Ok(text)
         };
-        if matches!(text, Ok(Cow::Owned(_))) && !std::mem::replace(&mut has_warned, true) {
-            tracing::warn!("invalid UTF-8 is replaced with U+FFFD, first in line {}", number + 1);
-        }
         let mut remaining_text = Some(text.as_deref().unwrap_or_default());
         while let Some(records) = remaining_text {
             let record;
@@ -136,7 +176,7 @@ fn has_only_carriage_returns(first_bytes: &[u8]) -> bool {
     !first_bytes.contains(&b'\n') && first_bytes.split_last().is_some_and(|(_, rest)| rest.contains(&b'\r'))
 }
 
-/// Removes ANSI SGR sequences. The analyzer would join their last characters to the next word, as in `31merror`.
+/// Removes ANSI SGR sequences, which would make a coloured JSON record invalid.
 fn remove_color_codes(line: &str) -> Cow<'_, str> {
     let Some((first, rest)) = line.split_once(CONTROL_SEQUENCE_START) else { return line.into() };
     let parts = rest.split(CONTROL_SEQUENCE_START).flat_map(|part| {
@@ -155,10 +195,10 @@ fn check_json_object(line: &str) -> Result<(), String> {
     if !line.trim_start().starts_with('{') {
         return Err("not a JSON object".into());
     }
-    let parse_json = |text: &str| serde_json::from_str::<IgnoredAny>(text).map(drop);
+    let parse_json = |bytes: &[u8]| serde_json::from_slice::<IgnoredAny>(bytes).map(drop);
     // A record with an unquoted NaN or Infinity, as Python writes them, is not a line of text.
-    parse_json(line).or_else(|error| {
-        parse_json(&line.replace("NaN", "0").replace("Infinity", "0"))
+    parse_json(line.as_bytes()).or_else(|error| {
+        parse_json(&quote_non_finite_numbers(line.to_owned().into()))
             .map_err(|_| format!("invalid JSON at column {}", error.column()))
     })
 }
@@ -182,10 +222,18 @@ fn convert_line(line: &str, format: InputFormat) -> Result<String, String> {
 mod tests {
     use super::*;
 
-    /// Each line is its `message`, its whole document if it has none, or `{"refused": REASON}`.
     fn read_values(input: &[u8], format: InputFormat) -> Result<serde_json::Value> {
+        read_encoded_values(input, format, None)
+    }
+
+    /// Each line is its `message`, its whole document if it has none, or `{"refused": REASON}`.
+    fn read_encoded_values(
+        input: &[u8],
+        format: InputFormat,
+        encoding: Option<&'static Encoding>,
+    ) -> Result<serde_json::Value> {
         let (sender, mut receiver) = mpsc::channel(1_000);
-        read_lines(std::io::BufReader::new(input), format, &sender)?;
+        read_lines(BufReader::new(input), format, encoding, &sender)?;
         let lines: Vec<_> = std::iter::from_fn(|| receiver.try_recv().ok()).collect();
         assert!(lines.is_sorted_by(|left, right| left.number < right.number));
         let values = lines.into_iter().map(|line| match line.document {
@@ -221,6 +269,22 @@ mod tests {
     }
 
     #[test]
+    fn decodes_the_encoding_of_a_byte_order_mark_or_an_argument() {
+        // U+4E0A contains the byte 0x0a.
+        let (text, expected) = ("{\"a\":\"é\"}\r\n上传\r\n", json!([{"a": "é"}, "上传"]));
+        for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            let input = Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(encode_unit));
+            assert_eq!(read_values(&input, InputFormat::Auto).unwrap(), expected);
+            let encoding = Encoding::for_bom(&input).map(|(encoding, _)| encoding);
+            assert_eq!(read_encoded_values(&input[2..], InputFormat::Auto, encoding).unwrap(), expected);
+        }
+        assert_refused(b"\xff\xfe\0\0a\0\0\0b\0\0\0\n\0\0\0", "UTF-32");
+        assert_refused(b"tea\ncaf\xe9\n", "first in line 2");
+        let values = read_encoded_values(b"caf\xe9", InputFormat::Auto, Encoding::for_label(b"latin1"));
+        assert_eq!(values.unwrap(), json!(["café"]));
+    }
+
+    #[test]
     fn refuses_binary_files() {
         assert_refused(b"\xfd7zXZ\0\0\x04", "xz");
         assert_refused(b"BZh91AY&SY", "bzip2");
@@ -230,7 +294,7 @@ mod tests {
         let mut random_bytes = [0; 500];
         fastrand::Rng::with_seed(1).fill(&mut random_bytes);
         assert_refused(&random_bytes, "binary");
-        assert!(read_values(&random_bytes, InputFormat::Text).is_ok());
+        assert!(read_encoded_values(&random_bytes, InputFormat::Text, Some(UTF_8)).is_ok());
         let line = "a line of text before and after binary data ".repeat(50);
         let input = [line.as_bytes(), b"\x1f\x8b", b"ab", &random_bytes, line.as_bytes()].join(&b'\n');
         let values = read_values(&input, InputFormat::Auto).unwrap();
@@ -255,9 +319,9 @@ mod tests {
     fn stores_every_line_of_text() {
         let input = b"{\"a\":1} was sent\ncaf\xe9\n{\"a\":\"\xe9\"}\n8=FIX\x019=5\x01\nBZh one\0two";
         let expected = json!(["{\"a\":1} was sent", "caf\u{fffd}", {"a": "\u{fffd}"}, "8=FIX\x019=5\x01", "BZh one\0two"]);
-        assert_eq!(read_values(input, InputFormat::Auto).unwrap(), expected);
+        assert_eq!(read_encoded_values(input, InputFormat::Auto, Some(UTF_8)).unwrap(), expected);
         assert_eq!(
-            read_values(input, InputFormat::Ndjson).unwrap()[0]["refused"],
+            read_encoded_values(input, InputFormat::Ndjson, Some(UTF_8)).unwrap()[0]["refused"],
             "invalid JSON at column 9"
         );
         assert_eq!(convert_line("{\"a\":NaN}", InputFormat::Auto).unwrap(), "{\"a\":NaN}");
@@ -266,7 +330,7 @@ mod tests {
     #[test]
     fn refuses_files_whose_lines_are_not_documents() {
         let is_refused =
-            |text: &str, format| read_lines(text.as_bytes(), format, &mpsc::channel(16).0).is_err();
+            |text: &str, format| read_lines(text.as_bytes(), format, None, &mpsc::channel(16).0).is_err();
         for text in
             ["[{\"a\":1}]", "\u{feff}[\r\n  {\r\n    \"a\": 1", "{\n  \"a\": 1\n}\n", "first\rsecond\r"]
         {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use encoding_rs::Encoding;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Deserialize;
@@ -33,13 +34,16 @@ const BULK_QUERY: &str = "filter_path=items.*.status,items.*.error";
 
 #[derive(Args, Debug)]
 pub struct IngestArguments {
-    /// NDJSON or plain text in UTF-8. `-` is standard input.
+    /// NDJSON or plain text. `-` is standard input.
     file: PathBuf,
     /// The index to write to. It is created if it is missing.
     #[arg(long, env = "DUNLIN_INDEX", default_value = "logs-default")]
     index: String,
     #[arg(long, env = "DUNLIN_FORMAT", value_enum, default_value = "auto")]
     format: InputFormat,
+    /// The encoding of a file without a byte order mark, such as latin1, shift_jis or utf-16le. The default is UTF-8.
+    #[arg(long, env = "DUNLIN_ENCODING", value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
     /// Bulk requests in flight.
     #[arg(long, env = "DUNLIN_CONCURRENCY", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
     concurrency: u8,
@@ -78,6 +82,11 @@ struct ItemError {
     reason: String,
 }
 
+fn parse_encoding(label: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .context("expected a WHATWG encoding label, such as latin1, shift_jis or utf-16le")
+}
+
 pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let IngestArguments { file, index, format, .. } = &arguments;
     let describe_input = || format!("cannot read {}", file.display());
@@ -88,7 +97,8 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
 
     let (sender, receiver) = mpsc::channel(QUEUED_LINE_COUNT);
     let (input, format) = (BufReader::with_capacity(1 << 16, progress.wrap_read(input)), *format);
-    let reader = tokio::task::spawn_blocking(move || input::read_lines(input, format, &sender));
+    let reader =
+        tokio::task::spawn_blocking(move || input::read_lines(input, format, arguments.encoding, &sender));
     let id_prefix = &format!("{:016x}", fastrand::u64(..));
     let bulks = stream::unfold(receiver, |mut receiver| async {
         collect_bulk(&mut receiver, id_prefix).await.map(|bulk| (bulk, receiver))

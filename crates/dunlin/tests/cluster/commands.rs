@@ -85,12 +85,19 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
         (&["ingest", "-", "--index", "A/b"], b"text", "--index"),
         (&["ingest", "-", "--format", "ndjson"], b"[1]", "line 1: not a JSON object"),
         (&["ingest", "-", "--format", "ndjson"], b"{\"message\":\"truncated", "line 1: invalid JSON"),
+        (&["ingest", "-"], b"caf\xe9 closed", "--encoding latin1"),
+        (&["ingest", "-", "--encoding", "ebcdic"], b"", "encoding label"),
         (&["search", "--index", "absent"], b"", "absent"),
         (&["search", "(unclosed"], b"", "400"),
     ] {
         let output = run_with_input(url, arguments, input).await;
         assert!(!output.is_success && output.stderr.contains(expected_cause), "{}", output.stderr);
     }
+    assert!(
+        run_with_input(url, &["ingest", "-", "--encoding", "latin1"], b"caf\xe9 closed").await.is_success
+    );
+    let text = cluster.run_command(&["search", "closed"]).await;
+    assert!(text.contains("caf\u{fffd} closed") && text.contains("café closed"), "{text}");
 }
 
 #[tokio::test]
