@@ -32,7 +32,7 @@ fn create_literal(text: impl ToString, timestamp: Option<Timestamp>) -> Literal 
 }
 
 fn create_range(field: &str, lower: Literal, upper: Option<Literal>) -> Query {
-    let create_bound = |value| RangeBound { value, is_inclusive: true };
+    let create_bound = |value| RangeBound { value, is_inclusive: true, is_normalized: false };
     Query::from_predicate(
         field,
         Predicate::Range { lower: Some(create_bound(lower)), upper: upper.map(create_bound) },

@@ -51,7 +51,7 @@ impl MatchType {
             Self::CrossFields if options.operator == Operator::And => {
                 options.operator = Operator::AndAcrossFields
             }
-            Self::BoolPrefix => options.is_prefix = true,
+            Self::BoolPrefix => (options.is_prefix, options.requires_prefix_at_end) = (true, true),
             _ => {}
         }
         Predicate::Match(options)
@@ -89,7 +89,6 @@ fn read_text_query(
     // There are no synonyms.
     object.ignore_keys(&["auto_generate_synonyms_phrase_query"]);
     let value: Literal = parser.dates.read_literal(object.require_node("query")?)?;
-    let has_no_words = !value.text.contains(char::is_alphanumeric);
     let fuzzy_defaults = take_fuzzy_defaults(object, "prefix_length", "fuzzy_transpositions")?;
     let options = MatchOptions {
         minimum_should_match: object.take_value("minimum_should_match", read_minimum_should_match)?,
@@ -110,7 +109,7 @@ fn read_text_query(
             .node
             .create_invalid_error("[fuzziness] is not allowed for phrase and cross_fields queries"));
     }
-    let predicate = if options.matches_all_without_tokens && has_no_words {
+    let predicate = if options.matches_all_without_tokens && !options.value.has_tokens() {
         Predicate::Match(options)
     } else {
         match_type.build_predicate(options, slop)

@@ -5,8 +5,8 @@
 
 use dunlin_core::{Error, Result, format_error};
 use dunlin_query::{
-    BoolQuery, CaseMode, FieldPattern, FieldQuery, Fuzziness, MatchOptions, MinimumShouldMatch, Operator,
-    Predicate, Query, RangeBound,
+    CaseMode, Clause, FieldPattern, FieldQuery, Fuzziness, MatchOptions, MinimumShouldMatch, Occurrence,
+    Operator, Predicate, Query, QuerySyntax, RangeBound, selects_one_field,
 };
 
 use super::full_text::MatchType;
@@ -20,17 +20,12 @@ use super::{QueryParser, check_depth};
 use crate::json::{Node, ObjectReader};
 use crate::literal::DateOptions;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Occurrence {
-    Optional,
-    Required,
-    Prohibited,
-}
-
 struct SyntaxParser<'a> {
     parser: &'a QueryParser,
     tokens: &'a [(Token<'a>, usize)],
     default_fields: Vec<FieldPattern>,
+    /// `default_fields` is from `default_field`. With `fields`, a term such as `>5` is not a comparison.
+    has_default_field: bool,
     default_operator: Operator,
     match_type: MatchType,
     tie_breaker: f32,
@@ -52,7 +47,8 @@ pub(super) fn read_query_string(
     object.ignore_keys(&["auto_generate_synonyms_phrase_query", "enable_position_increments"]);
     object.refuse_enabled(&["escape"])?;
     let mut default_fields = take_field_patterns(object)?;
-    if let Some(node) = object.take_node("default_field") {
+    let default_field = object.take_node("default_field");
+    if let Some(node) = default_field {
         if !selects_all_fields(&default_fields) {
             return Err(node
                 .create_invalid_error("cannot use [fields] parameter in conjunction with [default_field]"));
@@ -75,6 +71,7 @@ pub(super) fn read_query_string(
         tie_breaker: take_tie_breaker(object)?.unwrap_or(match_type.get_default_tie_breaker()),
         is_lenient: take_leniency(object, &default_fields)?,
         default_fields,
+        has_default_field: default_field.is_some(),
         analyzes_wildcards: object.take_flag("analyze_wildcard")?,
         allows_leading_wildcard: object
             .take_value("allow_leading_wildcard", Node::read_boolean)?
@@ -98,7 +95,7 @@ impl<'a> SyntaxParser<'a> {
         if !self.tokens.is_empty() {
             return Err(self.create_syntax_error("a term or an operator"));
         }
-        apply_minimum_should_match(&mut query, minimum_should_match);
+        query.set_minimum_should_match(minimum_should_match);
         Ok(query)
     }
 
@@ -128,45 +125,27 @@ impl<'a> SyntaxParser<'a> {
     /// Reads up to a closing parenthesis or the end.
     fn read_clauses(&mut self, field: Option<&str>, splits_terms: bool, depth: usize) -> Result<Query> {
         check_depth(depth)?;
-        let mut clauses: Vec<(Occurrence, Query)> = Vec::new();
-        let starts_with_modifier = matches!(self.peek_token(0), Some(Token::Plus | Token::Not));
+        let mut clauses = Vec::new();
         while clauses.is_empty() || !matches!(self.peek_token(0), None | Some(Token::Close)) {
             let conjunction =
                 if clauses.is_empty() { None } else { self.take_token(&[Token::And, Token::Or]) };
-            let modifier = self.take_token(&[Token::Plus, Token::Not]);
-            let is_and_default = self.default_operator == Operator::And;
-            if let Some((previous, _)) =
-                clauses.last_mut().filter(|(previous, _)| *previous != Occurrence::Prohibited)
-            {
-                match conjunction {
-                    Some(Token::And) => *previous = Occurrence::Required,
-                    Some(_) if is_and_default => *previous = Occurrence::Optional,
-                    _ => {}
-                }
-            }
-            let occurrence = match (modifier, conjunction) {
-                (Some(Token::Not), _) => Occurrence::Prohibited,
-                (_, Some(Token::Or)) if is_and_default => Occurrence::Optional,
-                (Some(_), _) | (_, Some(Token::And)) => Occurrence::Required,
-                _ if is_and_default => Occurrence::Required,
-                _ => Occurrence::Optional,
-            };
+            let conjunction =
+                conjunction.map(|token| if token == Token::And { Operator::And } else { Operator::Or });
+            let modifier = self.take_token(&[Token::Plus, Token::Not]).map(|token| {
+                if token == Token::Plus { Occurrence::Required } else { Occurrence::Prohibited }
+            });
             let may_join_terms = !splits_terms && conjunction.is_none() && modifier.is_none();
-            let query = match may_join_terms.then(|| self.take_adjacent_terms()).flatten() {
+            let query = match may_join_terms.then(|| self.take_adjacent_terms(field.is_some())).flatten() {
                 Some(text) => self.build_field_query(field, self.build_match(&text))?,
                 None => self.read_clause(field, depth)?,
             };
-            clauses.push((occurrence, query));
+            clauses.push(Clause { conjunction, modifier, query });
         }
-        Ok(if clauses.len() == 1 && !starts_with_modifier {
-            clauses.remove(0).1
-        } else {
-            combine_clauses(clauses)
-        })
+        Ok(Query::from_clauses(clauses, QuerySyntax::Classic, self.default_operator))
     }
 
     /// Takes two or more plain terms, none of which an operator or suffix binds.
-    fn take_adjacent_terms(&mut self) -> Option<String> {
+    fn take_adjacent_terms(&mut self, has_field: bool) -> Option<String> {
         let terms: Vec<_> = (0..)
             .map_while(|index| match (self.peek_token(index)?, self.peek_token(index + 1)) {
                 (
@@ -182,7 +161,7 @@ impl<'a> SyntaxParser<'a> {
                 ) => None,
                 (Token::Term(text), _)
                     if find_wildcard(text).is_none()
-                        && !text.starts_with(['<', '>'])
+                        && (index > 0 || self.build_comparison(text, has_field).is_none())
                         && !matches!(text, "+" | "-" | "!") =>
                 {
                     Some(text)
@@ -224,7 +203,7 @@ impl<'a> SyntaxParser<'a> {
         // `took:>"2026-01-02T03:04:05"` is one comparison.
         let comparison = match (token, self.peek_token(0)) {
             (Token::Term(operator @ (">" | ">=" | "<" | "<=")), Some(Token::Phrase(value)))
-                if field.is_some() =>
+                if self.build_comparison(&format!("{operator}{value}"), field.is_some()).is_some() =>
             {
                 self.skip_tokens(1);
                 Some(format!("{operator}{value}"))
@@ -282,17 +261,30 @@ impl<'a> SyntaxParser<'a> {
 
     fn build_bound(&self, bound: Bound) -> Option<RangeBound> {
         let value = self.dates.build_literal(&remove_escapes(bound.text?), true);
-        Some(RangeBound { value, is_inclusive: bound.is_inclusive })
+        Some(RangeBound { value, is_inclusive: bound.is_inclusive, is_normalized: true })
+    }
+
+    /// The range that a term such as `>=5` stands for.
+    fn build_comparison(&self, text: &str, has_field: bool) -> Option<Predicate> {
+        let operand = text.strip_prefix(['<', '>']).filter(|operand| !operand.is_empty())?;
+        let value = operand.strip_prefix('=').filter(|value| !value.is_empty());
+        let bound =
+            self.build_bound(Bound { text: value.or(Some(operand)), is_inclusive: value.is_some() })?;
+        // Over all fields, a comparison with text such as `<html>` would match almost every document.
+        let is_comparison = has_field
+            || if selects_all_fields(&self.default_fields) {
+                bound.value.time_range.is_some() || bound.value.text.parse().is_ok_and(f64::is_finite)
+            } else {
+                self.has_default_field
+            };
+        let (lower, upper) = if text.starts_with('>') { (Some(bound), None) } else { (None, Some(bound)) };
+        is_comparison.then_some(Predicate::Range { lower, upper })
     }
 
     fn build_term(&self, text: &str, has_field: bool, proximity: Option<&str>) -> Result<Predicate> {
         let case_mode = CaseMode::Normalized;
-        if has_field && text.len() > 1 && text.starts_with(['<', '>']) {
-            let value = text[1..].strip_prefix('=').filter(|value| !value.is_empty());
-            let bound =
-                self.build_bound(Bound { text: value.or(Some(&text[1..])), is_inclusive: value.is_some() });
-            let (lower, upper) = if text.starts_with('>') { (bound, None) } else { (None, bound) };
-            return Ok(Predicate::Range { lower, upper });
+        if let Some(comparison) = self.build_comparison(text, has_field) {
+            return Ok(comparison);
         }
         Ok(match (find_wildcard(text), proximity) {
             _ if text == "*" => Predicate::Exists,
@@ -346,52 +338,4 @@ pub(super) fn build_prefix(prefix: String, is_analyzed: bool, operator: Operator
 
 fn selects_all_fields(fields: &[FieldPattern]) -> bool {
     matches!(fields, [field] if matches!(&*field.pattern, "*" | dunlin_query::DEFAULT_FIELDS_PATTERN))
-}
-
-fn selects_one_field(fields: &[FieldPattern]) -> bool {
-    matches!(fields, [field] if !field.pattern.contains('*'))
-}
-
-/// Applies to the outermost list of optional clauses, or to the tokens of a lone text in a single field.
-pub(super) fn apply_minimum_should_match(query: &mut Query, minimum: Option<MinimumShouldMatch>) {
-    match query {
-        Query::Bool(query) => query.minimum_should_match = minimum,
-        Query::Field(FieldQuery { fields, predicate: Predicate::Match(options), .. })
-            if selects_one_field(fields) =>
-        {
-            options.minimum_should_match = minimum;
-        }
-        _ => {}
-    }
-}
-
-/// Lucene drops a clause that has no tokens, such as `message:#`. Among required clauses that is the same as
-/// matching every row, provided that another one remains.
-pub(super) fn neutralize_tokenless_clauses(required: &mut [Query]) {
-    let mut tokenless_clauses = Vec::new();
-    let clause_count = required.len();
-    for clause in required {
-        if let Query::Field(FieldQuery { fields, predicate: Predicate::Match(options), .. }) = clause
-            && selects_one_field(fields)
-            && !options.value.text.contains(char::is_alphanumeric)
-        {
-            tokenless_clauses.push(options);
-        }
-    }
-    if tokenless_clauses.len() < clause_count {
-        tokenless_clauses.into_iter().for_each(|options| options.matches_all_without_tokens = true);
-    }
-}
-
-fn combine_clauses(clauses: Vec<(Occurrence, Query)>) -> Query {
-    let mut query = BoolQuery::default();
-    for (occurrence, clause) in clauses {
-        match occurrence {
-            Occurrence::Optional => query.should.push(clause),
-            Occurrence::Required => query.must.push(clause),
-            Occurrence::Prohibited => query.must_not.push(clause),
-        }
-    }
-    neutralize_tokenless_clauses(&mut query.must);
-    Query::Bool(query)
 }

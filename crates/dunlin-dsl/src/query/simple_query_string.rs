@@ -3,14 +3,15 @@
 
 use dunlin_core::Result;
 use dunlin_query::{
-    BoolQuery, CaseMode, FieldPattern, FieldQuery, Fuzziness, MatchOptions, Operator, Predicate, Query,
+    CaseMode, Clause, FieldPattern, FieldQuery, Fuzziness, MatchOptions, Occurrence, Operator, Predicate,
+    Query, QuerySyntax,
 };
 
 use super::options::{
     EXPANSION_KEYS, parse_fuzziness, read_minimum_should_match, take_field_patterns, take_fuzzy_defaults,
     take_leniency, take_operator,
 };
-use super::query_string::{apply_minimum_should_match, build_prefix, neutralize_tokenless_clauses};
+use super::query_string::build_prefix;
 use super::{QueryParser, check_depth};
 use crate::json::{Node, ObjectReader};
 
@@ -53,7 +54,7 @@ pub(super) fn read_simple_query_string(
     let mut query = node
         .locate_error(simple_parser.read_sequence(text, depth))?
         .map_or(Query::MatchNone, |(query, _)| query);
-    apply_minimum_should_match(&mut query, minimum_should_match);
+    query.set_minimum_should_match(minimum_should_match);
     Ok(query)
 }
 
@@ -99,7 +100,7 @@ impl SimpleParser<'_> {
     /// The query of `text`, if it has any operand, and the height of its tree.
     fn read_sequence(&self, text: &str, depth: usize) -> Result<Option<(Query, usize)>> {
         check_depth(depth)?;
-        let mut operands = Vec::new();
+        let mut clauses = Vec::new();
         let (mut list_operator, mut pending_operator) = (self.default_operator, None);
         let (mut is_negated, mut height) = (false, 0);
         let mut rest = text;
@@ -113,7 +114,7 @@ impl SimpleParser<'_> {
                     (is_negated, rest) = (!is_negated, &rest[1..]);
                     continue;
                 }
-                Some(operator @ ('+' | '|')) if !operands.is_empty() => {
+                Some(operator @ ('+' | '|')) if !clauses.is_empty() => {
                     pending_operator.get_or_insert(if operator == '+' {
                         Operator::And
                     } else {
@@ -125,29 +126,25 @@ impl SimpleParser<'_> {
                 None => self.read_term(rest)?,
             };
             rest = &rest[length..];
-            if let Some((mut operand, operand_height)) = operand {
-                if is_negated {
-                    let negation = BoolQuery {
-                        should: vec![Query::MatchAll],
-                        must_not: vec![operand],
-                        ..BoolQuery::default()
-                    };
-                    operand = Query::Bool(negation);
-                }
-                let operator = pending_operator.take().unwrap_or(self.default_operator);
-                if operator != list_operator && operands.len() > 1 {
-                    operands = Vec::from_iter(combine_operands(operands, list_operator));
-                    height += 1;
-                }
+            if let Some((query, operand_height)) = operand {
+                let conjunction = pending_operator.take();
+                let operator = conjunction.unwrap_or(self.default_operator);
+                // Each change of operator nests the clauses before it one level deeper.
+                height += usize::from(operator != list_operator && clauses.len() > 1);
                 list_operator = operator;
-                operands.push(operand);
+                clauses.push(Clause {
+                    conjunction,
+                    modifier: is_negated.then_some(Occurrence::Prohibited),
+                    query,
+                });
                 height = height.max(operand_height + usize::from(is_negated));
                 check_depth(depth + height)?;
             }
             is_negated = false;
         }
-        height += usize::from(operands.len() > 1);
-        Ok(combine_operands(operands, list_operator).map(|query| (query, height)))
+        height += usize::from(clauses.len() > 1);
+        Ok((!clauses.is_empty())
+            .then(|| (Query::from_clauses(clauses, QuerySyntax::Simple, self.default_operator), height)))
     }
 
     /// Each `read_` function returns an operand with its height, and the number of bytes read.
@@ -224,16 +221,4 @@ impl SimpleParser<'_> {
         };
         Ok(Some((Query::Field(query), 0)))
     }
-}
-
-fn combine_operands(mut operands: Vec<Query>, operator: Operator) -> Option<Query> {
-    if operands.len() < 2 {
-        return operands.pop();
-    }
-    Some(Query::Bool(if operator == Operator::Or {
-        BoolQuery { should: operands, ..BoolQuery::default() }
-    } else {
-        neutralize_tokenless_clauses(&mut operands);
-        BoolQuery { must: operands, ..BoolQuery::default() }
-    }))
 }

@@ -142,7 +142,7 @@ fn read_range(parser: &QueryParser, object: &mut ObjectReader) -> Result<Predica
         if dates.format.is_some() && value.time_range.is_none() {
             dates.read_time_range(node)?;
         }
-        Ok(Some(RangeBound { value, is_inclusive }))
+        Ok(Some(RangeBound { value, is_inclusive, is_normalized: false }))
     };
     let lower = take_bound("gte", "gt", "from", "include_lower")?;
     let upper = take_bound("lte", "lt", "to", "include_upper")?;

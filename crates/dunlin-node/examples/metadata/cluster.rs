@@ -36,6 +36,7 @@ impl RunningNode {
         let create_bound = |time: i64| {
             let time_range = Some(TimeRange { start: time, end: time });
             Some(RangeBound {
+                is_normalized: false,
                 value: Literal { time_range, ..Literal::from_text("date") },
                 is_inclusive: true,
             })

@@ -412,8 +412,10 @@ impl Compiler<'_> {
                 "a range aggregation on a field name with [*] is not supported"
             ));
         }
-        let lower = range.from.clone().map(|value| RangeBound { value, is_inclusive: true });
-        let upper = range.to.clone().map(|value| RangeBound { value, is_inclusive: false });
+        let lower =
+            range.from.clone().map(|value| RangeBound { value, is_inclusive: true, is_normalized: false });
+        let upper =
+            range.to.clone().map(|value| RangeBound { value, is_inclusive: false, is_normalized: false });
         let mut should = Vec::new();
         if let Some(literal) = &source.missing {
             let field = self.resolve_values(&source.field, Usage::Keys)?;

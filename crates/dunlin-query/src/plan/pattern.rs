@@ -35,6 +35,11 @@ fn may_overlap(pattern: &str, rule: &PathRule) -> bool {
     !pattern.is_empty() && (rule.paths.is_empty() || rule.paths.iter().any(has_same_prefix))
 }
 
+/// Splits a default field such as `message^2` into its pattern and boost.
+pub(super) fn split_boost(text: &str) -> (&str, f32) {
+    text.rsplit_once('^').and_then(|(name, boost)| Some((name, boost.parse().ok()?))).unwrap_or((text, 1.0))
+}
+
 impl Compiler<'_> {
     /// The fields of each pattern of `query`, with its boost.
     pub(super) fn select_boosted_fields(
@@ -53,11 +58,7 @@ impl Compiler<'_> {
             let (names, others): (Vec<_>, Vec<_>) = defaults.iter().map(String::as_str).partition(is_plain);
             selected
                 .push((1.0, vec![self.select_names("", &names.into_iter().collect(), &query.predicate)?]));
-            patterns = Vec::from_iter(others.into_iter().map(|text| {
-                text.rsplit_once('^')
-                    .and_then(|(name, boost)| Some((name, boost.parse().ok()?)))
-                    .unwrap_or((text, 1.0))
-            }));
+            patterns = Vec::from_iter(others.into_iter().map(split_boost));
         }
         for (pattern, boost) in patterns {
             let fields = self.select_fields(pattern, query);

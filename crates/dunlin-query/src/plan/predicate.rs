@@ -113,7 +113,10 @@ fn compile_matcher(predicate: &Predicate, is_text: bool) -> Result<Option<TermMa
             TermMatcher::from_set(values.iter().map(|value| value.text.clone()).collect())
         }
         Predicate::Range { lower, upper } => {
-            let read_text = |bound: &RangeBound| Ok(bound.value.text.clone());
+            let read_text = |bound: &RangeBound| {
+                let case_mode = if bound.is_normalized { CaseMode::Normalized } else { CaseMode::Sensitive };
+                Ok(normalize_case(&bound.value.text, case_mode).0)
+            };
             TermMatcher::from_range(convert_bound(lower, read_text)?, convert_bound(upper, read_text)?)
         }
         Predicate::Match(MatchOptions { value, is_prefix: true, .. })
@@ -162,7 +165,10 @@ fn compile_text(predicate: &Predicate) -> Result<Node> {
             tests => Leaf::Phrase(Phrase::new(tests, *slop)).into(),
         },
         Predicate::Match(options) => {
-            let tests = create_tests(&options.value, options.is_prefix, options.fuzziness)?;
+            let is_prefix = options.is_prefix
+                && (!options.requires_prefix_at_end
+                    || options.value.find_last_token_end() == Some(options.value.text.len()));
+            let tests = create_tests(&options.value, is_prefix, options.fuzziness)?;
             let min_should_count = match (options.operator, &options.minimum_should_match) {
                 _ if tests.is_empty() && options.matches_all_without_tokens => return Ok(Node::All(1.0)),
                 (Operator::Or, Some(minimum)) if tests.len() > 1 => minimum.count_required(tests.len()),

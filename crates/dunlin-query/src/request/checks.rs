@@ -132,6 +132,11 @@ impl Query {
             Self::DisMax { queries, .. } => {
                 queries.iter().for_each(|query| query.collect_scored_predicates(output))
             }
+            Self::Clauses(list) => list
+                .clauses
+                .iter()
+                .filter(|clause| clause.modifier != Some(Occurrence::Prohibited))
+                .for_each(|clause| clause.query.collect_scored_predicates(output)),
             Self::Boost { query, .. } => query.collect_scored_predicates(output),
             Self::Field(FieldQuery {
                 predicate:
@@ -296,6 +301,7 @@ impl Validator {
             Query::Bool(BoolQuery { must, filter, should, must_not, .. }) => {
                 return [must, filter, should, must_not].into_iter().flatten().try_for_each(check_child);
             }
+            Query::Clauses(list) => return list.iterate_queries().try_for_each(check_child),
             Query::DisMax { queries, .. } => return queries.iter().try_for_each(check_child),
             Query::ConstantScore(query) | Query::Boost { query, .. } => return check_child(query),
             Query::Slice { index, count } => {

@@ -2,11 +2,13 @@
 
 mod aggregation;
 mod checks;
+mod clause_list;
 mod query;
 mod weight;
 
 pub use aggregation::*;
 pub use checks::MAX_TERM_COUNT;
+pub use clause_list::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 use dunlin_core::TimeRange;
 use serde::{Deserialize, Serialize};
 
-use super::TimeZoneId;
+use super::{ClauseList, TimeZoneId};
 
 /// A value in a request. The type of each field decides whether it is read as a string, a number, a
 /// boolean, an IP address or a date.
@@ -32,6 +32,8 @@ impl Literal {
 pub struct RangeBound {
     pub value: Literal,
     pub is_inclusive: bool,
+    /// As in `query_string`: lower-cased for a text field.
+    pub is_normalized: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +61,8 @@ pub enum Query {
         count: u32,
     },
     Field(FieldQuery),
+    /// A query string whose operators depend on the mapping.
+    Clauses(ClauseList),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -190,6 +194,8 @@ pub struct MatchOptions {
     pub fuzziness: Option<Fuzziness>,
     /// The last token is a prefix: `match_bool_prefix`, and `a-b*` in `query_string` with `analyze_wildcard`.
     pub is_prefix: bool,
+    /// As in `match_bool_prefix`: `is_prefix` applies to the last token only if no character follows it.
+    pub requires_prefix_at_end: bool,
     /// `zero_terms_query: all`.
     pub matches_all_without_tokens: bool,
 }
@@ -202,6 +208,7 @@ impl MatchOptions {
             minimum_should_match: None,
             fuzziness: None,
             is_prefix: false,
+            requires_prefix_at_end: false,
             matches_all_without_tokens: false,
         }
     }

@@ -23,6 +23,7 @@ fn weigh_query(query: &Query) -> usize {
         Query::Bool(BoolQuery { must, filter, should, must_not, .. }) => {
             [must, filter, should, must_not].into_iter().flatten().map(weigh_query).sum()
         }
+        Query::Clauses(list) => list.iterate_queries().map(weigh_query).sum(),
         Query::DisMax { queries, .. } => queries.iter().map(weigh_query).sum(),
         Query::ConstantScore(query) | Query::Boost { query, .. } => weigh_query(query),
         Query::Ids(ids) => 1 + ids.len() / ITEMS_PER_CLAUSE,

@@ -39,8 +39,13 @@ fn create_match(field: &str, text: &str) -> Query {
 }
 
 fn create_time_filter(start_seconds: i64, end_seconds: i64) -> Query {
-    let create_bound =
-        |seconds| Some(RangeBound { value: create_date(START_TIME + seconds * SECOND), is_inclusive: true });
+    let create_bound = |seconds| {
+        Some(RangeBound {
+            value: create_date(START_TIME + seconds * SECOND),
+            is_inclusive: true,
+            is_normalized: false,
+        })
+    };
     Query::from_predicate(
         TIMESTAMP_FIELD,
         Predicate::Range { lower: create_bound(start_seconds), upper: create_bound(end_seconds) },
@@ -364,7 +369,10 @@ fn declared_date_format_reads_values_and_literals() {
     let value = Literal { default_format_zone: Some(TimeZoneId::UTC), ..Literal::from_text("15/01/2026") };
     let query = Query::from_predicate(
         "day",
-        Predicate::Range { lower: Some(RangeBound { value, is_inclusive: false }), upper: None },
+        Predicate::Range {
+            lower: Some(RangeBound { value, is_inclusive: false, is_normalized: false }),
+            upper: None,
+        },
     );
     let sources = ["31/12/2025", "15/01/2026", "01/02/2026", "never"].map(|day| json!({"day": day}));
     let result = search_sources(&create_newest_request(query, 10), &mapping, sources).unwrap();

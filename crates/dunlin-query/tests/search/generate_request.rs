@@ -96,6 +96,7 @@ impl RequestGenerator<'_> {
             self.generate_option(70, |this| RangeBound {
                 value: this.generate_literal(field),
                 is_inclusive: this.random.bool(),
+                is_normalized: false,
             })
         });
         Predicate::Range { lower, upper }
@@ -133,6 +134,7 @@ impl RequestGenerator<'_> {
                 minimum_should_match: self.generate_minimum(),
                 fuzziness: self.generate_option(if is_plain { 0 } else { 15 }, Self::generate_fuzziness),
                 is_prefix: !is_plain && self.random.u8(..6) == 0,
+                requires_prefix_at_end: false,
                 matches_all_without_tokens: false,
             }),
             2 => Predicate::Phrase {

@@ -455,6 +455,7 @@ impl Oracle<'_> {
             Query::MatchNone => None,
             Query::ConstantScore(query) => score_clause(query).map(|_| 1.0),
             Query::Boost { query, boost } => score_clause(query).map(|score| score * boost),
+            Query::Clauses(_) => unreachable!("only the query string parsers create clause lists"),
             Query::DisMax { queries, tie_breaker } => {
                 combine_scores(queries.iter().map(score_clause), *tie_breaker)
             }

@@ -222,8 +222,10 @@ async fn moving_range_reuses_the_parts_of_a_large_segment() {
         let value =
             Literal { time_range: Some(TimeRange { start, end: start }), ..Literal::from_text("date") };
         let Query::Field(mut range) = create_term_query(TIMESTAMP_FIELD, "") else { unreachable!() };
-        range.predicate =
-            Predicate::Range { lower: Some(RangeBound { value, is_inclusive: true }), upper: None };
+        range.predicate = Predicate::Range {
+            lower: Some(RangeBound { value, is_inclusive: true, is_normalized: false }),
+            upper: None,
+        };
         let mut call = create_call(&[&index]);
         call.request.query = Query::Bool(BoolQuery {
             filter: vec![call.request.query, Query::Field(range)],
