@@ -15,6 +15,7 @@ from typing import Any
 
 from comparison import Comparison
 from documents import DECLARED_MAPPING, INDEXES, OPENSEARCH_SETTINGS, IndexProfile, Json, generate_bulks
+from log_lines import LINE_INDEXES, LINE_MAPPING, LineSearchGenerator, generate_line_bulks
 from searches import SearchGenerator
 from server import Server
 
@@ -37,12 +38,18 @@ class ServerPair:
     def load_documents(self, seed: int, document_count: int) -> None:
         for index in INDEXES:
             bulks = generate_bulks(Random(f"{seed}/{index.name}"), index, document_count)
-            definition = {"mappings": DECLARED_MAPPING if index.is_declared else {}}
-            for server, settings in ((self.opensearch, OPENSEARCH_SETTINGS), (self.dunlin, {})):
-                server.send_request("DELETE", f"/{index.name}", [])
-                server.require_success("PUT", f"/{index.name}", [definition | {"settings": settings}])
-                for lines in bulks:
-                    server.require_success("POST", f"/{index.name}/_bulk?refresh=true", lines)
+            self.replace_index(index, DECLARED_MAPPING, bulks)
+        for index in LINE_INDEXES:
+            bulks = generate_line_bulks(Random(f"{seed}/{index.name}"), document_count)
+            self.replace_index(index, LINE_MAPPING, bulks)
+
+    def replace_index(self, index: IndexProfile, mapping: Json, bulks: list[list[Json]]) -> None:
+        definition = {"mappings": mapping if index.is_declared else {}}
+        for server, settings in ((self.opensearch, OPENSEARCH_SETTINGS), (self.dunlin, {})):
+            server.send_request("DELETE", f"/{index.name}", [])
+            server.require_success("PUT", f"/{index.name}", [definition | {"settings": settings}])
+            for lines in bulks:
+                server.require_success("POST", f"/{index.name}/_bulk?refresh=true", lines)
 
     def compare_search(self, index: IndexProfile, body: Json) -> Outcome:
         expected_status, expected = self.opensearch.run_search(index, body)
@@ -119,7 +126,7 @@ def main() -> int:
     parser.add_argument("--opensearch", required=True, help="the URL of an OpenSearch node")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--search-count", type=int, default=10_000)
-    parser.add_argument("--document-count", type=int, default=400, help="in each of three indexes")
+    parser.add_argument("--document-count", type=int, default=400, help="in each index")
     parser.add_argument(
         "--report-count", type=int, default=20, help="the number of differences to shrink and print"
     )
@@ -130,8 +137,11 @@ def main() -> int:
     counts: Counter[str] = Counter()
     for number in range(arguments.search_count):
         random = Random(f"{arguments.seed}/{number}")
-        index = random.choice(INDEXES)
-        body = SearchGenerator(random, index).generate_search()
+        index = random.choice(INDEXES + LINE_INDEXES)
+        if index in LINE_INDEXES:
+            body = LineSearchGenerator(random, index).generate_search()
+        else:
+            body = SearchGenerator(random, index).generate_search()
         outcome = servers.compare_search(index, body)
         if outcome.difference:
             counts["different"] += 1

@@ -264,8 +264,7 @@ class QueryGenerator:
     def generate_lucene_clause(self, depth: int) -> str:
         field = self.random.choice([self.choose_exact_field(), self.choose_string_field()])
         lower, upper = (str(self.generate_value(field)) for _ in range(2))
-        # OpenSearch lower-cases the bounds of a range on text.
-        if field in ("ok", *TEXT_FIELDS):
+        if field == "ok":
             lower, upper = lower.lower(), upper.lower()
         opening, closing = self.random.choice("[{"), self.random.choice("]}")
         upper_bound = self.random.choice(["*", f'"{upper}"'])
@@ -332,7 +331,5 @@ class QueryGenerator:
             )
             text += self.random.choice([" ", " ", " + ", " | ", " -", " +-", " (", ") "]) + operand
         options = self.choose_string_query_options()
-        # Without its flag a parenthesis is a term with no token, which Lucene does not count as a clause.
-        if "minimum_should_match" not in options:
-            options |= self.choose_options(flags=["ALL", "OR|AND|PREFIX|WHITESPACE"])
+        options |= self.choose_options(flags=["ALL", "OR|AND|PREFIX|WHITESPACE"])
         return {"simple_query_string": {"query": text, **options}}

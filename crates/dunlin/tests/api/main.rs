@@ -13,6 +13,7 @@ mod dates;
 mod documents;
 mod mappings;
 mod paging;
+mod query_strings;
 mod replay;
 mod security;
 mod tls;
