@@ -56,8 +56,15 @@ def generate_line_bulks(random: Random, document_count: int) -> list[list[Json]]
         # The first document decides the dynamic types in OpenSearch.
         if ordinal > 0 and random.random() < 0.3:
             scalars = {field: json.dumps(value) for field, value in scalars.items()}
-        strings = {field: generate_line_value(random, field) for field in FIELD_TEMPLATES if random.random() < 0.9}
-        document = {"@timestamp": format_time(generate_time(random)), "ordinal": ordinal, **scalars, **strings}
+        strings = {
+            field: generate_line_value(random, field) for field in FIELD_TEMPLATES if random.random() < 0.9
+        }
+        document = {
+            "@timestamp": format_time(generate_time(random)),
+            "ordinal": ordinal,
+            **scalars,
+            **strings,
+        }
         bulks[ordinal * len(bulks) // document_count] += [{"index": {"_id": f"d{ordinal}"}}, document]
     return bulks
 
@@ -92,7 +99,9 @@ class LineSearchGenerator(QueryGenerator):
                 prefix + quote_phrase(text),
                 prefix + escape_lucene(text.lstrip("<>") or "-"),
                 f"{prefix}{escape_lucene(text)}*" if prefix else "\\-",
-                self.random.choice(["status:404", "status:>=404", "cached:true", 'user:"-"', "user:[A TO C]"]),
+                self.random.choice(
+                    ["status:404", "status:>=404", "cached:true", 'user:"-"', "user:[A TO C]"]
+                ),
             ]
         )
 
@@ -117,7 +126,10 @@ class LineSearchGenerator(QueryGenerator):
         operator = self.choose_options(operator=["and"])
         fields = {"fields": self.random.choice(FIELD_LISTS)}
         options = self.choose_options(default_operator=["AND"], analyze_wildcard=[True])
-        minimum = {"fields": ["message"], "minimum_should_match": self.random.choice(MINIMUM_SHOULD_MATCH_VALUES)}
+        minimum = {
+            "fields": ["message"],
+            "minimum_should_match": self.random.choice(MINIMUM_SHOULD_MATCH_VALUES),
+        }
         field_options: list[Json] = [{}, fields, fields, minimum]
         options |= self.random.choice(field_options)
         comparison = self.random.choice([">404", "<=404", ">200 AND <502", "NOT >=404", "[200 TO 404}"])
@@ -126,7 +138,12 @@ class LineSearchGenerator(QueryGenerator):
             {"match_phrase": {field: match}},
             {"match_phrase_prefix": {"message": match | {"max_expansions": 1_000}}},
             {"match_bool_prefix": {field: {"query": match["query"], **operator}}},
-            {"multi_match": match | fields | operator | self.choose_options(type=["phrase", "most_fields", "cross_fields"])},
+            {
+                "multi_match": match
+                | fields
+                | operator
+                | self.choose_options(type=["phrase", "most_fields", "cross_fields"])
+            },
             {"query_string": {"query": comparison, "default_field": "status"}},
             {"query_string": {"query": match["query"], "default_field": field}},
             *[{"query_string": {"query": self.generate_line_expression(0), **options}}] * 5,
