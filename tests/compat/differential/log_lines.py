@@ -20,21 +20,22 @@ LINE_MAPPING: Json = {
         "cached": {"type": "boolean"},
     }
 }
-# Each `<N>` is replaced by a random integer.
+# Each `<N>` is replaced by a random integer. No template has a value of `status` or `cached`, because
+# a quoted value in an undeclared field is also a word, which docs/search.md lists as a difference.
 FIELD_TEMPLATES = {
     "message": [
-        '10.0.<N>.7 - - [26/Mar/2026:03:04:05 +0000] "GET /cart?id=<N>&q=a%20b HTTP/1.1" 404 <N> "-" "curl/8.5.0"',
+        '10.0.<N>.7 - - [26/Mar/2026:03:04:05 +0000] "GET /cart?id=<N>&q=a%20b HTTP/1.1" 410 <N> "-" "curl/8.5.0"',
         "Mozilla/5.0 (X11; Linux x86_64; rv:<N>.0) Gecko/20100101 Firefox/<N>.0",
         "ERROR <N> --- [nio-8080-exec-<N>] o.a.c.c.C.[.[.[/] : Servlet.service() threw exception",
         "java.lang.NullPointerException: null\n\tat com.shop.Cart$Item.<init>(Cart.java:<N>)\r\n\t... <N> more",
         "sshd[<N>]: Failed password for invalid user o'brien from fe80::1%eth0 port <N> ssh2",
         'level=warn msg="can\'t reach db-<N>.internal:5432" err="i/o timeout" took=<N>.5ms',
-        '{"order":<N>,"items":["a-1","b_2"],"total":"$1,0<N>.50","ok":false}',
+        '{"order":<N>,"items":["a-1","b_2"],"total":"$1,0<N>.50","ok":null}',
         "SELECT * FROM orders WHERE total >= <N> AND state != 'paid' || note IS NOT NULL; -- slow",
         "C:\\Program Files\\Shop\\app.exe exited (0xC000000<N>) => restart #<N> ...",
         "=== RUN   TestCart/empty_<N> *** FAILED *** ~<N>s ^C",
         "✅ deploy → prod 🚀 🚀 (<N>%) — Größe überschritten, 接続失敗。ошибка №<N>",
-        "<html><body>502 Bad Gateway</body></html>",
+        "<html><body>504 Gateway Timeout</body></html>",
         "-----",
         "",
     ],
@@ -145,7 +146,8 @@ class LineSearchGenerator(QueryGenerator):
                 | self.choose_options(type=["phrase", "most_fields", "cross_fields"])
             },
             {"query_string": {"query": comparison, "default_field": "status"}},
-            {"query_string": {"query": match["query"], "default_field": field}},
+            # The total of a lone `*` in OpenSearch omits the values without a token, although they are hits.
+            {"query_string": {"query": f"{match['query']} status:502", "default_field": field}},
             *[{"query_string": {"query": self.generate_line_expression(0), **options}}] * 5,
             *[{"simple_query_string": {"query": self.generate_simple_expression(), **options}}] * 3,
         ]

@@ -251,6 +251,10 @@ fn read_extent(conversion: &Conversion, literal: &Literal) -> Result<[Value; 2]>
 }
 
 fn read_equal_range(conversion: &Conversion, literal: &Literal) -> Result<ValueRange> {
+    // 0 and 1 are booleans only as sort values and bucket keys. A search for `1` must not find every `true`.
+    if *conversion == Conversion::Boolean && matches!(&*literal.text, "0" | "1") {
+        return Err(conversion.create_literal_error(literal));
+    }
     let round_value = |value| match (conversion, value) {
         (Conversion::Rounded(field_type), Value::Float(float)) => Value::Float(field_type.round_float(float)),
         (_, value) => value,

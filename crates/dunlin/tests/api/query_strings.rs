@@ -17,7 +17,7 @@ async fn assert_matches(client: &Client, index: &str, query: Value, expected_ord
 async fn create_index(client: &Client, index: &str, definition: Value) {
     client.fetch_json(&format!("PUT /{index}"), definition).await;
     let format_item = |(ordinal, status, user)| {
-        let source = json!({"ordinal": ordinal, "status": status, "user": user});
+        let source = json!({"ordinal": ordinal, "status": status, "user": user, "cached": true});
         format!("{}\n{source}\n", json!({"index": {}}))
     };
     let body = [(0, 404, "-"), (1, 404, "ann"), (2, 200, "-"), (3, 200, "bob")].map(format_item).concat();
@@ -28,7 +28,9 @@ async fn create_index(client: &Client, index: &str, definition: Value) {
 async fn interprets_query_strings_by_field_type() {
     let (_cluster, client) = start_cluster(&[]).await;
     let user_mapping = json!({"type": "text", "fields": {"keyword": {"type": "keyword"}}});
-    for (index, properties) in [("dynamic", json!({})), ("declared", json!({"user": user_mapping}))] {
+    for (index, properties) in
+        [("dynamic", json!({})), ("declared", json!({"user": user_mapping, "cached": {"type": "boolean"}}))]
+    {
         create_index(&client, index, json!({"mappings": {"properties": properties}})).await;
         for (text, expected_ordinals) in [
             (r#"status:404 AND user:"-""#, &[0, 1][..]),
@@ -40,6 +42,8 @@ async fn interprets_query_strings_by_field_type() {
             (r#"NOT user:"-""#, &[]),
             (r#"NOT user.keyword:"-""#, &[1, 3]),
             ("status:200 user:# AND user:ann", &[]),
+            ("user:ann status:200 AND user:#", &[2, 3]),
+            ("1", &[1]),
             ("user:[A TO B]", &[1]),
             ("<ann>", &[1]),
         ] {
@@ -64,4 +68,6 @@ async fn interprets_query_strings_by_field_type() {
         assert_eq!(response["deleted"], 0);
         assert_eq!(client.count_documents(index).await, 4);
     }
+    create_index(&client, "default-field", json!({"settings": {"index.query.default_field": "user"}})).await;
+    assert_matches(&client, "default-field", json!({"query_string": {"query": r#"NOT "-""#}}), &[]).await;
 }
