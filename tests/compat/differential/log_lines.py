@@ -129,6 +129,8 @@ class LineSearchGenerator(QueryGenerator):
         options = self.choose_options(default_operator=["AND"], analyze_wildcard=[True])
         minimum = {
             "fields": ["message"],
+            # docs/search.md lists the difference with `AND`.
+            "default_operator": "OR",
             "minimum_should_match": self.random.choice(MINIMUM_SHOULD_MATCH_VALUES),
         }
         field_options: list[Json] = [{}, fields, fields, minimum]

@@ -93,16 +93,7 @@ impl Query {
             Self::Field(FieldQuery { fields, predicate: Predicate::Match(options), .. })
                 if selects_one_field(fields) =>
             {
-                let mut token_count = 0;
-                tokenize(&options.value.text, |_, _| token_count += 1);
-                if options.operator == Operator::Or || token_count < 2 {
-                    options.minimum_should_match = minimum;
-                } else {
-                    // Required tokens do not count towards the minimum.
-                    let must = vec![std::mem::take(self)];
-                    *self =
-                        Self::Bool(BoolQuery { must, minimum_should_match: minimum, ..BoolQuery::default() });
-                }
+                options.minimum_should_match = minimum;
             }
             _ => {}
         }

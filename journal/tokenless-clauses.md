@@ -1,0 +1,36 @@
+# Query string clauses without a token
+
+## The problem
+
+`user:"-"` on a text field analyzes to no token. It matched nothing, so `status:404 AND user:"-"` found nothing, and
+`_delete_by_query` with `NOT user:"-"` deleted every document. Lucene drops such a clause. The differential test missed this
+because its query strings were built from words.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Replace the clause by `match_all` or `match_none`, depending on its occurrence | The old workaround, for required terms only. It cannot express `minimum_should_match`, nested groups, or `a # AND b`, where `AND` marks `a`. |
+| Drop the clause in the parser | Wrong for keyword fields, and the parser has no mapping. |
+| **Keep the operators until planning** | Chosen. Only a list with such a clause stays a `Query::Clauses`; the others are the same `Query::Bool` as before. |
+
+OpenSearch keeps the clause, as one that matches nothing, on a field that is absent or numeric. An undeclared field has no type
+here, so the clause is always dropped. Reusing the detection of mixed fields was rejected without building it: one numeric user id
+would make `NOT user:"-"` match every document again.
+
+## What the differential test found
+
+Two new indexes hold realistic log lines, and the searches are substrings of those lines. The first implementation differed from
+OpenSearch 3.5 in 36 of 12,000 searches (seed 2, five indexes of 400 documents).
+
+| Difference | Outcome |
+|---|---|
+| In `a b AND user:#`, the conjunction of the dropped clause still makes `b` required | Fixed. Filtering the list before applying the operators was a wrong guess. |
+| `simple_query_string` keeps `/*` with `analyze_wildcard` | Fixed. |
+| `minimum_should_match` applies inside a boost, and to a lone clause after a dropped one | Fixed. |
+| `1` matched a declared boolean that is `true` | Fixed. |
+| `minimum_should_match` on a lone text with `AND` matches nothing in OpenSearch | Documented. Imitating it in the parser lost the matches of a keyword field, and was removed. |
+| A quoted `"404"` in an undeclared field is also a word | Documented. |
+| The total of a lone `exists` on text | OpenSearch is inconsistent: it reported a total of 204 and returned 351 hits. |
+
+The generator avoids the last three.
