@@ -36,7 +36,16 @@ async fn send_encoded(
 
 #[tokio::test]
 async fn passes_the_input_cases() {
-    let Some(path) = find_shared_path("input-cases.json") else { return };
+    run_input_cases("input-cases.json").await;
+}
+
+#[tokio::test]
+async fn passes_the_second_set_of_input_cases() {
+    run_input_cases("input-cases-2.json").await;
+}
+
+async fn run_input_cases(file_name: &str) {
+    let Some(path) = find_shared_path(file_name) else { return };
     let (_cluster, client) = start_cluster(&[]).await;
     let mut failures = Vec::new();
     for case in read_json_file(&path).as_array().unwrap() {
@@ -60,7 +69,8 @@ async fn passes_the_input_cases() {
                 "ids" => sort_ids(&ids) == sort_ids(expected),
                 "ids_in_order" => ids == *expected,
                 _ => expected.as_object().unwrap().iter().all(|(pointer, value)| {
-                    search.pointer(pointer).is_some_and(|found| {
+                    // An expected `null` also stands for an absent member.
+                    search.pointer(pointer).map_or(value.is_null(), |found| {
                         found == value || (found.is_number() && found.as_f64() == value.as_f64())
                     })
                 }),
