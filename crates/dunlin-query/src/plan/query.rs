@@ -172,7 +172,14 @@ impl Compiler<'_> {
                 })
             };
             let must = tokens.iter().map(compile_token).collect::<Result<_>>()?;
-            return Ok(BoolNode { must, ..BoolNode::default() }.simplify());
+            // A field that is not analyzed compares the whole text.
+            let predicate = Predicate::Match(MatchOptions { operator: Operator::And, ..options.clone() });
+            let whole_text =
+                self.compile_field_query(&FieldQuery { predicate, is_lenient: true, ..query.clone() })?;
+            return Ok(Node::create_union(vec![
+                BoolNode { must, ..BoolNode::default() }.simplify(),
+                whole_text,
+            ]));
         }
         let mut selectors = Vec::new();
         for (boost, fields) in self.select_boosted_fields(query)? {

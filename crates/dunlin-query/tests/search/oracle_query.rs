@@ -391,7 +391,7 @@ impl Oracle<'_> {
         {
             let create_predicate =
                 |token| Predicate::Match(MatchOptions::new(Literal::from_text(token), Operator::And));
-            return tokens
+            let token_score: Option<f32> = tokens
                 .iter()
                 .map(|token| {
                     self.score_fields(
@@ -400,6 +400,9 @@ impl Oracle<'_> {
                     )
                 })
                 .sum();
+            let predicate = Predicate::Match(MatchOptions { operator: Operator::And, ..options.clone() });
+            let whole_text_score = self.score_fields(document, &FieldQuery { predicate, ..query.clone() });
+            return token_score.into_iter().chain(whole_text_score).reduce(f32::max);
         }
         let mut scores = Vec::new();
         for FieldPattern { pattern, boost } in &query.fields {

@@ -17,7 +17,8 @@ async fn assert_matches(client: &Client, index: &str, query: Value, expected_ord
 async fn create_index(client: &Client, index: &str, definition: Value) {
     client.fetch_json(&format!("PUT /{index}"), definition).await;
     let format_item = |(ordinal, status, user)| {
-        let source = json!({"ordinal": ordinal, "status": status, "user": user, "cached": true});
+        let source =
+            json!({"ordinal": ordinal, "status": status, "user": user, "cached": true, "path": "/api/cart"});
         format!("{}\n{source}\n", json!({"index": {}}))
     };
     let body = [(0, 404, "-"), (1, 404, "ann"), (2, 200, "-"), (3, 200, "bob")].map(format_item).concat();
@@ -57,6 +58,10 @@ async fn interprets_query_strings_by_field_type() {
             ),
             (json!({"simple_query_string": {"query": "-#", "fields": ["user"]}}), &[]),
             (json!({"simple_query_string": {"query": "ann + # bob", "fields": ["user"]}}), &[]),
+            (
+                json!({"multi_match": {"query": "/api/cart", "type": "cross_fields", "operator": "and", "fields": ["user", "path.keyword"]}}),
+                &[0, 1, 2, 3],
+            ),
             (json!({"match_bool_prefix": {"user": "an"}}), &[1]),
             (json!({"match_bool_prefix": {"user": "an!"}}), &[]),
         ] {
