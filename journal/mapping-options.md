@@ -15,6 +15,8 @@
 
 ## Decisions
 
+- The `value` of a `constant_keyword` was first refused in searches. That broke `data_stream.type:logs`, which 0.1.0 answered correctly
+  for documents that carry the field. It is now a constant column, like `_index`.
 - The stored `StringTemplate` ended in a boolean, which postcard encodes like the first two variants of an enum. It became
   `PathRule` with an enum, so no record needed a new version. The cost: mappings stored by 0.1.0 lack the new rules until they are sent again.
 - Options that change what a write stores or refuses (`dynamic: strict`, `_source`) are refused with the mapping. A later refusal would

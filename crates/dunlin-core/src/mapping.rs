@@ -66,7 +66,7 @@ pub struct FieldMapping {
     /// For a multi-field or a field alias, the path whose values it reads.
     pub source_path: Option<String>,
     /// An option that Dunlin lacks and that would change results, such as `analyzer: english`. A search
-    /// that reads the field is refused.
+    /// that reads the field is refused, unless [`Self::get_constant_value`] returns a value.
     pub unsupported_option: Option<String>,
 }
 
@@ -81,6 +81,14 @@ impl FieldMapping {
             source_path: None,
             unsupported_option: None,
         }
+    }
+
+    /// The `value` of a `constant_keyword`. It is stored in `unsupported_option`, so that the record keeps its layout.
+    pub fn get_constant_value(&self) -> Option<&str> {
+        self.unsupported_option
+            .as_deref()?
+            .strip_prefix("value: ")
+            .filter(|_| self.field_type == FieldType::Keyword)
     }
 }
 

@@ -62,6 +62,7 @@ pub(super) fn take_unsupported_option(field: &mut ObjectReader) -> Result<Option
         | ("similarity", "BM25")
         | ("split_queries_on_whitespace", "false") => None,
         ("position_increment_gap", gap) if gap.parse().is_ok_and(|gap: u32| gap >= 100) => None,
+        ("value", value) => Some(format!("value: {value}")),
         (_, value) => Some(format!("{key:.100}: {value:.100}")),
     }))
 }

@@ -136,6 +136,7 @@ impl<'a> GroupReader<'a> {
                 Source::IndexName => {
                     columns.push(create_column(StoredColumn::Constant(self.context.index_name)))
                 }
+                Source::Constant(value) => columns.push(create_column(StoredColumn::Constant(value))),
                 Source::Timestamp => {
                     columns.extend(self.read_timestamps()?.map(StoredColumn::Numbers).map(create_column))
                 }

@@ -253,6 +253,9 @@ impl<'a> GroupReader<'a> {
                 }
             }
             (Source::Timestamp, _) => return Ok(candidates.clone()),
+            (Source::Constant(value), _) => {
+                union = leaf.matches_value(&Value::String(value.to_string())).then(|| candidates.clone());
+            }
             (Source::IndexName, _) => {
                 union = leaf
                     .matches_value(&Value::String(self.context.index_name.to_owned()))

@@ -20,6 +20,8 @@ pub(crate) enum Source<Path = String> {
     Columns(Path),
     Timestamp,
     IndexName,
+    /// The `value` of a `constant_keyword`, which every row has.
+    Constant(Path),
 }
 
 impl Source {
@@ -28,6 +30,7 @@ impl Source {
             Self::Columns(path) => Source::Columns(path),
             Self::Timestamp => Source::Timestamp,
             Self::IndexName => Source::IndexName,
+            Self::Constant(value) => Source::Constant(value),
         }
     }
 }
@@ -122,6 +125,10 @@ impl<'a> FieldResolver<'a> {
     }
 
     fn resolve_supported(&mut self, name: &str, field: &FieldMapping) -> Result<(Source, FieldClass)> {
+        if let Some(value) = field.get_constant_value() {
+            (name, field).hash(&mut self.hasher);
+            return Ok((Source::Constant(value.to_owned()), FieldClass::Typed(KEYWORD)));
+        }
         match &field.unsupported_option {
             Some(option) => Err(create_option_error(name, option)),
             None => self.resolve_declared(name, field),

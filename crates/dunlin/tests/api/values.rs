@@ -13,6 +13,7 @@ async fn reads_irregular_values() {
         keeps_the_text_of_a_field_of_strings,
         stores_non_finite_numbers,
         converts_declared_values,
+        reads_constant_keywords,
         rounds_declared_floats
     );
 }
@@ -31,6 +32,28 @@ async fn search_ids(client: &Client, index: &str, search: Value) -> Value {
         &client.fetch_json(&format!("POST /{index}/_search"), search).await["hits"]["hits"],
         "/_id",
     )
+}
+
+async fn reads_constant_keywords(client: Client) {
+    for value in ["logs", "metrics"] {
+        let mappings = json!({"properties": {"kind": {"type": "constant_keyword", "value": value}}});
+        client.fetch_json(&format!("PUT /constant-{value}"), json!({"mappings": mappings})).await;
+    }
+    write_sources(&client, "constant-logs", 0, &[json!({"kind": "logs"}), json!({})]).await;
+    write_sources(&client, "constant-metrics", 0, &[json!({})]).await;
+    for (query, expected_count) in
+        [("kind:logs", 2), ("-kind:logs", 1), ("kind:met*", 1), ("kind:traces", 0), ("kind:*", 3)]
+    {
+        let response = client.fetch_json(&format!("GET /constant-*/_count?q={query}"), "").await;
+        assert_eq!(response["count"], expected_count, "{query}");
+    }
+    let search = json!({"sort": {"kind": "desc"}, "aggs": {"kinds": {"terms": {"field": "kind"}}}});
+    let response = client.fetch_json("POST /constant-*/_search", search).await;
+    assert_eq!(collect_values(&response["hits"]["hits"], "/sort/0"), json!(["metrics", "logs", "logs"]));
+    assert_eq!(
+        response["aggregations"]["kinds"]["buckets"],
+        json!([{"key": "logs", "doc_count": 2}, {"key": "metrics", "doc_count": 1}])
+    );
 }
 
 async fn reads_quoted_values_as_plain_ones(client: Client) {
