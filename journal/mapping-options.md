@@ -24,8 +24,12 @@
 - A query on a field below `nested` matches nothing in Elasticsearch. With no `nested` query to turn to, an error helps more than an empty result.
 - Rules apply to old documents too, so an update with `dynamic: false` would hide existing fields. The update lists the stored fields and refuses that.
 - Refusing all `routing` would give shippers permanent item errors where nothing can differ. It is refused only where it selects
-  among several shards. The check precedes automatic creation, so the request that creates an index is not checked.
+  among several shards. The check precedes automatic creation, so a name without an index is checked against its templates.
 - Declared default fields share one selector and one compiled predicate per type. Compiled one by one, a list of 1,000 would exceed
   the limit of about 900 patterns with a single wildcard term.
+- `date_detection: false`, a template's `ignore_above` and templates for numbers are options of an undeclared field. Typing the whole
+  path instead would turn Filebeat's undeclared numbers into keywords, and a refusal would stop its searches.
+- The catalog parses a template's JSON again for a new index, which upgrades templates of 0.1.0 without a migration. Existing indexes are not upgraded.
+- Equality by epoch milliseconds applies to named fields only: in a search of every field, each numeric identifier would read all string columns.
 
 Nothing was timed. An index without rules adds a loop over an empty list for each path of a pattern.

@@ -1,4 +1,4 @@
-//! What callers give to the catalog and get from it. JSON is carried as opaque bytes and never parsed here.
+//! What callers give to the catalog and get from it. JSON is carried as opaque bytes.
 //!
 //! These types are stored by position: a change to one needs a new version of the entry format.
 
@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::Mapping;
+use dunlin_core::{Mapping, matches_wildcard};
 use dunlin_protocol::IndexMetadata;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,27 @@ pub struct Template {
     pub definition: IndexDefinition,
     /// The user's whole JSON.
     pub source: Bytes,
+}
+
+/// Those of `templates` that apply to a new index called `name`, in ascending precedence.
+pub fn select_templates<'a>(
+    templates: impl Iterator<Item = &'a Arc<Template>> + Clone,
+    name: &str,
+) -> Vec<Arc<Template>> {
+    let list_matches = |kind| {
+        let templates = templates.clone().filter(move |template| template.kind == kind);
+        templates.filter(|template| template.patterns.iter().any(|pattern| matches_wildcard(pattern, name)))
+    };
+    let Some(template) = list_matches(TemplateKind::Composable).max_by_key(|template| template.priority)
+    else {
+        let mut templates: Vec<_> = list_matches(TemplateKind::Legacy).cloned().collect();
+        templates.sort_by_key(|template| template.priority);
+        return templates;
+    };
+    let find_component = |name: &String| {
+        templates.clone().find(|template| template.kind == TemplateKind::Component && template.name == *name)
+    };
+    template.composed_of.iter().filter_map(find_component).chain([template]).cloned().collect()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ pub use environment::{CpuPriority, Environment, Host, TaskGuard};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{Epoch, IndexUuid, NodeId, SegmentId, SequenceNumber, ShardId, StreamId};
 pub use mapping::{FieldMapping, FieldType, Mapping, TIMESTAMP_FIELD};
-pub use path_rules::{FieldTemplate, PathRule, RuleEffect};
+pub use path_rules::{FieldTemplate, PathRule, RuleEffect, ValueOptions};
 pub use segment_summary::{ChunkRange, SegmentSummary};
 pub use session::{FOREIGN_TOKEN_MESSAGE, SessionToken};
 pub use time::{

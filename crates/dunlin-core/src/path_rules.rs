@@ -36,6 +36,26 @@ pub enum RuleEffect {
     Nested,
     /// `paths` is the setting `index.query.default_field`.
     DefaultFields,
+    /// The root's `date_detection`.
+    DateDetection(bool),
+    /// A dynamic template that gives numbers a numeric type, and selects no string.
+    Numbers {
+        field_type: FieldType,
+        selects_integers: bool,
+        selects_floats: bool,
+    },
+}
+
+/// How a mapping changes the values of an undeclared field, each of which keeps its JSON type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ValueOptions {
+    /// `date_detection` is false.
+    pub has_text_dates: bool,
+    pub ignore_above: Option<u32>,
+    /// The type to whose precision integers are rounded.
+    pub integer_type: Option<FieldType>,
+    /// The type to whose precision other numbers are rounded.
+    pub float_type: Option<FieldType>,
 }
 
 /// The `mapping` of a dynamic template.
@@ -67,6 +87,10 @@ impl PathRule {
         if let RuleEffect::Template(template) = &self.effect { Some(template) } else { None }
     }
 
+    pub fn get_ignore_above(&self) -> Option<u32> {
+        self.get_template()?.field.ignore_above.filter(|_| self.has_keyword_strings())
+    }
+
     pub fn has_keyword_strings(&self) -> bool {
         self.effect == RuleEffect::KeywordStrings
             || self.get_template().is_some_and(|template| template.field.field_type == FieldType::Keyword)
@@ -94,6 +118,27 @@ impl Mapping {
     /// Whether a dynamic template makes the strings at the undeclared `path` keywords.
     pub fn has_keyword_strings(&self, path: &str) -> bool {
         self.find_template_index(path).is_some_and(|index| self.rules[index].has_keyword_strings())
+    }
+
+    /// The options of the undeclared `path`.
+    pub fn find_value_options(&self, path: &str) -> ValueOptions {
+        let find_number_type = |is_integer: bool| {
+            self.rules.iter().find_map(|rule| {
+                let RuleEffect::Numbers { field_type, selects_integers, selects_floats } = rule.effect else {
+                    return None;
+                };
+                let selects_type = if is_integer { selects_integers } else { selects_floats };
+                (selects_type && rule.selects_path(path)).then_some(field_type)
+            })
+        };
+        ValueOptions {
+            has_text_dates: self.rules.iter().any(|rule| rule.effect == RuleEffect::DateDetection(false)),
+            ignore_above: self
+                .find_template_index(path)
+                .and_then(|index| self.rules[index].get_ignore_above()),
+            integer_type: find_number_type(true).filter(|field_type| *field_type != FieldType::Long),
+            float_type: find_number_type(false).filter(|field_type| *field_type != FieldType::Double),
+        }
     }
 
     /// The option of an enclosing object because of which `path` is only in `_source`.

@@ -3,8 +3,8 @@
 //! A stored value that does not fit, such as a word in a `long` field, is treated as absent.
 
 use dunlin_core::{
-    FieldType, Result, TimeRange, Timestamp, convert_from_milliseconds, convert_from_nanoseconds,
-    find_millisecond_end, find_millisecond_start, format_error,
+    FieldType, Result, TimeRange, Timestamp, ValueOptions, convert_from_milliseconds,
+    convert_from_nanoseconds, find_millisecond_end, find_millisecond_start, format_error,
 };
 use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
 use dunlin_segment::{Number, ValueType, parse_timestamp, starts_like_date};
@@ -23,6 +23,8 @@ pub(crate) enum Conversion {
     /// As the `Raw` or `RawWithDates` inside, but a string that spells a number or a boolean is that value, and an
     /// empty string is absent. See [`crate::plan::mixed`].
     Mixed(Box<Self>),
+    /// As the conversion inside, with the options of an undeclared field.
+    Adjusted(Box<Self>, ValueOptions),
     /// Numbers and booleans.
     Scalars,
     /// Strings.
@@ -94,12 +96,32 @@ fn format_number(number: Number) -> String {
     }
 }
 
+/// Rounds a number to the type that `options` gives it. As in Lucene, a bound of a range is at most rounded to `f32`.
+pub(crate) fn round_number(value: Value, options: &ValueOptions, is_bound: bool) -> Value {
+    let field_type = match value {
+        Value::Integer(_) | Value::Unsigned(_) => options.integer_type,
+        Value::Float(_) => options.float_type,
+        _ => None,
+    };
+    let Some((field_type, float)) = field_type.zip(value.to_f64()) else { return value };
+    Value::from_float(match (field_type, is_bound) {
+        (FieldType::Float, _) | (FieldType::HalfFloat, true) => round_to_f32(float),
+        (_, true) => float,
+        (_, false) => field_type.round_float(float),
+    })
+}
+
 impl Conversion {
+    pub fn apply_options(self, options: ValueOptions) -> Self {
+        if options == ValueOptions::default() { self } else { Self::Adjusted(Box::new(self), options) }
+    }
+
     /// Whether any value of `value_type` can be converted.
     pub fn accepts_some(&self, value_type: ValueType) -> bool {
         match (self, value_type) {
             (Self::Raw | Self::RawWithDates { .. } | Self::Metric | Self::Keyword { .. }, _) => true,
             (Self::Mixed(_), _) => true,
+            (Self::Adjusted(inner, _), _) => inner.accepts_some(value_type),
             (_, ValueType::String) => *self != Self::Scalars,
             (_, ValueType::Boolean) => matches!(self, Self::Scalars | Self::Boolean),
             _ => !matches!(self, Self::Strings | Self::IsoDates | Self::Ip | Self::Boolean),
@@ -110,6 +132,10 @@ impl Conversion {
     pub fn accepts_all(&self, value_type: ValueType) -> bool {
         match self {
             Self::Raw | Self::RawWithDates { .. } | Self::Keyword { ignore_above: None } => true,
+            Self::Adjusted(inner, options) => {
+                inner.accepts_all(value_type)
+                    && (value_type != ValueType::String || options.ignore_above.is_none())
+            }
             Self::Strings => value_type == ValueType::String,
             _ => value_type != ValueType::String && self.preserves_order() && self.accepts_some(value_type),
         }
@@ -117,6 +143,9 @@ impl Conversion {
 
     /// Whether [`Self::convert_number`] is monotonic and total on the types that it accepts.
     pub fn preserves_order(&self) -> bool {
+        if let Self::Adjusted(inner, options) = self {
+            return inner.preserves_order() && options.integer_type.or(options.float_type).is_none();
+        }
         !matches!(self, Self::Keyword { .. } | Self::Date { format: Some(_), .. })
     }
 
@@ -142,6 +171,9 @@ impl Conversion {
 
     /// The same conversion, with dates in nanoseconds or truncated to milliseconds.
     pub fn with_precision(&self, keeps_nanoseconds: bool) -> Self {
+        if let Self::Adjusted(inner, options) = self {
+            return inner.with_precision(keeps_nanoseconds).apply_options(*options);
+        }
         let mut conversion = self.clone();
         if let Self::RawWithDates { has_nanoseconds }
         | Self::Timestamp { has_nanoseconds }
@@ -170,10 +202,17 @@ impl Conversion {
                 self.convert_string(&format_number(number), &mut value);
                 value
             }
+            (Self::Adjusted(inner, options), _) => inner.convert_rounded_number(number, options),
             (Self::Mixed(_), _) => convert_raw_number(number),
             (_, Number::Boolean(_)) => Value::Missing,
             _ => self.narrow_number(convert_raw_number(number)),
         }
+    }
+
+    /// Not inlined, so that the recursion does not prevent the inlining of [`Self::convert_number`].
+    #[inline(never)]
+    fn convert_rounded_number(&self, number: Number, options: &ValueOptions) -> Value {
+        round_number(self.convert_number(number), options, false)
     }
 
     fn narrow_number(&self, number: Value) -> Value {
@@ -202,6 +241,10 @@ impl Conversion {
         match self {
             Self::Raw | Self::Strings => true,
             Self::Keyword { ignore_above } => ignore_above.is_none_or(|limit| text.len() <= limit as usize),
+            Self::Adjusted(inner, options) => {
+                inner.keeps_string(text)
+                    && options.ignore_above.is_none_or(|limit| text.len() <= limit as usize)
+            }
             Self::RawWithDates { .. } => !starts_like_date(text),
             _ => false,
         }
@@ -229,6 +272,17 @@ impl Conversion {
                 None => return inner.convert_string(text, output),
                 scalar => scalar,
             },
+            Self::Adjusted(inner, options) => {
+                inner.convert_string(text, output);
+                let is_string = match parse_iso_date(text) {
+                    Some(_) => options.has_text_dates,
+                    None => matches!(output, Value::String(_)),
+                };
+                if is_string {
+                    return Self::Keyword { ignore_above: options.ignore_above }.convert_string(text, output);
+                }
+                Some(round_number(std::mem::replace(output, Value::Missing), options, false))
+            }
             Self::Scalars | Self::Timestamp { .. } => None,
             Self::Numbers | Self::Long | Self::Double | Self::Float | Self::Rounded(_) => parse_number(),
             Self::Metric => parse_date(false).or_else(|| Value::parse_scalar(text)),
@@ -281,6 +335,12 @@ impl Conversion {
                 Some(scalar) if literal.is_string => value = scalar,
                 _ => return inner.convert_literal(literal),
             },
+            Self::Adjusted(_, options) if options.has_text_dates && parse_iso_date(text).is_some() => {
+                value.assign_string(text)
+            }
+            Self::Adjusted(inner, options) => {
+                value = round_number(inner.convert_literal(literal)?, options, true)
+            }
             Self::Keyword { .. } => value.assign_string(text),
             Self::Scalars => value = text.parse().map_or(value, Value::Boolean),
             Self::Rounded(FieldType::HalfFloat) => Self::Float.convert_string(text, &mut value),

@@ -90,8 +90,14 @@ fn check_stored_fields(index: &ListedIndex, addition: &Mapping) -> Result<()> {
     let is_changed = |path: &&String| {
         let is_declared = current.fields.contains_key(*path) || addition.fields.contains_key(*path);
         let [before, after] = [current, &updated].map(|mapping| {
-            let template =
-                (!is_declared).then(|| (mapping.find_field(path), mapping.has_keyword_strings(path)));
+            let (kinds, options) = (&index.stored_fields[*path], mapping.find_value_options(path));
+            let options = (
+                options.has_text_dates && kinds.has_dates,
+                options.integer_type.filter(|_| kinds.has_integers),
+                options.float_type.filter(|_| kinds.has_floats),
+            );
+            let template = (!is_declared)
+                .then(|| (mapping.find_field(path), mapping.has_keyword_strings(path), options));
             mapping.find_excluding_option(path, is_declared).is_none().then_some(template)
         });
         *path != dunlin_core::TIMESTAMP_FIELD && before.is_some() && before != after
@@ -99,7 +105,7 @@ fn check_stored_fields(index: &ListedIndex, addition: &Mapping) -> Result<()> {
     index.stored_fields.keys().find(is_changed).map_or(Ok(()), |path| {
         Err(format_error!(
             Unsupported,
-            "[dynamic], [dynamic_templates], [enabled] or [nested] would change the existing field [{path}]; declare that field in the same request"
+            "[date_detection], [dynamic], [dynamic_templates], [enabled] or [nested] would change the existing field [{path}]; declare that field in the same request"
         ))
     })
 }

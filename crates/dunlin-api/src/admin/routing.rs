@@ -1,24 +1,43 @@
 //! Custom routing, which Dunlin lacks. It selects one of an index's shards, so with one shard it changes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use dunlin_catalog::ResolveOptions;
+use dunlin_catalog::{ResolveOptions, TemplateKind, select_templates};
 use dunlin_core::{Error, Result, format_error};
 
 use crate::transport::Request;
 
 impl Request<'_> {
     /// For a request with `routing`: fails if an index of `expression` has a `number_of_shards` above 1.
+    /// A name without an index is checked against its templates, because a write would create it.
     pub async fn check_routing(&self, expression: &str) -> Result<()> {
         let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
         let indexes = Box::pin(self.describe_expression(expression, options)).await?;
-        match indexes.iter().any(|index| index.settings.home_shard_count > Some(1)) {
+        let shard_count = match indexes.iter().map(|index| index.settings.home_shard_count).max() {
+            Some(shard_count) => shard_count,
+            None => Box::pin(self.find_template_shard_count(expression)).await?,
+        };
+        match shard_count > Some(1) {
             true => Err(format_error!(
                 Unsupported,
                 "[routing] is not supported for [{expression}], whose [number_of_shards] is above 1"
             )),
             false => Ok(()),
         }
+    }
+
+    async fn find_template_shard_count(&self, expression: &str) -> Result<Option<u16>> {
+        let Some(name) = self.authorize_name(expression).ok().filter(|name| !name.contains(['*', ',']))
+        else {
+            return Ok(None);
+        };
+        let mut templates = Vec::new();
+        for kind in [TemplateKind::Composable, TemplateKind::Component, TemplateKind::Legacy] {
+            templates.extend(self.get_catalog()?.list_templates(kind, "*").await?.into_iter().map(Arc::new));
+        }
+        let selected = select_templates(templates.iter(), &name);
+        Ok(selected.iter().rev().find_map(|template| template.definition.settings.home_shard_count))
     }
 
     /// The permanent errors of [`Self::check_routing`], by name.

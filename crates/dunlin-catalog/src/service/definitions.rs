@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error, matches_wildcard};
+use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error};
 
 use super::state::CatalogState;
 use crate::records::Schema;
@@ -12,19 +12,7 @@ use crate::types::*;
 impl CatalogState {
     /// The templates that apply to a new index called `name`, in ascending precedence.
     pub fn list_applicable_templates(&self, name: &str) -> Vec<Arc<Template>> {
-        let list_matches = |kind| {
-            let templates = self.templates.values().filter(move |template| template.kind == kind);
-            templates
-                .filter(|template| template.patterns.iter().any(|pattern| matches_wildcard(pattern, name)))
-        };
-        let Some(template) = list_matches(TemplateKind::Composable).max_by_key(|template| template.priority)
-        else {
-            let mut templates: Vec<_> = list_matches(TemplateKind::Legacy).cloned().collect();
-            templates.sort_by_key(|template| template.priority);
-            return templates;
-        };
-        let find_component = |name: &String| self.templates.get(&(TemplateKind::Component, name.clone()));
-        template.composed_of.iter().filter_map(find_component).chain([template]).cloned().collect()
+        select_templates(self.templates.values(), name)
     }
 
     pub fn compute_retention_seconds(&self, settings: &IndexSettings) -> Option<u64> {
@@ -72,12 +60,26 @@ impl IndexSettings {
     }
 }
 
+/// Adds the options that release 0.1.0 ignored in a stored template. If its JSON is now refused, the stored mapping
+/// is used, because a failure to create the index would make shippers drop lines.
+fn reparse_mapping(definition: &IndexDefinition) -> Mapping {
+    let mut mapping = definition.mapping.clone();
+    if let Ok(parsed) = dunlin_dsl::parse_mapping(&definition.mapping_source) {
+        mapping.fields.extend(parsed.fields);
+        if !parsed.rules.is_empty() {
+            mapping.rules = parsed.rules;
+        }
+    }
+    mapping
+}
+
 /// The schema of a new index. A later definition replaces an earlier one's fields; if that changes a field's
 /// type, the earlier multi-fields go too.
 pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefinition>) -> Schema {
     let (mut mapping, mut mapping_sources) = (Mapping::default(), Vec::new());
     for definition in definitions {
-        let fields = &definition.mapping.fields;
+        let parsed = reparse_mapping(definition);
+        let fields = &parsed.fields;
         for (path, field) in fields {
             if mapping.fields.get(path).is_some_and(|earlier| earlier.field_type != field.field_type) {
                 let is_multi_field =
@@ -89,7 +91,7 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
             }
         }
         mapping.fields.extend(fields.clone());
-        mapping.merge_rules(&definition.mapping);
+        mapping.merge_rules(&parsed);
         if let Some(fields) = definition.settings.get_default_fields() {
             mapping.set_default_fields(fields);
         }
@@ -144,4 +146,18 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
         mapping_sources.push(source.clone());
     }
     Ok(Schema { mapping: Arc::new(mapping), mapping_sources })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn applies_template_options_that_release_0_1_0_ignored() {
+        let source = r#"{"date_detection":false,"dynamic_templates":[{"a":{"match":"*_ip","mapping":{"type":"ip"}}}]}"#;
+        let definition = IndexDefinition { mapping_source: source.into(), ..IndexDefinition::default() };
+        let mapping = compose_schema([&definition].into_iter()).mapping;
+        assert_eq!(mapping.find_field("client_ip"), Some(&FieldMapping::new(FieldType::Ip)));
+        assert!(mapping.find_value_options("day").has_text_dates);
+    }
 }

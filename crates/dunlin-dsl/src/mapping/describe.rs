@@ -66,6 +66,9 @@ impl IndexFields<'_> {
             {
                 continue;
             }
+            let has_text_dates = kinds.has_dates && templates.find_value_options(path).has_text_dates;
+            let has_strings = kinds.has_strings || has_text_dates && path != dunlin_core::TIMESTAMP_FIELD;
+            let kinds = ValueKinds { has_strings, ..*kinds };
             let has_kind = [
                 kinds.has_strings,
                 kinds.has_dates,

@@ -45,8 +45,8 @@ pub(super) fn read_dynamic_template(name: &str, definition: Node) -> Result<Opti
         };
         let json_types: Vec<_> = SCALAR_TYPES.into_iter().filter(is_selected).collect();
         let has_path_condition = rule.names.iter().chain(&rule.paths).any(|pattern| pattern != "*");
-        let template = read_template_mapping(mapping, &json_types, has_path_condition)?;
-        Ok(template.map(|template| PathRule { effect: RuleEffect::Template(Box::new(template)), ..rule }))
+        let effect = read_template_mapping(mapping, &json_types, has_path_condition)?;
+        Ok(effect.map(|effect| PathRule { effect, ..rule }))
     })
 }
 
@@ -55,7 +55,7 @@ fn read_template_mapping(
     mapping: Node,
     json_types: &[&str],
     has_path_condition: bool,
-) -> Result<Option<FieldTemplate>> {
+) -> Result<Option<RuleEffect>> {
     let mut object = mapping.read_object()?;
     object.refuse_enabled(&["copy_to", "properties"])?;
     let type_name = object.take_value("type", Node::read_text)?.filter(|name| *name != "{dynamic_type}");
@@ -105,11 +105,13 @@ fn read_template_mapping(
     }
     let is_for_strings_only = keeps_types && field.unsupported_option.is_none();
     if is_for_strings_only && !selects_strings {
-        return Ok(None);
+        let [selects_integers, selects_floats] = ["long", "double"].map(|name| json_types.contains(&name));
+        let effect = RuleEffect::Numbers { field_type: field.field_type, selects_integers, selects_floats };
+        return Ok((type_name.is_some() && (selects_integers || selects_floats)).then_some(effect));
     }
     let remove_prefix = |(path, field): (String, _)| {
         Some((path.strip_prefix(FIELD_PATH)?.to_owned(), FieldMapping { source_path: None, ..field }))
     };
     let multi_fields = parsed.fields.into_iter().filter_map(remove_prefix).collect();
-    Ok(Some(FieldTemplate { field, multi_fields, is_for_strings_only }))
+    Ok(Some(RuleEffect::Template(Box::new(FieldTemplate { field, multi_fields, is_for_strings_only }))))
 }

@@ -29,7 +29,7 @@ const INERT_FIELD_OPTIONS: &[&str] = &[
 
 /// Takes the options of a mapping's root that an object lacks.
 pub(super) fn take_root_options(root: &mut ObjectReader) -> Result<()> {
-    root.ignore_keys(&["date_detection", "_meta", "_field_names", "_data_stream_timestamp"]);
+    root.ignore_keys(&["_meta", "_field_names", "_data_stream_timestamp"]);
     root.refuse_enabled(&["runtime", "derived", "numeric_detection", "dynamic_date_formats"])?;
     for name in ["_source", "_routing", "_all", "_size"] {
         for (key, node) in root.take_value(name, Node::read_members)?.unwrap_or_default() {

@@ -55,6 +55,9 @@ pub fn parse_mapping(json: &[u8]) -> Result<Mapping> {
     let mut parser = MappingParser::default();
     unwrap_mapping_type(Node::from_root(&tree))?.read_object_with(|root| {
         take_root_options(root)?;
+        if let Some(is_enabled) = root.take_value("date_detection", Node::read_boolean)? {
+            parser.add_object_rule(String::new(), RuleEffect::DateDetection(is_enabled));
+        }
         parser.take_object_options(root, String::new())?;
         parser.take_properties(root, "")?;
         for element in root.take_node("dynamic_templates").into_iter().flat_map(Node::iterate_elements) {

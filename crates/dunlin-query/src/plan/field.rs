@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error};
+use dunlin_core::{FieldMapping, FieldType, Mapping, Result, ValueOptions, format_error};
 use dunlin_date::DateFormat;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -41,6 +41,9 @@ pub(crate) enum FieldClass {
     /// With `has_keyword_strings`, a query compares strings as a whole instead of by their tokens.
     Undeclared {
         has_keyword_strings: bool,
+        /// False for a field that a pattern selects.
+        is_named: bool,
+        options: ValueOptions,
     },
     Text {
         is_indexed: bool,
@@ -66,8 +69,12 @@ pub(crate) struct ValueField {
 }
 
 impl ValueField {
+    /// The kind of the field's values, without an undeclared field's options. Stored values are read through `parts`.
     pub fn get_conversion(&self) -> &Conversion {
-        &self.parts[0].1
+        match &self.parts[0].1 {
+            Conversion::Adjusted(inner, _) => inner,
+            conversion => conversion,
+        }
     }
 
     pub fn is_timestamp(&self) -> bool {
@@ -174,8 +181,12 @@ impl<'a> FieldResolver<'a> {
                 Some(field) => self.resolve_supported(name, field)?,
                 None => {
                     let has_keyword_strings = self.mapping.has_keyword_strings(name);
-                    has_keyword_strings.hash(&mut self.hasher);
-                    (Source::Columns(name.to_owned()), FieldClass::Undeclared { has_keyword_strings })
+                    let options = mapping.find_value_options(name);
+                    (has_keyword_strings, options).hash(&mut self.hasher);
+                    (
+                        Source::Columns(name.to_owned()),
+                        FieldClass::Undeclared { has_keyword_strings, is_named: true, options },
+                    )
                 }
             },
         };
@@ -192,6 +203,9 @@ impl<'a> FieldResolver<'a> {
                     Conversion::Timestamp { has_nanoseconds }
                 }
                 (_, FieldClass::Undeclared { .. }, Usage::Keys) => Conversion::Raw,
+                (_, FieldClass::Undeclared { options, .. }, Usage::Sort { .. }) if options.has_text_dates => {
+                    Conversion::Raw
+                }
                 (_, FieldClass::Undeclared { .. }, Usage::Sort { .. }) => {
                     Conversion::RawWithDates { has_nanoseconds: false }
                 }

@@ -66,6 +66,17 @@ impl Compiler<'_> {
         {
             *conversion = Conversion::Mixed(Box::new(conversion.clone()));
         }
+        let mapping = self.resolver.get_mapping();
+        if let [(Source::Columns(path), conversion)] = &mut field.parts[..]
+            && usage != Usage::Dates
+            && mapping.find_field(name).is_none()
+        {
+            // The resolver has already applied `has_text_dates`.
+            let mut options = mapping.find_value_options(path);
+            options.has_text_dates = false;
+            options.ignore_above.take_if(|_| usage == Usage::Numbers);
+            *conversion = conversion.clone().apply_options(options);
+        }
         Ok(field)
     }
 
@@ -75,7 +86,8 @@ impl Compiler<'_> {
         let has_scalars = literals.iter().any(|literal| Value::parse_scalar(&literal.text).is_some());
         Ok(match predicate {
             Predicate::Exists | Predicate::Range { lower: None, upper: None } if self.inspect_path(path) => {
-                Leaf::Exists(create_mixed_conversion()).into()
+                let options = self.resolver.get_mapping().find_value_options(path);
+                Leaf::Exists(create_mixed_conversion().apply_options(options)).into()
             }
             Predicate::Prefix { prefix: pattern, .. }
             | Predicate::Wildcard { pattern, .. }

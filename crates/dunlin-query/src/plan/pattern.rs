@@ -3,7 +3,9 @@
 use std::hash::Hash;
 use std::sync::Arc;
 
-use dunlin_core::{FieldMapping, HashMap, HashSet, Mapping, PathRule, Result, RuleEffect, matches_wildcard};
+use dunlin_core::{
+    FieldMapping, HashMap, HashSet, Mapping, PathRule, Result, RuleEffect, ValueOptions, matches_wildcard,
+};
 
 use super::Compiler;
 use super::field::{FieldClass, KEYWORD_SUFFIX, Source, create_option_error};
@@ -90,9 +92,18 @@ impl Compiler<'_> {
     fn list_template_classes<'r>(
         &mut self,
         rule: &'r PathRule,
+        options: ValueOptions,
         predicate: &Predicate,
     ) -> Result<Vec<(&'r str, FieldClass)>> {
-        let undeclared = ("", FieldClass::Undeclared { has_keyword_strings: rule.has_keyword_strings() });
+        let options = ValueOptions { ignore_above: rule.get_ignore_above(), ..options };
+        let undeclared = (
+            "",
+            FieldClass::Undeclared {
+                has_keyword_strings: rule.has_keyword_strings(),
+                is_named: false,
+                options,
+            },
+        );
         let template = match &rule.effect {
             RuleEffect::Template(template) => template,
             RuleEffect::TextStrings => {
@@ -144,9 +155,12 @@ impl Compiler<'_> {
             |rule: &&PathRule| rule.effect != RuleEffect::DefaultFields && may_overlap(pattern, rule);
         let rules: Vec<_> = mapping.rules.iter().filter(is_relevant).cloned().collect();
         rules.hash(&mut self.resolver.hasher);
+        // A template for numbers applies if it selects the pattern itself, as `a.*` selects `a.b*`.
+        let options = ValueOptions { ignore_above: None, ..mapping.find_value_options(pattern) };
+        options.hash(&mut self.resolver.hasher);
         let mut template_nodes = Vec::new();
         for rule in &rules {
-            let classes = self.list_template_classes(rule, predicate)?;
+            let classes = self.list_template_classes(rule, options, predicate)?;
             let compile_class = |(suffix, class): (&str, _)| {
                 Ok((suffix.to_owned(), self.compile_shared(predicate, class, &mut nodes)?))
             };
@@ -157,7 +171,7 @@ impl Compiler<'_> {
             pattern: pattern.to_owned(),
             undeclared: self.compile_counted(
                 predicate,
-                &FieldClass::Undeclared { has_keyword_strings: false },
+                &FieldClass::Undeclared { has_keyword_strings: false, is_named: false, options },
                 false,
             )?,
             keyword: self.compile_counted(predicate, &FieldClass::Typed(Conversion::Strings), false)?,

@@ -7,12 +7,12 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Bound;
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, ValueOptions, format_error};
 use dunlin_segment::{FilterProbe, append_lowercase, parse_large_integer_part, tokenize};
 
-use super::field::{FieldClass, KEYWORD};
+use super::field::FieldClass;
 use super::node::{BoolNode, Leaf, Node, ValueRange, ValueRanges};
-use crate::conversion::Conversion;
+use crate::conversion::{Conversion, round_number};
 use crate::matcher::TermMatcher;
 use crate::phrase::{Phrase, TokenTest};
 use crate::value::convert_to_ipv6;
@@ -21,26 +21,34 @@ use crate::{CaseMode, Literal, MatchOptions, Operator, Predicate, RangeBound, Va
 /// Up to this many values of a `terms` query are separate exact clauses, which can skip row groups. More are
 /// one set, tested against each dictionary entry.
 const MAX_EXACT_TERM_COUNT: usize = 8;
-/// The numbers that a `term` query on an undeclared field also reads as epoch milliseconds: 1973 to 9999.
+/// The numbers that an equality on an undeclared field also reads as epoch milliseconds: 1973 to 9999.
 const EPOCH_TERM_MAGNITUDES: std::ops::Range<f64> = 1e11..2.535e14;
 
 pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Result<Node> {
     match (class, predicate) {
         (FieldClass::Typed(conversion), Predicate::Exists) => Ok(Leaf::Exists(conversion.clone()).into()),
+        (
+            FieldClass::Undeclared { options, .. },
+            Predicate::Exists | Predicate::Range { lower: None, upper: None },
+        ) => {
+            let options = ValueOptions { ignore_above: options.ignore_above, ..ValueOptions::default() };
+            Ok(Leaf::Exists(Conversion::Raw.apply_options(options)).into())
+        }
         (_, Predicate::Exists) => Ok(Leaf::Exists(Conversion::Raw).into()),
         (FieldClass::Text { is_indexed: false }, _) => {
             Err(format_error!(InvalidArgument, "Cannot search on it since it is not indexed"))
         }
-        (FieldClass::Text { .. }, _) => {
-            Ok(Node::create_union(vec![compile_text(predicate)?, compile_scalars(predicate)]))
-        }
+        (FieldClass::Text { .. }, _) => Ok(Node::create_union(vec![
+            compile_text(predicate)?,
+            compile_scalars(predicate, ValueOptions::default()),
+        ])),
         (FieldClass::Typed(conversion @ Conversion::Keyword { ignore_above }), _) => {
             compile_keyword(predicate, conversion, *ignore_above)
         }
         (FieldClass::Typed(Conversion::Strings), _) => compile_keyword(predicate, &Conversion::Strings, None),
         (FieldClass::Typed(conversion), _) => compile_typed(predicate, conversion),
-        (FieldClass::Undeclared { has_keyword_strings }, _) => {
-            compile_undeclared(predicate, *has_keyword_strings)
+        (FieldClass::Undeclared { has_keyword_strings, is_named, options }, _) => {
+            compile_undeclared(predicate, *has_keyword_strings, *is_named, *options)
         }
     }
 }
@@ -212,11 +220,12 @@ pub(super) fn create_values_node(conversion: &Conversion, ranges: Vec<ValueRange
 }
 
 /// Equality with the literals that spell a number or a boolean.
-fn compile_scalars(predicate: &Predicate) -> Node {
+fn compile_scalars(predicate: &Predicate, options: ValueOptions) -> Node {
     let literals = list_equal_values(predicate).unwrap_or_default();
     let values = literals.iter().filter_map(|literal| Value::parse_scalar(&literal.text));
+    let values = values.map(|value| round_number(value, &options, false));
     let ranges = values.map(|value| (Bound::Included(value.clone()), Bound::Included(value))).collect();
-    create_values_node(&Conversion::Scalars, ranges)
+    create_values_node(&Conversion::Scalars.apply_options(options), ranges)
 }
 
 /// The first and the last address of a network such as `10.0.0.0/8`.
@@ -293,16 +302,36 @@ fn compile_typed(predicate: &Predicate, conversion: &Conversion) -> Result<Node>
     Ok(create_values_node(conversion, ranges))
 }
 
-fn compile_undeclared(predicate: &Predicate, has_keyword_strings: bool) -> Result<Node> {
+fn compile_undeclared(
+    predicate: &Predicate,
+    has_keyword_strings: bool,
+    is_named: bool,
+    options: ValueOptions,
+) -> Result<Node> {
+    let ValueOptions { has_text_dates, ignore_above, .. } = options;
+    let number_options = ValueOptions { has_text_dates: false, ignore_above: None, ..options };
     let compile_strings = || {
-        if has_keyword_strings { compile_keyword(predicate, &KEYWORD, None) } else { compile_text(predicate) }
-    };
-    if let Predicate::Range { lower, upper } = predicate {
-        if lower.is_none() && upper.is_none() {
-            return Ok(Leaf::Exists(Conversion::Raw).into());
+        if has_keyword_strings {
+            compile_keyword(predicate, &Conversion::Keyword { ignore_above }, ignore_above)
+        } else {
+            compile_text(predicate)
         }
+    };
+    if let Predicate::Range { .. } = predicate {
         let compile_range = |conversion| compile_typed(predicate, &conversion);
-        return match compile_range(Conversion::Numbers) {
+        return match compile_range(Conversion::Numbers.apply_options(number_options)) {
+            Ok(numbers) if has_text_dates => {
+                let (must, filter) =
+                    (vec![compile_strings()?], vec![Leaf::Exists(Conversion::IsoDates).into()]);
+                Ok(Node::create_union(vec![
+                    numbers,
+                    BoolNode { must, filter, ..BoolNode::default() }.simplify(),
+                ]))
+            }
+            Err(_) if has_text_dates => {
+                let booleans = compile_range(Conversion::Scalars).unwrap_or(Node::None);
+                Ok(Node::create_union(vec![compile_strings()?, booleans]))
+            }
             Ok(numbers) => Ok(Node::create_union(vec![
                 numbers,
                 compile_range(Conversion::IsoDates).unwrap_or(Node::None),
@@ -318,13 +347,15 @@ fn compile_undeclared(predicate: &Predicate, has_keyword_strings: bool) -> Resul
     let literals = list_equal_values(predicate).unwrap_or_default();
     // Testing dates reads whole string columns, which a search of every field for a numeric identifier must not do.
     let is_epoch_term = |number: Value| {
-        matches!(predicate, Predicate::Term { .. } | Predicate::Terms(_))
+        (is_named || matches!(predicate, Predicate::Term { .. } | Predicate::Terms(_)))
             && number.to_f64().is_some_and(|number| EPOCH_TERM_MAGNITUDES.contains(&number.abs()))
     };
     let date_ranges: Vec<ValueRange> = literals
         .iter()
         .filter(|literal| {
-            literal.time_range.is_some() && Value::parse_number(&literal.text).is_none_or(is_epoch_term)
+            !has_text_dates
+                && literal.time_range.is_some()
+                && Value::parse_number(&literal.text).is_none_or(is_epoch_term)
         })
         .map(|literal| read_equal_range(&Conversion::IsoDates, literal))
         .collect::<Result<_>>()?;
@@ -335,7 +366,7 @@ fn compile_undeclared(predicate: &Predicate, has_keyword_strings: bool) -> Resul
     }
     Ok(Node::create_union(vec![
         text,
-        compile_scalars(predicate),
+        compile_scalars(predicate, number_options),
         create_values_node(&Conversion::IsoDates, date_ranges),
     ]))
 }

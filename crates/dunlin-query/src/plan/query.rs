@@ -79,7 +79,7 @@ fn is_text_field(name: &str, resolver: &mut FieldResolver) -> bool {
         resolver.resolve_name(name).as_deref(),
         Ok([(
             _,
-            FieldClass::Text { is_indexed: true } | FieldClass::Undeclared { has_keyword_strings: false }
+            FieldClass::Text { is_indexed: true } | FieldClass::Undeclared { has_keyword_strings: false, .. }
         )])
     )
 }

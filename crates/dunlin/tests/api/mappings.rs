@@ -12,6 +12,7 @@ async fn applies_or_refuses_mapping_options() {
         refuses_definitions_by_name,
         refuses_searches_that_read_an_unsupported_option,
         applies_dynamic_templates,
+        applies_value_options,
         applies_object_options,
         applies_default_fields,
         refuses_routing_across_shards,
@@ -108,6 +109,44 @@ async fn applies_dynamic_templates(client: Client) {
     assert_eq!(mapping["flattened"]["mappings"]["properties"]["tags.a"], json!({"type": "keyword"}));
 }
 
+async fn applies_value_options(client: Client) {
+    let mappings = json!({"date_detection": false, "dynamic_templates": [
+        {"floats": {"match_mapping_type": "double", "mapping": {"type": "float"}}},
+        {"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword", "ignore_above": 30}}},
+    ]});
+    let documents = [
+        json!({"seen": "2026-01-02T03:04:05Z", "tag": "x", "ratio": 0.1}),
+        json!({"seen": "2026-01-02T04:00:00+02:00", "tag": "x".repeat(31), "ratio": 0.100_000_000_1}),
+    ];
+    create_index(&client, "adjusted", json!({"mappings": mappings}), &documents).await;
+    create_index(&client, "unadjusted", json!({}), &documents).await;
+    for (text, adjusted_count, default_count) in [
+        ("seen:1767323045000", 0, 1),
+        (r#"seen:"2026-01-02T02:00:00Z""#, 0, 1),
+        (r#"seen:["2026-01-02T03:30:00Z" TO *]"#, 1, 0),
+        ("tag:*", 1, 2),
+        ("tag:x*", 1, 2),
+        ("xx*", 0, 1),
+        ("ratio:0.1", 2, 1),
+        ("rat*:0.1", 2, 1),
+        ("ratio:>0.1", 0, 1),
+    ] {
+        assert_counts(&client, "adjusted", &[(text, adjusted_count)]).await;
+        assert_counts(&client, "unadjusted", &[(text, default_count)]).await;
+    }
+    let request = json!({"sort": "seen", "aggs": {
+        "tags": {"terms": {"field": "tag"}},
+        "ratios": {"terms": {"field": "ratio"}},
+        "maximum": {"max": {"field": "ratio"}},
+    }});
+    let response = client.fetch_json("POST /adjusted/_search", request).await;
+    let (aggregations, ratio) = (&response["aggregations"], f64::from(0.1_f32));
+    assert_eq!(response["hits"]["hits"][0]["sort"], json!(["2026-01-02T03:04:05Z"]));
+    assert_eq!(aggregations["tags"]["buckets"], json!([{"key": "x", "doc_count": 1}]));
+    assert_eq!(aggregations["ratios"]["buckets"], json!([{"key": ratio, "doc_count": 2}]));
+    assert_eq!(aggregations["maximum"]["value"], ratio);
+}
+
 async fn applies_object_options(client: Client) {
     let properties = json!({
         "message": {"type": "text"},
@@ -170,6 +209,10 @@ async fn applies_default_fields(client: Client) {
 async fn refuses_routing_across_shards(client: Client) {
     client.fetch_json("PUT /one-shard/_doc/1?routing=a", "{}").await;
     client.fetch_json("GET /one-shard/_doc/1?routing=b", "").await;
+    let template =
+        json!({"index_patterns": "sharded-new", "template": {"settings": {"number_of_shards": 2}}});
+    client.fetch_json("PUT /_index_template/sharded-new", template).await;
+    client.assert_error("PUT /sharded-new/_doc/1?routing=a", "{}", 400, "[routing]").await;
     create_index(&client, "sharded", json!({"settings": {"number_of_shards": 2}}), &[]).await;
     for request_line in
         ["PUT /sharded/_doc/1", "GET /sharded/_doc/1", "DELETE /sharded/_doc/1", "POST /sharded/_search"]
