@@ -233,6 +233,9 @@ impl JsonMessage for ResourceLogs {
             "instrumentationLibraryLogs" | "instrumentation_library_logs" => {
                 append_messages(&mut self.instrumentation_library_logs, cursor, depth)?;
             }
+            "logRecords" | "log_records" => {
+                self.scope_logs.push_mut(ScopeLogs::default()).read_member(key, cursor, depth)?
+            }
             _ => _ = cursor.read_raw_value(),
         }
         Ok(())
