@@ -146,3 +146,9 @@ fn refuses_json_that_is_not_a_logs_request() {
     }
     assert_eq!(convert_logs("{ }", true), (Vec::new(), 0));
 }
+
+#[test]
+fn stores_records_that_have_no_scope_logs() {
+    let request = json!({"resourceLogs": [{"logRecords": [{}]}]});
+    assert_eq!(convert_logs(request.to_string(), true), (vec![json!({"resource": {}})], 0));
+}
