@@ -14,9 +14,18 @@ because its query strings were built from words.
 | Drop the clause in the parser | Wrong for keyword fields, and the parser has no mapping. |
 | **Keep the operators until planning** | Chosen. Only a list with such a clause stays a `Query::Clauses`; the others are the same `Query::Bool` as before. |
 
-OpenSearch keeps the clause, as one that matches nothing, on a field that is absent or numeric. An undeclared field has no type
-here, so the clause is always dropped. Reusing the detection of mixed fields was rejected without building it: one numeric user id
-would make `NOT user:"-"` match every document again.
+OpenSearch keeps the clause, as one that matches nothing, on a field that is absent or numeric. The first version always dropped it on an
+undeclared field. That was a regression: `status:404 AND absent:"-"` matched, and deleted, every 404.
+
+| Source of the field's type | Verdict |
+|---|---|
+| The second pass for mixed fields | Rejected on paper. It merges indexes, and sees only the segments that the first pass read: none for `NOT user:"-"`. |
+| The statistics pass | Rejected on paper. It runs only for scored searches, and covers only the time range. |
+| **A pass over footers before the search, by index** | Chosen. It reads the time range first, and the whole index only if that has no string. |
+
+Only a request with such a clause on an undeclared field runs the pass; others pay one traversal of the query for each index, without
+allocation. Neither cost was timed. Without a point in time, the pass has its own view, so it can miss a field's first string if that
+arrives between the pass and the search.
 
 ## What the differential test found
 

@@ -177,8 +177,13 @@ impl<'a> Execution<'a> {
         for (position, index) in indexes.iter().enumerate() {
             // Indexes are in name order, so those of one template are mostly adjacent.
             plans.push(match plans.last() {
-                Some(plan) if indexes[position - 1].mapping == index.mapping => plan.clone(),
-                _ => Arc::new(SearchPlan::compile(request, &index.mapping)?),
+                Some(plan)
+                    if request.stringless_fields.is_empty()
+                        && indexes[position - 1].mapping == index.mapping =>
+                {
+                    plan.clone()
+                }
+                _ => Arc::new(SearchPlan::compile(&request.select_index(&index.name), &index.mapping)?),
             });
         }
         if tasks.iter().any(|task| task.index as usize >= indexes.len()) {

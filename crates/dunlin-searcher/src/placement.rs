@@ -80,8 +80,11 @@ fn classify_indexes(node: &SearcherNode, sizes: &[IndexSize]) -> Arc<[IndexClass
 
 /// No row of `indexes` outside this range affects the result.
 pub(crate) fn compute_time_range(request: &SearchRequest, indexes: &[Arc<IndexMetadata>]) -> TimeRange {
-    let groups = indexes.chunk_by(|first, second| first.mapping == second.mapping);
-    groups.fold(TimeRange::EMPTY, |range, group| range.extend(request.get_time_range(&group[0].mapping)))
+    let groups = indexes
+        .chunk_by(|first, second| request.stringless_fields.is_empty() && first.mapping == second.mapping);
+    groups.fold(TimeRange::EMPTY, |range, group| {
+        range.extend(request.select_index(&group[0].name).get_time_range(&group[0].mapping))
+    })
 }
 
 /// Tasks that run on one node.

@@ -14,7 +14,7 @@ use dunlin_core::{
     Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, TimeRange, format_error,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::{SearchRequest, SearchResult};
+use dunlin_query::{RequestKind, SearchRequest, SearchResult, StringlessField};
 use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done, try_join_all};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,7 +45,7 @@ const MAX_EXCLUDED_SEGMENT_COUNT: usize = 64;
 /// The state of one search on its root.
 struct RootSearch<'a> {
     node: &'a SearcherNode,
-    ticket: Ticket,
+    ticket: &'a Ticket,
     indexes: &'a [Arc<IndexMetadata>],
     request: &'a Arc<SearchRequest>,
     options: &'a SearchOptions,
@@ -118,9 +118,10 @@ impl SearcherNode {
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
         let deadline = start_time + timeout;
         let time_range = compute_time_range(request, indexes);
-        let search = RootSearch {
+        let resolved_request;
+        let mut search = RootSearch {
             node: self,
-            ticket,
+            ticket: &ticket,
             indexes,
             request,
             options,
@@ -128,18 +129,25 @@ impl SearcherNode {
             time_range,
             deadline,
         };
-        let searched = match snapshot {
-            Some(snapshot) => search.search_snapshot(snapshot, false).await.map(Resolved::Current),
-            None => search.search_current_views().await,
-        };
-        let searched = searched
-            .map_err(|error| if is_segment_failure(&error) { create_incomplete_error(error) } else { error });
-        let (mut response, cost) = match searched? {
+        let fields: Vec<_> = indexes
+            .iter()
+            .flat_map(|index| request.list_tokenless_fields(&index.name, &index.mapping))
+            .collect();
+        if !fields.is_empty() {
+            let stringless_fields = match Box::pin(search.find_stringless_fields(fields, snapshot)).await? {
+                Resolved::Current(fields) => fields,
+                Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
+            };
+            resolved_request = Arc::new(SearchRequest { stringless_fields, ..SearchRequest::clone(request) });
+            search.request = &resolved_request;
+            search.time_range = compute_time_range(search.request, indexes);
+        }
+        let (mut response, cost) = match search.run_search(snapshot).await? {
             Resolved::Current(searched) => searched,
             Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
         };
         let now = self.environment.get_monotonic_time();
-        self.metrics.record_search(&search.ticket, indexes, time_range, now - start_time, now);
+        self.metrics.record_search(search.ticket, indexes, search.time_range, now - start_time, now);
         if snapshot.is_some() {
             response.indexes = indexes.clone();
         }
@@ -155,6 +163,52 @@ impl SearcherNode {
 }
 
 impl RootSearch<'_> {
+    /// Searches `snapshot`, or the current views if it is `None`.
+    async fn run_search(
+        &self,
+        snapshot: Option<&Snapshot>,
+    ) -> Result<Resolved<(SearchResponse, SearchCost)>> {
+        let searched = match snapshot {
+            Some(snapshot) => self.search_snapshot(snapshot, false).await.map(Resolved::Current),
+            None => self.search_current_views().await,
+        };
+        searched
+            .map_err(|error| if is_segment_failure(&error) { create_incomplete_error(error) } else { error })
+    }
+
+    /// Returns those of `fields` that hold no string in their index. Footers outside the time range are read only if
+    /// those inside it do not decide. Fails if an unread segment could change the answer.
+    async fn find_stringless_fields(
+        &self,
+        mut fields: Vec<StringlessField>,
+        snapshot: Option<&Snapshot>,
+    ) -> Result<Resolved<Vec<StringlessField>>> {
+        let mut time_range = self.time_range;
+        loop {
+            let request = &Arc::new(SearchRequest {
+                kind: RequestKind::InspectFields,
+                size: 0,
+                stringless_fields: fields.clone(),
+                ..SearchRequest::default()
+            });
+            let response = match (RootSearch { request, time_range, ..*self }).run_search(snapshot).await? {
+                Resolved::Current((response, _)) => response,
+                Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
+            };
+            response.result.retain_stringless_fields(&mut fields);
+            if !fields.is_empty() && (response.timed_out || !response.failures.is_empty()) {
+                let cause = response.failures.into_iter().next().map(|failure| failure.error);
+                return Err(create_incomplete_error(
+                    cause.unwrap_or_else(|| format_error!(Unavailable, "it exceeded its timeout")),
+                ));
+            }
+            if fields.is_empty() || time_range == TimeRange::ALL {
+                return Ok(Resolved::Current(fields));
+            }
+            time_range = TimeRange::ALL;
+        }
+    }
+
     /// Returns the response and what its leaves cost.
     async fn search_current_views(&self) -> Result<Resolved<(SearchResponse, SearchCost)>> {
         let environment = &self.node.environment;
@@ -242,7 +296,7 @@ impl RootSearch<'_> {
         };
         let mut excluded = HashMap::<SegmentId, (u32, Error)>::default();
         loop {
-            let mut slot = InlineSlot::new(&self.ticket);
+            let mut slot = InlineSlot::new(self.ticket);
             slot.acquire().await;
             let placement =
                 Placement::new(self.node, self.indexes, snapshot, self.request, self.time_range, |id| {
@@ -331,7 +385,7 @@ impl RootSearch<'_> {
     ) -> Result<SearchResult> {
         let (node, allows_failures) = (self.node, self.options.allow_partial_results);
         let execution =
-            Execution::new(node, &self.ticket, request, self.indexes, &placement.tasks, allows_failures)?;
+            Execution::new(node, self.ticket, request, self.indexes, &placement.tasks, allows_failures)?;
         if let Some(announced) = announced {
             prefetch_announced_segments(&execution, &announced, self.spread);
         }

@@ -22,7 +22,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use aggregate::{collect_rows, create_collectors, find_common_bucket, finish_collectors, load_collectors};
-use dunlin_core::{IndexUuid, Result, SegmentSummary, TimeRange};
+use dunlin_core::{IndexUuid, Result, SegmentSummary, TimeRange, matches_wildcard};
 use dunlin_segment::{
     Bitmap, ChunkSource, ColumnInfo, MemoizedChunks, MissingChunks, ReadResult, SegmentReader, ValueType,
 };
@@ -39,6 +39,7 @@ use crate::partial::{PartialAggregation, PartialBucket, get_list_heap_size};
 use crate::plan::Scoring;
 use crate::plan::aggregation::{AggregationPlan, Operation};
 use crate::plan::node::{BoundField, Node};
+use crate::plan::tokenless::format_field_key;
 use crate::*;
 
 /// A search that can stop early first asks for the chunks of this many row groups, then for all others.
@@ -195,6 +196,16 @@ impl SearchPlan {
                     collector.collect_group(&mut reader, &rows)?;
                 }
                 result.statistics = collector.into_statistics();
+            }
+            RequestKind::InspectFields => {
+                for pattern in self.inspected_paths.keys() {
+                    for column in
+                        segment.list_columns().filter(|column| matches_wildcard(pattern, column.path))
+                    {
+                        let path = &format_field_key(context.index_name, pattern);
+                        list_fields(std::iter::once(ColumnInfo { path, ..column }), &mut result);
+                    }
+                }
             }
             RequestKind::ListFields => {
                 result.fields.entry(TIMESTAMP_FIELD.to_owned()).or_default().has_dates = true;

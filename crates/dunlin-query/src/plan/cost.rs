@@ -128,7 +128,7 @@ impl SearchPlan {
                 && !test_columns(source, |_, column| column.value_type == ValueType::String)
         };
         let is_bounded = match (self.kind, &self.scoring) {
-            (RequestKind::ListFields, _) => return 0,
+            (RequestKind::ListFields | RequestKind::InspectFields, _) => return 0,
             (RequestKind::Statistics, _) => true,
             (_, Scoring::Constant(_)) if hits.limit == 0 || hits.is_led_by_time => return 1,
             _ if hits.limit > MAX_BOUNDED_HIT_COUNT

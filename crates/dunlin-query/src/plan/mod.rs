@@ -9,6 +9,7 @@ mod pattern;
 mod predicate;
 mod query;
 mod ranking;
+pub(crate) mod tokenless;
 
 use std::collections::BTreeMap;
 
@@ -64,6 +65,7 @@ pub(crate) struct Compiler<'a> {
     resolver: FieldResolver<'a>,
     id_lists: Vec<Vec<String>>,
     mixed_paths: &'a [String],
+    stringless_fields: &'a [StringlessField],
     inspected_paths: BTreeMap<String, ValueKinds>,
     leaf_count: usize,
     automaton_bytes: usize,
@@ -87,7 +89,7 @@ impl Compiler<'_> {
 impl SearchRequest {
     /// No row outside this range affects the result. A declared date format can change it.
     pub fn get_time_range(&self, mapping: &Mapping) -> TimeRange {
-        extract_time_range(&mut self.query.clone(), &mut FieldResolver::new(mapping))
+        extract_time_range(&mut self.query.clone(), &mut FieldResolver::new(mapping), &self.stringless_fields)
     }
 }
 
@@ -122,13 +124,19 @@ impl SearchPlan {
             resolver,
             id_lists: Vec::new(),
             mixed_paths: &request.mixed_paths,
+            stringless_fields: &request.stringless_fields,
             inspected_paths: BTreeMap::new(),
             leaf_count: 0,
             automaton_bytes: 0,
             constant_score: None,
         };
         let mut request = request.clone();
-        let time_range = extract_time_range(&mut request.query, &mut compiler.resolver);
+        let time_range =
+            extract_time_range(&mut request.query, &mut compiler.resolver, compiler.stringless_fields);
+        if request.kind == RequestKind::InspectFields {
+            let patterns = request.stringless_fields.iter().map(|field| field.pattern.clone());
+            compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, ValueKinds::default())));
+        }
         let mut root = compiler.compile_query(&request.query)?;
         let uses_bm25 = request.uses_scores() && request.query.uses_bm25();
         compiler.constant_score =

@@ -1,32 +1,37 @@
 //! Compiles a query into nodes, and separates its time range from it.
 
-use std::hash::Hash;
-
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{ErrorKind, Result, TimeRange, format_error, matches_wildcard};
 
 use super::Compiler;
-use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
+use super::field::{FieldClass, FieldResolver, Source};
 use super::node::{BoolNode, FieldSelector, Node, SelectedFields, ValueRanges};
-use super::pattern::split_boost;
 use super::predicate::{analyze_text, compile_predicate, read_range};
+use super::tokenless::resolve_clauses;
 use crate::*;
 
 /// Replaces the required ranges on `@timestamp` with `MatchAll`, and returns their intersection.
-pub(crate) fn extract_time_range(query: &mut Query, resolver: &mut FieldResolver) -> TimeRange {
+pub(crate) fn extract_time_range(
+    query: &mut Query,
+    resolver: &mut FieldResolver,
+    stringless_fields: &[StringlessField],
+) -> TimeRange {
     match query {
         Query::Clauses(_) => {
-            *query = resolve_clauses(std::mem::take(query), resolver);
-            extract_time_range(query, resolver)
+            *query = resolve_clauses(std::mem::take(query), resolver, stringless_fields);
+            extract_time_range(query, resolver, stringless_fields)
         }
-        Query::ConstantScore(query) | Query::Boost { query, .. } => extract_time_range(query, resolver),
+        Query::ConstantScore(query) | Query::Boost { query, .. } => {
+            extract_time_range(query, resolver, stringless_fields)
+        }
         Query::Bool(BoolQuery { must, filter, should, minimum_should_match, .. }) => {
             let is_should_required =
                 should.len() == 1 && must.is_empty() && filter.is_empty() && minimum_should_match.is_none();
             let required =
                 must.iter_mut().chain(filter).chain(should.iter_mut().filter(|_| is_should_required));
-            required
-                .fold(TimeRange::ALL, |range, clause| range.intersect(extract_time_range(clause, resolver)))
+            required.fold(TimeRange::ALL, |range, clause| {
+                range.intersect(extract_time_range(clause, resolver, stringless_fields))
+            })
         }
         Query::Field(FieldQuery { fields, predicate: Predicate::Range { lower, upper }, .. })
             if fields.len() == 1 =>
@@ -44,46 +49,6 @@ pub(crate) fn extract_time_range(query: &mut Query, resolver: &mut FieldResolver
     }
 }
 
-/// Turns a [`Query::Clauses`] into the query that it means under the mapping.
-fn resolve_clauses(query: Query, resolver: &mut FieldResolver) -> Query {
-    let mut is_analyzed =
-        |query: &FieldQuery| query.fields.iter().all(|field| selects_only_text(&field.pattern, resolver));
-    query.drop_tokenless_clauses(&mut is_analyzed).unwrap_or(Query::MatchNone)
-}
-
-/// A pattern with `*` is classified by the declared fields that it selects. If there are none, its fields are
-/// undeclared, and are text unless it also selects their `.keyword` names.
-fn selects_only_text(pattern: &str, resolver: &mut FieldResolver) -> bool {
-    if let (DEFAULT_FIELDS_PATTERN, Some(defaults)) = (pattern, resolver.get_mapping().get_default_fields()) {
-        defaults.hash(&mut resolver.hasher);
-        let mut patterns = defaults.iter().map(|text| split_boost(text).0);
-        return patterns
-            .all(|pattern| pattern != DEFAULT_FIELDS_PATTERN && selects_only_text(pattern, resolver));
-    }
-    if let Some((_, suffix)) = pattern.rsplit_once('*') {
-        let names = resolver.get_mapping().fields.keys().map(String::as_str).chain([TIMESTAMP_FIELD]);
-        let mut selected_names = names.filter(|name| matches_wildcard(pattern, name)).peekable();
-        if selected_names.peek().is_some() {
-            return selected_names.all(|name| is_text_field(name, resolver));
-        }
-        if KEYWORD_SUFFIX.ends_with(suffix) {
-            return false;
-        }
-    }
-    is_text_field(pattern, resolver)
-}
-
-/// False for a name that cannot be resolved, whose clause then stays in the query and reports the error.
-fn is_text_field(name: &str, resolver: &mut FieldResolver) -> bool {
-    matches!(
-        resolver.resolve_name(name).as_deref(),
-        Ok([(
-            _,
-            FieldClass::Text { is_indexed: true } | FieldClass::Undeclared { has_keyword_strings: false, .. }
-        )])
-    )
-}
-
 impl Compiler<'_> {
     fn compile_queries(&mut self, queries: &[Query]) -> Result<Vec<Node>> {
         queries.iter().map(|query| self.compile_query(query)).collect()
@@ -94,7 +59,7 @@ impl Compiler<'_> {
             Query::MatchAll => Node::All(1.0),
             Query::MatchNone => Node::None,
             Query::Clauses(_) => {
-                let resolved = resolve_clauses(query.clone(), &mut self.resolver);
+                let resolved = resolve_clauses(query.clone(), &mut self.resolver, self.stringless_fields);
                 self.compile_query(&resolved)?
             }
             Query::ConstantScore(query) => self.compile_query(query)?.apply_constant_score(),

@@ -56,7 +56,23 @@ impl SearchRequest {
     }
 
     pub fn create_statistics_request(&self) -> Self {
-        Self { kind: RequestKind::Statistics, query: self.query.clone(), size: 0, ..Self::default() }
+        Self {
+            kind: RequestKind::Statistics,
+            query: self.query.clone(),
+            size: 0,
+            stringless_fields: self.stringless_fields.clone(),
+            ..Self::default()
+        }
+    }
+
+    /// Visits the query, the post filter and the filters of aggregations.
+    pub(crate) fn visit_queries(&self, visit: &mut impl FnMut(&Query)) {
+        self.post_filter.iter().chain([&self.query]).for_each(&mut *visit);
+        visit_aggregations(&self.aggregations, &mut |kind| match kind {
+            AggregationKind::Filter(query) => visit(query),
+            AggregationKind::Filters { filters, .. } => filters.iter().for_each(&mut *visit),
+            _ => {}
+        });
     }
 
     /// Whether visiting segments oldest first lets later ones be skipped. Otherwise newest first does.

@@ -39,6 +39,19 @@ pub struct SearchRequest {
     pub statistics: Option<ScoringStatistics>,
     /// The undeclared fields in which quoted numbers and booleans equal plain ones. See [`SearchRequest::create_mixed_request`].
     pub mixed_paths: Vec<String>,
+    /// The undeclared fields on which a clause without a token is kept. See [`SearchRequest::list_tokenless_fields`].
+    pub stringless_fields: Vec<StringlessField>,
+}
+
+/// An undeclared field of one index in which no string has been found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StringlessField {
+    pub(crate) index_name: String,
+    pub(crate) pattern: String,
+    /// The mapping reads its ISO 8601 strings as text.
+    pub(crate) has_text_dates: bool,
+    /// It holds numbers, booleans or dates.
+    pub(crate) has_values: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +62,8 @@ pub enum RequestKind {
     Statistics,
     /// Fills only `SearchResult::fields`, from the segments that overlap the query's time range.
     ListFields,
+    /// As `ListFields`, but only for `stringless_fields`, and separately for each index.
+    InspectFields,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +149,7 @@ impl Default for SearchRequest {
             aggregations: Vec::new(),
             statistics: None,
             mixed_paths: Vec::new(),
+            stringless_fields: Vec::new(),
         }
     }
 }

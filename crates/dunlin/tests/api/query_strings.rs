@@ -76,3 +76,56 @@ async fn interprets_query_strings_by_field_type() {
     create_index(&client, "default-field", json!({"settings": {"index.query.default_field": "user"}})).await;
     assert_matches(&client, "default-field", json!({"query_string": {"query": r#"NOT "-""#}}), &[]).await;
 }
+
+#[tokio::test]
+async fn drops_tokenless_clauses_only_on_fields_with_strings() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    create_index(&client, "logs-text", json!({})).await;
+    for (text, expected_ordinals) in [
+        (r#"status:404 AND absent:"-""#, &[][..]),
+        (r#"status:404 AND ordinal:"-""#, &[]),
+        (r#"status:404 AND ab\*t:"-""#, &[]),
+        (r#"status:404 AND u\*r:"-""#, &[0, 1]),
+        (r#"status:404 AND NOT absent:"-""#, &[0, 1]),
+        (r#"(NOT absent:"-") OR @timestamp:<2001-01-01"#, &[0, 1, 2, 3]),
+    ] {
+        assert_matches(&client, "logs-text", json!({"query_string": {"query": text}}), expected_ordinals)
+            .await;
+    }
+    for (field, expected_ordinals) in [("absent", &[0, 1][..]), ("ordinal", &[])] {
+        let query = json!({"query_string": {"query": r#"status:404 AND "-""#, "fields": ["user", field]}});
+        assert_matches(&client, "logs-text", query, expected_ordinals).await;
+    }
+    for field in ["absent", "ordinal"] {
+        let body = json!({"query": {"query_string": {"query": format!(r#"status:404 AND {field}:"-""#)}}});
+        assert_eq!(client.fetch_json("POST /logs-text/_delete_by_query", body).await["deleted"], 0);
+    }
+
+    // In `logs-old`, the only string is in a segment outside the time range.
+    client.fetch_json("PUT /logs-old", json!({"settings": {"retention": -1}})).await;
+    for (index, source) in [
+        ("logs-numeric", json!({"ordinal": 4, "status": 404, "user": 7})),
+        ("logs-old", json!({"@timestamp": "2020-01-01T00:00:00Z", "user": "ann"})),
+        ("logs-old", json!({"ordinal": 5, "status": 404})),
+    ] {
+        let body = format!("{}\n{source}\n", json!({"index": {}}));
+        client.fetch_json(&format!("POST /{index}/_bulk?refresh=wait_for"), body).await;
+    }
+    let create_recent_query = |text: &str| json!({"bool": {"must": {"query_string": {"query": text}}, "filter": {"range": {"@timestamp": {"gte": "now-1h"}}}}});
+    let query = create_recent_query(r#"status:404 AND user:"-""#);
+    assert_matches(&client, "logs-*", query.clone(), &[0, 1, 5]).await;
+    let response =
+        client.fetch_json("POST /logs-*/_search", json!({"aggs": {"matches": {"filter": query}}})).await;
+    assert_eq!(response["aggregations"]["matches"]["doc_count"], 3);
+    let body = json!({"query": create_recent_query(r#"NOT user:"-""#)});
+    assert_eq!(client.fetch_json("POST /logs-old/_delete_by_query", body).await["deleted"], 0);
+
+    for (parameter, expected_count) in
+        [("status:404+AND+user:%22-%22", 3), ("status:404+AND+absent:%22-%22", 0), ("NOT+user:%22-%22", 1)]
+    {
+        let response = client.fetch_json(&format!("GET /logs-*/_search?q={parameter}"), "").await;
+        assert_eq!(response["hits"]["total"]["value"], expected_count, "{parameter}");
+        let response = client.fetch_json(&format!("GET /logs-*/_count?q={parameter}"), "").await;
+        assert_eq!(response["count"], expected_count, "{parameter}");
+    }
+}

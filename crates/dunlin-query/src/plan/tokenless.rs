@@ -1,0 +1,141 @@
+//! Decides which query string clauses without a token are dropped.
+//!
+//! Invariant: such a clause on an undeclared field is dropped only in an index where the field holds strings. The root
+//! starts from [`SearchRequest::list_tokenless_fields`], and removes those in which an inspection pass finds strings.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::hash::Hash;
+
+use dunlin_core::{Mapping, matches_wildcard};
+
+use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
+use super::pattern::split_boost;
+use crate::*;
+
+/// The key in `SearchResult::fields` for [`RequestKind::InspectFields`]. An index name has no `/`.
+pub(crate) fn format_field_key(index_name: &str, pattern: &str) -> String {
+    format!("{index_name}/{pattern}")
+}
+
+impl SearchRequest {
+    /// The undeclared fields of an index whose values decide whether a clause is dropped.
+    pub fn list_tokenless_fields(&self, index_name: &str, mapping: &Mapping) -> Vec<StringlessField> {
+        let mut patterns = BTreeSet::new();
+        self.visit_queries(&mut |query| {
+            visit_clause_lists(query, &mut |list| {
+                let resolver = &mut FieldResolver::new(mapping);
+                list.clone().drop_tokenless_clauses(&mut |query| {
+                    patterns.extend(list_text_fields(query, resolver).into_iter().flatten().flatten());
+                    false
+                });
+            })
+        });
+        let create_field = |pattern: String| StringlessField {
+            has_text_dates: mapping.find_value_options(&pattern).has_text_dates,
+            index_name: index_name.to_owned(),
+            pattern,
+            has_values: false,
+        };
+        patterns.into_iter().map(create_field).collect()
+    }
+
+    /// The request to compile for the index `index_name`.
+    pub fn select_index(&self, index_name: &str) -> Cow<'_, Self> {
+        let mut request = Cow::Borrowed(self);
+        if !self.stringless_fields.is_empty() {
+            request.to_mut().stringless_fields.retain(|field| field.index_name == index_name);
+        }
+        request
+    }
+}
+
+impl SearchResult {
+    /// Applies this result of [`RequestKind::InspectFields`] to `fields`.
+    pub fn retain_stringless_fields(&self, fields: &mut Vec<StringlessField>) {
+        fields.retain_mut(|field| {
+            let kinds = self.fields.get(&format_field_key(&field.index_name, &field.pattern));
+            field.has_values = kinds.is_some();
+            kinds.is_none_or(|kinds| !(kinds.has_strings || kinds.has_dates && field.has_text_dates))
+        });
+    }
+}
+
+/// Visits the outermost [`Query::Clauses`] of `query`.
+fn visit_clause_lists(query: &Query, visit: &mut impl FnMut(&Query)) {
+    match query {
+        Query::Clauses(_) => visit(query),
+        Query::ConstantScore(query) | Query::Boost { query, .. } => visit_clause_lists(query, visit),
+        Query::DisMax { queries, .. } => queries.iter().for_each(|query| visit_clause_lists(query, visit)),
+        Query::Bool(BoolQuery { must, filter, should, must_not, .. }) => [must, filter, should, must_not]
+            .into_iter()
+            .flatten()
+            .for_each(|query| visit_clause_lists(query, visit)),
+        Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } | Query::Field(_) => {}
+    }
+}
+
+/// Turns a [`Query::Clauses`] into the query that it means in one index.
+pub(super) fn resolve_clauses(
+    query: Query,
+    resolver: &mut FieldResolver,
+    stringless_fields: &[StringlessField],
+) -> Query {
+    let mut is_analyzed = |query: &FieldQuery| {
+        let Some(patterns) = list_text_fields(query, resolver) else { return false };
+        let mut fields = patterns
+            .iter()
+            .map(|pattern| stringless_fields.iter().find(|field| Some(&field.pattern) == pattern.as_ref()));
+        // Beside a text field, an absent field is ignored, and a numeric one keeps the clause.
+        fields.clone().any(|field| field.is_none())
+            && fields.all(|field| field.is_none_or(|field| !field.has_values))
+    };
+    query.drop_tokenless_clauses(&mut is_analyzed).unwrap_or(Query::MatchNone)
+}
+
+/// For each field, its path or pattern if it is undeclared, and `None` if it is declared as text.
+type TextFields = Vec<Option<String>>;
+
+/// Returns `None` if `query` selects a field that is not analyzed.
+fn list_text_fields(query: &FieldQuery, resolver: &mut FieldResolver) -> Option<TextFields> {
+    let mut fields = Vec::new();
+    query
+        .fields
+        .iter()
+        .all(|field| collect_text_fields(&field.pattern, resolver, &mut fields))
+        .then_some(fields)
+}
+
+/// Returns whether `pattern` selects only text. A pattern with `*` is classified by the declared fields that it selects.
+/// If there are none, its fields are undeclared, and are text unless it also selects their `.keyword` names.
+fn collect_text_fields(pattern: &str, resolver: &mut FieldResolver, output: &mut TextFields) -> bool {
+    if let (DEFAULT_FIELDS_PATTERN, Some(defaults)) = (pattern, resolver.get_mapping().get_default_fields()) {
+        defaults.hash(&mut resolver.hasher);
+        let mut patterns = defaults.iter().map(|text| split_boost(text).0);
+        return patterns.all(|pattern| {
+            pattern != DEFAULT_FIELDS_PATTERN && collect_text_fields(pattern, resolver, output)
+        });
+    }
+    if let Some((_, suffix)) = pattern.rsplit_once('*') {
+        let names = resolver.get_mapping().fields.keys().map(String::as_str).chain([TIMESTAMP_FIELD]);
+        let mut selected_names = names.filter(|name| matches_wildcard(pattern, name)).peekable();
+        if selected_names.peek().is_some() {
+            return selected_names.all(|name| collect_text_field(name, resolver, output));
+        }
+        if KEYWORD_SUFFIX.ends_with(suffix) {
+            return false;
+        }
+    }
+    collect_text_field(pattern, resolver, output)
+}
+
+/// Also false for a name that cannot be resolved, whose clause then stays in the query and reports the error.
+fn collect_text_field(name: &str, resolver: &mut FieldResolver, output: &mut TextFields) -> bool {
+    let parts = resolver.resolve_name(name);
+    let Ok([(Source::Columns(path), class)]) = parts.as_deref() else { return false };
+    output.push((!resolver.get_mapping().fields.contains_key(name)).then(|| path.clone()));
+    matches!(
+        class,
+        FieldClass::Text { is_indexed: true } | FieldClass::Undeclared { has_keyword_strings: false, .. }
+    )
+}
