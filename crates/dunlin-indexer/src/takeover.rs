@@ -244,16 +244,23 @@ impl Takeover {
                 None => self.load_committed_state(&head).await,
             }
         };
+        let is_head_outdated =
+            || async { read_head(&node, shard, true).await.is_ok_and(|current| current.etag != etag) };
         // The swap would fail too, but a second later.
         let wait_until_outdated = async {
-            if !read_head(&node, shard, true).await.is_ok_and(|current| current.etag != etag) {
+            if !is_head_outdated().await {
                 std::future::pending().await
             }
         };
-        let ((manifest, history, checkpoints), recoveries) = tokio::select! {
+        let result = tokio::select! {
             biased;
             () = wait_until_outdated, if is_prepared => return Ok(None),
-            result = try_join(load_committed_state, try_join_all(recoveries)) => result?,
+            result = try_join(load_committed_state, try_join_all(recoveries)) => result,
+        };
+        let ((manifest, history, checkpoints), recoveries) = match result {
+            // An owner that commits before it is sealed deletes the log objects that only `head` needed.
+            Err(error) if !error.kind.is_transient() && is_head_outdated().await => return Ok(None),
+            result => result?,
         };
         let replay_time = node.get_time();
         let lease_end = recoveries

@@ -162,7 +162,12 @@ impl StreamReplay {
             }
             chain_holder = match (self.follow_links(&ranges, target, tail), links.last()) {
                 (Err(_), Some(oldest)) => self.get_range(oldest.slot, 0..oldest.header_byte_count).await?,
-                (result, _) => return result,
+                (Err(error), None) => {
+                    // The missing object may be restored before the next call.
+                    self.ranges.lock().retain(|_, cell| !matches!(cell.get(), Some(None)));
+                    return Err(error);
+                }
+                (records, _) => return records,
             };
         }
     }

@@ -263,3 +263,65 @@ async fn parks_requests_during_a_move() {
     );
     futures::try_join!(cluster.call_node(1, &batch), cluster.get_node_view(1, &request)).unwrap();
 }
+
+/// Node 1 reads the head and starts to seal the slow owner. Before the seal is stored, the owner finishes its
+/// release and deletes the log objects that the old head needs.
+#[tokio::test(start_paused = true)]
+async fn replay_from_outdated_head_loses_nothing_and_reports_no_corruption() {
+    for seed in 0..20 {
+        let config =
+            IndexerConfig { commit_interval: Duration::from_secs(1_000_000), ..create_short_config() };
+        let (cluster, index) = (Cluster::start(seed, 2, config).await, create_index(1, 1));
+        let (owner, successor) = (cluster.get_node(0), cluster.get_node(1));
+        owner.backend.set_rule(|method, key| {
+            (method == Method::Put && key.starts_with("data-")).then_some(Fault::Lose)
+        });
+        let is_seal_write = |method, key: &str| method == Method::Put && key.ends_with("/sealed");
+        successor.backend.set_rule(move |method, key| is_seal_write(method, key).then_some(Fault::Lose));
+        for number in 0..5 {
+            cluster.write_documents(&index, &create_lines(number..number + 1)).await;
+        }
+        let first_slot_key = cluster.list_keys("log-").remove(0);
+        cluster.assign_shard(ShardId(1), 1);
+        let has_sent_seal =
+            || successor.backend.take_requests().iter().any(|(method, key)| is_seal_write(*method, key));
+        wait_until(&cluster, has_sent_seal).await;
+        owner.backend.clear_rule();
+        wait_until(&cluster, || cluster.list_keys(&first_slot_key).is_empty()).await;
+        successor.backend.clear_rule();
+        cluster.assert_lines(&index, 5).await;
+        assert_eq!((count_seals(&cluster), successor.get_metric("background_errors_total")), (1, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_log_object_of_current_head_blocks_takeover_until_restored() {
+    let config = IndexerConfig { commit_interval: Duration::from_secs(1_000_000), ..create_short_config() };
+    let (cluster, index) = (Cluster::start(10, 2, config).await, create_index(1, 1));
+    cluster.write_documents(&index, &create_lines(0..1)).await;
+    cluster.sleep_seconds(5.0).await;
+    let (keys, mut objects) = (cluster.list_keys("log-"), Vec::new());
+    for key in &keys {
+        objects.push(cluster.store.get_object(key).await.unwrap().unwrap().bytes);
+    }
+    cluster.write_documents(&index, &create_lines(1..2)).await;
+    cluster.kill_node(0);
+    cluster.store.delete_objects(&keys).await.unwrap();
+    cluster.assign_all_shards(1);
+    cluster.sleep_seconds(20.0).await;
+    let request = create_view_request(&index, ViewRequirement::Recent);
+    assert_eq!(cluster.get_node_view(1, &request).await.unwrap_err().kind, ErrorKind::NotOwner);
+    assert!(cluster.get_node(1).get_metric("background_errors_total") > 0);
+    for (key, bytes) in keys.iter().zip(objects) {
+        cluster.store.put_object(key, vec![bytes]).await.unwrap();
+    }
+    cluster.assert_lines(&index, 2).await;
+}
+
+async fn wait_until(cluster: &Cluster, condition: impl Fn() -> bool) {
+    let deadline = cluster.get_time() + Duration::from_secs(60);
+    while !condition() {
+        assert!(cluster.get_time() < deadline, "the condition is false after 60 s");
+        cluster.sleep_seconds(0.05).await;
+    }
+}
