@@ -3,6 +3,7 @@
 //! Invariants: the state changes only by a leader's update, so a node keeps its last state while there is no
 //! leader. A node never follows a lower term than it has followed before.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ struct LocalState {
     leader: Option<LeaderLocation>,
     /// When the last answered heartbeat was sent, so that a response that waited through a pause counts as old.
     contact_time: Option<MonotonicTime>,
+    /// The last period that heartbeats answered with `is_assignment_current` have covered without a gap.
+    assignment_period: Range<MonotonicTime>,
     expected_shards: Vec<ShardId>,
     is_static: bool,
 }
@@ -116,6 +119,7 @@ impl Membership {
                 stamp: StateStamp::default(),
                 leader: None,
                 contact_time: None,
+                assignment_period: Range::default(),
                 expected_shards: Vec::new(),
                 is_static,
             }),
@@ -178,6 +182,12 @@ impl Membership {
     /// assignment may be stale, and an indexer should keep what it serves but fence nobody.
     pub fn has_leader_contact(&self) -> bool {
         self.link.has_leader_contact()
+    }
+
+    /// Whether this node has known the current assignment from `start_time` until now. It needs no store access.
+    pub fn is_assignment_known_since(&self, start_time: MonotonicTime) -> bool {
+        let period = self.link.local.lock().assignment_period.clone();
+        period.start <= start_time && self.link.environment.get_monotonic_time() < period.end
     }
 
     pub fn set_status(&self, status: MemberStatus) {
@@ -329,15 +339,24 @@ impl Link {
             }
         };
         let send_time = self.environment.get_monotonic_time();
-        let HeartbeatResponse::Updates { updates, expected_shards, is_record_fresh } =
+        let HeartbeatResponse::Updates { updates, expected_shards, is_record_fresh, is_assignment_current } =
             self.client.call(&leader.address, &request, HEARTBEAT_TIMEOUT).await?
         else {
             return Ok(true);
         };
         self.apply_updates(updates.iter().map(|bytes| decode_message(bytes)).collect::<Result<_>>()?);
         self.local.lock().contact_time = is_record_fresh.then_some(send_time);
+        if is_assignment_current {
+            self.extend_assignment_period(send_time);
+        }
         self.set_expected_shards(expected_shards);
         Ok(false)
+    }
+
+    fn extend_assignment_period(&self, send_time: MonotonicTime) {
+        let period = &mut self.local.lock().assignment_period;
+        let has_gap = self.environment.get_monotonic_time() >= period.end;
+        *period = (if has_gap { send_time } else { period.start })..send_time + ASSIGNMENT_LIFETIME;
     }
 }
 

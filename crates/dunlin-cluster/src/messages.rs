@@ -19,6 +19,10 @@ use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, Role};
 const LEADER_RECORD_FORMAT: RecordFormat =
     RecordFormat { name: "leader record", magic: *b"DLCO", version: 1 };
 
+/// For how long a heartbeat shows that no successor has acknowledged a write to the sender's shards. It is below
+/// an indexer's silence timeout plus the ownership lease.
+pub(crate) const ASSIGNMENT_LIFETIME: Duration = Duration::from_secs(2);
+
 impl Role {
     /// The longest time for which the leader holds a heartbeat.
     pub(crate) fn get_hold_time(self) -> Duration {
@@ -168,6 +172,8 @@ pub(crate) enum HeartbeatResponse {
         updates: Vec<Bytes>,
         /// False if the leader has not renewed its record lately, and so may have been replaced unawares.
         is_record_fresh: bool,
+        /// True if the record is fresh or, as in a store outage, if every indexer still follows this leader.
+        is_assignment_current: bool,
     },
     /// A new leader asks for the member's state, which is newer than its own.
     SendSnapshot,

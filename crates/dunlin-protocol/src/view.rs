@@ -56,6 +56,9 @@ pub struct ViewRequest {
 /// The rate of [`ViewRequest`]s that one owner is meant to receive at most, from all searchers together.
 pub const VIEW_REQUESTS_PER_SECOND: u32 = 2_500;
 
+/// The longest time that an owner takes to answer a check with [`ViewRequirement::Unconfirmed`].
+pub const UNCONFIRMED_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ViewResponse {
     /// In the order of the request.
@@ -83,6 +86,8 @@ pub enum ViewRequirement {
     Acknowledged,
     /// As `Acknowledged`, and every segment is committed. For scrolls and points in time.
     Committed,
+    /// Every write that this owner has acknowledged, even without its lease. Only for results labelled partial.
+    Unconfirmed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

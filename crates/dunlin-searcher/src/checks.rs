@@ -40,6 +40,8 @@ pub(crate) enum CheckClass {
     MayRefresh,
     /// The owner may have to commit first.
     MayCommit,
+    /// The owner need not wait for its lease.
+    Unconfirmed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -106,7 +106,7 @@ impl ShardChecker {
     }
 
     /// Makes one attempt, which ends when the shard is assigned to another node.
-    async fn check_with_owner(&self, class: CheckClass, check: &ShardViewRequest) -> CheckResult {
+    pub(crate) async fn check_with_owner(&self, class: CheckClass, check: &ShardViewRequest) -> CheckResult {
         let (shard, membership) = (check.shard, &self.peers.membership);
         let owner = membership.get_state().get_shard_owner(shard).cloned();
         let owner = owner.ok_or_else(|| format_error!(Unavailable, "shard {shard} has no owner"))?;

@@ -1,7 +1,7 @@
 //! The views that a search runs on, and the cache that lets owners answer with deltas.
 //!
 //! Invariants: all indexes of one shard come from one response, so from one sequence number. A cached view
-//! is only a base for deltas, except that a caller who accepts partial results gets it with a failure.
+//! is only a base for deltas: it may hold deleted documents, so it is never searched without the owner's answer.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -15,7 +15,7 @@ use dunlin_core::{
 };
 use dunlin_protocol::{
     IndexMetadata, IndexView, IndexViewRequest, RenewLeaseRequest, SegmentEntry, SegmentListUpdate,
-    SegmentLocation, ShardViewRequest, ViewRequirement, ViewVersion,
+    SegmentLocation, ShardViewRequest, UNCONFIRMED_VIEW_TIMEOUT, ViewRequirement, ViewVersion,
 };
 use futures::future::join_all;
 
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::SearcherConfig;
 use crate::bounded_cache::{BoundedCache, MemorySize, create_cache};
-use crate::checks::CheckClass;
+use crate::checks::{CheckClass, CheckResult};
 use crate::messages::{Resolved, StaleIndex};
 use crate::parking::ShardChecker;
 use crate::peers::Peers;
@@ -87,6 +87,8 @@ pub(crate) struct SnapshotRequest<'a> {
     pub session: &'a SessionToken,
     pub requirement: ViewRequirement,
     pub timeout: Duration,
+    /// A shard without a confirmed view gets its owner's unconfirmed one, within a sixth of `timeout` more.
+    pub allows_unconfirmed_views: bool,
 }
 
 pub(crate) struct ViewCache {
@@ -185,7 +187,15 @@ impl ViewCache {
             requirement: request.requirement,
             indexes: keys.iter().zip(&bases).map(create_index_request).collect(),
         };
-        let checked = self.checker.check_shard(class, &check, request.timeout).await.and_then(|view| {
+        let mut result = self.checker.check_shard(class, &check, request.timeout).await;
+        let failure = result.as_ref().err().cloned();
+        if failure.is_some()
+            && request.allows_unconfirmed_views
+            && let Some(Ok(view)) = Box::pin(self.fetch_unconfirmed_view(&check, request.timeout / 6)).await
+        {
+            result = Ok(view);
+        }
+        let checked = result.and_then(|view| {
             if view.indexes.len() != indexes.len() || view.sequence < check.minimum_sequence {
                 return Err(format_error!(Internal, "the view of shard {shard} does not match its request"));
             }
@@ -208,7 +218,7 @@ impl ViewCache {
                         shard,
                         segments,
                         announced: update.announced.clone(),
-                        failure: None,
+                        failure: failure.clone(),
                     }),
                 }
             }
@@ -218,17 +228,26 @@ impl ViewCache {
             })
         });
         checked.unwrap_or_else(|error| {
-            // Only cached views of one sequence number, not below the session's, form a consistent commit.
-            let is_usable = |base: &CachedView| base.sequence == cached_sequence.max(session_sequence);
-            let create_part = |(&index, base): (_, Option<CachedView>)| SnapshotPart {
+            let create_empty_part = |&index: &u32| SnapshotPart {
                 index,
                 shard,
-                segments: base.filter(is_usable).map(|base| base.segments).unwrap_or_default(),
+                segments: SegmentList::default(),
                 announced: Vec::new(),
                 failure: Some(error.clone()),
             };
-            Resolved::Current((cached_sequence, indexes.iter().zip(bases).map(create_part).collect()))
+            Resolved::Current((session_sequence, indexes.iter().map(create_empty_part).collect()))
         })
+    }
+
+    /// Makes one attempt. Returns `None` if the owner does not answer in time.
+    async fn fetch_unconfirmed_view(
+        &self,
+        check: &ShardViewRequest,
+        timeout: Duration,
+    ) -> Option<CheckResult> {
+        let check = ShardViewRequest { requirement: ViewRequirement::Unconfirmed, ..check.clone() };
+        let attempt = self.checker.check_with_owner(CheckClass::Unconfirmed, &check);
+        self.peers.environment.run_with_timeout(timeout.min(UNCONFIRMED_VIEW_TIMEOUT * 5 / 4), attempt).await
     }
 
     /// Returns the segments after `update`, or `None` if the index was deleted.

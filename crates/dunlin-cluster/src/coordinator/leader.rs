@@ -116,6 +116,8 @@ pub(super) struct Leader {
     state: ClusterState,
     history: StateHistory,
     has_unpublished_changes: bool,
+    /// See [`HeartbeatResponse::Updates`]. Each tick updates it.
+    is_assignment_current: bool,
     trackers: BTreeMap<NodeId, Tracker>,
     /// Nodes whose heartbeat differs from their entry in `state`, in arrival order.
     changed_nodes: Vec<NodeId>,
@@ -159,6 +161,7 @@ impl Leader {
             state: ClusterState::default(),
             history: StateHistory::default(),
             has_unpublished_changes: true,
+            is_assignment_current: true,
             trackers: BTreeMap::new(),
             changed_nodes: Vec::new(),
             departure_times: HashMap::default(),
@@ -256,11 +259,17 @@ impl Leader {
             updates,
             expected_shards: self.placer.list_expected_shards(id),
             is_record_fresh: can_update && self.is_record_fresh(),
+            is_assignment_current: can_update && self.is_assignment_current,
         })
     }
 
     fn is_record_fresh(&self) -> bool {
         self.tick_time - self.renewal_time < RECORD_LIFETIME
+    }
+
+    fn has_contact_with_all_indexers(&self, now: MonotonicTime) -> bool {
+        let mut indexers = self.trackers.values().filter(|tracker| tracker.member.role == Role::Indexer);
+        indexers.all(|tracker| now - tracker.heartbeat_time < ASSIGNMENT_LIFETIME)
     }
 
     pub fn handle_leave(&mut self, id: NodeId) {
@@ -307,6 +316,7 @@ impl Leader {
             self.remove_silent_members(now, is_record_fresh);
             self.admit_changed_nodes(wall_time);
             self.detect_store_isolation(now);
+            self.is_assignment_current = is_record_fresh || self.has_contact_with_all_indexers(now);
             outcome.needs_shards = self.get_desired_shard_count() > self.persisted_shard_count;
             if is_record_fresh {
                 self.place_shards(now, is_sample_due, outcome.needs_shards);

@@ -77,6 +77,7 @@ impl<'a> Checker<'a> {
             self.check_shape(search),
             self.check_coverage(search),
             self.check_content(search),
+            self.check_superseded_rows(search),
             self.check_order(search),
         ];
         self.violations.extend(violations.into_iter().flatten());
@@ -159,6 +160,20 @@ impl<'a> Checker<'a> {
                     Violation { promise, message }
                 })
         })
+    }
+
+    /// A result labelled partial may lack rows, but has none that was deleted or overwritten before `FRESHNESS_BOUND`.
+    fn check_superseded_rows(&self, search: &Search) -> Option<Violation> {
+        let due_time =
+            search.span.start.checked_sub(FRESHNESS_BOUND).filter(|_| !self.settings.has_stopping_clocks)?;
+        let mut returned = search.rows.iter().filter_map(|row| self.find_applied_write(row));
+        let superseded = returned.find(|applied| {
+            let Position { index, sequence, .. } = applied.position;
+            let mut writes = self.writes_by_key.get(&(index, &applied.write.key)).into_iter().flatten();
+            self.was_index_deleted(index, due_time)
+                || writes.any(|later| later.position.sequence > sequence && later.known_time <= due_time)
+        })?;
+        Some(format_violation!(Freshness, "{} returned the superseded {superseded}", search.describe()))
     }
 
     /// The rows of each shard are exactly the state at the sequence number of its view.

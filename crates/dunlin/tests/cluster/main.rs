@@ -5,3 +5,4 @@ mod commands;
 mod failover;
 mod harness;
 mod operation;
+mod partial_results;
