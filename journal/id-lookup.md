@@ -55,10 +55,32 @@ test, 200 batches cause under 50 reads of 10 segments. A get loads nothing in a 
 | Check only a recent window, as rollover does in Elasticsearch | Unlimited and fast, but an overwrite of an older id silently leaves two documents |
 | **Scan the rest once for all waiting batches, and refuse past a stated count** | Exact, with bounded memory |
 
-We chose exactness. Before, each batch scanned alone, so the work grew with the request rate; in a test, 200 concurrent batches now scan at most 4 times the
+We chose exactness, and keep it for everything but `create` (next section). Before, each batch scanned alone, so the work grew with the request rate; in a test, 200 concurrent batches now scan at most 4 times the
 index's ids. Over the budget, the largest segments of the largest indexes are evicted, so small indexes stay fast.
 
 The refusal depends only on the index's count on the shard. A first design refused when the hashes that did not fit were too many, but that depends on what other
 indexes hold at that moment, and a shipper drops an item that gets a 400. Scan speed at the 32 million limit was not measured.
 
-A window would be the right opt-in for services that send ids only to make retries safe. It is not built.
+## The window
+
+The first window covered `index` and `create`, and applied past 4 million ids or whenever the index's hashes did not fit in 60% of the node's memory. That repeated the
+mistake above: after 31 million ids went to another index, an overwrite in a stream of 3 documents answered `created` and left two rows. Plain indexes had no window,
+so `dunlin ingest` and Fluent Bit, which both send `create`, were refused after 22 hours at 1,000 lines/s.
+
+Now only `create` uses a window, and only the index's own id count decides. For plain indexes (arithmetic, none of the others was built):
+
+| Option | Result |
+|---|---|
+| Document a data stream for Fluent Bit | Users who keep their settings are still refused |
+| A built-in template for `fluent-bit` | Misses `logstash-*`, `--index` and existing indexes |
+| A window from 4 million ids, as in streams | Gives up exactness where it is cheap |
+| A window from 80 million, where refusals began | Changes no earlier result, but every bulk scans for the 9 hours from 48 million on |
+| **A window from 40 million** | The default memory loads 44 million, so an index alone on its indexer never scans |
+
+A line without `@timestamp` is found only within the window, and `--retry-seconds` has no limit. So a window is at least 300 s, and after 200 s `dunlin ingest` retries with
+external version 1, which is exact. Doing so for every retry would read every segment's filter after each 429.
+
+Measured in simulated time with the limits at 1/50,000: 52,000 ids, which stand for 2.6 billion, in 520 bulks with 5 restarts. None was refused or stored twice, no hash was scanned,
+and the hashes were within the budget after every bulk. The random fault test also runs with a 2 s window and memory for 180 ids.
+
+What still grows with the history: each bulk iterates over the index's segment list in memory, and a bulk whose timestamps overlap old segments needs their hashes.

@@ -30,3 +30,10 @@ pub const CLOCK_DRIFT_FACTOR: f64 = 1.1;
 pub const WRITE_TIMEOUT: Duration = Duration::from_millis(8_500);
 /// A search that has no confirmed view after this long is incomplete.
 pub const VIEW_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The `index.id_window` of an index that sets none.
+pub const DEFAULT_ID_WINDOW_SECONDS: u32 = 900;
+/// A shorter `index.id_window` is raised to this, so a client may retry a `create` for this long in any index.
+pub const MIN_ID_WINDOW_SECONDS: u32 = 300;
+/// Denotes `index.id_window: -1`, with which a `create` is compared with every id at any size.
+pub const UNLIMITED_ID_WINDOW_SECONDS: u32 = u32::MAX;

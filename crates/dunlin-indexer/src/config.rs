@@ -33,8 +33,15 @@ pub struct IndexerConfig {
     pub admission_timeout: Duration,
     /// The memory for the hashes of client ids. Hashes past it are scanned, once for all waiting batches.
     pub max_id_hash_bytes: usize,
-    /// An index takes no more client ids on a shard once it has this many more than that memory holds.
+    /// An index without an id window refuses `index` with an id once it has this many more ids on a shard than that
+    /// memory holds.
     pub max_scanned_id_count: u64,
+    /// An index's id window applies once it has more than this many ids on the shard.
+    pub id_window_threshold: u64,
+    /// The same for the default window of an index that sets none. The default `max_id_hash_bytes` holds this many ids.
+    pub default_id_window_threshold: u64,
+    /// A shorter id window is raised to this.
+    pub min_id_window_seconds: u32,
     /// The input of one merge, and so the size of a segment.
     pub max_merge_bytes: u64,
     /// An index that writes generated ids faster than this on one shard is reported as hot.
@@ -75,6 +82,9 @@ impl Default for IndexerConfig {
             admission_timeout: Duration::from_secs(4),
             max_id_hash_bytes: 512 << 20,
             max_scanned_id_count: 32_000_000,
+            id_window_threshold: 4_000_000,
+            default_id_window_threshold: 40_000_000,
+            min_id_window_seconds: limits::MIN_ID_WINDOW_SECONDS,
             max_merge_bytes: 128 << 20,
             hot_index_bytes_per_second: 8 << 20,
             manifest_page_bytes: 256 << 10,

@@ -47,8 +47,14 @@ fn list_id_indexes<'a>(node: &Node, segments: impl Iterator<Item = &'a Segment>)
 
 pub(crate) fn prefetch_id_hashes(node: &Arc<Node>, manifest: &Manifest) -> IdPrefetch {
     let now = node.clock.get_arrival_time();
-    let find_window =
-        |uuid| (uuid, manifest.get_index_settings(uuid).and_then(|settings| IdWindow::create(settings, now)));
+    let mut id_counts = BTreeMap::<IndexUuid, u64>::new();
+    for segment in manifest.list_segments() {
+        *id_counts.entry(segment.index).or_default() += u64::from(segment.entry.summary.client_id_count);
+    }
+    let find_window = |uuid| {
+        let settings = manifest.get_index_settings(uuid);
+        (uuid, settings.and_then(|settings| IdWindow::create(&node.config, settings, id_counts[&uuid], now)))
+    };
     let windows: BTreeMap<_, _> =
         list_id_indexes(node, manifest.list_segments()).into_iter().map(find_window).collect();
     let segments = manifest.list_segments().filter(|segment| {

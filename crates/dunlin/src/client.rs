@@ -107,7 +107,7 @@ impl ClusterClient {
     }
 
     pub async fn fetch_text(&self, path_segments: &[&str], query: &str) -> Result<String> {
-        self.send_with_retries(self.create_request(Method::GET, path_segments, query)).await
+        self.send_with_retries(|| self.create_request(Method::GET, path_segments, query)).await
     }
 
     pub async fn post_json<T: DeserializeOwned>(
@@ -116,16 +116,29 @@ impl ClusterClient {
         query: &str,
         body: String,
     ) -> Result<T> {
-        let request = self.create_request(Method::POST, path_segments, query);
-        let text =
-            self.send_with_retries(request.header(CONTENT_TYPE, "application/json").body(body)).await?;
+        self.post_json_with(path_segments, query, || body.clone()).await
+    }
+
+    /// Calls `create_body` before each attempt.
+    pub async fn post_json_with<T: DeserializeOwned>(
+        &self,
+        path_segments: &[&str],
+        query: &str,
+        create_body: impl Fn() -> String,
+    ) -> Result<T> {
+        let create_attempt = || {
+            self.create_request(Method::POST, path_segments, query)
+                .header(CONTENT_TYPE, "application/json")
+                .body(create_body())
+        };
+        let text = self.send_with_retries(create_attempt).await?;
         serde_json::from_str(&text).context("the cluster's response is invalid")
     }
 
-    async fn send_with_retries(&self, request: RequestBuilder) -> Result<String> {
+    async fn send_with_retries(&self, create_attempt: impl Fn() -> RequestBuilder) -> Result<String> {
         let (start_time, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
         loop {
-            let attempt = request.try_clone().context("the request cannot be repeated")?;
+            let attempt = create_attempt();
             let (error, is_temporary) = match self.send_request(attempt).await {
                 Ok((status, text)) if status.is_success() => return Ok(text),
                 Ok((status, text)) => {

@@ -178,6 +178,7 @@ pub(super) fn describe_index_settings(index: &IndexDescription, name_patterns: &
     settings.extend(
         metadata
             .id_window_seconds
+            .filter(|&seconds| seconds != dunlin_core::limits::UNLIMITED_ID_WINDOW_SECONDS)
             .map(|seconds| ("id_window".to_owned(), format_retention(Some(seconds.into())))),
     );
     format_settings(settings, name_patterns, is_flat)

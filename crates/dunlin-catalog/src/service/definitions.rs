@@ -25,16 +25,13 @@ impl CatalogState {
     }
 }
 
-/// Elasticsearch checks a data stream's ids only since its last rollover, which can happen at any time.
-const DATA_STREAM_ID_WINDOW_SECONDS: u32 = 900;
-
 impl IndexSettings {
-    /// Replaces the settings that `overrides` sets.
+    /// Elasticsearch checks a data stream's ids only since its last rollover, which can happen at any time.
     pub(super) fn compute_id_window_seconds(&self, is_data_stream: bool) -> Option<u32> {
         match self.id_window {
             Some(Retention::Seconds(seconds)) => Some(u32::try_from(seconds).unwrap_or(u32::MAX)),
-            Some(Retention::Forever) => None,
-            None => is_data_stream.then_some(DATA_STREAM_ID_WINDOW_SECONDS),
+            Some(Retention::Forever) => Some(dunlin_core::limits::UNLIMITED_ID_WINDOW_SECONDS),
+            None => is_data_stream.then_some(dunlin_core::limits::DEFAULT_ID_WINDOW_SECONDS),
         }
     }
 

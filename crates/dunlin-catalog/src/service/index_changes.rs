@@ -219,7 +219,10 @@ impl Transaction<'_> {
         encode_definition("index's settings", &record.settings)?;
         let retention_seconds = self.get_state().compute_retention_seconds(&record.settings);
         let id_window_seconds = record.settings.compute_id_window_seconds(record.identity.is_data_stream);
-        if id_window_seconds.is_none() && record.get_latest_version().id_window_seconds.is_some() {
+        let is_limited = |seconds: Option<u32>| {
+            seconds.is_some_and(|seconds| seconds != dunlin_core::limits::UNLIMITED_ID_WINDOW_SECONDS)
+        };
+        if !is_limited(id_window_seconds) && is_limited(record.get_latest_version().id_window_seconds) {
             return Err(format_error!(
                 InvalidArgument,
                 "the id_window of index [{}] cannot be removed, since an _id may already have two documents",

@@ -32,10 +32,7 @@ const MAX_INLINE_SORT_COUNT: u32 = 32_768;
 /// Of the memory budget. Eviction stops at the higher one, so what it evicts is not loaded again at once.
 const LOAD_FRACTION: f64 = 0.9;
 const EVICTION_FRACTION: f64 = 0.95;
-/// An index with an id window is checked in full while it has at most this many ids on the shard, and they fit in
-/// this fraction of the budget. Past the second fraction, hashes outside windows are evicted.
-const MAX_UNWINDOWED_ID_COUNT: u64 = 4_000_000;
-const UNWINDOWED_LOAD_FRACTION: f64 = 0.6;
+/// Past this fraction of the budget, hashes outside id windows are evicted.
 const WINDOW_EVICTION_FRACTION: f64 = 0.75;
 /// The hashes of an index without look-ups are unloaded after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(900);
@@ -84,13 +81,13 @@ impl Node {
         byte_count as f64 <= self.config.max_id_hash_bytes as f64 * fraction
     }
 
-    /// The index's window, unless it has none or all its hashes are cheap to hold.
     pub(crate) fn find_id_window(&self, index: &Index) -> Option<IdWindow> {
-        index.settings.id_window_seconds?;
-        IdWindow::create(&index.settings, self.clock.get_arrival_time()).filter(|_| {
-            index.count_client_ids() > MAX_UNWINDOWED_ID_COUNT
-                || !self.has_id_memory(index.count_unloaded_ids() as u32, UNWINDOWED_LOAD_FRACTION)
-        })
+        IdWindow::create(
+            &self.config,
+            &index.settings,
+            index.count_client_ids(),
+            self.clock.get_arrival_time(),
+        )
     }
 
     async fn acquire_id_permits(&self, entry: &SegmentEntry) -> Option<SemaphorePermit<'_>> {
@@ -132,26 +129,32 @@ impl Node {
 
     pub(crate) fn evict_id_hashes(&self) {
         if !self.has_id_memory(0, WINDOW_EVICTION_FRACTION) {
-            let now = self.clock.get_arrival_time();
-            self.evict_largest_hashes(WINDOW_EVICTION_FRACTION, |index, segment| {
-                IdWindow::create(&index.settings, now).is_some_and(|window| !window.includes_segment(segment))
-            });
+            self.evict_largest_hashes(WINDOW_EVICTION_FRACTION, true);
         }
         if !self.has_id_memory(0, 1.0) {
-            self.evict_largest_hashes(EVICTION_FRACTION, |_, _| true);
+            self.evict_largest_hashes(EVICTION_FRACTION, false);
         }
     }
 
     /// Unloads the largest selected segments of the largest indexes, down to `fraction` of the budget.
-    fn evict_largest_hashes(&self, fraction: f64, is_selected: impl Fn(&Index, &Segment) -> bool) {
+    /// `only_outside_windows` selects the segments outside the window of an index that lately received only `create`.
+    fn evict_largest_hashes(&self, fraction: f64, only_outside_windows: bool) {
         let (shards, mut candidates) = (self.list_shards(), Vec::new());
         for shard in &shards {
             for index in shard.state.lock().indexes.values() {
+                let has_exact_writes = index
+                    .last_exact_write_time
+                    .is_some_and(|time| self.get_time() - time < SHORT_IDLE_TIMEOUT);
+                let window = self.find_id_window(index).filter(|_| !has_exact_writes);
+                let is_selected = |segment| {
+                    !only_outside_windows
+                        || window.as_ref().is_some_and(|window| !window.includes_segment(segment))
+                };
                 let index_id_count = index.count_client_ids();
                 for live in index
                     .segments
                     .iter()
-                    .filter(|live| live.id_hashes.is_some() && is_selected(index, &live.segment))
+                    .filter(|live| live.id_hashes.is_some() && is_selected(&live.segment))
                 {
                     let summary = &live.segment.entry.summary;
                     candidates.push((
@@ -179,29 +182,26 @@ impl Node {
 }
 
 impl Shard {
-    /// The windows that apply to `batch`. An update, a delete or a condition needs its document wherever it is.
+    /// The windows that apply to `batch`. Every operation but `create` needs its document wherever it is.
     pub(super) fn list_id_windows(&self, batch: &WriteBatch) -> HashMap<IndexUuid, IdWindow> {
         let (mut windows, operations) = (HashMap::default(), &batch.operations);
         if operations.iter().all(|operation| operation.id.is_empty()) {
             return windows;
         }
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         for (batch_index, uuid) in (0..).zip(batch.indexes.iter().map(|index| index.uuid)) {
-            let Some(mut window) = state.indexes.get(&uuid).and_then(|index| self.node.find_id_window(index))
-            else {
-                continue;
-            };
+            let Some(index) = state.indexes.get_mut(&uuid) else { continue };
+            let Some(mut window) = self.node.find_id_window(index) else { continue };
             let operations = operations
                 .iter()
                 .filter(|operation| operation.index == batch_index && !operation.id.is_empty());
             if operations.clone().all(|operation| {
-                matches!(
-                    (&operation.action, operation.condition),
-                    (Action::Index | Action::Create, WriteCondition::None)
-                )
+                matches!((&operation.action, operation.condition), (Action::Create, WriteCondition::None))
             }) {
                 window.add_timestamps(operations.map(|operation| operation.timestamp));
                 windows.insert(uuid, window);
+            } else {
+                index.last_exact_write_time = Some(self.node.get_time());
             }
         }
         windows

@@ -12,7 +12,8 @@ use crate::format::record::RowAddress;
 use crate::state::lookup::{FoundRow, Lookups, SegmentRead, SegmentRows, may_hold_row};
 
 const CONCURRENT_SEGMENT_COUNT: usize = 64;
-/// A get reads the segments' filters, and not their hashes, if it has this many unloaded hashes for each of its ids.
+/// A get, or a write to an index with an id window, reads the segments' filters and not their hashes
+/// if it has this many unloaded hashes for each of its ids.
 const MIN_UNLOADED_IDS_PER_GET: u64 = 1 << 20;
 
 enum RowKey<'a> {
@@ -46,8 +47,7 @@ impl Shard {
             let prefers_filters = window.is_none()
                 && self.state.lock().indexes.get(&uuid).is_some_and(|index| {
                     index.count_client_ids() >= self.node.config.get_max_id_count()
-                        || self.node.find_id_window(index).is_some()
-                        || (!is_write
+                        || ((!is_write || self.node.find_id_window(index).is_some())
                             && index.count_unloaded_ids() >= ids.len() as u64 * MIN_UNLOADED_IDS_PER_GET)
                 });
             if prefers_filters {

@@ -1,12 +1,14 @@
-//! Bounds the ids that a write is compared with, in an index that has an `id_window`.
+//! Bounds the ids that a `create` is compared with in a large index.
 //!
-//! Invariants: a window only excuses segments from being loaded, and only for writes that store a whole document.
+//! Invariants: a window only excuses segments from being loaded, and only for `create`. Whether it applies depends
+//! only on the index's own settings and id count.
 //! A retry has its first attempt's timestamp or comes soon after it, so it is always found. An id that is reused
 //! later with another timestamp may get a second row; every look-up without a window finds both.
 //! `journal/id-lookup.md` says why no exact design fits.
 
-use dunlin_core::Timestamp;
+use dunlin_core::{Timestamp, limits};
 
+use crate::IndexerConfig;
 use crate::format::entry::{IndexSettings, Segment};
 
 #[derive(Clone, Debug)]
@@ -17,8 +19,22 @@ pub(crate) struct IdWindow {
 }
 
 impl IdWindow {
-    pub(crate) fn create(settings: &IndexSettings, now: Timestamp) -> Option<Self> {
-        let start_time = now.saturating_sub(i64::from(settings.id_window_seconds?) * 1_000_000_000);
+    /// `None` if a `create` is compared with all of the index's `id_count` ids on the shard.
+    pub(crate) fn create(
+        config: &IndexerConfig,
+        settings: &IndexSettings,
+        id_count: u64,
+        now: Timestamp,
+    ) -> Option<Self> {
+        let seconds = match settings.id_window_seconds {
+            Some(limits::UNLIMITED_ID_WINDOW_SECONDS) => return None,
+            Some(seconds) if id_count > config.id_window_threshold => {
+                seconds.max(config.min_id_window_seconds)
+            }
+            None if id_count > config.default_id_window_threshold => limits::DEFAULT_ID_WINDOW_SECONDS,
+            _ => return None,
+        };
+        let start_time = now.saturating_sub(i64::from(seconds) * 1_000_000_000);
         Some(Self { start_time, old_timestamps: Vec::new() })
     }
 

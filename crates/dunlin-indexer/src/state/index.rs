@@ -1,7 +1,7 @@
 //! One index on one shard: its buffered writes and its segments.
 //!
 //! Invariant: a document has at most one row that is neither in `superseded_sequences` nor in its segment's
-//! deletes, unless the index has an id window. Refreshes and merges change the segments only under `publish_lock`.
+//! deletes, except as `id_window` describes. Refreshes and merges change the segments only under `publish_lock`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -176,6 +176,8 @@ pub(crate) struct Index {
     pub deferred_deletes: Vec<RowAddress>,
     pub id_filter: IdFilter,
     pub last_lookup_time: MonotonicTime,
+    /// When a batch last needed the ids outside the id window.
+    pub last_exact_write_time: Option<MonotonicTime>,
     pub write_rate: WriteRate,
     pub publish_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -190,6 +192,7 @@ impl Index {
             segments: Vec::new(),
             deferred_deletes: Vec::new(),
             id_filter: IdFilter::default(),
+            last_exact_write_time: None,
             last_lookup_time: MonotonicTime::default(),
             write_rate: WriteRate::default(),
             publish_lock: Arc::default(),

@@ -30,7 +30,7 @@ pub(crate) struct FoundRow {
     pub version: u64,
     /// Empty unless the look-up asked for sources.
     pub source: Bytes,
-    /// Other live rows with the id. Only an index with an id window has any.
+    /// Other live rows with the id. Only a `create` outside an id window adds any.
     pub older_rows: Vec<RowAddress>,
 }
 
@@ -122,17 +122,16 @@ impl Lookups {
     pub(crate) fn find_document(&mut self, index: &Index, id: &str) -> Result<Option<FoundRow>> {
         let generated_id = GeneratedId::decode(id, index.uuid);
         let buffered_row = self.find_buffered_row(index, id, generated_id);
-        let (is_buffered, may_repeat_ids) =
-            (buffered_row.is_some(), index.settings.id_window_seconds.is_some());
+        // A version above 1 follows an exact write, which superseded every row. In an index with its own window,
+        // a row that 0.1.0 logged may not have.
+        let supersedes_segments = index.settings.id_window_seconds.is_none()
+            && buffered_row.as_ref().is_some_and(|row| row.version > 1);
         let mut rows = Vec::from_iter(
             buffered_row.filter(|row| !index.buffer.superseded_sequences.contains(&row.address.sequence)),
         );
-        if !is_buffered || may_repeat_ids {
+        if !supersedes_segments {
             for live in self.list_candidate_segments(index, id, generated_id) {
                 rows.extend(self.find_live_rows(index, live, id)?);
-                if !rows.is_empty() && !may_repeat_ids {
-                    break;
-                }
             }
         }
         rows.sort_unstable_by_key(|row| row.address.sequence);
@@ -176,7 +175,7 @@ impl Lookups {
         index.segments.iter().rev().filter(|live| !live.is_expired).filter(may_hold_id).collect()
     }
 
-    /// The document's newest buffered row. Without an id window, it supersedes any row in a segment.
+    /// The document's newest buffered row.
     fn find_buffered_row(
         &self,
         index: &Index,

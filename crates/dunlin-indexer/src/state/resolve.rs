@@ -169,7 +169,7 @@ impl<'a> Resolver<'a> {
             } else if self.state.deleted_indexes.contains(&uuid) {
                 Err(create_deleted_index_error(uuid))
             } else if !operation.id.is_empty()
-                && matches!(operation.action, Action::Index | Action::Create)
+                && matches!((&operation.action, operation.condition), (Action::Index, WriteCondition::None))
                 && *full_indexes[operation.index as usize].get_or_insert_with(|| {
                     self.state.indexes.get(&uuid).is_some_and(|index| {
                         index.settings.id_window_seconds.is_none() && index.count_client_ids() >= max_id_count
@@ -179,7 +179,7 @@ impl<'a> Resolver<'a> {
                 Err(format_error!(
                     LimitExceeded,
                     "the index has reached the limit of {max_id_count} documents with an _id on one shard; \
-                     set index.id_window, omit _id, write to a new index, or raise the indexers' --id-memory-mb"
+                     use the create operation, omit _id, write to a new index, or raise the indexers' --id-memory-mb"
                 ))
             } else {
                 let id = get_operation_id(self.batch, operation);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dunlin_core::ErrorKind;
 use dunlin_indexer::IndexerConfig;
-use dunlin_protocol::{IndexMetadata, WriteEffect};
+use dunlin_protocol::{Action, IndexMetadata, WriteEffect};
 use futures::future::join_all;
 
 use crate::harness::*;
@@ -84,7 +84,7 @@ async fn waiting_batches_share_scans_past_the_memory_budget() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn index_past_the_limit_refuses_only_new_client_ids() {
+async fn index_past_the_limit_refuses_only_unconditional_overwrites() {
     let config = IndexerConfig { max_id_hash_bytes: 0, max_scanned_id_count: 3_000, ..create_short_config() };
     let (cluster, index) = (start_cluster(3, config).await, create_index(1, 1));
     let writes = [
@@ -92,12 +92,16 @@ async fn index_past_the_limit_refuses_only_new_client_ids() {
         create_put("", "{}"),
         create_update("id-5", r#"{"n":1}"#),
         create_delete("id-2500"),
+        create_insert("created", "{}"),
     ];
     let mut outcomes = cluster.write_documents(&index, &writes).await;
     let error = outcomes.remove(0).unwrap_err();
     assert!(error.kind == ErrorKind::LimitExceeded && error.message.contains("3000"), "{error:?}");
     let effects: Vec<_> = outcomes.into_iter().map(|outcome| outcome.unwrap().effect).collect();
-    assert_eq!(effects, [WriteEffect::Created, WriteEffect::Updated, WriteEffect::Deleted]);
+    assert_eq!(
+        effects,
+        [WriteEffect::Created, WriteEffect::Updated, WriteEffect::Deleted, WriteEffect::Created]
+    );
     assert_eq!(cluster.get_document(&index, "id-5").await, Some((2, r#"{"n":1}"#.into())));
     assert_eq!(cluster.get_document(&index, "id-1500").await, Some((1, "{}".into())));
     assert_eq!(cluster.get_document(&index, "id-2500").await, None);
@@ -110,6 +114,7 @@ async fn id_window_bounds_look_ups_and_still_finds_retries() {
     let config = IndexerConfig {
         max_id_hash_bytes: 40_000,
         max_scanned_id_count: 0,
+        id_window_threshold: 2_000,
         max_merge_bytes: 16,
         ..create_short_config()
     };
@@ -133,16 +138,17 @@ async fn id_window_bounds_look_ups_and_still_finds_retries() {
     cluster.sleep_seconds(10.0).await;
     let node = cluster.get_node(cluster.restart_all_nodes().await);
 
-    let writes = [create_put("new", "{}"), create_put("recent", "{}"), stored_writes[4_321].clone()];
-    assert_eq!(
-        write_effects(&writes).await,
-        [WriteEffect::Created, WriteEffect::Updated, WriteEffect::Updated]
-    );
+    assert_eq!(write_effects(&[create_insert("new", "{}")]).await, [WriteEffect::Created]);
+    let old_write = Write { action: Action::Create, ..stored_writes[4_321].clone() };
+    assert_conflicts(&cluster, &index, &[create_insert("recent", "{}"), old_write]).await;
     assert_eq!(node.get_metric("scanned_ids_total"), 0);
     assert_eq!(write_effects(&[create_update("id-7000", r#"{"n":1}"#)]).await, [WriteEffect::Updated]);
 
-    // Outside the window, another timestamp makes a second row. Reads by id get the newer, and deletes remove both.
-    let writes = [create_put("id-5", r#"{"n":2}"#), create_put("id-6", r#"{"n":2}"#)];
+    let receipt = cluster.write_document(&index, create_put("id-8000", "{}")).await.unwrap();
+    assert_eq!((receipt.effect, receipt.version), (WriteEffect::Updated, 2));
+
+    // Outside the window, a `create` with another timestamp makes a second row. Reads by id get the newer, and deletes remove both.
+    let writes = [create_insert("id-5", r#"{"n":2}"#), create_insert("id-6", r#"{"n":2}"#)];
     assert_eq!(write_effects(&writes).await, [WriteEffect::Created; 2]);
     for id in ["id-5", "id-6"] {
         assert_eq!(cluster.get_document(&index, id).await, Some((1, r#"{"n":2}"#.into())));
@@ -151,4 +157,78 @@ async fn id_window_bounds_look_ups_and_still_finds_retries() {
         assert_eq!(cluster.get_document(&index, id).await, None);
     }
     assert_eq!(cluster.list_documents(&index).await.len(), 10_000);
+}
+
+async fn assert_conflicts(cluster: &Cluster, index: &Arc<IndexMetadata>, writes: &[Write]) {
+    for outcome in cluster.write_documents(index, writes).await {
+        assert_eq!(outcome.unwrap_err().kind, ErrorKind::VersionConflict);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_stream_is_exact_when_another_index_fills_the_memory() {
+    let cluster =
+        start_cluster(3, IndexerConfig { max_id_hash_bytes: 40_000, ..create_short_config() }).await;
+    let stream = Arc::new(IndexMetadata { id_window_seconds: Some(900), ..(*create_index(2, 1)).clone() });
+    cluster.write_documents(&stream, &create_puts(0..3)).await;
+    cluster.sleep_seconds(4_000.0).await;
+    cluster.restart_all_nodes().await;
+    cluster.write_documents(&create_index(1, 1), &create_puts(3_000..3_001)).await;
+    assert_conflicts(&cluster, &stream, &[create_insert("id-0", "{}")]).await;
+    assert_eq!(cluster.write_document(&stream, create_put("id-1", "{}")).await.unwrap().version, 2);
+    assert_eq!(cluster.list_documents(&stream).await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unlimited_id_window_is_exact_at_any_size() {
+    let config = IndexerConfig {
+        max_id_hash_bytes: 0,
+        id_window_threshold: 0,
+        default_id_window_threshold: 0,
+        ..create_short_config()
+    };
+    let cluster = Cluster::start(1, 1, config).await;
+    let id_window_seconds = Some(dunlin_core::limits::UNLIMITED_ID_WINDOW_SECONDS);
+    let index = Arc::new(IndexMetadata { id_window_seconds, ..(*create_index(1, 1)).clone() });
+    cluster.write_documents(&index, &create_puts(0..3)).await;
+    cluster.sleep_seconds(2_000.0).await;
+    assert_conflicts(&cluster, &index, &[create_insert("id-0", "{}")]).await;
+}
+
+/// What Fluent Bit and `dunlin ingest` send, with each limit at 1/50,000 of its default. 52,000 ids then stand for
+/// 30 days at 1,000 lines/s.
+#[tokio::test(start_paused = true)]
+async fn plain_index_accepts_creates_with_bounded_memory_and_no_scans() {
+    const SCALE: u64 = 50_000;
+    let defaults = create_short_config();
+    let max_id_hash_bytes = defaults.max_id_hash_bytes / SCALE as usize;
+    let config = IndexerConfig {
+        max_id_hash_bytes,
+        max_scanned_id_count: defaults.max_scanned_id_count / SCALE,
+        default_id_window_threshold: defaults.default_id_window_threshold / SCALE,
+        max_merge_bytes: defaults.max_merge_bytes / SCALE,
+        ..IndexerConfig::default()
+    };
+    let (cluster, index) = (Cluster::start(1, 1, config).await, create_index(1, 1));
+    let (mut node, mut bulks) = (cluster.get_node(0), Vec::new());
+    for bulk_number in 0..520 {
+        let timestamp = Some(cluster.environment.get_wall_time());
+        let writes =
+            Vec::from_iter((0..100).map(|number| create_insert(&format!("{bulk_number}-{number}"), "{}")));
+        bulks.push(Vec::from_iter(writes.iter().map(|write| Write { timestamp, ..write.clone() })));
+        assert!(cluster.write_documents(&index, &bulks[bulk_number]).await.iter().all(Result::is_ok));
+        cluster.sleep_seconds(310.0).await;
+        assert_eq!(node.get_metric("scanned_ids_total"), 0, "bulk {bulk_number}");
+        assert!(node.get_metric("id_hash_bytes") <= max_id_hash_bytes as u64, "bulk {bulk_number}");
+        if bulk_number % 100 == 99 {
+            node = cluster.get_node(cluster.restart_all_nodes().await);
+            // A recent retry without timestamps, and an old one with them.
+            assert_conflicts(&cluster, &index, &writes).await;
+            assert_conflicts(&cluster, &index, &bulks[bulk_number / 2]).await;
+        }
+    }
+    // A late retry by `dunlin ingest` has a version, and may have no timestamp.
+    let condition = dunlin_protocol::WriteCondition::ExternalVersion(1);
+    assert_conflicts(&cluster, &index, &[Write { condition, ..create_put("3-3", "{}") }]).await;
+    assert_eq!(cluster.list_documents(&index).await.len(), 52_000);
 }

@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{GeneratedId, SequenceNumber, ShardId};
+use dunlin_core::{ErrorKind, GeneratedId, SequenceNumber, ShardId};
 use dunlin_indexer::IndexerConfig;
 use dunlin_protocol::*;
 use futures::future::join_all;
@@ -82,6 +82,25 @@ async fn run_writer(
     }
 }
 
+/// Retries random earlier `create` operations, each of which must conflict. Returns the stored documents.
+async fn run_retrying_writer(
+    cluster: &Cluster,
+    index: &Arc<IndexMetadata>,
+    is_running: &Cell<bool>,
+) -> Documents {
+    let mut random = fastrand::Rng::with_seed(cluster.environment.generate_random_u64());
+    let mut writes = Vec::new();
+    while is_running.get() {
+        let timestamp = Some(cluster.environment.get_wall_time() - random.i64(0..100) * SECOND);
+        let write = Write { timestamp, ..create_insert(&writes.len().to_string(), "{}") };
+        cluster.write_document(index, write.clone()).await.unwrap();
+        writes.push(write);
+        let outcome = cluster.write_document(index, writes[random.usize(..writes.len())].clone()).await;
+        assert_eq!(outcome.unwrap_err().kind, ErrorKind::VersionConflict);
+    }
+    writes.into_iter().map(|write| (write.id, (1, write.source))).collect()
+}
+
 async fn run_searcher(
     cluster: &Cluster,
     index: &IndexMetadata,
@@ -144,13 +163,33 @@ async fn inject_faults(cluster: &Cluster) {
     }
 }
 
-async fn run_seed(seed: u64) {
+async fn run_seed(seed: u64, id_window_seconds: Option<u32>) {
     let min_checkpoint_index_count = if seed.is_multiple_of(2) { 1 } else { usize::MAX };
-    let cluster =
-        &Cluster::start(seed, 3, IndexerConfig { min_checkpoint_index_count, ..create_short_config() }).await;
+    let mut config = IndexerConfig { min_checkpoint_index_count, ..create_short_config() };
+    if id_window_seconds.is_some() {
+        // Small segments leave the window, and their hashes are evicted.
+        config = IndexerConfig {
+            id_window_threshold: 10,
+            min_id_window_seconds: 0,
+            max_id_hash_bytes: 2_000,
+            max_merge_bytes: 4_096,
+            ..config
+        };
+    }
+    let cluster = &Cluster::start(seed, 3, config).await;
+    let create_metadata = |uuid: u64| {
+        Arc::new(IndexMetadata {
+            id_window_seconds,
+            ..(*create_index(uuid, uuid as u16 % SHARD_COUNT)).clone()
+        })
+    };
     let is_running = &Cell::new(true);
     let check_index = async |uuid: u64| {
-        let (index, history) = (create_index(uuid, uuid as u16 % SHARD_COUNT), RefCell::default());
+        let (index, history) = (create_metadata(uuid), RefCell::default());
+        if id_window_seconds.is_some() && uuid == 5 {
+            let documents = run_retrying_writer(cluster, &index, is_running).await;
+            return (index, documents);
+        }
         let ((), results) = futures::join!(
             run_writer(cluster, &index, &history, is_running),
             run_searcher(cluster, &index, is_running)
@@ -179,9 +218,18 @@ async fn run_seed(seed: u64) {
 
 #[test]
 fn matches_model_under_random_faults() {
+    run_seeds(None);
+}
+
+#[test]
+fn matches_model_under_random_faults_with_an_id_window() {
+    run_seeds(Some(2));
+}
+
+fn run_seeds(id_window_seconds: Option<u32>) {
     for seed in 0..std::env::var("DUNLIN_INDEXER_SEEDS").map_or(8, |count| count.parse().unwrap()) {
         println!("seed {seed}");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        runtime.unwrap().block_on(run_seed(seed));
+        runtime.unwrap().block_on(run_seed(seed, id_window_seconds));
     }
 }

@@ -1,7 +1,8 @@
 //! `dunlin ingest`.
 //!
 //! Invariant: each line is stored exactly once or reported. Its id is the run's random prefix and its line number,
-//! so a repeated `create` gets a 409, which means that an earlier attempt stored it.
+//! so a repeated `create` gets a 409, which means that an earlier attempt stored it. A large index compares a
+//! `create` only with its id window, so a retry that may be outside that window is a versioned write, which is exact.
 
 mod file_type;
 mod input;
@@ -10,7 +11,7 @@ use std::fmt::Write;
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -29,6 +30,9 @@ const MAX_BULK_BYTES: usize = 4 << 20;
 const MAX_BULK_LINE_COUNT: usize = 20_000;
 /// A bulk from a slow pipe is sent this long after its first line.
 const FLUSH_DELAY: Duration = Duration::from_millis(250);
+/// How long after a bulk's first attempt a retry may use `create`. The rest of the window is for the retry itself.
+const CREATE_RETRY_PERIOD: Duration =
+    Duration::from_secs(dunlin_core::limits::MIN_ID_WINDOW_SECONDS as u64 * 2 / 3);
 const QUEUED_LINE_COUNT: usize = 256;
 const BULK_QUERY: &str = "filter_path=items.*.status,items.*.error";
 
@@ -53,9 +57,8 @@ pub struct IngestArguments {
 
 #[derive(Default)]
 struct Bulk {
-    body: String,
-    /// Of the documents in `body`.
-    line_numbers: Vec<u64>,
+    /// Line numbers and documents.
+    documents: Vec<(u64, String)>,
     /// Line numbers and reasons.
     refused_lines: Vec<(u64, String)>,
 }
@@ -67,6 +70,7 @@ struct BulkResponse {
 
 #[derive(Deserialize)]
 struct BulkItem {
+    #[serde(alias = "index")]
     create: ItemResult,
 }
 
@@ -101,9 +105,10 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
         tokio::task::spawn_blocking(move || input::read_lines(input, format, arguments.encoding, &sender));
     let id_prefix = &format!("{:016x}", fastrand::u64(..));
     let bulks = stream::unfold(receiver, |mut receiver| async {
-        collect_bulk(&mut receiver, id_prefix).await.map(|bulk| (bulk, receiver))
+        collect_bulk(&mut receiver).await.map(|bulk| (bulk, receiver))
     });
-    let results = bulks.map(|bulk| send_bulk(&client, index, bulk)).buffered(arguments.concurrency.into());
+    let results =
+        bulks.map(|bulk| send_bulk(&client, index, id_prefix, bulk)).buffered(arguments.concurrency.into());
     let mut results = std::pin::pin!(results);
     let (mut stored_count, mut refused_count) = (0, 0);
     while let Some(result) = results.next().await {
@@ -143,23 +148,20 @@ fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, ProgressBar)> {
 }
 
 /// Returns `None` at the end of the input.
-async fn collect_bulk(receiver: &mut mpsc::Receiver<InputLine>, id_prefix: &str) -> Option<Bulk> {
-    let mut bulk = Bulk::default();
+async fn collect_bulk(receiver: &mut mpsc::Receiver<InputLine>) -> Option<Bulk> {
+    let (mut bulk, mut byte_count) = (Bulk::default(), 0);
     let mut next_line = Some(receiver.recv().await?);
     let fill_bulk = async {
         while let Some(InputLine { number, document }) = next_line.take() {
             match document {
                 Ok(document) => {
-                    let _ = writeln!(
-                        bulk.body,
-                        "{{\"create\":{{\"_id\":\"{id_prefix}-{number}\"}}}}\n{document}"
-                    );
-                    bulk.line_numbers.push(number);
+                    byte_count += document.len();
+                    bulk.documents.push((number, document));
                 }
                 Err(reason) => bulk.refused_lines.push((number, reason)),
             }
-            let line_count = bulk.line_numbers.len() + bulk.refused_lines.len();
-            if bulk.body.len() < MAX_BULK_BYTES && line_count < MAX_BULK_LINE_COUNT {
+            let line_count = bulk.documents.len() + bulk.refused_lines.len();
+            if byte_count < MAX_BULK_BYTES && line_count < MAX_BULK_LINE_COUNT {
                 next_line = receiver.recv().await;
             }
         }
@@ -169,18 +171,40 @@ async fn collect_bulk(receiver: &mut mpsc::Receiver<InputLine>, id_prefix: &str)
     Some(bulk)
 }
 
+/// `elapsed_time` is the time since the first attempt. Both operations get a 409 if the line is stored.
+fn format_bulk(documents: &[(u64, String)], id_prefix: &str, elapsed_time: Duration) -> String {
+    let (operation, condition) = match elapsed_time < CREATE_RETRY_PERIOD {
+        true => ("create", ""),
+        false => ("index", r#","version":1,"version_type":"external""#),
+    };
+    let mut body = String::new();
+    for (number, document) in documents {
+        let _ =
+            writeln!(body, "{{\"{operation}\":{{\"_id\":\"{id_prefix}-{number}\"{condition}}}}}\n{document}");
+    }
+    body
+}
+
 /// Returns the number of stored lines, and the refused lines in order.
-async fn send_bulk(client: &ClusterClient, index: &str, bulk: Bulk) -> Result<(usize, Vec<(u64, String)>)> {
-    let Bulk { body, line_numbers, mut refused_lines } = bulk;
-    let Some(first_number) = line_numbers.first() else { return Ok((0, refused_lines)) };
+async fn send_bulk(
+    client: &ClusterClient,
+    index: &str,
+    id_prefix: &str,
+    bulk: Bulk,
+) -> Result<(usize, Vec<(u64, String)>)> {
+    let Bulk { documents, mut refused_lines } = bulk;
+    let Some((first_number, _)) = documents.first() else { return Ok((0, refused_lines)) };
+    // Unlike `Instant`, the wall clock advances while the machine is suspended.
+    let start_time = SystemTime::now();
+    let create_body = || format_bulk(&documents, id_prefix, start_time.elapsed().unwrap_or(Duration::MAX));
     let response: BulkResponse = client
-        .post_json(&[index, "_bulk"], BULK_QUERY, body)
+        .post_json_with(&[index, "_bulk"], BULK_QUERY, create_body)
         .await
         .with_context(|| format!("line {first_number} and later lines may not be stored"))?;
-    let (item_count, line_count) = (response.items.len(), line_numbers.len());
+    let (item_count, line_count) = (response.items.len(), documents.len());
     ensure!(item_count == line_count, "a bulk of {line_count} lines got {item_count} results");
     let mut stored_count = 0;
-    for (number, BulkItem { create }) in line_numbers.into_iter().zip(response.items) {
+    for ((number, _), BulkItem { create }) in documents.into_iter().zip(response.items) {
         match create.error {
             Some(error) if create.status == 403 || error.r#type == "invalid_index_name_exception" => {
                 bail!("cannot write to --index: {}", escape_text(&error.reason))
@@ -191,4 +215,17 @@ async fn send_bulk(client: &ClusterClient, index: &str, bulk: Bulk) -> Result<(u
     }
     refused_lines.sort_unstable();
     Ok((stored_count, refused_lines))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_outside_the_minimum_id_window_is_a_versioned_write() {
+        let format_attempt = |seconds| format_bulk(&[(7, "{}".into())], "run", Duration::from_secs(seconds));
+        assert_eq!(Vec::from_iter(format_attempt(120).lines()), [r#"{"create":{"_id":"run-7"}}"#, "{}"]);
+        let expected_action = r#"{"index":{"_id":"run-7","version":1,"version_type":"external"}}"#;
+        assert_eq!(Vec::from_iter(format_attempt(240).lines()), [expected_action, "{}"]);
+    }
 }

@@ -38,6 +38,11 @@ pub fn create_put(id: &str, source: &str) -> Write {
     }
 }
 
+/// The `create` operation.
+pub fn create_insert(id: &str, source: &str) -> Write {
+    Write { action: Action::Create, ..create_put(id, source) }
+}
+
 pub fn create_delete(id: &str) -> Write {
     Write { action: Action::Delete, ..create_put(id, "") }
 }
