@@ -30,7 +30,7 @@ the segment's result. A search on a mixed field takes two passes, each with its 
   such a row decides whether keys are `"200"` or `200`. A search that stops early sees only the segments that it read.
 - A pattern of fields is not inspected, since that would report every column of every segment.
 - A sign is not part of a token, so rows with `-5` are subtracted from the token matches of `5`. A row whose array has both `-5` and the
-  text `error 5` is lost with them.
+  text `error 5` was at first lost with them. Now a row is subtracted only if none of its other strings has the token.
 
 ## Large fractions
 

@@ -9,6 +9,7 @@ use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
 
 use crate::Fuzziness;
+use crate::phrase::Phrase;
 use crate::substrings::{find_fuzzy_substrings, find_regex_substrings, normalize_substrings};
 
 /// Elasticsearch's default `index.max_regex_length`. It also applies to wildcard patterns and fuzzy terms.
@@ -40,6 +41,8 @@ enum TermTest {
     Range(Bound<String>, Bound<String>),
     Set(HashSet<String>),
     Regex(Regex),
+    /// The term is a whole value, whose tokens contain the phrase.
+    Phrase(Box<Phrase>),
     /// The wildcard pattern `*text*`.
     Substring(Box<Finder<'static>>),
     Fuzzy {
@@ -71,6 +74,10 @@ impl TermMatcher {
 
     pub fn from_set(terms: HashSet<String>) -> Self {
         Self { test: TermTest::Set(terms), ..Self::from_prefix("") }
+    }
+
+    pub fn from_phrase(phrase: Phrase) -> Self {
+        Self { test: TermTest::Phrase(Box::new(phrase)), ..Self::from_prefix("") }
     }
 
     pub fn from_prefix(prefix: &str) -> Self {
@@ -203,6 +210,11 @@ impl TermMatcher {
         (self.prefix.is_empty() || term.starts_with(&self.prefix))
             && match &self.test {
                 TermTest::Always => true,
+                TermTest::Phrase(phrase) => {
+                    let mut has_occurrence = false;
+                    phrase.visit_occurrences(term, |_, _| has_occurrence = true);
+                    has_occurrence
+                }
                 TermTest::Range(lower, upper) => {
                     let bounds = (lower.as_ref().map(String::as_str), upper.as_ref().map(String::as_str));
                     RangeBounds::<str>::contains(&bounds, term)

@@ -24,7 +24,7 @@ struct SyntaxParser<'a> {
     parser: &'a QueryParser,
     tokens: &'a [(Token<'a>, usize)],
     default_fields: Vec<FieldPattern>,
-    /// `default_fields` is from `default_field`. With `fields`, a term such as `>5` is not a comparison.
+    /// `default_fields` is from `default_field`. With `fields`, a term such as `>5` compares only numbers and dates.
     has_default_field: bool,
     default_operator: Operator,
     match_type: MatchType,
@@ -272,20 +272,21 @@ impl<'a> SyntaxParser<'a> {
             self.build_bound(Bound { text: value.or(Some(operand)), is_inclusive: value.is_some() })?;
         // Over all fields, a comparison with text such as `<html>` would match almost every document.
         let is_comparison = has_field
-            || if selects_all_fields(&self.default_fields) {
-                bound.value.time_range.is_some() || bound.value.text.parse().is_ok_and(f64::is_finite)
-            } else {
-                self.has_default_field
-            };
+            || self.has_default_field && !selects_all_fields(&self.default_fields)
+            || bound.value.time_range.is_some()
+            || bound.value.text.parse().is_ok_and(f64::is_finite);
         let (lower, upper) = if text.starts_with('>') { (Some(bound), None) } else { (None, Some(bound)) };
         is_comparison.then_some(Predicate::Range { lower, upper })
     }
 
     fn build_term(&self, text: &str, has_field: bool, proximity: Option<&str>) -> Result<Predicate> {
         let case_mode = CaseMode::Normalized;
-        if let Some(comparison) = self.build_comparison(text, has_field) {
-            return Ok(comparison);
-        }
+        let uses_field_list =
+            !has_field && !self.has_default_field && !selects_all_fields(&self.default_fields);
+        let comparison = match self.build_comparison(text, has_field) {
+            Some(comparison) if !uses_field_list => return Ok(comparison),
+            comparison => comparison.map(Box::new),
+        };
         Ok(match (find_wildcard(text), proximity) {
             _ if text == "*" => Predicate::Exists,
             (Some(0), _) if !self.allows_leading_wildcard => {
@@ -305,6 +306,13 @@ impl<'a> SyntaxParser<'a> {
                     parse_fuzziness(distance, self.fuzziness)?
                 };
                 Predicate::Fuzzy { term: remove_escapes(text), fuzziness, case_mode }
+            }
+            (None, None) if comparison.is_some() => {
+                let value = self.dates.build_literal(&remove_escapes(text), true);
+                Predicate::Match(MatchOptions {
+                    comparison,
+                    ..MatchOptions::new(value, self.default_operator)
+                })
             }
             (None, None) => self.build_match(&remove_escapes(text)),
         })

@@ -13,7 +13,8 @@ use super::field::{FieldClass, KEYWORD, Source, Usage, ValueField};
 use super::node::{BoolNode, Leaf, Node};
 use super::predicate::{create_values_node, list_equal_values};
 use crate::conversion::Conversion;
-use crate::{Literal, Predicate, RequestKind, SearchRequest, SearchResult, Value, ValueKinds};
+use crate::matcher::TermMatcher;
+use crate::{Literal, Operator, Predicate, RequestKind, SearchRequest, SearchResult, Value, ValueKinds};
 
 impl SearchRequest {
     /// The request whose result replaces `result`, if that has found mixed fields.
@@ -37,6 +38,19 @@ fn create_equality_node(texts: impl Iterator<Item = String>) -> Node {
     let values = texts.filter_map(|text| Value::parse_scalar(&text));
     let ranges = values.map(|value| (Bound::Included(value.clone()), Bound::Included(value)));
     create_values_node(&create_mixed_conversion(), ranges.collect())
+}
+
+/// Matches the rows that have a phrase of `node` in a string that spells neither a number nor a boolean.
+fn create_text_node(node: &Node) -> Node {
+    let mut nodes = Vec::new();
+    node.visit_positive_leaves(&mut |leaf| {
+        if let Leaf::Phrase(phrase) = leaf {
+            nodes.push(
+                Leaf::Pattern(create_mixed_conversion(), TermMatcher::from_phrase(phrase.clone())).into(),
+            );
+        }
+    });
+    Node::create_union(nodes)
 }
 
 impl Compiler<'_> {
@@ -105,7 +119,13 @@ impl Compiler<'_> {
                 let negate_text =
                     |text: String| text.strip_prefix('-').map_or(format!("-{text}"), str::to_owned);
                 let either_sign = create_equality_node(texts.clone().chain(texts.clone().map(negate_text)));
-                Node::create_union(vec![node.subtract_node(either_sign), create_equality_node(texts)])
+                let excluded = either_sign.subtract_node(create_text_node(&node));
+                let text = node.subtract_node(excluded);
+                match predicate {
+                    // One token of a longer text equals no number.
+                    Predicate::Match(options) if options.operator == Operator::AndAcrossFields => text,
+                    _ => Node::create_union(vec![text, create_equality_node(texts)]),
+                }
             }
             _ => node,
         })

@@ -38,6 +38,15 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
         (FieldClass::Text { is_indexed: false }, _) => {
             Err(format_error!(InvalidArgument, "Cannot search on it since it is not indexed"))
         }
+        // One token of a longer text, which only analyzed values can match.
+        (_, Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, .. }))
+            if !matches!(class, FieldClass::Text { .. }) =>
+        {
+            match class {
+                FieldClass::Undeclared { has_keyword_strings: false, .. } => compile_text(predicate),
+                _ => Ok(Node::None),
+            }
+        }
         (FieldClass::Text { .. }, _) => Ok(Node::create_union(vec![
             compile_text(predicate)?,
             compile_scalars(predicate, ValueOptions::default()),
@@ -46,6 +55,15 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
             compile_keyword(predicate, conversion, *ignore_above)
         }
         (FieldClass::Typed(Conversion::Strings), _) => compile_keyword(predicate, &Conversion::Strings, None),
+        (FieldClass::Typed(_), Predicate::Match(MatchOptions { comparison: Some(range), .. })) => {
+            compile_predicate(range, class)
+        }
+        (_, Predicate::Match(options @ MatchOptions { comparison: Some(range), .. })) => {
+            let words = Predicate::Match(MatchOptions { comparison: None, ..options.clone() });
+            let text =
+                compile_predicate(&words, class)?.subtract_node(Leaf::Exists(Conversion::Metric).into());
+            Ok(Node::create_union(vec![text, compile_predicate(range, class)?]))
+        }
         (FieldClass::Typed(conversion), _) => compile_typed(predicate, conversion),
         (FieldClass::Undeclared { has_keyword_strings, is_named, options }, _) => {
             compile_undeclared(predicate, *has_keyword_strings, *is_named, *options)

@@ -124,28 +124,36 @@ impl Compiler<'_> {
     fn compile_field_query(&mut self, query: &FieldQuery) -> Result<Node> {
         if let Predicate::Match(options @ MatchOptions { operator: Operator::AndAcrossFields, .. }) =
             &query.predicate
-            && let tokens @ [_, _, ..] = &analyze_text(&options.value.text)?[..]
         {
             let compile_token = |token: &String| {
-                let options = MatchOptions::new(Literal::from_text(token), Operator::And);
+                let options = MatchOptions::new(Literal::from_text(token), Operator::AndAcrossFields);
                 let fields = query.fields.clone();
-                self.compile_field_query(&FieldQuery {
+                self.compile_selectors(&FieldQuery {
                     fields,
                     predicate: Predicate::Match(options),
                     is_lenient: true,
                     ..*query
                 })
             };
-            let must = tokens.iter().map(compile_token).collect::<Result<_>>()?;
+            let tokens = analyze_text(&options.value.text)?;
+            let all_tokens = match &tokens[..] {
+                [] | [_] => Node::None,
+                _ => {
+                    let must = tokens.iter().map(compile_token).collect::<Result<_>>()?;
+                    BoolNode { must, ..BoolNode::default() }.simplify()
+                }
+            };
             // A field that is not analyzed compares the whole text.
             let predicate = Predicate::Match(MatchOptions { operator: Operator::And, ..options.clone() });
+            let is_lenient = query.is_lenient || tokens.len() > 1;
             let whole_text =
-                self.compile_field_query(&FieldQuery { predicate, is_lenient: true, ..query.clone() })?;
-            return Ok(Node::create_union(vec![
-                BoolNode { must, ..BoolNode::default() }.simplify(),
-                whole_text,
-            ]));
+                self.compile_selectors(&FieldQuery { predicate, is_lenient, ..query.clone() })?;
+            return Ok(Node::create_union(vec![all_tokens, whole_text]));
         }
+        self.compile_selectors(query)
+    }
+
+    fn compile_selectors(&mut self, query: &FieldQuery) -> Result<Node> {
         let mut selectors = Vec::new();
         for (boost, fields) in self.select_boosted_fields(query)? {
             let can_match =
@@ -167,6 +175,7 @@ impl Compiler<'_> {
         if pattern == "_id" {
             let node = match predicate {
                 Predicate::Exists => Node::All(1.0),
+                Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, .. }) => Node::None,
                 Predicate::Terms(values) => {
                     self.compile_ids(values.iter().map(|value| value.text.clone()).collect())
                 }

@@ -196,6 +196,8 @@ pub struct MatchOptions {
     pub is_prefix: bool,
     /// As in `match_bool_prefix`: `is_prefix` applies to the last token only if no character follows it.
     pub requires_prefix_at_end: bool,
+    /// The range that a `value` such as `>404` means for numbers and dates. Text is still searched for its words.
+    pub comparison: Option<Box<Predicate>>,
     /// `zero_terms_query: all`.
     pub matches_all_without_tokens: bool,
 }
@@ -209,6 +211,7 @@ impl MatchOptions {
             fuzziness: None,
             is_prefix: false,
             requires_prefix_at_end: false,
+            comparison: None,
             matches_all_without_tokens: false,
         }
     }

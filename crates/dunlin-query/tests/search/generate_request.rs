@@ -135,6 +135,7 @@ impl RequestGenerator<'_> {
                 fuzziness: self.generate_option(if is_plain { 0 } else { 15 }, Self::generate_fuzziness),
                 is_prefix: !is_plain && self.random.u8(..6) == 0,
                 requires_prefix_at_end: false,
+                comparison: None,
                 matches_all_without_tokens: false,
             }),
             2 => Predicate::Phrase {

@@ -362,6 +362,10 @@ impl Oracle<'_> {
     pub fn score_field(&self, document: &Document, field: &str, predicate: &Predicate) -> Option<f32> {
         match (get_field_type(field), predicate) {
             (_, Predicate::Exists) => (!list_values(document, field).is_empty()).then_some(1.0),
+            (field_type, Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, .. })) => {
+                matches!(field_type, None | Some(FieldType::Text))
+                    .then(|| self.score_text(document, field, predicate))?
+            }
             (None, _) => self.score_undeclared(document, field, predicate),
             (Some(FieldType::Text), _) => self.score_text(document, field, predicate),
             (Some(FieldType::Keyword), _) => {
@@ -389,12 +393,13 @@ impl Oracle<'_> {
             &query.predicate
             && let tokens @ [_, _, ..] = &split_tokens(&options.value.text)[..]
         {
-            let create_predicate =
-                |token| Predicate::Match(MatchOptions::new(Literal::from_text(token), Operator::And));
+            let create_predicate = |token| {
+                Predicate::Match(MatchOptions::new(Literal::from_text(token), Operator::AndAcrossFields))
+            };
             let token_score: Option<f32> = tokens
                 .iter()
                 .map(|token| {
-                    self.score_fields(
+                    self.score_selected_fields(
                         document,
                         &FieldQuery { predicate: create_predicate(token), ..query.clone() },
                     )
@@ -404,6 +409,16 @@ impl Oracle<'_> {
             let whole_text_score = self.score_fields(document, &FieldQuery { predicate, ..query.clone() });
             return token_score.into_iter().chain(whole_text_score).reduce(f32::max);
         }
+        let mut query = query.clone();
+        if let Predicate::Match(MatchOptions { operator: operator @ Operator::AndAcrossFields, .. }) =
+            &mut query.predicate
+        {
+            *operator = Operator::And;
+        }
+        self.score_selected_fields(document, &query)
+    }
+
+    fn score_selected_fields(&self, document: &Document, query: &FieldQuery) -> Option<f32> {
         let mut scores = Vec::new();
         for FieldPattern { pattern, boost } in &query.fields {
             let mut add_field = |name: &str, weight: f32| {

@@ -129,3 +129,41 @@ async fn drops_tokenless_clauses_only_on_fields_with_strings() {
         assert_eq!(response["count"], expected_count, "{parameter}");
     }
 }
+
+#[tokio::test]
+async fn matches_tokens_only_in_text() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    for (index, properties) in
+        [("dynamic", json!({})), ("declared", json!({"status": {"type": "long"}, "user": {"type": "text"}}))]
+    {
+        create_index(&client, index, json!({"mappings": {"properties": properties}})).await;
+        let sources = [
+            json!({"ordinal": 4, "code": [-5, "error 5"], "status": 500}),
+            json!({"ordinal": 5, "code": ["-5", "error 5"], "user": "robot 404"}),
+            json!({"ordinal": 6, "code": ["-5", "error 6"], "status": "404"}),
+            json!({"ordinal": 7, "code": 5}),
+        ];
+        let body = sources.map(|source| format!("{}\n{source}\n", json!({"index": {}}))).concat();
+        client.fetch_json(&format!("POST /{index}/_bulk?refresh=wait_for"), body).await;
+        for (text, fields, expected_ordinals) in [
+            ("5", &["code"][..], &[4, 5, 7][..]),
+            (">404", &["status"], &[4]),
+            ("<404", &["status"], &[2, 3]),
+            (">200 AND <500", &["status"], &[0, 1, 6]),
+            (">404", &["status", "user"], &[4, 5]),
+            (">ann", &["user"], &[1]),
+        ] {
+            let query = json!({"query_string": {"query": text, "fields": fields}});
+            assert_matches(&client, index, query, expected_ordinals).await;
+        }
+        for (text, field, expected_ordinals) in [
+            ("ann cart", "path", &[1][..]),
+            ("ann 404", "status", &[]),
+            ("ann true", "cached.keyword", &[]),
+            ("200", "status", &[2, 3]),
+        ] {
+            let query = json!({"multi_match": {"query": text, "type": "cross_fields", "operator": "and", "fields": ["user", field]}});
+            assert_matches(&client, index, query, expected_ordinals).await;
+        }
+    }
+}
