@@ -130,6 +130,9 @@ pub enum AliasAction {
     Remove { indexes: String, alias: String, must_exist: bool },
 }
 
+/// Starts an exclusion that matches index names but no aliases. No name contains `#`.
+pub const INDEX_EXCLUSION_PREFIX: &str = "-#";
+
 /// The defaults are those of a search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResolveOptions {

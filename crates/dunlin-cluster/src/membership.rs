@@ -64,6 +64,7 @@ struct LocalState {
     /// The last period that heartbeats answered with `is_assignment_current` have covered without a gap.
     assignment_period: Range<MonotonicTime>,
     expected_shards: Vec<ShardId>,
+    active_shard_count: usize,
     is_static: bool,
 }
 
@@ -121,6 +122,7 @@ impl Membership {
                 contact_time: None,
                 assignment_period: Range::default(),
                 expected_shards: Vec::new(),
+                active_shard_count: 0,
                 is_static,
             }),
             heartbeat_outdated: Notify::new(),
@@ -188,6 +190,17 @@ impl Membership {
     pub fn is_assignment_known_since(&self, start_time: MonotonicTime) -> bool {
         let period = self.link.local.lock().assignment_period.clone();
         period.start <= start_time && self.link.environment.get_monotonic_time() < period.end
+    }
+
+    /// The number of shards that are loaded and served by an indexer that reaches the store, as last reported by
+    /// a leader. It may be of any age unless [`Self::has_leader_contact`] holds.
+    pub fn get_active_shard_count(&self) -> usize {
+        self.link.local.lock().active_shard_count
+    }
+
+    /// [`LoadReport::is_store_unreachable`] of this node's last report.
+    pub fn is_store_unreachable(&self) -> bool {
+        self.link.local.lock().load.is_store_unreachable
     }
 
     pub fn set_status(&self, status: MemberStatus) {
@@ -339,13 +352,22 @@ impl Link {
             }
         };
         let send_time = self.environment.get_monotonic_time();
-        let HeartbeatResponse::Updates { updates, expected_shards, is_record_fresh, is_assignment_current } =
-            self.client.call(&leader.address, &request, HEARTBEAT_TIMEOUT).await?
+        let HeartbeatResponse::Updates {
+            updates,
+            expected_shards,
+            is_record_fresh,
+            is_assignment_current,
+            active_shard_count,
+        } = self.client.call(&leader.address, &request, HEARTBEAT_TIMEOUT).await?
         else {
             return Ok(true);
         };
         self.apply_updates(updates.iter().map(|bytes| decode_message(bytes)).collect::<Result<_>>()?);
-        self.local.lock().contact_time = is_record_fresh.then_some(send_time);
+        {
+            let mut local = self.local.lock();
+            local.contact_time = is_record_fresh.then_some(send_time);
+            local.active_shard_count = active_shard_count.unwrap_or(local.active_shard_count);
+        }
         if is_assignment_current {
             self.extend_assignment_period(send_time);
         }

@@ -174,6 +174,8 @@ pub(crate) enum HeartbeatResponse {
         is_record_fresh: bool,
         /// True if the record is fresh or, as in a store outage, if every indexer still follows this leader.
         is_assignment_current: bool,
+        /// See [`crate::Membership::get_active_shard_count`]. `None` while a new leader collects load reports.
+        active_shard_count: Option<usize>,
     },
     /// A new leader asks for the member's state, which is newer than its own.
     SendSnapshot,

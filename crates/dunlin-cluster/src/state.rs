@@ -174,6 +174,8 @@ impl ClusterState {
 pub struct LoadReport {
     /// Indexers: the shards that are being served.
     pub shards: Vec<ShardLoad>,
+    /// Indexers: those of `shards` whose committed history is not loaded, so that they cannot be searched.
+    pub loading_shards: Vec<ShardId>,
     /// Indexers: no store request has succeeded for about 2 s, although some were sent.
     pub is_store_unreachable: bool,
     /// Work waiting for a core, as a multiple of the tolerable amount. At 1.0 and above the node is overloaded.

@@ -195,10 +195,11 @@ impl Supervisor {
             self.refused_fraction = refused_count as f32
                 / (refused_count + self.period_start.1 - start_admitted_count).max(1) as f32;
         }
-        let mut shards = Vec::new();
+        let (mut shards, mut loading_shards) = (Vec::new(), Vec::new());
         for shard in node.list_shards().iter().filter(|shard| shard.is_serving()) {
             let bytes_per_second = shard.state.lock().write_rate.get_bytes_per_second(now) as u64;
             shards.push(ShardLoad { shard: shard.id, bytes_per_second });
+            loading_shards.extend((!shard.has_history()).then_some(shard.id));
         }
         metrics.served_shards.set(shards.len() as i64);
         metrics.uncommitted_bytes.set(node.uncommitted_bytes.get_bytes() as i64);
@@ -207,6 +208,7 @@ impl Supervisor {
         metrics.id_hash_bytes.set(node.id_hash_bytes.get_bytes() as i64);
         node.membership.report_load(LoadReport {
             shards,
+            loading_shards,
             is_store_unreachable: now - self.log.get_last_confirmation_time().max(self.start_time)
                 > STORE_OUTAGE_THRESHOLD,
             queue_pressure: node.uncommitted_bytes.get_bytes() as f32

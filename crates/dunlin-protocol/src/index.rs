@@ -81,6 +81,8 @@ pub struct ShardStatus {
     pub uncommitted_bytes: u64,
     /// Merges that are running or due.
     pub pending_merge_count: u64,
+    /// The owner's store requests are failing, so the shard can neither log writes nor confirm views.
+    pub is_store_unreachable: bool,
     pub total: IndexStatistics,
     pub indexes: Vec<(IndexUuid, IndexStatistics)>,
 }

@@ -23,6 +23,13 @@ pub struct ShardReport {
     pub status: Option<ShardStatus>,
 }
 
+impl ShardReport {
+    /// Whether the assigned owner serves the shard and reaches the store.
+    pub fn is_active(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| !status.is_store_unreachable)
+    }
+}
+
 impl Router {
     /// Returns once every later search includes every write to `shards` that was acknowledged before the call.
     /// Take the shards from `CatalogClient::describe_indexes`, since a cached placement may lack one.

@@ -8,10 +8,11 @@ const NODES_QUERY: &str = "v&h=node,role,state,cpu,shards,cell,searches,cache.me
 
 pub async fn print_status(arguments: &ClusterArguments) -> Result<()> {
     let client = ClusterClient::new(arguments)?;
-    let (nodes, shards) = tokio::try_join!(
+    let (health, nodes, shards) = tokio::try_join!(
+        client.fetch_text(&["_cat", "health"], "h=status"),
         client.fetch_text(&["_cat", "nodes"], NODES_QUERY),
         client.fetch_text(&["_cat", "owners"], "v")
     )?;
-    print!("{nodes}\n{shards}");
+    print!("{nodes}\n{shards}\nhealth: {health}");
     Ok(())
 }

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use super::indexes::{authorize_creation, describe_deletable_indexes, list_uuids};
 use super::settings::format_retention;
 use super::templates::take_lifecycle;
+use crate::status::cluster::Health;
 use crate::transport::{Reply, Request};
 
 /// Fails if the path names a plain index.
@@ -41,6 +42,7 @@ pub(crate) async fn serve_deletion(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
+    let status = Health::new(&request.api.membership).get_status().to_uppercase();
     let describe_stream = |stream: &IndexDescription| {
         let metadata = &stream.metadata;
         let retention = metadata.retention_seconds.map(|seconds| format_retention(Some(seconds)));
@@ -49,7 +51,7 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
             "timestamp_field": {"name": "@timestamp"},
             "indices": [{"index_name": metadata.name, "index_uuid": metadata.uuid.to_string()}],
             "generation": 1,
-            "status": "GREEN",
+            "status": status,
             "template": stream.template_name,
             "ilm_policy": stream.settings.lifecycle_policy,
             "lifecycle": {"enabled": true, "data_retention": retention},

@@ -1,14 +1,16 @@
 //! Narrows an index expression to the names that the caller may use.
 //!
 //! A wildcard is replaced with its intersection with the key's patterns. The catalog therefore never expands
-//! it over other tenants' indexes: the cost and the errors depend only on the caller's own.
+//! it over other tenants' indexes: the cost and the errors depend only on the caller's own. Exclusions are
+//! narrowed too, since excluding an alias removes its indexes and would reveal that the alias exists.
 
 use std::collections::BTreeSet;
 
-use dunlin_catalog::{IndexDescription, ResolveOptions};
+use dunlin_catalog::{INDEX_EXCLUSION_PREFIX, IndexDescription, ResolveOptions};
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, format_error, matches_wildcard};
 
+use super::Privileges;
 use crate::index_names::{evaluate_expression, evaluate_name};
 use crate::transport::Request;
 use crate::transport::request::read_resolve_options;
@@ -57,8 +59,13 @@ impl Request<'_> {
         let (mut has_wildcard, mut remaining_steps) = (false, MAX_INTERSECTION_STEPS);
         for term in expression.split(',') {
             let term = if expression.is_empty() || term == "_all" { "*" } else { term };
-            if term.starts_with('-') && has_wildcard {
-                terms.push(term.to_owned());
+            if let Some(exclusion) = term.strip_prefix('-').filter(|_| has_wildcard) {
+                let patterns = self.narrow_exclusion(exclusion, &mut remaining_steps)?;
+                if !patterns.contains(exclusion) {
+                    // An index that was selected through an alias is visible by its own name too.
+                    terms.push(format!("{INDEX_EXCLUSION_PREFIX}{exclusion}"));
+                }
+                terms.extend(patterns.iter().map(|pattern| format!("-{pattern}")));
             } else if !term.contains('*') {
                 match self.principal.check_privileges(term, self.privileges) {
                     Ok(()) if term.starts_with('-') => {
@@ -100,6 +107,21 @@ impl Request<'_> {
             return Err(format_error!(IndexNotFound, "no such index [{expression}]"));
         }
         Ok((narrowed, ResolveOptions { allow_no_indices: true, ..options }))
+    }
+
+    /// Patterns for the names that match `exclusion` and are visible to the caller. Any privilege suffices,
+    /// so that a deletion honours the exclusion of an alias that the caller can list but not change.
+    fn narrow_exclusion(&self, exclusion: &str, remaining_steps: &mut usize) -> Result<BTreeSet<String>> {
+        let visible_patterns: BTreeSet<_> = self.principal.list_patterns(Privileges::ANY).collect();
+        // A pattern that matches the text of `exclusion`, asterisks included, matches every name that it does.
+        if visible_patterns.iter().any(|pattern| matches_wildcard(pattern, exclusion)) {
+            return Ok([exclusion.to_owned()].into());
+        }
+        let mut patterns = BTreeSet::new();
+        for pattern in visible_patterns.into_iter().filter(|_| exclusion.contains('*')) {
+            intersect_patterns(exclusion, pattern, &mut String::new(), &mut patterns, remaining_steps)?;
+        }
+        Ok(patterns)
     }
 
     /// Each description holds only the aliases that the caller may know of.
@@ -166,8 +188,6 @@ fn intersect_patterns(
 
 #[cfg(test)]
 mod tests {
-    use dunlin_core::matches_wildcard;
-
     use super::*;
 
     fn list_strings(alphabet: &str, max_length: usize) -> Vec<String> {

@@ -207,9 +207,9 @@ pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_health(request: &Request<'_>) -> Result<Reply> {
-    let (health, [epoch, time]) = (Health::new(&request.api.membership.get_state()), format_current_time());
+    let (health, [epoch, time]) = (Health::new(&request.api.membership), format_current_time());
     let [node_count, indexer_count, shard_count, unassigned_count] =
-        [health.node_count, health.indexer_count, health.assigned_shard_count, health.unassigned_shard_count]
+        [health.node_count, health.indexer_count, health.active_shard_count, health.inactive_shard_count]
             .map(format_cell);
     let row = [
         epoch,
@@ -242,6 +242,7 @@ fn format_state(report: &ShardReport) -> Cell {
     format_cell(match (&report.owner, &report.status) {
         (None, _) => "UNASSIGNED",
         (Some(_), None) => "INITIALIZING",
-        (Some(_), Some(_)) => "STARTED",
+        _ if report.is_active() => "STARTED",
+        _ => "STORE_UNREACHABLE",
     })
 }

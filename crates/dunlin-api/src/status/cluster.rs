@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_cluster::{ClusterState, Role, TierScaling};
+use dunlin_cluster::{Membership, Role, TierScaling};
 use dunlin_core::{Result, ShardId, format_error};
 use http::StatusCode;
 use serde_json::json;
@@ -33,34 +33,42 @@ pub(crate) async fn serve_autoscaling(request: &Request<'_>) -> Result<Reply> {
 }
 
 const DEFAULT_HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Derived from membership alone, so it costs no request.
-pub(super) struct Health {
+pub(crate) struct Health {
     pub node_count: usize,
     pub indexer_count: usize,
-    pub assigned_shard_count: usize,
-    pub unassigned_shard_count: usize,
+    pub active_shard_count: usize,
+    pub inactive_shard_count: usize,
     has_searcher: bool,
+    has_leader_contact: bool,
 }
 
 impl Health {
-    pub fn new(state: &ClusterState) -> Self {
+    pub fn new(membership: &Membership) -> Self {
+        let state = membership.get_state();
         let shards = (0..state.get_shard_count() as u16).map(ShardId);
         let assigned_shard_count = shards.filter(|&shard| state.get_shard_owner(shard).is_some()).count();
+        let active_shard_count = assigned_shard_count.min(membership.get_active_shard_count());
         Self {
             node_count: state.members.len(),
             indexer_count: state.list_members(Role::Indexer).count(),
-            assigned_shard_count,
-            unassigned_shard_count: state.get_shard_count() - assigned_shard_count,
+            active_shard_count,
+            inactive_shard_count: state.get_shard_count() - active_shard_count,
             has_searcher: state.list_members(Role::Searcher).any(|member| member.is_ready()),
+            has_leader_contact: membership.has_leader_contact(),
         }
     }
 
-    /// There are no replicas to lack, so it is never yellow.
+    /// Yellow means that the last known status was green, but no leader that can write to the store confirms it.
     pub fn get_status(&self) -> &'static str {
-        let is_serving =
-            self.has_searcher && self.assigned_shard_count > 0 && self.unassigned_shard_count == 0;
-        if is_serving { "green" } else { "red" }
+        let is_serving = self.has_searcher && self.active_shard_count > 0 && self.inactive_shard_count == 0;
+        match (is_serving, self.has_leader_contact) {
+            (true, true) => "green",
+            (true, false) => "yellow",
+            (false, _) => "red",
+        }
     }
 }
 
@@ -84,33 +92,40 @@ fn parse_node_condition(text: &str) -> Result<std::ops::RangeInclusive<usize>> {
 /// Indexes share shards, so the health of any index is the cluster's.
 pub(crate) async fn serve_health(request: &Request<'_>) -> Result<Reply> {
     let node_counts = parse_node_condition(request.find_parameter("wait_for_nodes").unwrap_or(">=0"))?;
-    let needs_service = request.find_parameter("wait_for_status").is_some_and(|status| status != "red");
+    let accepted_statuses: &[&str] = match request.find_parameter("wait_for_status") {
+        None | Some("red") => &["green", "yellow", "red"],
+        Some("yellow") => &["green", "yellow"],
+        Some(_) => &["green"],
+    };
     let membership = &request.api.membership;
-    let wait = membership.wait_until(|state| {
-        node_counts.contains(&state.members.len())
-            && (!needs_service || Health::new(state).get_status() == "green")
-    });
+    let mut health = Health::new(membership);
+    let wait = async {
+        while !(node_counts.contains(&health.node_count) && accepted_statuses.contains(&health.get_status()))
+        {
+            request.api.environment.sleep(HEALTH_POLL_INTERVAL).await;
+            health = Health::new(membership);
+        }
+    };
     let timeout =
         request.read_duration("timeout")?.unwrap_or(DEFAULT_HEALTH_TIMEOUT).min(DEFAULT_HEALTH_TIMEOUT * 10);
     let has_timed_out = request.api.environment.run_with_timeout(timeout, wait).await.is_none();
-    let health = Health::new(&membership.get_state());
-    let shard_count = (health.assigned_shard_count + health.unassigned_shard_count).max(1);
+    let shard_count = (health.active_shard_count + health.inactive_shard_count).max(1);
     let response = json!({
         "cluster_name": "dunlin",
         "status": health.get_status(),
         "timed_out": has_timed_out,
         "number_of_nodes": health.node_count,
         "number_of_data_nodes": health.indexer_count,
-        "active_primary_shards": health.assigned_shard_count,
-        "active_shards": health.assigned_shard_count,
+        "active_primary_shards": health.active_shard_count,
+        "active_shards": health.active_shard_count,
         "relocating_shards": 0,
         "initializing_shards": 0,
-        "unassigned_shards": health.unassigned_shard_count,
+        "unassigned_shards": health.inactive_shard_count,
         "delayed_unassigned_shards": 0,
         "number_of_pending_tasks": 0,
         "number_of_in_flight_fetch": 0,
         "task_max_waiting_in_queue_millis": 0,
-        "active_shards_percent_as_number": 100.0 * health.assigned_shard_count as f64 / shard_count as f64,
+        "active_shards_percent_as_number": 100.0 * health.active_shard_count as f64 / shard_count as f64,
     });
     Ok(Reply::from_json(response).with_status(if has_timed_out {
         StatusCode::REQUEST_TIMEOUT

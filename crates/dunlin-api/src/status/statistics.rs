@@ -28,7 +28,8 @@ impl IndexReport {
     }
 
     pub fn get_health(&self) -> &'static str {
-        if self.compute_total().is_some() { "green" } else { "red" }
+        let is_active = self.shards.iter().all(|(report, _)| report.is_active());
+        if is_active && self.compute_total().is_some() { "green" } else { "red" }
     }
 }
 

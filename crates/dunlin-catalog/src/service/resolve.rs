@@ -12,10 +12,10 @@ use dunlin_core::{Error, Result, format_error, matches_wildcard};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::state::CatalogState;
-use crate::ResolveOptions;
 use crate::limits::MAX_WILDCARD_COUNT;
 use crate::messages::*;
 use crate::records::IndexRecord;
+use crate::{INDEX_EXCLUSION_PREFIX, ResolveOptions};
 
 /// An index, and the filters of which a row must match one. Without filters, every row matches.
 pub(super) type IndexMatch<'a> = (&'a Arc<IndexRecord>, Vec<Bytes>);
@@ -87,8 +87,11 @@ impl CatalogState {
                 ));
             }
             if let Some(pattern) = exclusion {
-                for (record, _) in
-                    self.expand_pattern(pattern, ResolveOptions { expand_hidden: true, ..options })
+                let (pattern, allow_aliases) = term
+                    .strip_prefix(INDEX_EXCLUSION_PREFIX)
+                    .map_or((pattern, options.allow_aliases), |pattern| (pattern, false));
+                for (record, _) in self
+                    .expand_pattern(pattern, ResolveOptions { expand_hidden: true, allow_aliases, ..options })
                 {
                     selected.remove(record.identity.name.as_str());
                 }

@@ -5,7 +5,7 @@
 //! leave their owner only while the leader's own record is fresh, since it may otherwise be deposed, and
 //! during a store outage no successor could take them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,6 +48,8 @@ const REJOIN_PROBATION: Duration = Duration::from_secs(15);
 /// Each publication costs a response and a heartbeat per member, so a larger cluster batches for longer.
 const PUBLISH_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
 const MAX_PUBLISH_INTERVAL: Duration = Duration::from_millis(400);
+/// The shards of an older load report do not count as active.
+const LOAD_REPORT_LIFETIME: Duration = Duration::from_secs(3);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_LOAD_CHANGE_PERCENT: u8 = 15;
 /// Bounds the size of a delta when the load of thousands of members changes at once.
@@ -127,6 +129,9 @@ pub(super) struct Leader {
     searcher_scaler: TierScaler,
     indexer_scaler: TierScaler,
     persisted_shard_count: u16,
+    /// `None` until every shard is active or `RECONNECTION_GRACE` has passed since `election_time`.
+    active_shard_count: Option<usize>,
+    election_time: MonotonicTime,
     /// Until then, the leader only collects heartbeats and states.
     recovery_deadline: Option<MonotonicTime>,
     /// The newest state that was asked for, and when.
@@ -170,6 +175,8 @@ impl Leader {
             searcher_scaler: TierScaler::new(config.scale_in_delay),
             indexer_scaler: TierScaler::new(5 * config.scale_in_delay),
             persisted_shard_count: record.shard_count,
+            active_shard_count: None,
+            election_time: now,
             recovery_deadline: Some(if term == 1 { now } else { now + RECOVERY_TIMEOUT }),
             snapshot_request: Default::default(),
             announcement_targets: Vec::new(),
@@ -260,6 +267,7 @@ impl Leader {
             expected_shards: self.placer.list_expected_shards(id),
             is_record_fresh: can_update && self.is_record_fresh(),
             is_assignment_current: can_update && self.is_assignment_current,
+            active_shard_count: self.active_shard_count,
         })
     }
 
@@ -321,6 +329,7 @@ impl Leader {
             if is_record_fresh {
                 self.place_shards(now, is_sample_due, outcome.needs_shards);
             }
+            self.count_active_shards(now);
             outcome.is_published = self.publish_changes(now);
             // A successor must not stop expecting a shard before it learns of the assignment.
             if self.state.shard_owners == self.history.get_state().shard_owners {
@@ -334,6 +343,23 @@ impl Leader {
         outcome.is_isolated = now - self.contact_time > ISOLATION_TIMEOUT
             && self.state.list_members(Role::Coordinator).any(is_standby);
         outcome
+    }
+
+    fn count_active_shards(&mut self, now: MonotonicTime) {
+        let mut shards = BTreeSet::new();
+        for Tracker { load, heartbeat_time, .. } in self.trackers.values() {
+            // A silent indexer stays a member during a store outage.
+            if !load.is_store_unreachable && now - *heartbeat_time < LOAD_REPORT_LIFETIME {
+                let served_shards = load.shards.iter().map(|load| load.shard);
+                shards.extend(served_shards.filter(|shard| !load.loading_shards.contains(shard)));
+            }
+        }
+        if shards.len() >= self.state.get_shard_count()
+            || now - self.election_time >= RECONNECTION_GRACE
+            || self.active_shard_count.is_some()
+        {
+            self.active_shard_count = Some(shards.len());
+        }
     }
 
     fn discount_own_silence(&mut self, now: MonotonicTime) {

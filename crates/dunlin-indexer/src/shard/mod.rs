@@ -313,6 +313,7 @@ impl Shard {
             uncommitted_bytes: state.uncommitted_bytes as u64,
             pending_merge_count: state.merge_candidates.indexes.len() as u64
                 + self.running_merge_count.load(Ordering::Relaxed),
+            is_store_unreachable: self.node.membership.is_store_unreachable(),
             ..ShardStatus::default()
         };
         state.indexes.values().for_each(|index| index.add_statistics(&mut status.total));

@@ -176,7 +176,7 @@ async fn reports_statistics_and_tables(client: Client) {
         client.send_request("GET /_cat/indices/sized-*?v&h=index,docs.count&s=docs.count:desc", "").await;
     assert_eq!(table.text, "index   docs.count\nsized-b 10\nsized-a 9\n");
     assert_eq!(client.fetch_json("GET /_cat/count/sized-*?format=json", "").await[0]["count"], "19");
-    assert_eq!(client.fetch_json("GET /_cluster/health?wait_for_status=yellow", "").await["status"], "green");
+    assert_eq!(client.fetch_json("GET /_cluster/health?wait_for_status=green", "").await["status"], "green");
     client
         .assert_error(
             "GET /_cluster/health?wait_for_nodes=%3E99&timeout=10ms",

@@ -364,3 +364,46 @@ async fn limits_rates(administrator: Client) {
         tenant.with_header("accept", "*/*").with_header("content-type", "application/json; charset=utf-8");
     assert!(rsyslog.try_send_bytes("POST /rates/events", b"{}".into()).await.is_err());
 }
+
+#[tokio::test]
+async fn exclusions_match_only_visible_names() {
+    let (_cluster, administrator) = start_secured_cluster().await;
+    for index in ["acme-1", "acme-2"] {
+        administrator.write_numbers(index, 0..1).await;
+    }
+    for alias in ["rival-alias", "acme-alias", "readable"] {
+        administrator.fetch_json(&format!("PUT /acme-1/_alias/{alias}"), "").await;
+    }
+    let role = json!({"indices": [
+        {"names": ["acme-*"], "privileges": ["admin"]},
+        {"names": ["readable"], "privileges": ["read"]},
+    ]});
+    let tenant = create_key(&administrator, role, json!({})).await.0;
+    for path in [
+        "/{}/_count",
+        "/{}/_alias",
+        "/{}/_mapping",
+        "/{}/_field_caps?fields=*",
+        "/_resolve/index/{}",
+        "/_cat/indices/{}?h=index",
+    ] {
+        let fetch_response = async |expression: &str| {
+            let response = tenant.send_request(&format!("GET {}", path.replace("{}", expression)), "").await;
+            (response.status, response.text)
+        };
+        let expected = (200, fetch_response("acme-*,-missing*").await.1);
+        for exclusion in ["ri*", "rival-alias", "*val-alias", "*v*"] {
+            assert_eq!(fetch_response(&format!("acme-*,-{exclusion}")).await, expected, "{path} {exclusion}");
+        }
+    }
+    for exclusion in ["acme-1", "*1", "*alias", "readable", "r*"] {
+        assert_eq!(tenant.count_documents(&format!("acme-*,-{exclusion}")).await, 1, "{exclusion}");
+    }
+    let alias_tenant = create_tenant(&administrator, "readable", "read").await;
+    for (expression, expected) in [("*,-acme-1", 0), ("*,-acme*", 0), ("*,-acme-a*", 1)] {
+        assert_eq!(alias_tenant.count_documents(expression).await, expected, "{expression}");
+    }
+    assert_eq!(administrator.count_documents("acme-*,-rival*").await, 1);
+    let query = json!({"query": {"match_all": {}}});
+    assert_eq!(tenant.fetch_json("POST /acme-*,-readable/_delete_by_query", query).await["deleted"], 1);
+}

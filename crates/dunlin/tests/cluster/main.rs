@@ -4,5 +4,6 @@
 mod commands;
 mod failover;
 mod harness;
+mod health;
 mod operation;
 mod partial_results;
