@@ -90,6 +90,15 @@ RULES = [
         "Vec::new()",
         ("PartialLabel",),
     ),
+    Rule(
+        "no-cached-view",
+        "searcher",
+        "segments: @@SegmentList::default()@@",
+        "self.views.peek(&create_key(&index)).filter(|base| base.sequence >= session_sequence)"
+        ".map(|base| base.segments).unwrap_or_default()",
+        ("Freshness",),
+    ),
+    Rule("successor-check", "indexer", "self.may_have_successor()", "!self.is_serving()", ("Freshness",)),
 ]
 
 
