@@ -84,3 +84,7 @@ Measured in simulated time with the limits at 1/50,000: 52,000 ids, which stand 
 and the hashes were within the budget after every bulk. The random fault test also runs with a 2 s window and memory for 180 ids.
 
 What still grows with the history: each bulk iterates over the index's segment list in memory, and a bulk whose timestamps overlap old segments needs their hashes.
+
+At the default limits, `dunlin ingest` stored 90 million short lines without timestamps in a plain index in 392 s, with no refusal (one run, one indexer, a development build,
+a busy machine). All of them arrived within one window, so past 48 million the bulks scanned, and the rate fell from about 300,000 lines/s to 133,000 in the slowest sample.
+The default memory holds a window of up to about 48,000 ids/s (arithmetic).
