@@ -15,6 +15,7 @@ use http_body_util::Full;
 use hyper::body::{Body, Incoming};
 
 use super::body::discard_body;
+use super::compression::{ContentEncoding, MIN_COMPRESSED_BYTES};
 use super::filter_path::PathFilter;
 use super::request::{Request, check_parameters};
 use super::response::Reply;
@@ -172,11 +173,16 @@ impl Api {
         };
         reply.session = request.session.encode_token()?;
         let path_filter = request.path_filter.filter(|_| !reply.is_error);
-        if path_filter.is_none() && !is_pretty {
+        let encoding = ContentEncoding::select_accepted(&head.headers)
+            .filter(|_| reply.body.len() >= MIN_COMPRESSED_BYTES);
+        if path_filter.is_none() && !is_pretty && encoding.is_none() {
             return Ok(reply);
         }
-        // Both cost several times as much per byte as parsing a bulk.
-        self.run_sized_job(reply.body.len() * 4, move || Ok(reply.format_body(path_filter, is_pretty))).await
+        // Each costs several times as much per byte as parsing a bulk.
+        self.run_sized_job(reply.body.len() * 4, move || {
+            reply.format_body(path_filter, is_pretty).encode_body(encoding)
+        })
+        .await
     }
 }
 

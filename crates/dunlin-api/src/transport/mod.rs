@@ -1,6 +1,7 @@
 //! HTTP itself: connections, bodies, routing and responses.
 
 pub mod body;
+mod compression;
 pub mod dispatch;
 pub mod filter_path;
 pub mod request;

@@ -1,7 +1,7 @@
 //! Replies, errors in Elasticsearch's shape, and the headers of every response.
 
 use bytes::Bytes;
-use dunlin_core::{Error, ErrorKind, format_error};
+use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_dsl::get_error_type;
 use dunlin_dsl::json::JsonWriter;
 use http::StatusCode;
@@ -10,6 +10,7 @@ use http::request::Parts;
 use http_body_util::Full;
 use serde_json::json;
 
+use super::compression::ContentEncoding;
 use super::filter_path::PathFilter;
 use super::session::{SESSION_COOKIE_PREFIX, SESSION_HEADER};
 use crate::web_page::{CONTENT_SECURITY_POLICY, HTML};
@@ -24,6 +25,7 @@ pub(crate) struct Reply {
     /// `filter_path` does not apply to an error.
     pub is_error: bool,
     allowed_methods: Option<String>,
+    encoding: Option<ContentEncoding>,
 }
 
 impl Reply {
@@ -35,6 +37,7 @@ impl Reply {
             session: None,
             is_error: false,
             allowed_methods: None,
+            encoding: None,
         }
     }
 
@@ -99,6 +102,13 @@ impl Reply {
         self
     }
 
+    pub(super) fn encode_body(mut self, encoding: Option<ContentEncoding>) -> Result<Self> {
+        if let Some(encoding) = encoding {
+            self.body = encoding.compress_body(&self.body)?;
+        }
+        Ok(Self { encoding, ..self })
+    }
+
     /// With `is_draining`, the client is told to reconnect, so that it reaches another node.
     pub(super) fn into_response(self, is_draining: bool) -> http::Response<Full<Bytes>> {
         let mut response = http::Response::new(Full::from(self.body));
@@ -113,6 +123,10 @@ impl Reply {
         if self.content_type == HTML {
             headers
                 .insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(CONTENT_SECURITY_POLICY));
+        }
+        if let Some(encoding) = self.encoding {
+            headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(encoding.get_name()));
+            headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
         }
         if is_draining {
             headers.insert(header::CONNECTION, HeaderValue::from_static("close"));

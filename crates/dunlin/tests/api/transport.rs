@@ -21,7 +21,26 @@ async fn guards_a_cluster_without_a_secret() {
         keeps_a_foreign_token_out_of_the_connection,
         refuses_a_decompression_bomb,
         accepts_a_url_as_typed_for_curl,
+        compresses_a_response_on_request,
     );
+}
+
+async fn compresses_a_response_on_request(client: Client) {
+    client.write_numbers("compressed", 0..200).await;
+    let path = "/compressed/_search?size=200&sort=number&filter_path=hits";
+    let expected = client.send_request(&format!("GET {path}"), "").await.text;
+    let http = reqwest::Client::builder().no_proxy().no_gzip().no_zstd().build().unwrap();
+    for encoding in ["gzip", "zstd"] {
+        let request = http.get(format!("{}{path}", client.url)).header("accept-encoding", encoding);
+        let response = request.send().await.unwrap();
+        assert_eq!(response.headers()["content-encoding"], encoding);
+        let body = &response.bytes().await.unwrap()[..];
+        let text = match encoding {
+            "gzip" => std::io::read_to_string(flate2::read::GzDecoder::new(body)),
+            _ => std::io::read_to_string(zstd::Decoder::new(body).unwrap()),
+        };
+        assert_eq!(text.unwrap(), expected);
+    }
 }
 
 async fn accepts_a_url_as_typed_for_curl(client: Client) {
