@@ -15,7 +15,7 @@ use dunlin_indexer::IndexerConfig;
 use dunlin_node::{Node, NodeConfig, NodeResources};
 use dunlin_searcher::{FillPolicy, SearcherConfig};
 use rustix::process::{Resource, getrlimit};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 use crate::plain_http::PlainHttpPolicy;
 use crate::signal::ShutdownSignal;
@@ -25,6 +25,8 @@ const DEREGISTRATION_DELAY: Duration = Duration::from_millis(1_500);
 /// With `HTTP_DRAIN_TIMEOUT` and leaving the cluster, under the 30 s that a node has after SIGTERM.
 const WORK_DRAIN_TIMEOUT: Duration = Duration::from_secs(18);
 const HTTP_DRAIN_TIMEOUT: Duration = Duration::from_secs(9);
+/// The clients of a drained node reconnect together, and each one past the backlog waits 1 s for a retransmission.
+const LISTEN_BACKLOG: u32 = 8_192;
 
 #[derive(Args, Debug)]
 pub struct NodeArguments {
@@ -58,6 +60,9 @@ pub struct NodeArguments {
     /// An HTTP connection that sends no request, or reads nothing of a response, is closed after this long.
     #[arg(long, env = "DUNLIN_IDLE_TIMEOUT_SECONDS", default_value_t = ApiConfig::default().idle_timeout.as_secs() as u32)]
     idle_timeout_seconds: u32,
+    /// A client is told to reconnect after between half of this time and all of it, so that new nodes get work.
+    #[arg(long, env = "DUNLIN_MAX_CONNECTION_AGE_SECONDS", default_value_t = ApiConfig::default().max_connection_age.as_secs() as u32)]
+    max_connection_age_seconds: u32,
     /// The memory cache of segment bytes [default: 1024 on a searcher, 256 on an indexer]
     #[arg(long, env = "DUNLIN_MEMORY_CACHE_MB")]
     memory_cache_mb: Option<u32>,
@@ -134,9 +139,8 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     }
     let store_backend =
         arguments.plain_http.create_store_backend(&arguments.store, arguments.cluster_secret.as_deref())?;
-    let listener = TcpListener::bind(listen_address)
-        .await
-        .with_context(|| format!("cannot listen on {listen_address}"))?;
+    let listener =
+        bind_listener(listen_address).with_context(|| format!("cannot listen on {listen_address}"))?;
     let resources = NodeResources {
         store_backend: Arc::new(store_backend),
         transport: match &arguments.cluster_secret {
@@ -161,6 +165,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
             allowed_hosts: arguments.allowed_host,
             max_connection_count: u64::from(arguments.max_connections).min(get_file_limit() / 2) as usize,
             idle_timeout: Duration::from_secs(arguments.idle_timeout_seconds.into()),
+            max_connection_age: Duration::from_secs(arguments.max_connection_age_seconds.into()),
         },
     );
     tracing::info!(role = ?arguments.role, id = %node.get_membership().get_node_id(), %listen_address, "started");
@@ -200,6 +205,13 @@ pub async fn resolve_listen_address(listen: &str) -> Result<SocketAddr> {
     let mut addresses =
         tokio::net::lookup_host(listen).await.with_context(|| format!("invalid --listen {listen:?}"))?;
     addresses.next().with_context(|| format!("--listen {listen:?} resolves to no address"))
+}
+
+fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 fn create_node_config(arguments: &NodeArguments, listen_address: SocketAddr) -> Result<NodeConfig> {

@@ -45,6 +45,7 @@ impl Api {
         &self,
         request: http::Request<Incoming>,
         connection: Arc<ConnectionSession>,
+        connection_expiry_time: Instant,
         lacks_required_tls: bool,
     ) -> Result<http::Response<Full<Bytes>>> {
         let (head, mut body) = request.into_parts();
@@ -57,7 +58,9 @@ impl Api {
         if reply.status.is_client_error() || reply.status.is_server_error() {
             Box::pin(discard_body(&mut body, Instant::now())).await;
         }
-        let mut response = reply.into_response(!self.is_ready.load(Ordering::Relaxed));
+        let closes_connection =
+            !self.is_ready.load(Ordering::Relaxed) || Instant::now() >= connection_expiry_time;
+        let mut response = reply.into_response(closes_connection);
         // The web page has its own sign-in form, which a challenge would cover with the browser's.
         if response.status() == StatusCode::UNAUTHORIZED && head.headers.contains_key("x-requested-with") {
             response.headers_mut().remove(WWW_AUTHENTICATE);

@@ -109,8 +109,8 @@ impl Reply {
         Ok(Self { encoding, ..self })
     }
 
-    /// With `is_draining`, the client is told to reconnect, so that it reaches another node.
-    pub(super) fn into_response(self, is_draining: bool) -> http::Response<Full<Bytes>> {
+    /// With `closes_connection`, the client is told to reconnect, so that it reaches another node.
+    pub(super) fn into_response(self, closes_connection: bool) -> http::Response<Full<Bytes>> {
         let mut response = http::Response::new(Full::from(self.body));
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
@@ -128,7 +128,7 @@ impl Reply {
             headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(encoding.get_name()));
             headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
         }
-        if is_draining {
+        if closes_connection {
             headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         if self.status == StatusCode::UNAUTHORIZED {

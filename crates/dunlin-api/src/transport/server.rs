@@ -5,7 +5,7 @@
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dunlin_cluster::{ByteStream, Membership, Role};
 use dunlin_core::{CpuPriority, Environment, Result, format_error};
@@ -46,6 +46,8 @@ pub struct ApiConfig {
     /// A connection is closed if its next request's headers take this long, or if it reads nothing of a
     /// response for this long.
     pub idle_timeout: Duration,
+    /// After between half of this time and all of it, a connection's next response is its last.
+    pub max_connection_age: Duration,
 }
 
 impl Default for ApiConfig {
@@ -57,7 +59,8 @@ impl Default for ApiConfig {
             allows_plain_api: false,
             max_connection_count: 20_000,
             // Above the idle timeouts of common clients and load balancers, so that they close first.
-            idle_timeout: Duration::from_secs(300),
+            idle_timeout: Duration::from_secs(620),
+            max_connection_age: Duration::from_secs(20),
         }
     }
 }
@@ -170,10 +173,12 @@ async fn serve_connection(api: Arc<Api>, stream: TcpStream, mut stop_receiver: w
     };
     let lacks_required_tls = !is_encrypted && !api.config.allows_plain_api;
     let session = Arc::<ConnectionSession>::default();
+    // A load balancer that assigns connections gives a new node work only when clients reconnect.
+    let expiry_time = Instant::now() + api.environment.apply_jitter(api.config.max_connection_age);
     let service = service_fn(move |request| {
         let (api, session) = (api.clone(), session.clone());
         // Boxed, so that an idle connection does not hold the memory of a request.
-        Box::pin(async move { api.serve_request(request, session, lacks_required_tls).await })
+        Box::pin(async move { api.serve_request(request, session, expiry_time, lacks_required_tls).await })
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_header_size(MAX_HEADER_BYTES);

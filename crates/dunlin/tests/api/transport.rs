@@ -184,3 +184,17 @@ async fn refuses_connections_over_the_limit() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn tells_the_client_of_an_old_connection_to_reconnect() {
+    let (_cluster, client) = start_cluster(&[("DUNLIN_MAX_CONNECTION_AGE_SECONDS", "4")]).await;
+    let client = client.with_node(1);
+    for is_closure_expected in [false, true, false] {
+        wait_until(async || {
+            let response = client.send_request("GET /_ready", "").await;
+            let is_expected = response.headers.contains_key("connection") == is_closure_expected;
+            if response.status == 200 && is_expected { Ok(()) } else { Err(format!("{response:?}")) }
+        })
+        .await;
+    }
+}
