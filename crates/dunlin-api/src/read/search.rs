@@ -55,7 +55,7 @@ impl Request<'_> {
     ) -> Result<SearchCall> {
         self.admit_search()?;
         let options = SearchOptions {
-            wait_for_writes: read_flag(parameters, "wait_for_writes")?,
+            wait_for_writes: read_flag(parameters, "wait_for_writes")? || self.session.waits_for_writes(),
             allow_partial_results: read_flag(parameters, "allow_partial_search_results")?,
             timeout: search.timeout,
             hit_content: search.get_hit_content(),
@@ -98,7 +98,7 @@ impl Request<'_> {
         for &shard in response.indexes.iter().flat_map(|index| &index.shards).filter(has_answered) {
             read.advance_shard(shard, response.session.get_sequence(shard));
         }
-        self.session.record_read(&read);
+        self.session.record_search(&read);
         Ok(response)
     }
 

@@ -2,6 +2,8 @@
 //!
 //! The connection's token constrains views but is never sent back, since a proxy shares one connection
 //! between clients.
+//!
+//! Invariant: an encoded token has at most `MAX_TOKEN_LENGTH` bytes. See `journal/session-tokens.md`.
 
 use std::sync::Arc;
 
@@ -12,13 +14,62 @@ use parking_lot::Mutex;
 
 pub(crate) const SESSION_HEADER: HeaderName = HeaderName::from_static("x-dunlin-session");
 pub(crate) const SESSION_COOKIE_PREFIX: &str = "dunlin_session=";
+/// A response has the token twice, and all its headers must fit in 2 KB.
+const MAX_TOKEN_LENGTH: usize = 800;
+
+/// What a session depends on, in ascending order of what it demands of a search.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Dependency {
+    /// Only on searches. No search goes backward even without a token, so the sequence numbers may be dropped.
+    #[default]
+    Searches,
+    /// On the writes and gets that the sequence numbers cover.
+    ListedWrites,
+    /// On writes or gets whose sequence numbers did not fit. Searches wait for every acknowledged write.
+    UnlistedWrites,
+}
+
+impl Dependency {
+    fn get_prefix(self) -> &'static str {
+        match self {
+            Self::Searches => "s.",
+            Self::ListedWrites => "",
+            Self::UnlistedWrites => "w.",
+        }
+    }
+}
+
+#[derive(Default)]
+struct ClientToken {
+    dependency: Dependency,
+    sequences: SessionToken,
+}
+
+impl ClientToken {
+    fn decode(text: &str) -> Result<Self> {
+        let (dependency, text) = [Dependency::Searches, Dependency::UnlistedWrites]
+            .into_iter()
+            .find_map(|dependency| Some((dependency, text.strip_prefix(dependency.get_prefix())?)))
+            .unwrap_or((Dependency::ListedWrites, text));
+        Ok(Self { dependency, sequences: SessionToken::decode(text)? })
+    }
+
+    fn encode(&self) -> Result<String> {
+        let text = [self.dependency.get_prefix(), &self.sequences.encode()?].concat();
+        match self.dependency {
+            _ if text.len() <= MAX_TOKEN_LENGTH => Ok(text),
+            Dependency::Searches => Self::default().encode(),
+            _ => Self { dependency: Dependency::UnlistedWrites, ..Self::default() }.encode(),
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ConnectionSession(Mutex<SessionToken>);
 
 pub(crate) struct Session {
     /// `None` until the request reads or writes, unless the client sent a token.
-    token: Mutex<Option<SessionToken>>,
+    token: Mutex<Option<ClientToken>>,
     is_from_cookie: bool,
     connection: Arc<ConnectionSession>,
 }
@@ -29,9 +80,9 @@ impl Session {
         let list_values = |name| headers.get_all(name).into_iter().filter_map(|value| value.to_str().ok());
         let header_token = list_values(SESSION_HEADER).find(|text| !text.is_empty());
         let token = match header_token {
-            Some(text) => Some(SessionToken::decode(text)?),
+            Some(text) => Some(ClientToken::decode(text)?),
             None => list_values(COOKIE).flat_map(|cookies| cookies.split(';')).find_map(|cookie| {
-                SessionToken::decode(cookie.trim().strip_prefix(SESSION_COOKIE_PREFIX)?).ok()
+                ClientToken::decode(cookie.trim().strip_prefix(SESSION_COOKIE_PREFIX)?).ok()
             }),
         };
         let is_from_cookie = header_token.is_none() && token.is_some();
@@ -47,7 +98,7 @@ impl Session {
     pub fn discard_foreign_cookie(&self, error: &Error) -> bool {
         let is_foreign = self.is_from_cookie && error.message.contains(dunlin_core::FOREIGN_TOKEN_MESSAGE);
         if is_foreign {
-            *self.token.lock() = Some(SessionToken::default());
+            *self.token.lock() = Some(ClientToken::default());
         }
         is_foreign
     }
@@ -55,20 +106,69 @@ impl Session {
     /// What a search must include.
     pub fn get_requirement(&self) -> SessionToken {
         let mut requirement = self.connection.0.lock().clone();
-        self.token.lock().iter().for_each(|token| requirement.merge_token(token));
+        self.token.lock().iter().for_each(|token| requirement.merge_token(&token.sequences));
         requirement
     }
 
-    pub fn record_write(&self, written: &SessionToken) {
-        self.token.lock().get_or_insert_default().merge_token(written);
+    /// Whether a search must include every acknowledged write.
+    pub fn waits_for_writes(&self) -> bool {
+        self.token.lock().as_ref().is_some_and(|token| token.dependency == Dependency::UnlistedWrites)
     }
 
+    fn extend_token(&self, dependency: Dependency, sequences: &SessionToken) {
+        let mut token = self.token.lock();
+        let token = token.get_or_insert_default();
+        token.dependency = token.dependency.max(dependency);
+        token.sequences.merge_token(sequences);
+    }
+
+    pub fn record_write(&self, written: &SessionToken) {
+        self.extend_token(Dependency::ListedWrites, written);
+    }
+
+    /// A get may return a write that no search shows yet.
     pub fn record_read(&self, read: &SessionToken) {
         self.record_write(read);
         self.connection.0.lock().merge_token(read);
     }
 
+    pub fn record_search(&self, read: &SessionToken) {
+        self.extend_token(Dependency::Searches, read);
+        self.connection.0.lock().merge_token(read);
+    }
+
     pub fn encode_token(&self) -> Result<Option<String>> {
-        self.token.lock().as_ref().map(SessionToken::encode).transpose()
+        self.token.lock().as_ref().map(ClientToken::encode).transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dunlin_core::{SequenceNumber, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn bounds_the_token_and_waits_only_for_unlisted_writes() {
+        for (shard_count, is_write, expected_wait) in
+            [(50, true, false), (480, true, true), (480, false, false)]
+        {
+            let mut sequences = SessionToken::default();
+            (0..shard_count)
+                .for_each(|shard| sequences.advance_shard(ShardId(shard), SequenceNumber(1 << 40)));
+            let mut session = Session::read_from(&HeaderMap::new(), Arc::default()).unwrap();
+            if is_write {
+                session.record_write(&sequences);
+            }
+            for _ in 0..2 {
+                session.record_search(&sequences);
+                let token = session.encode_token().unwrap().unwrap();
+                assert!(token.len() <= MAX_TOKEN_LENGTH);
+                let headers = HeaderMap::from_iter([(SESSION_HEADER, token.parse().unwrap())]);
+                session = Session::read_from(&headers, Arc::default()).unwrap();
+                assert_eq!(session.waits_for_writes(), expected_wait);
+                assert_eq!(session.get_requirement() == sequences, shard_count == 50);
+            }
+        }
     }
 }
