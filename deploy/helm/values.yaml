@@ -21,8 +21,14 @@ autoscaling:
   prometheusUrl: ""
 # Creates a PodMonitor for the Prometheus Operator. Without it, pods are found by their prometheus.io annotations.
 podMonitor: false
+# kube-prometheus-stack selects only a PodMonitor whose `release` label is the name of its own Helm release.
+podMonitorLabels: {release: kube-prometheus-stack}
+# How long a deleted pod keeps serving, until load balancers have stopped sending to it. An AWS Application Load
+# Balancer needs 25 s or more, and a Network Load Balancer with IP targets about 120 s.
+deregistrationSeconds: 30
 
 # Utilization is measured against the cores that a node may use, so keep each CPU limit equal to its request.
+# The default disk caches fit a machine with a 20 GiB disk. An indexer's should hold its last hour of segments.
 roles:
   coordinator:
     replicas: 2
@@ -35,12 +41,12 @@ roles:
     maxReplicas: 16
     cpu: 2
     memory: 4Gi
-    diskCacheMb: 16384
+    diskCacheMb: 8192
     nodeSelector: {}
   searcher:
     replicas: 2
     maxReplicas: 64
     cpu: 2
     memory: 4Gi
-    diskCacheMb: 16384
+    diskCacheMb: 8192
     nodeSelector: {}

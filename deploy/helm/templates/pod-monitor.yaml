@@ -3,6 +3,7 @@ apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:
   name: {{ .Release.Name }}
+  labels: {{ toJson .Values.podMonitorLabels }}
 spec:
   selector:
     matchLabels: {app.kubernetes.io/name: dunlin, app.kubernetes.io/instance: {{ quote .Release.Name }}}

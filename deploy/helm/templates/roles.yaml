@@ -16,6 +16,8 @@ spec:
   {{- if not $isAutoscaled }}
   replicas: {{ $settings.replicas }}
   {{- end }}
+  # Gives each new pod time to fill its cache before the next old one stops.
+  minReadySeconds: 30
   strategy:
     rollingUpdate: {maxUnavailable: 0, maxSurge: 25%}
   selector:
@@ -23,13 +25,17 @@ spec:
   template:
     metadata:
       labels: {{ $labels }}
-      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "9200"}
+      annotations:
+        prometheus.io/scrape: "true"
+        prometheus.io/port: "9200"
+        # Otherwise the cache volume keeps Cluster Autoscaler from removing the machine.
+        cluster-autoscaler.kubernetes.io/safe-to-evict: "true"
     spec:
       serviceAccountName: {{ $.Values.serviceAccountName | quote }}
       # Service links would define DUNLIN_* variables, which Dunlin reads as options.
       enableServiceLinks: false
-      # The preStop hook's 5 s, a drain of up to 30 s, and a margin.
-      terminationGracePeriodSeconds: 45
+      # The preStop hook, a drain of up to 30 s, and a margin.
+      terminationGracePeriodSeconds: {{ add $.Values.deregistrationSeconds 40 }}
       nodeSelector: {{ toJson $settings.nodeSelector }}
       topologySpreadConstraints:
         - maxSkew: 1
@@ -85,7 +91,7 @@ spec:
           lifecycle:
             # Lets the removal from the Service reach every proxy before SIGTERM starts the drain.
             preStop:
-              exec: {command: [sleep, "5"]}
+              exec: {command: [sleep, {{ quote $.Values.deregistrationSeconds }}]}
           resources:
             requests: {cpu: {{ quote $settings.cpu }}, memory: {{ $settings.memory }}, ephemeral-storage: {{ add $settings.diskCacheMb 1024 }}Mi}
             limits: {cpu: {{ quote $settings.cpu }}, memory: {{ $settings.memory }}}
