@@ -10,6 +10,7 @@ pub(crate) mod history;
 pub(crate) mod id_hashes;
 mod maintenance;
 mod merge;
+mod phase;
 mod refresh;
 mod release;
 mod segment_reads;
@@ -27,11 +28,13 @@ use dunlin_core::{
 };
 use dunlin_log::{LogPosition, LogWriter};
 use dunlin_protocol::{IndexStatistics, ShardStatus};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::history::ClaimedHead;
 use self::id_hashes::IdLoader;
+use self::phase::AtomicPhase;
+pub(crate) use self::phase::Phase;
 use crate::admission::STORE_OUTAGE_THRESHOLD;
 use crate::format::entry::Segment;
 use crate::handover::HandoverOffer;
@@ -54,16 +57,11 @@ pub(crate) struct Shard {
     objects: Mutex<ObjectTable>,
     /// The end of the previous owner's lease. Nothing is answered before it.
     serving_time: MonotonicTime,
-    /// True from the claim until the release begins, so that writes are logged while that lease runs out.
-    /// Cleared only under `state`.
-    is_writable: AtomicBool,
-    /// True from the end of the previous owner's lease until the release begins. Cleared only under `state`.
-    is_serving: AtomicBool,
+    phase: AtomicPhase,
     is_release_requested: AtomicBool,
     /// Whether another node has asked for `handover_offer`.
     has_successor: AtomicBool,
     handover_offer: OnceLock<HandoverOffer>,
-    has_ended: AtomicBool,
     /// The start of the last confirmed swap of the head.
     swap_time: Mutex<MonotonicTime>,
     next_segment_number: AtomicU64,
@@ -92,8 +90,7 @@ impl Drop for OwnershipGuard<'_> {
             shard.log.stop();
         }
         shard.stop_serving();
-        shard.has_ended.store(true, Ordering::Release);
-        shard.progress_signal.notify_waiters();
+        shard.set_phase(Phase::Ended);
         let mut shards = shard.node.shards.write();
         if shards.get(&shard.id).is_some_and(|current| current.epoch == shard.epoch) {
             shards.remove(&shard.id);
@@ -120,12 +117,10 @@ impl Shard {
             id_loader: IdLoader::default(),
             objects: Mutex::default(),
             serving_time,
-            is_writable: AtomicBool::new(false),
-            is_serving: AtomicBool::new(false),
+            phase: AtomicPhase::default(),
             is_release_requested: AtomicBool::new(false),
             has_successor: AtomicBool::new(false),
             handover_offer: OnceLock::new(),
-            has_ended: AtomicBool::new(false),
             swap_time: Mutex::new(swap_time),
             next_segment_number: AtomicU64::new(1),
             running_merge_count: AtomicU64::new(0),
@@ -152,8 +147,7 @@ impl Shard {
         let is_failover = claim.head.streams.len() > 1;
         let start_service = async {
             self.synchronize_clock().await;
-            self.is_writable.store(true, Ordering::Release);
-            self.node.serving_signal.notify_waiters();
+            self.set_phase(Phase::Writable);
             // A release also waits for this, since the next owner of a released shard waits for no lease.
             self.wait_for_previous_lease().await;
             self.start_serving();
@@ -192,33 +186,19 @@ impl Shard {
     }
 
     fn start_serving(self: &Arc<Self>) {
-        self.is_serving.store(true, Ordering::Release);
+        self.set_phase(Phase::Serving);
         tracing::info!(shard = %self.id, epoch = %self.epoch, "serving shard");
         if self.id == ShardId::CATALOG {
             self.node.catalog.attach_shard(self.clone());
         }
-        self.node.serving_signal.notify_waiters();
-        self.node.assignment_signal.notify_one();
     }
 
     fn stop_serving(&self) {
-        let state = self.state.lock();
-        self.is_writable.store(false, Ordering::Release);
-        let was_serving = self.is_serving.swap(false, Ordering::AcqRel);
-        drop(state);
+        let was_serving = self.set_phase(Phase::Releasing) == Phase::Serving;
         self.node.segments.set_previous_owner(self.id, None);
         if was_serving && self.id == ShardId::CATALOG {
             self.node.catalog.detach_shard();
         }
-        self.node.assignment_signal.notify_one();
-    }
-
-    pub(crate) fn is_serving(&self) -> bool {
-        self.is_serving.load(Ordering::Acquire) && !self.log.is_fenced()
-    }
-
-    pub(crate) fn is_writable(&self) -> bool {
-        self.is_writable.load(Ordering::Acquire) && !self.log.is_fenced()
     }
 
     pub(crate) fn request_release(&self) {
@@ -229,14 +209,6 @@ impl Shard {
 
     pub(crate) fn request_commit(&self) {
         self.commit_signal.notify_one();
-    }
-
-    pub(crate) fn lock_served_state(&self) -> Result<MutexGuard<'_, ShardState>> {
-        Some(self.state.lock()).filter(|_| self.is_serving()).ok_or_else(|| create_not_owner_error(self.id))
-    }
-
-    fn lock_writable_state(&self) -> Result<MutexGuard<'_, ShardState>> {
-        Some(self.state.lock()).filter(|_| self.is_writable()).ok_or_else(|| create_not_owner_error(self.id))
     }
 
     /// [`Self::check_lease`], after waiting for a probe if a slow store has let the lease lapse.
@@ -281,7 +253,7 @@ impl Shard {
             if condition() {
                 return Ok(());
             }
-            if self.has_ended.load(Ordering::Acquire) {
+            if self.get_phase() == Phase::Ended {
                 return Err(create_not_owner_error(self.id));
             }
             notified.await;

@@ -16,8 +16,8 @@ use dunlin_segment::{BuiltSegment, InputRow, build_segment, hash_client_id};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedMutexGuard, SemaphorePermit};
 
-use super::Shard;
 use super::announce::REFRESH_NOTICE;
+use super::{Phase, Shard};
 use crate::accounting::ByteCounter;
 use crate::format::entry::{ArrivalClass, Key, Segment, decode_deleted_rows, encode_deleted_rows};
 use crate::format::record::RowAddress;
@@ -366,7 +366,7 @@ impl Shard {
             };
             let candidates = views.searched_indexes.intersection(&state.buffered_indexes);
             let searched_indexes: Vec<_> = candidates.copied().filter(is_search_expected).collect();
-            match self.is_writable.load(Ordering::Acquire) {
+            match self.get_phase() < Phase::Releasing {
                 true => (state.get_durable_sequence(self.log.get_durable_position()), searched_indexes),
                 false => (state.applied_sequence, Vec::new()),
             }
