@@ -3,6 +3,7 @@
 //! A node starts an [`RpcServer`], then a [`Membership`]; a coordinator also starts a [`Coordinator`].
 
 mod coordinator;
+mod delay_meter;
 mod membership;
 mod messages;
 mod owner_calls;

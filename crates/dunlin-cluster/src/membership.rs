@@ -13,6 +13,7 @@ use dunlin_store::Store;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use crate::delay_meter::DelayMeter;
 use crate::messages::*;
 use crate::{Autoscaling, ClusterState, LoadReport, Member, MemberStatus, Role, RpcClient, RpcServer};
 
@@ -20,6 +21,8 @@ use crate::{Autoscaling, ClusterState, LoadReport, Member, MemberStatus, Role, R
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(800);
 /// The timeout of a heartbeat. A snapshot for thousands of nodes at once may take seconds.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only a leader ends an ejection, and the other nodes may fail while there is none.
+const EJECTION_LIFETIME: Duration = Duration::from_secs(10);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause between reads of the leader record while there is no leader contact.
@@ -49,6 +52,7 @@ struct Link {
     state: RwLock<Arc<ClusterState>>,
     state_changed: Notify,
     local: Mutex<LocalState>,
+    delay_meter: DelayMeter,
     /// Replaces the pending heartbeat, whose content or target is outdated.
     heartbeat_outdated: Notify,
 }
@@ -87,6 +91,7 @@ impl Membership {
         *membership.tasks.lock() = vec![
             environment.spawn_guarded_task(link.clone().discover_leader(store)),
             environment.spawn_guarded_task(link.clone().send_heartbeats()),
+            environment.spawn_guarded_task(link.clone().measure_event_loop_lag()),
         ];
         server.register_handler(move |AnnounceLeaderRequest(location)| {
             link.follow_leader(location);
@@ -125,6 +130,7 @@ impl Membership {
                 active_shard_count: 0,
                 is_static,
             }),
+            delay_meter: DelayMeter::default(),
             heartbeat_outdated: Notify::new(),
         };
         Self { link: Arc::new(link), tasks: Arc::default() }
@@ -201,6 +207,16 @@ impl Membership {
     /// [`LoadReport::is_store_unreachable`] of this node's last report.
     pub fn is_store_unreachable(&self) -> bool {
         self.link.local.lock().load.is_store_unreachable
+    }
+
+    /// [`Member::is_ejected`] of this node. It expires after `EJECTION_LIFETIME` without a leader.
+    pub fn is_ejected(&self) -> bool {
+        let is_ejected =
+            self.link.state.read().get_member(self.link.node_id).is_some_and(|member| member.is_ejected);
+        is_ejected && {
+            let contact_end = self.link.local.lock().assignment_period.end;
+            self.link.environment.get_monotonic_time() < contact_end + EJECTION_LIFETIME
+        }
     }
 
     pub fn set_status(&self, status: MemberStatus) {
@@ -300,6 +316,10 @@ impl Link {
         }
     }
 
+    async fn measure_event_loop_lag(self: Arc<Self>) {
+        self.delay_meter.measure_event_loop_lag(&self.environment).await
+    }
+
     async fn send_heartbeats(self: Arc<Self>) {
         let mut cpu_meter = CpuMeter::new(&self.environment);
         let mut includes_snapshot = false;
@@ -346,6 +366,7 @@ impl Link {
             HeartbeatRequest {
                 member: member.clone(),
                 cpu_utilization,
+                delays: self.delay_meter.get_delays(),
                 load: load.clone(),
                 known_stamp: *stamp,
                 snapshot,
@@ -358,10 +379,14 @@ impl Link {
             is_record_fresh,
             is_assignment_current,
             active_shard_count,
+            hold_duration,
         } = self.client.call(&leader.address, &request, HEARTBEAT_TIMEOUT).await?
         else {
             return Ok(true);
         };
+        self.delay_meter.record_round_trip(
+            (self.environment.get_monotonic_time() - send_time).saturating_sub(hold_duration),
+        );
         self.apply_updates(updates.iter().map(|bytes| decode_message(bytes)).collect::<Result<_>>()?);
         {
             let mut local = self.local.lock();

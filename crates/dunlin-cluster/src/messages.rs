@@ -14,6 +14,7 @@ use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{ETag, Store};
 use serde::{Deserialize, Serialize};
 
+use crate::delay_meter::NodeDelays;
 use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, Role};
 
 const LEADER_RECORD_FORMAT: RecordFormat =
@@ -157,6 +158,7 @@ pub(crate) struct HeartbeatRequest {
     /// The sender as it sees itself. `cell` is the last one that it had; the leader sets the other derived fields.
     pub member: Member,
     pub cpu_utilization: f32,
+    pub delays: NodeDelays,
     pub load: LoadReport,
     pub known_stamp: StateStamp,
     /// Sent after [`HeartbeatResponse::SendSnapshot`].
@@ -176,6 +178,8 @@ pub(crate) enum HeartbeatResponse {
         is_assignment_current: bool,
         /// See [`crate::Membership::get_active_shard_count`]. `None` while a new leader collects load reports.
         active_shard_count: Option<usize>,
+        /// The time between the arrival of the request and this response.
+        hold_duration: Duration,
     },
     /// A new leader asks for the member's state, which is newer than its own.
     SendSnapshot,

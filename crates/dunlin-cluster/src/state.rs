@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dunlin_core::{NodeId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,10 @@ pub struct Member {
     pub load_percent: u8,
     /// Set for an indexer that cannot reach the store while other indexers can.
     pub is_isolated_from_store: bool,
+    /// Set for an indexer or searcher that is much slower than its tier. It still answers, but should get no work.
+    pub is_ejected: bool,
+    /// The number of its recent ejections. Each doubles the time until it returns.
+    pub ejection_count: u8,
 }
 
 impl Member {
@@ -67,6 +72,8 @@ impl Member {
             cell: None,
             load_percent: 0,
             is_isolated_from_store: false,
+            is_ejected: false,
+            ejection_count: 0,
         }
     }
 
@@ -183,6 +190,8 @@ pub struct LoadReport {
     pub queue_pressure: f32,
     /// The fraction of recent requests that were refused as `Overloaded`.
     pub refused_fraction: f32,
+    /// Indexers: the mean duration of recent log uploads, if there were any.
+    pub log_upload_duration: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

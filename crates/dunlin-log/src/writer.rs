@@ -194,11 +194,15 @@ impl LogWriter {
         self.stream.state.lock().confirmed.end
     }
 
+    /// The smoothed duration of uploads, or `None` if none has ended in the last 2 s.
+    pub fn get_upload_duration(&self) -> Option<Duration> {
+        let (duration, end_time) = self.stream.state.lock().upload_duration;
+        (self.stream.environment.get_monotonic_time() - end_time < Duration::from_secs(2)).then_some(duration)
+    }
+
     /// Whether uploads have been slow enough, in the last 2 s, that background transfers should yield to them.
     pub fn is_congested(&self) -> bool {
-        let (duration, end_time) = self.stream.state.lock().upload_duration;
-        duration > upload::CONGESTED_UPLOAD_DURATION
-            && self.stream.environment.get_monotonic_time() - end_time < Duration::from_secs(2)
+        self.get_upload_duration().is_some_and(|duration| duration > upload::CONGESTED_UPLOAD_DURATION)
     }
 
     pub fn get_unconfirmed_bytes(&self) -> usize {

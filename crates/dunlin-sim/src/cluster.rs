@@ -53,6 +53,13 @@ pub struct RunningNode {
     drain_requested: Arc<Notify>,
 }
 
+impl RunningNode {
+    /// The answer of `/_ready`.
+    pub fn is_ready(&self) -> bool {
+        self.clients.is_some() && !self.membership.as_ref().is_some_and(Membership::is_ejected)
+    }
+}
+
 fn format_address(machine: usize) -> Address {
     Address::new(format!("machine-{machine}:1"))
 }

@@ -1,5 +1,7 @@
 //! Incidents on machines of limited capacity. To investigate a failure, pass the test's arguments to `dunlin-sim load`.
 
+use std::collections::BTreeSet;
+
 use clap::Parser;
 use dunlin_sim::load::{LoadOptions, LoadReport, run_load};
 
@@ -19,4 +21,25 @@ fn narrow_links_make_bulks_queue() {
     assert!(wide.error_counts.is_empty() && wide.plateau_search_count > 0, "{wide}");
     let get_median = |report: &LoadReport| report.windows[2].bulks.get_percentile(50);
     assert!(get_median(&narrow) > 2 * get_median(&wide), "{wide}{narrow}");
+}
+
+/// The disturbance lasts from second 27 to second 54.
+const SIXTY_INDEXERS: &str = "--indexers 60 --searchers 2 --surge-factor 1 --services 200 --search-rate 2 \
+    --line-rate 300 --bulk-rate 20 --time-scale 0.15";
+
+#[test]
+fn no_shard_moves_while_indexers_are_all_healthy_or_all_slow() {
+    let report = run_checked_load(&format!("{SIXTY_INDEXERS} --disturbance all-indexers-slow"));
+    assert!(report.shard_moves.is_empty(), "{report}");
+}
+
+#[test]
+fn only_shards_of_slow_indexers_move_and_each_moves_once() {
+    let report = run_checked_load(&format!("{SIXTY_INDEXERS} --disturbance slow-nodes"));
+    let moves = &report.shard_moves;
+    let shards: BTreeSet<_> = moves.iter().map(|shard_move| shard_move.shard).collect();
+    let sources: BTreeSet<_> = moves.iter().map(|shard_move| shard_move.old_machine).collect();
+    assert!(report.error_counts.is_empty(), "{report}");
+    assert_eq!((moves.len(), shards.len(), sources.len()), (24, 24, 3), "{report}");
+    assert!(moves.iter().all(|shard_move| !sources.contains(&shard_move.new_machine)), "{report}");
 }

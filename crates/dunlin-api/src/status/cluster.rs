@@ -14,6 +14,12 @@ pub(crate) async fn serve_readiness(request: &Request<'_>) -> Result<Reply> {
     if !request.api.is_ready.load(Ordering::Relaxed) {
         return Err(format_error!(Unavailable, "the node is starting or draining"));
     }
+    if request.api.membership.is_ejected() {
+        return Err(format_error!(
+            Unavailable,
+            "the node is ejected, since it is much slower than the others"
+        ));
+    }
     Ok(Reply::from_json(json!({"ready": true})))
 }
 

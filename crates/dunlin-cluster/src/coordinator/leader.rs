@@ -13,9 +13,11 @@ use dunlin_core::{HashMap, MonotonicTime, NodeId, Result, Timestamp, format_erro
 
 use super::CoordinatorConfig;
 use super::autoscaling::{NodeSample, TierScaler};
+use super::ejection::{HealthSample, OutlierDetector};
 use super::history::StateHistory;
 use super::placement::{IndexerLoad, ShardPlacer, choose_cell, compute_shard_count};
 use super::silence::IndexerSilence;
+use crate::delay_meter::NodeDelays;
 use crate::messages::*;
 use crate::{Address, Autoscaling, CellId, ClusterState, LoadReport, Member, MemberStatus, Role};
 
@@ -63,6 +65,7 @@ struct Tracker {
     member: Member,
     heartbeat_time: MonotonicTime,
     cpu_utilization: f32,
+    delays: NodeDelays,
     load: LoadReport,
     /// Since when the node has been reporting that it cannot reach the store.
     store_failure_time: Option<MonotonicTime>,
@@ -77,6 +80,7 @@ impl Tracker {
             member,
             heartbeat_time,
             cpu_utilization: 0.0,
+            delays: NodeDelays::default(),
             load,
             store_failure_time: None,
             store_isolation_time: None,
@@ -93,7 +97,8 @@ fn list_indexers<'a>(
             let Tracker { cpu_utilization, load, .. } = trackers.get(&member.id)?;
             Some(IndexerLoad {
                 member,
-                utilization: cpu_utilization.max(load.queue_pressure),
+                cpu_utilization: *cpu_utilization,
+                queue_pressure: load.queue_pressure,
                 shards: &load.shards,
             })
         })
@@ -126,6 +131,8 @@ pub(super) struct Leader {
     departure_times: HashMap<NodeId, MonotonicTime>,
     indexer_silence: IndexerSilence,
     placer: ShardPlacer,
+    indexer_outliers: OutlierDetector,
+    searcher_outliers: OutlierDetector,
     searcher_scaler: TierScaler,
     indexer_scaler: TierScaler,
     persisted_shard_count: u16,
@@ -172,6 +179,8 @@ impl Leader {
             departure_times: HashMap::default(),
             indexer_silence: IndexerSilence::default(),
             placer: ShardPlacer::default(),
+            indexer_outliers: OutlierDetector::default(),
+            searcher_outliers: OutlierDetector::default(),
             searcher_scaler: TierScaler::new(config.scale_in_delay),
             indexer_scaler: TierScaler::new(5 * config.scale_in_delay),
             persisted_shard_count: record.shard_count,
@@ -215,7 +224,7 @@ impl Leader {
         request: HeartbeatRequest,
         now: MonotonicTime,
     ) -> Result<HeartbeatResponse> {
-        let HeartbeatRequest { member, cpu_utilization, load, known_stamp, snapshot } = request;
+        let HeartbeatRequest { member, cpu_utilization, delays, load, known_stamp, snapshot } = request;
         let id = member.id;
         if known_stamp.term > self.term {
             return Err(format_error!(NotOwner, "term {} has replaced term {}", known_stamp.term, self.term));
@@ -242,7 +251,7 @@ impl Leader {
             tracker.store_failure_time =
                 load.is_store_unreachable.then(|| tracker.store_failure_time.unwrap_or(now));
             (tracker.member, tracker.heartbeat_time) = (member, now);
-            (tracker.cpu_utilization, tracker.load) = (cpu_utilization, load);
+            (tracker.cpu_utilization, tracker.delays, tracker.load) = (cpu_utilization, delays, load);
         }
         if let Some(snapshot) = snapshot {
             self.adopt_snapshot(snapshot, now);
@@ -255,11 +264,16 @@ impl Leader {
             self.snapshot_request = (known_stamp, now);
             return Ok(HeartbeatResponse::SendSnapshot);
         }
-        self.create_response(id, known_stamp)
+        self.create_response(id, known_stamp, Duration::ZERO)
     }
 
     /// Has no updates until this leader has published, so that no member is given an older state than it has.
-    pub fn create_response(&mut self, id: NodeId, known_stamp: StateStamp) -> Result<HeartbeatResponse> {
+    pub fn create_response(
+        &mut self,
+        id: NodeId,
+        known_stamp: StateStamp,
+        hold_duration: Duration,
+    ) -> Result<HeartbeatResponse> {
         let can_update = self.history.get_stamp().term == self.term && known_stamp.term <= self.term;
         let updates = if can_update { self.history.list_updates(known_stamp)? } else { Vec::new() };
         Ok(HeartbeatResponse::Updates {
@@ -268,6 +282,7 @@ impl Leader {
             is_record_fresh: can_update && self.is_record_fresh(),
             is_assignment_current: can_update && self.is_assignment_current,
             active_shard_count: self.active_shard_count,
+            hold_duration,
         })
     }
 
@@ -324,6 +339,9 @@ impl Leader {
             self.remove_silent_members(now, is_record_fresh);
             self.admit_changed_nodes(wall_time);
             self.detect_store_isolation(now);
+            if is_sample_due {
+                self.update_ejections(now);
+            }
             self.is_assignment_current = is_record_fresh || self.has_contact_with_all_indexers(now);
             outcome.needs_shards = self.get_desired_shard_count() > self.persisted_shard_count;
             if is_record_fresh {
@@ -483,6 +501,23 @@ impl Leader {
         }
     }
 
+    fn update_ejections(&mut self, now: MonotonicTime) {
+        for (role, detector) in
+            [(Role::Indexer, &mut self.indexer_outliers), (Role::Searcher, &mut self.searcher_outliers)]
+        {
+            let members = self
+                .state
+                .members
+                .values_mut()
+                .filter(|member| member.role == role && member.is_ready() && member.is_live());
+            let samples = members.filter_map(|member| {
+                let Tracker { cpu_utilization, delays, load, .. } = self.trackers.get(&member.id)?;
+                Some(HealthSample { member, cpu_utilization: *cpu_utilization, delays: *delays, load })
+            });
+            self.has_unpublished_changes |= detector.update_ejections(&mut samples.collect::<Vec<_>>(), now);
+        }
+    }
+
     /// Returns whether the plan has changed.
     fn plan_successors(&mut self, now: MonotonicTime, is_record_fresh: bool) -> bool {
         let is_suspected = |indexer: &IndexerLoad| {
@@ -509,6 +544,12 @@ impl Leader {
         self.placer.assign_orphaned_shards(owners, &indexers, &self.config, now);
         if is_sample_due {
             self.placer.sample_load(owners, &indexers);
+            let ejected_indexers = indexers.iter().filter(|indexer| indexer.member.is_ejected);
+            for outlier in
+                ejected_indexers.filter(|indexer| self.indexer_outliers.is_outlier(indexer.member.id))
+            {
+                self.placer.shed_shards(owners, &indexers, outlier, now);
+            }
             // New shards will go to the indexer for which they are being added.
             let idle_count = indexers.iter().filter(|indexer| indexer.shards.is_empty()).count();
             if !needs_shards && (now >= self.probation_deadline || 2 * idle_count > indexers.len()) {

@@ -3,6 +3,7 @@
 //! Invariant: the coordinator provides liveness only. Two leaders at once, or none, break no promise.
 
 mod autoscaling;
+mod ejection;
 mod election;
 mod history;
 mod leader;
@@ -151,6 +152,7 @@ impl SharedState {
             () = successors_changed, if role == Role::Indexer => {}
             () = self.environment.sleep(role.get_hold_time()) => {}
         }
-        self.with_leader(|leader| leader.create_response(id, known_stamp))?
+        let hold_duration = self.environment.get_monotonic_time() - now;
+        self.with_leader(|leader| leader.create_response(id, known_stamp, hold_duration))?
     }
 }

@@ -21,7 +21,7 @@ const UNDERLOADED_RATIO: f64 = 0.6;
 /// An indexer above this multiple of the mean weight gives shards away, if it is also busy.
 const OVERLOADED_RATIO: f64 = 1.2;
 /// Of CPU utilization, or of queue pressure.
-const BUSY_UTILIZATION: f32 = 0.75;
+pub(super) const BUSY_UTILIZATION: f32 = 0.75;
 /// The number of consecutive samples for which an indexer must be busy and overloaded.
 const BUSY_SAMPLE_COUNT: u32 = 20;
 /// Moves wait until every shard is being served, but no longer than this after the last change.
@@ -35,6 +35,10 @@ const SHARDS_PER_MOVE: usize = 32;
 const STEP_INTERVAL: Duration = Duration::from_millis(1_900);
 /// The pause after balancing, unless an indexer has no shard at all.
 const REBALANCE_INTERVAL: Duration = Duration::from_secs(30);
+/// A shard above this multiple of the mean shard's weight may be what makes its owner slow. If its next owner is
+/// also ejected within the interval, the shard stays there, where admission throttles its heaviest index.
+const HEAVY_SHARD_RATIO: f64 = 4.0;
+const HEAVY_SHED_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(super) fn compute_shard_count(indexer_count: usize, config: &CoordinatorConfig) -> u16 {
     indexer_count.saturating_mul(config.shards_per_indexer).clamp(1, MAX_SHARD_COUNT) as u16
@@ -56,14 +60,18 @@ pub(super) fn choose_cell(
 
 pub(super) struct IndexerLoad<'a> {
     pub member: &'a Member,
-    /// The higher of its CPU utilization and its queue pressure.
-    pub utilization: f32,
+    pub cpu_utilization: f32,
+    pub queue_pressure: f32,
     /// The shards that it serves.
     pub shards: &'a [ShardLoad],
 }
 
 impl IndexerLoad<'_> {
     fn can_take_shards(&self) -> bool {
+        self.can_keep_shards() && !self.member.is_ejected
+    }
+
+    fn can_keep_shards(&self) -> bool {
         self.member.is_ready() && self.member.is_live()
     }
 
@@ -83,6 +91,8 @@ pub(super) struct ShardPlacer {
     /// The first and the last of the latest series of arrivals.
     arrival_times: Option<(MonotonicTime, MonotonicTime)>,
     busy_sample_count: u32,
+    /// By shard number, when a heavy shard left an ejected indexer.
+    heavy_shed_times: BTreeMap<usize, MonotonicTime>,
     change_time: MonotonicTime,
     rebalance_time: Option<MonotonicTime>,
     /// Set from the first step until no move narrows a gap: the multiple of the mean weight above which an
@@ -105,6 +115,10 @@ impl Totals {
         if let Some(total) = owner.and_then(|owner| self.0.get_mut(&owner)) {
             *total += weight;
         }
+    }
+
+    fn find_lightest(&self) -> Option<NodeId> {
+        self.0.iter().min_by(|left, right| left.1.total_cmp(right.1)).map(|(id, _)| *id)
     }
 
     fn list_ascending(&self) -> Vec<(NodeId, f64)> {
@@ -197,17 +211,51 @@ impl ShardPlacer {
             let successor = self.successors.get(&index).copied().filter(|id| totals.0.contains_key(id));
             server.map(|indexer| indexer.member.id).or(successor)
         };
+        let can_keep_shards = |owner| {
+            totals.0.contains_key(&owner)
+                || indexers.iter().any(|indexer| indexer.member.id == owner && indexer.can_keep_shards())
+        };
         let mut orphans: Vec<_> = (0..owners.len())
-            .filter(|&index| owners[index].is_none_or(|owner| !totals.0.contains_key(&owner)))
+            .filter(|&index| !owners[index].is_some_and(can_keep_shards))
             .map(|index| (index, find_preferred_owner(index)))
             .collect();
         orphans.sort_by_key(|&(index, owner)| (owner.is_none(), std::cmp::Reverse(weights[index] as u64)));
         for (index, owner) in &mut orphans {
-            let lightest = totals.0.iter().min_by(|left, right| left.1.total_cmp(right.1)).map(|(id, _)| *id);
-            *owner = owner.or(lightest);
+            *owner = owner.or(totals.find_lightest());
             totals.add_weight(*owner, weights[*index]);
         }
         orphans
+    }
+
+    /// Called once per sample while the ejected `outlier` stays slow. With idle CPU its load is probably not the cause,
+    /// and it sheds all shards at once. Otherwise it sheds one per step, and its heaviest last.
+    pub fn shed_shards(
+        &mut self,
+        owners: &mut [Option<NodeId>],
+        indexers: &[IndexerLoad],
+        outlier: &IndexerLoad,
+        now: MonotonicTime,
+    ) {
+        let weights = self.compute_weights(owners.len());
+        let mut totals = Totals::new(owners, indexers, &weights);
+        let heavy_weight = HEAVY_SHARD_RATIO * weights.iter().sum::<f64>() / weights.len() as f64;
+        self.heavy_shed_times.retain(|_, time| now - *time < HEAVY_SHED_INTERVAL);
+        let mut shards: Vec<_> = (0..owners.len())
+            .filter(|index| {
+                owners[*index] == Some(outlier.member.id) && !self.heavy_shed_times.contains_key(index)
+            })
+            .collect();
+        shards.sort_by(|left, right| weights[*right].total_cmp(&weights[*left]));
+        if outlier.cpu_utilization > BUSY_UTILIZATION {
+            let is_due = now - self.change_time >= STEP_INTERVAL;
+            shards = shards.get(1).or(shards.first()).filter(|_| is_due).into_iter().copied().collect();
+        }
+        for index in shards {
+            let Some(target) = totals.find_lightest() else { return };
+            totals.add_weight(Some(target), weights[index]);
+            (owners[index], self.change_time) = (Some(target), now);
+            self.heavy_shed_times.extend((weights[index] > heavy_weight).then_some((index, now)));
+        }
     }
 
     /// Called once per sample.
@@ -222,7 +270,7 @@ impl ShardPlacer {
         let Some(lightest_total) = totals.0.values().copied().reduce(f64::min) else { return };
         let mean = totals.0.values().sum::<f64>() / totals.0.len() as f64;
         let is_busy = indexers.iter().any(|indexer| {
-            indexer.utilization > BUSY_UTILIZATION
+            indexer.cpu_utilization.max(indexer.queue_pressure) > BUSY_UTILIZATION
                 && totals.0.get(&indexer.member.id).is_some_and(|total| *total > OVERLOADED_RATIO * mean)
         });
         self.busy_sample_count = if is_busy { self.busy_sample_count + 1 } else { 0 };

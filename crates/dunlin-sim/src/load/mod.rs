@@ -107,7 +107,7 @@ impl LoadRun {
     fn poll_readiness(&self) {
         let avoided_machines = self.avoided_machines.lock();
         *self.ready_machines.lock() = [Role::Indexer, Role::Searcher].map(|role| {
-            let nodes = self.cluster.list_nodes(Some(role)).into_iter().filter(|node| node.clients.is_some());
+            let nodes = self.cluster.list_nodes(Some(role)).into_iter().filter(|node| node.is_ready());
             nodes
                 .map(|node| node.process.machine)
                 .filter(|machine| !avoided_machines.contains(machine))
@@ -254,7 +254,6 @@ impl LoadRun {
             Some(Disturbance::SlowNodes) => {
                 let processes: Vec<_> =
                     indexers.into_iter().rev().step_by(20).chain(searchers.into_iter().step_by(20)).collect();
-                self.avoided_machines.lock().extend(processes.iter().map(|process| process.machine));
                 throttle_processes(&processes).await
             }
             Some(Disturbance::AllIndexersSlow) => throttle_processes(&indexers).await,

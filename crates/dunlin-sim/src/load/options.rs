@@ -9,7 +9,7 @@ const DESIGN_LINES_PER_INDEXER_SECOND: f64 = 33_333.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Disturbance {
-    /// One indexer in 20 and one searcher in 20 run for 100 ms of every 500 ms. No client connects to them.
+    /// One indexer in 20 and one searcher in 20 run for 100 ms of every 500 ms.
     SlowNodes,
     /// Every indexer runs for 100 ms of every 500 ms.
     AllIndexersSlow,

@@ -1,0 +1,228 @@
+//! Ejects the members that are much slower than their tier's median. `journal/outlier-ejection.md` has the measurements.
+//!
+//! Invariants: at most a tenth of a tier, or one member, is ejected, and never its last ready member. Nobody is
+//! ejected while the median is slow or the others lack the CPU for its load. An ejection and the count of relapses
+//! are part of the published state, so they outlive an election.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::{MonotonicTime, NodeId};
+
+use super::placement::BUSY_UTILIZATION;
+use crate::delay_meter::NodeDelays;
+use crate::{LoadReport, Member, Role};
+
+const MEMBERS_PER_EJECTION: usize = 10;
+/// The highest mean CPU utilization that an ejection may leave to the other members.
+const MAX_REMAINING_UTILIZATION: f32 = 0.9;
+/// A member is confirmed as an outlier if it was one in the last sample, and in this many of the last 8.
+const CONFIRMATION_SAMPLE_COUNT: u32 = 5;
+/// An ejected member returns once it has been normal for this long. Each relapse doubles it.
+const FIRST_RETURN_DELAY: Duration = Duration::from_secs(30);
+const MAX_DOUBLING_COUNT: u8 = 6;
+/// After each such period without an outlying sample, one relapse is forgotten.
+const RELAPSE_RETENTION: Duration = Duration::from_secs(600);
+
+struct Signal {
+    name: &'static str,
+    /// `None` if the member has no measurement.
+    get_value: fn(&HealthSample) -> Option<f32>,
+    /// A value above this is slow. It is also an outlier if it is above `median_ratio` times the median.
+    slow_value: f32,
+    median_ratio: f32,
+}
+
+const SIGNALS: [Signal; 4] = [
+    Signal {
+        name: "event loop lag in seconds",
+        get_value: |sample| Some(sample.delays.event_loop_lag.as_secs_f32()),
+        slow_value: 0.025,
+        median_ratio: 5.0,
+    },
+    Signal {
+        name: "round trip time in seconds",
+        get_value: |sample| Some(sample.delays.round_trip_time.as_secs_f32()),
+        slow_value: 0.075,
+        median_ratio: 5.0,
+    },
+    Signal {
+        name: "log upload duration in seconds",
+        get_value: |sample| Some(sample.load.log_upload_duration?.as_secs_f32()),
+        slow_value: 0.4,
+        median_ratio: 2.5,
+    },
+    Signal {
+        name: "refused fraction",
+        // A searcher's refusals follow from its queries and its tenants' limits.
+        get_value: |sample| (sample.member.role == Role::Indexer).then_some(sample.load.refused_fraction),
+        slow_value: 0.05,
+        median_ratio: 5.0,
+    },
+];
+
+/// A ready member's last heartbeat.
+pub(super) struct HealthSample<'a> {
+    /// Its entry in the next state.
+    pub member: &'a mut Arc<Member>,
+    pub cpu_utilization: f32,
+    pub delays: NodeDelays,
+    pub load: &'a LoadReport,
+}
+
+struct HealthRecord {
+    /// One bit per sample, the last one lowest.
+    outlier_bits: u8,
+    /// The last outlying sample, or the last change of `ejection_count`.
+    reset_time: MonotonicTime,
+}
+
+/// Judges one tier.
+#[derive(Default)]
+pub(super) struct OutlierDetector {
+    records: BTreeMap<NodeId, HealthRecord>,
+}
+
+impl OutlierDetector {
+    /// False while the tier's median is slow.
+    pub fn is_outlier(&self, id: NodeId) -> bool {
+        self.records.get(&id).is_some_and(|record| {
+            record.outlier_bits & 1 == 1 && record.outlier_bits.count_ones() >= CONFIRMATION_SAMPLE_COUNT
+        })
+    }
+
+    /// Called once a second with the tier's ready members. Returns whether it changed any of them.
+    pub fn update_ejections(&mut self, samples: &mut [HealthSample], now: MonotonicTime) -> bool {
+        let medians =
+            SIGNALS.each_ref().map(|signal| compute_median(samples.iter().filter_map(signal.get_value)));
+        let is_tier_slow = SIGNALS.iter().zip(medians).any(|(signal, median)| median > signal.slow_value);
+        let member_count = samples.len();
+        let max_ejected_count =
+            (member_count / MEMBERS_PER_EJECTION).max(1).min(member_count.saturating_sub(1));
+        let mut ejected_count = samples.iter().filter(|sample| sample.member.is_ejected).count();
+        let total_utilization: f32 = samples.iter().map(|sample| sample.cpu_utilization).sum();
+        let (mut old_records, mut has_changes) = (std::mem::take(&mut self.records), false);
+        for sample in samples {
+            let Member { id, role, mut is_ejected, mut ejection_count, .. } = **sample.member;
+            let mut slow_signals = (SIGNALS.iter().zip(medians))
+                .filter_map(|(signal, median)| Some((signal, (signal.get_value)(sample)?, median)))
+                .filter(|(signal, value, _)| *value > signal.slow_value);
+            let cause = slow_signals.find(|(signal, value, median)| *value > signal.median_ratio * median);
+            let mut record =
+                old_records.remove(&id).unwrap_or(HealthRecord { outlier_bits: 0, reset_time: now });
+            record.outlier_bits = record.outlier_bits << 1 | u8::from(cause.is_some() && !is_tier_slow);
+            // A slow tier hides whether an ejected member has recovered.
+            if cause.is_some() || is_tier_slow {
+                record.reset_time = now;
+            } else if !is_ejected && now - record.reset_time >= RELAPSE_RETENTION {
+                (ejection_count, record.reset_time) = (ejection_count.saturating_sub(1), now);
+            }
+            let has_recovered = now - record.reset_time >= compute_return_delay(ejection_count);
+            self.records.insert(id, record);
+            let address = &sample.member.rpc_address;
+            if is_ejected && (has_recovered || ejected_count > max_ejected_count) {
+                tracing::info!(%id, %address, has_recovered, "an ejected member returns");
+                (is_ejected, ejected_count) = (false, ejected_count - 1);
+            } else if let Some((signal, value, median)) = cause
+                && !is_ejected
+                && self.is_outlier(id)
+                && ejected_count < max_ejected_count
+                && total_utilization < (member_count - ejected_count - 1) as f32 * MAX_REMAINING_UTILIZATION
+                // A busy searcher needs more replicas of its data. Its load would overload any other searcher too.
+                && (role == Role::Indexer || sample.cpu_utilization < BUSY_UTILIZATION)
+            {
+                tracing::warn!(%id, %address, signal = signal.name, value, median, "ejected a slow member");
+                (is_ejected, ejected_count) = (true, ejected_count + 1);
+                ejection_count = ejection_count.saturating_add(1).min(MAX_DOUBLING_COUNT + 1);
+            }
+            if (is_ejected, ejection_count) != (sample.member.is_ejected, sample.member.ejection_count) {
+                *sample.member =
+                    Arc::new(Member { is_ejected, ejection_count, ..Member::clone(sample.member) });
+                has_changes = true;
+            }
+        }
+        has_changes
+    }
+}
+
+/// The lower median, so that the faster of two members is the reference.
+fn compute_median(values: impl Iterator<Item = f32>) -> f32 {
+    let mut values: Vec<_> = values.collect();
+    let Some(last_index) = values.len().checked_sub(1) else { return 0.0 };
+    *values.select_nth_unstable_by(last_index / 2, f32::total_cmp).1
+}
+
+fn compute_return_delay(ejection_count: u8) -> Duration {
+    FIRST_RETURN_DELAY * (1 << ejection_count.saturating_sub(1).min(MAX_DOUBLING_COUNT))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Address;
+
+    struct Tier {
+        detector: OutlierDetector,
+        members: Vec<Arc<Member>>,
+        cpu_utilization: f32,
+        now: MonotonicTime,
+    }
+
+    impl Tier {
+        fn new(role: Role, member_count: u64, cpu_utilization: f32) -> Self {
+            let members =
+                (0..member_count).map(|id| Arc::new(Member::new(NodeId(id), role, Address::new("node"))));
+            Self {
+                detector: Default::default(),
+                members: members.collect(),
+                cpu_utilization,
+                now: Default::default(),
+            }
+        }
+
+        /// Returns the number of ejected members after the first `slow_count` have lagged for `sample_count` seconds.
+        fn run_samples(&mut self, sample_count: usize, slow_count: u64) -> usize {
+            let load = LoadReport::default();
+            for _ in 0..sample_count {
+                self.now = self.now + Duration::from_secs(1);
+                let samples = self.members.iter_mut().map(|member| {
+                    let event_loop_lag =
+                        Duration::from_millis(if member.id.0 < slow_count { 150 } else { 1 });
+                    let delays = NodeDelays { event_loop_lag, ..NodeDelays::default() };
+                    HealthSample { member, cpu_utilization: self.cpu_utilization, delays, load: &load }
+                });
+                self.detector.update_ejections(&mut samples.collect::<Vec<_>>(), self.now);
+            }
+            self.members.iter().filter(|member| member.is_ejected).count()
+        }
+    }
+
+    #[test]
+    fn ejects_after_five_samples_and_doubles_return_delay_after_relapse() {
+        let mut tier = Tier::new(Role::Indexer, 6, 0.5);
+        for return_delay in [30, 60, 120] {
+            assert_eq!([tier.run_samples(4, 1), tier.run_samples(1, 1), tier.run_samples(500, 1)], [0, 1, 1]);
+            assert_eq!([tier.run_samples(return_delay - 1, 0), tier.run_samples(1, 0)], [1, 0]);
+        }
+        tier.run_samples(1_800, 0);
+        assert_eq!(tier.members[0].ejection_count, 0);
+    }
+
+    #[test]
+    fn ejects_at_most_a_tenth_and_nobody_from_slow_or_full_tier() {
+        assert_eq!(Tier::new(Role::Indexer, 60, 0.5).run_samples(60, 20), 6);
+        assert_eq!(Tier::new(Role::Indexer, 60, 0.5).run_samples(60, 31), 0);
+        assert_eq!(Tier::new(Role::Indexer, 6, 0.8).run_samples(60, 1), 0);
+        assert_eq!(Tier::new(Role::Indexer, 60, 0.8).run_samples(60, 1), 1);
+        assert_eq!(Tier::new(Role::Searcher, 60, 0.8).run_samples(60, 1), 0);
+    }
+
+    #[test]
+    fn last_ready_member_returns_although_it_is_slow() {
+        let mut tier = Tier::new(Role::Indexer, 2, 0.2);
+        assert_eq!(tier.run_samples(5, 1), 1);
+        tier.members.pop();
+        assert_eq!(tier.run_samples(1, 1), 0);
+    }
+}
