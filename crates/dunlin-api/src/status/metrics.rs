@@ -15,6 +15,7 @@ pub(crate) struct ApiMetrics {
     resident_bytes: Gauge,
     refused_writes: Counter,
     refused_reads: Counter,
+    pub response_bytes: Counter,
 }
 
 impl ApiMetrics {
@@ -36,6 +37,7 @@ impl ApiMetrics {
                 "Write requests answered with 429 or 503",
             ),
             refused_reads: register_counter("http_refused_reads", "Read requests answered with 429 or 503"),
+            response_bytes: register_counter("http_response_bytes", "Bytes of response bodies, as sent"),
         }
     }
 

@@ -58,6 +58,7 @@ impl Api {
         if reply.status.is_client_error() || reply.status.is_server_error() {
             Box::pin(discard_body(&mut body, Instant::now())).await;
         }
+        self.metrics.response_bytes.inc_by(reply.body.len() as u64);
         let closes_connection =
             !self.is_ready.load(Ordering::Relaxed) || Instant::now() >= connection_expiry_time;
         let mut response = reply.into_response(closes_connection);
