@@ -1,4 +1,4 @@
-//! The clock, randomness, tasks and CPU pool of one node.
+//! The clock, randomness, tasks, CPU pool and memory budget of one node.
 //!
 //! Invariant: node code reaches these only through [`Environment`] and writes `biased;` in every
 //! `tokio::select!`, so that a simulation can pause, kill and replay a node. `clippy.toml` enforces the former.
@@ -12,7 +12,9 @@ use prometheus_client::registry::{Metric, Registry};
 use tokio::sync::oneshot;
 
 use crate::tokio_host::TokioHost;
-use crate::{MonotonicTime, Result, Timestamp, format_error};
+use crate::{MemoryBudget, MonotonicTime, Result, Timestamp, format_error};
+
+const DEFAULT_MEMORY_BUDGET_BYTES: usize = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CpuPriority {
@@ -39,6 +41,7 @@ pub trait Host: Send + Sync + 'static {
 pub struct Environment {
     host: Arc<dyn Host>,
     registry: Arc<Mutex<Registry>>,
+    memory_budget: Arc<MemoryBudget>,
 }
 
 /// Aborts its task when dropped.
@@ -54,7 +57,19 @@ impl Drop for TaskGuard {
 
 impl Environment {
     pub fn new(host: Arc<dyn Host>) -> Self {
-        Self { host, registry: Arc::new(Mutex::new(Registry::with_prefix("dunlin"))) }
+        let registry = Arc::new(Mutex::new(Registry::with_prefix("dunlin")));
+        Self { host, registry, memory_budget: MemoryBudget::new(DEFAULT_MEMORY_BUDGET_BYTES) }
+    }
+
+    /// Replaces the default budget and registers its metrics. Call it once, before the first clone.
+    pub fn with_memory_budget(self, byte_count: usize) -> Self {
+        let memory_budget = MemoryBudget::new(byte_count);
+        memory_budget.register_metrics(&mut self.registry.lock());
+        Self { memory_budget, ..self }
+    }
+
+    pub fn get_memory_budget(&self) -> &Arc<MemoryBudget> {
+        &self.memory_budget
     }
 
     /// The real clocks and a thread pool. Must be called within a tokio runtime.

@@ -7,6 +7,7 @@ mod blob_server;
 mod client;
 mod dev;
 mod ingest;
+mod memory_limit;
 mod node;
 mod plain_http;
 mod search;

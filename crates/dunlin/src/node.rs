@@ -17,6 +17,7 @@ use dunlin_searcher::{FillPolicy, SearcherConfig};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
+use crate::memory_limit::{MemoryPlan, read_container_limit_mib};
 use crate::plain_http::PlainHttpPolicy;
 use crate::signal::ShutdownSignal;
 
@@ -63,7 +64,10 @@ pub struct NodeArguments {
     /// A client is told to reconnect after between half of this time and all of it, so that new nodes get work.
     #[arg(long, env = "DUNLIN_MAX_CONNECTION_AGE_SECONDS", default_value_t = ApiConfig::default().max_connection_age.as_secs() as u32)]
     max_connection_age_seconds: u32,
-    /// The memory cache of segment bytes [default: 1024 on a searcher, 256 on an indexer]
+    /// The node's total memory, from which its budget for requests follows [default: the container's limit]
+    #[arg(long, env = "DUNLIN_MEMORY_LIMIT_MB")]
+    memory_limit_mb: Option<u32>,
+    /// The memory cache of segment bytes [default: 1024 on a searcher, 256 on an indexer, less under a low memory limit]
     #[arg(long, env = "DUNLIN_MEMORY_CACHE_MB")]
     memory_cache_mb: Option<u32>,
     /// The disk cache of segment bytes. An indexer's should hold its last hour.
@@ -126,7 +130,20 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     arguments.cluster_secret.take_if(|secret| secret.is_empty());
     let mut shutdown = ShutdownSignal::install()?;
     let listen_address = resolve_listen_address(&arguments.listen).await?;
-    let config = create_node_config(&arguments, listen_address)?;
+    let environment = Environment::create_production();
+    let role = match arguments.role {
+        RoleArgument::Coordinator => Role::Coordinator,
+        RoleArgument::Indexer => Role::Indexer,
+        RoleArgument::Searcher => Role::Searcher,
+    };
+    let memory = MemoryPlan::new(
+        role,
+        arguments.memory_limit_mb.map(u64::from).or_else(read_container_limit_mib),
+        arguments.memory_cache_mb.map(u64::from),
+        environment.get_core_count() as u64,
+    )?;
+    let environment = environment.with_memory_budget((memory.budget_mib << 20) as usize);
+    let config = create_node_config(&arguments, role, &memory, listen_address)?;
     let tls_identity = match arguments.tls {
         TlsArguments { tls_cert: Some(certificate_path), tls_key: Some(key_path) } => {
             Some(TlsIdentity::load_and_watch(certificate_path, key_path).await?)
@@ -149,7 +166,6 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
         },
         cache_disk: Some(Arc::new(FileDisk::open(arguments.data_dir.join("cache")))),
     };
-    let environment = Environment::create_production();
     if config.role == Role::Indexer {
         environment.spawn_task(crate::allocator::release_memory_when_idle(environment.clone()));
     }
@@ -214,7 +230,12 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-fn create_node_config(arguments: &NodeArguments, listen_address: SocketAddr) -> Result<NodeConfig> {
+fn create_node_config(
+    arguments: &NodeArguments,
+    role: Role,
+    memory: &MemoryPlan,
+    listen_address: SocketAddr,
+) -> Result<NodeConfig> {
     ensure!(
         listen_address.ip().is_loopback() || arguments.cluster_secret.is_some(),
         "--listen {listen_address} is not a loopback address, so it needs --cluster-secret"
@@ -228,11 +249,6 @@ fn create_node_config(arguments: &NodeArguments, listen_address: SocketAddr) -> 
         Some(host) => format!("{host}:{}", listen_address.port()),
         None => listen_address.to_string(),
     };
-    let (role, default_memory_cache_mb) = match arguments.role {
-        RoleArgument::Coordinator => (Role::Coordinator, 0),
-        RoleArgument::Indexer => (Role::Indexer, 256),
-        RoleArgument::Searcher => (Role::Searcher, 1_024),
-    };
     let convert_to_bytes = |mebibytes: u32| u64::from(mebibytes) << 20;
     Ok(NodeConfig {
         role,
@@ -243,7 +259,7 @@ fn create_node_config(arguments: &NodeArguments, listen_address: SocketAddr) -> 
         },
         http_address,
         cache: CacheConfig {
-            memory_bytes: convert_to_bytes(arguments.memory_cache_mb.unwrap_or(default_memory_cache_mb)),
+            memory_bytes: memory.cache_mib << 20,
             disk_bytes: convert_to_bytes(arguments.disk_cache_mb),
         },
         coordinator: CoordinatorConfig {

@@ -1,0 +1,178 @@
+//! The memory that work in progress may hold on one node, with a share for each tenant. See `journal/memory-budget.md`.
+//!
+//! Invariants: a tenant gets only part of what the other tenants leave, so the total stays below the capacity, except
+//! through [`MemoryReservation::force_resize`]. Dropping a reservation releases it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::{HashMap, Result, format_error};
+
+/// A reservation up to this size has a larger share, so that a tenant's large requests do not starve its small ones.
+const MAX_SMALL_BYTES: usize = 1 << 20;
+
+/// Identifies the tenant of an API key in budgets and queues.
+pub fn hash_tenant(key_id: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key_id.as_bytes())
+}
+
+/// The part of `available_bytes` that a tenant may hold after raising a reservation to `reservation_bytes`.
+fn compute_share(available_bytes: usize, reservation_bytes: usize) -> usize {
+    available_bytes / 8 * if reservation_bytes <= MAX_SMALL_BYTES { 7 } else { 6 }
+}
+
+pub struct MemoryBudget {
+    capacity: usize,
+    /// Has no zero entries. Its lock also guards changes of `reserved_bytes` and of each reservation.
+    bytes_by_tenant: Mutex<HashMap<u64, usize>>,
+    reserved_bytes: Gauge,
+    refusals: Counter,
+}
+
+impl MemoryBudget {
+    pub fn new(capacity: usize) -> Arc<Self> {
+        let (bytes_by_tenant, reserved_bytes, refusals) = Default::default();
+        Arc::new(Self { capacity, bytes_by_tenant, reserved_bytes, refusals })
+    }
+
+    pub(crate) fn register_metrics(&self, registry: &mut Registry) {
+        let capacity: Gauge = Gauge::default();
+        capacity.set(self.capacity as i64);
+        registry.register("memory_budget_bytes", "The memory that work in progress may reserve", capacity);
+        registry.register(
+            "memory_reserved_bytes",
+            "The reserved part of the budget",
+            self.reserved_bytes.clone(),
+        );
+        registry.register("memory_refusals", "Reservations that the budget refused", self.refusals.clone());
+    }
+
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes.get() as usize
+    }
+
+    /// Returns a reservation of 0 bytes.
+    pub fn create_reservation(self: &Arc<Self>, tenant: u64) -> MemoryReservation {
+        MemoryReservation { budget: self.clone(), tenant, byte_count: AtomicUsize::new(0) }
+    }
+}
+
+/// Grow it before allocating, and keep it as long as the allocation. Growth fails with `LimitExceeded` if an idle node
+/// would refuse it too, and otherwise with `Overloaded`. A failure leaves the reservation unchanged.
+pub struct MemoryReservation {
+    budget: Arc<MemoryBudget>,
+    tenant: u64,
+    byte_count: AtomicUsize,
+}
+
+impl MemoryReservation {
+    /// For work outside a node.
+    pub fn create_unlimited() -> Self {
+        MemoryBudget::new(isize::MAX as usize).create_reservation(0)
+    }
+
+    /// Returns a reservation of 0 bytes with the same budget and tenant.
+    pub fn create_sibling(&self) -> Self {
+        self.budget.create_reservation(self.tenant)
+    }
+
+    #[inline]
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count.load(Ordering::Relaxed)
+    }
+
+    pub fn grow_by(&self, byte_count: usize) -> Result<()> {
+        self.update_size(true, |old_bytes| old_bytes.saturating_add(byte_count))
+    }
+
+    /// Reserves up to a sixteenth more than `byte_count`, so that most calls for a growing buffer take no lock.
+    #[inline]
+    pub fn grow_to(&self, byte_count: usize) -> Result<()> {
+        if byte_count <= self.get_byte_count() {
+            return Ok(());
+        }
+        self.update_size(true, |old_bytes| old_bytes.max(byte_count.saturating_add(byte_count / 16)))
+    }
+
+    /// Never fails. It is for shrinking, and for memory that cannot be refused, such as the response to a write.
+    pub fn force_resize(&self, byte_count: usize) {
+        if byte_count != self.get_byte_count() {
+            let _ = self.update_size(false, |_| byte_count);
+        }
+    }
+
+    fn update_size(&self, may_refuse: bool, compute_size: impl FnOnce(usize) -> usize) -> Result<()> {
+        let budget = &*self.budget;
+        let mut bytes_by_tenant = budget.bytes_by_tenant.lock();
+        let old_bytes = self.get_byte_count();
+        let new_bytes = compute_size(old_bytes);
+        let old_tenant_bytes = bytes_by_tenant.get(&self.tenant).copied().unwrap_or(0);
+        let sibling_bytes = old_tenant_bytes - old_bytes;
+        let available_bytes = budget.capacity.saturating_sub(budget.get_reserved_bytes() - old_tenant_bytes);
+        let share = compute_share(available_bytes, new_bytes);
+        if may_refuse && new_bytes > old_bytes && sibling_bytes.saturating_add(new_bytes) > share {
+            budget.refusals.inc();
+            let (needed_mib, max_share) =
+                (new_bytes.div_ceil(1 << 20), compute_share(budget.capacity, new_bytes));
+            return Err(match new_bytes > max_share {
+                true => format_error!(
+                    LimitExceeded,
+                    "the request needs at least {needed_mib} MiB, and the node's memory budget allows one tenant {} MiB; \
+                     ask for fewer documents, fields or buckets",
+                    max_share >> 20
+                ),
+                false => format_error!(
+                    Overloaded,
+                    "the request needs at least {needed_mib} MiB, and this tenant's other requests and unread responses \
+                     hold {} MiB of its share of {} MiB in the node's memory budget",
+                    sibling_bytes >> 20,
+                    share >> 20
+                ),
+            });
+        }
+        match sibling_bytes + new_bytes {
+            0 => bytes_by_tenant.remove(&self.tenant),
+            tenant_bytes => bytes_by_tenant.insert(self.tenant, tenant_bytes),
+        };
+        budget.reserved_bytes.inc_by(new_bytes as i64 - old_bytes as i64);
+        self.byte_count.store(new_bytes, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+impl Drop for MemoryReservation {
+    fn drop(&mut self) {
+        self.force_resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ErrorKind;
+
+    #[test]
+    fn a_tenant_at_its_share_leaves_memory_for_other_tenants_and_its_small_requests() {
+        let budget = MemoryBudget::new(80 << 20);
+        let reserve_mib = |tenant, mib: usize| {
+            let reservation = budget.create_reservation(tenant);
+            reservation.grow_by(mib << 20).map(|()| reservation).map_err(|error| error.kind)
+        };
+        assert_eq!(reserve_mib(1, 61).err(), Some(ErrorKind::LimitExceeded));
+        let large = reserve_mib(1, 60).unwrap();
+        assert_eq!(reserve_mib(1, 2).err(), Some(ErrorKind::Overloaded));
+        assert_eq!(reserve_mib(2, 16).err(), Some(ErrorKind::Overloaded));
+        let others = [reserve_mib(1, 1).unwrap(), reserve_mib(2, 14).unwrap(), reserve_mib(3, 3).unwrap()];
+        assert!(large.grow_to(usize::MAX).is_err());
+        assert_eq!(budget.get_reserved_bytes(), 78 << 20);
+        large.force_resize(100 << 20);
+        assert_eq!(reserve_mib(4, 1).err(), Some(ErrorKind::Overloaded));
+        drop((large, others));
+        assert_eq!((budget.get_reserved_bytes(), budget.bytes_by_tenant.lock().len()), (0, 0));
+    }
+}

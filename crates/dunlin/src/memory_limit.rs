@@ -1,0 +1,96 @@
+//! Divides a node's memory limit between its cache and its budget for work in progress.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use dunlin_cluster::Role;
+
+const SEARCHER_MIB_PER_CORE: u64 = 512;
+/// With the default cache, an indexer then has 2 GiB.
+const INDEXER_UNCACHED_MIB: u64 = 1_728;
+const MIN_UNCACHED_MIB: u64 = 32;
+
+#[derive(Debug, PartialEq)]
+pub struct MemoryPlan {
+    pub cache_mib: u64,
+    pub budget_mib: u64,
+}
+
+impl MemoryPlan {
+    /// Without `limit_mib`, the node is assumed to have the memory that `docs/configuration.md` recommends.
+    pub fn new(role: Role, limit_mib: Option<u64>, cache_mib: Option<u64>, core_count: u64) -> Result<Self> {
+        let (max_cache_mib, cache_percent, default_uncached_mib, budget_percent) = match role {
+            Role::Coordinator => return Ok(Self { cache_mib: 0, budget_mib: MIN_UNCACHED_MIB }),
+            Role::Indexer => (256, 13, INDEXER_UNCACHED_MIB, 50),
+            Role::Searcher => (1_024, 58, SEARCHER_MIB_PER_CORE * core_count, 60),
+        };
+        let cache_mib = cache_mib.unwrap_or(
+            limit_mib.map_or(max_cache_mib, |limit| max_cache_mib.min(limit * cache_percent / 100)),
+        );
+        // The allocator's partly used pages add a quarter to the cache.
+        let uncached_mib =
+            limit_mib.map_or(default_uncached_mib, |limit| limit.saturating_sub(cache_mib * 5 / 4));
+        ensure!(
+            uncached_mib >= MIN_UNCACHED_MIB,
+            "the memory limit of {} MiB is less than 1.25 times --memory-cache-mb {cache_mib} plus {MIN_UNCACHED_MIB} MiB",
+            limit_mib.unwrap_or_default()
+        );
+        Ok(Self { cache_mib, budget_mib: uncached_mib * budget_percent / 100 })
+    }
+}
+
+/// The lowest memory limit of this process's control group and its ancestors, in cgroup v2 or v1.
+pub fn read_container_limit_mib() -> Option<u64> {
+    find_cgroup_limit_mib(Path::new("/sys/fs/cgroup"), &std::fs::read_to_string("/proc/self/cgroup").ok()?)
+}
+
+/// Each line of `memberships` is `ID:CONTROLLERS:PATH`.
+fn find_cgroup_limit_mib(mount_directory: &Path, memberships: &str) -> Option<u64> {
+    let read_limit = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let file_name = if controllers.is_empty() { "memory.max" } else { "memory.limit_in_bytes" };
+        let paths = Path::new(group)
+            .ancestors()
+            .map(|group| mount_directory.join(controllers).join(group).join(file_name));
+        paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse::<u64>().ok()).min()
+    };
+    // Without a limit, v2 has "max" and v1 has nearly 2^63.
+    memberships.lines().filter_map(read_limit).min().filter(|bytes| *bytes < 1 << 62).map(|bytes| bytes >> 20)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_and_the_budget_fit_the_limit() {
+        let create_plan =
+            |limit_mib, cache_mib| MemoryPlan::new(Role::Searcher, limit_mib, cache_mib, 1).ok();
+        assert_eq!(create_plan(None, None), Some(MemoryPlan { cache_mib: 1_024, budget_mib: 307 }));
+        assert_eq!(create_plan(Some(1_792), None), create_plan(None, None));
+        assert_eq!(create_plan(Some(1_000), None), Some(MemoryPlan { cache_mib: 580, budget_mib: 165 }));
+        assert_eq!(create_plan(Some(1_000), Some(800)), None);
+    }
+
+    #[test]
+    fn finds_the_lowest_limit_of_a_control_group_and_its_ancestors() {
+        let directory = tempfile::tempdir().unwrap();
+        for (path, limit) in [
+            ("pod/memory.max", "2147483648\n"),
+            ("pod/node/memory.max", "max\n"),
+            ("memory/memory.limit_in_bytes", "9223372036854771712\n"),
+            ("memory/node/memory.limit_in_bytes", "1073741824\n"),
+        ] {
+            let path = directory.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, limit).unwrap();
+        }
+        for (memberships, expected_mib) in [
+            ("0::/pod/node\n", Some(2_048)),
+            ("5:cpu:/\n4:memory:/node\n", Some(1_024)),
+            ("4:memory:/\n0::/\n", None),
+        ] {
+            assert_eq!(find_cgroup_limit_mib(directory.path(), memberships), expected_mib);
+        }
+    }
+}
