@@ -22,6 +22,8 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique across the workspace: 1-99 cluster, 100-199 shard owners, 200-299 catalog, 300-399 searchers,
     /// 400-499 every node.
     const METHOD: u16;
+    /// The `method` label of the RPC metrics.
+    const NAME: &str;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -31,6 +33,7 @@ macro_rules! declare_rpc {
     ($method:literal, $request:ty => $response:ty) => {
         impl $crate::Rpc for $request {
             const METHOD: u16 = $method;
+            const NAME: &str = stringify!($request);
             type Response = $response;
         }
     };

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, oneshot};
 use super::connection::{ConnectionState, MAX_QUEUED_BYTES, run_connection};
 use super::frame::{FrameKind, Header, Message};
 use super::handshake::{HANDSHAKE_TIMEOUT, run_client_handshake};
+use super::metrics::{MethodCounters, RpcMetrics};
 use super::server::Handlers;
 use super::{Address, ByteStream, Transport};
 
@@ -42,6 +43,7 @@ struct ClientState {
     cluster_secret: Arc<str>,
     connections: RwLock<HashMap<Address, (Arc<Connection>, TaskGuard)>>,
     connection_count: Gauge,
+    metrics: Arc<RpcMetrics>,
     _sweep_task: TaskGuard,
 }
 
@@ -77,6 +79,7 @@ impl RpcClient {
         local_address: Address,
         local_handlers: Arc<Handlers>,
         cluster_secret: Arc<str>,
+        metrics: Arc<RpcMetrics>,
     ) -> Self {
         let help = "Internal connections that this node has opened";
         Self(Arc::new_cyclic(|client| ClientState {
@@ -87,6 +90,7 @@ impl RpcClient {
             cluster_secret,
             connections: RwLock::default(),
             connection_count: environment.register_metric("rpc_outbound_connections", help, Gauge::default()),
+            metrics,
             _sweep_task: environment
                 .spawn_guarded_task(sweep_connections(environment.clone(), client.clone())),
         }))
@@ -110,7 +114,8 @@ impl RpcClient {
                 drop(request);
                 return decode_message(response.await.get_body())?;
             }
-            decode_message(&self.call_remote(address, R::METHOD, request, &mut is_sent).await?)?
+            let counters = self.0.metrics.register_method::<R>();
+            decode_message(&self.call_remote(address, R::METHOD, &counters, request, &mut is_sent).await?)?
         };
         match self.0.environment.run_with_timeout(timeout, call).await {
             Some(result) => result,
@@ -138,6 +143,7 @@ impl RpcClient {
         &self,
         address: &Address,
         method: u16,
+        counters: &MethodCounters,
         request: Message,
         is_sent: &mut bool,
     ) -> Result<Vec<u8>> {
@@ -162,6 +168,8 @@ impl RpcClient {
                         let call_id = calls.last_call_id.wrapping_add(1);
                         (calls.last_call_id, calls.expects_input) = (call_id, true);
                         calls.pending.insert(call_id, sender);
+                        counters.calls.inc();
+                        counters.record_sent_message(request.get_body());
                         outbox.send_message(Header { kind: FrameKind::Request, call_id, method }, request);
                         break call_id;
                     }
@@ -171,7 +179,7 @@ impl RpcClient {
         };
         *is_sent = true;
         let mut guard = CancelGuard { connection: &connection, call_id: Some(call_id) };
-        let response = receiver.await;
+        let response = receiver.await.inspect(|body| counters.record_received_message(body));
         guard.call_id = None;
         response.map_err(|_| match &connection.state.lock().calls.phase {
             Phase::Closed(cause) => {

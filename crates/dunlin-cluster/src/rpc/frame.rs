@@ -15,7 +15,7 @@ use serde::Serialize;
 /// Above `limits::MAX_BODY_BYTES`, so that a whole bulk fits with its operation list.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 pub(super) const FRAGMENT_BYTES: usize = 128 << 10;
-const HEADER_BYTES: usize = 12;
+pub(super) const HEADER_BYTES: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameKind {

@@ -5,6 +5,7 @@ mod connection;
 mod frame;
 mod handshake;
 mod memory;
+mod metrics;
 mod read_ahead;
 mod server;
 #[cfg(test)]

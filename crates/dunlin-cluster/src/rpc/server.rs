@@ -19,6 +19,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use super::connection::{ConnectionState, run_connection};
 use super::frame::{FrameKind, Header, Message};
 use super::handshake::{HANDSHAKE_TIMEOUT, run_server_handshake};
+use super::metrics::RpcMetrics;
 use super::{Address, ByteStream, Listener, RpcClient, Transport};
 
 const MAX_CONNECTION_COUNT: usize = 32_768;
@@ -84,6 +85,7 @@ struct ServerState {
     /// The accept loop under key 0, and the connections. `None` once stopped.
     tasks: Mutex<Option<HashMap<u64, TaskGuard>>>,
     connection_count: Gauge,
+    metrics: Arc<RpcMetrics>,
 }
 
 impl RpcServer {
@@ -104,6 +106,7 @@ impl RpcServer {
             cluster_secret: config.cluster_secret.unwrap_or_default().into(),
             tasks: Mutex::new(Some(HashMap::default())),
             connection_count: environment.register_metric("rpc_inbound_connections", help, Gauge::default()),
+            metrics: Arc::new(RpcMetrics::new(environment)),
         });
         state.spawn_task(0, state.clone().accept_connections(listener));
         let address = config.advertised_address.unwrap_or(bound_address);
@@ -113,6 +116,7 @@ impl RpcServer {
             address,
             state.handlers.clone(),
             state.cluster_secret.clone(),
+            state.metrics.clone(),
         );
         Ok(Self(Arc::new(ServerHandle { client, state })))
     }
@@ -124,6 +128,7 @@ impl RpcServer {
     where
         F: Future<Output = Result<R::Response>> + Send + 'static,
     {
+        self.0.state.metrics.register_method::<R>();
         let handler = Arc::new(handler);
         let handle_bytes = move |bytes: &[u8]| {
             let (handler, request) = (handler.clone(), decode_message::<R>(bytes));
@@ -240,7 +245,12 @@ impl ServerState {
             );
             return connection.lock().outbox.send_message(response_header, encode_error(error));
         }
-        let mut call = self.handlers.start_call(header.method, request);
+        let counters = self.metrics.find_counters(header.method);
+        counters.iter().for_each(|counters| counters.record_received_message(request));
+        let record_response = move |response: &Message| {
+            counters.iter().for_each(|counters| counters.record_sent_message(response.get_body()));
+        };
+        let mut call = self.handlers.start_call(header.method, request).inspect(record_response);
         if let Poll::Ready(response) = call.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             return connection.lock().outbox.send_message(response_header, response);
         }

@@ -184,3 +184,23 @@ async fn handshake_names_wrong_secret_and_version() {
     });
     assert!(message.contains("the peer speaks protocol version 255"), "{message}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn counts_remote_calls_and_bytes_by_method_on_both_sides() {
+    let network = MemoryNetwork::new();
+    let environments = [1, 2].map(Environment::create_seeded);
+    let caller = network.start_server(&environments[0], "caller:1").await.unwrap();
+    let server = network.start_server(&environments[1], "server:1").await.unwrap();
+    server.register_handler(async |_: TestRequest| Ok(Bytes::from(vec![0; 100])));
+    for client in [caller.get_client(), server.get_client()] {
+        client.call(server.get_address(), &TestRequest::Fail, TIMEOUT).await.unwrap();
+    }
+    // Each message has a 12-byte header and a variant tag. The response also has a length.
+    for (environment, expected_values) in environments.iter().zip([[1, 13, 114], [0, 114, 13]]) {
+        let text = environment.encode_metrics().unwrap();
+        for (name, value) in ["calls", "sent_bytes", "received_bytes"].iter().zip(expected_values) {
+            let expected_line = format!("dunlin_rpc_{name}_total{{method=\"TestRequest\"}} {value}\n");
+            assert!(text.contains(&expected_line), "{expected_line} is not in {text}");
+        }
+    }
+}
