@@ -1,5 +1,6 @@
 //! The `/_admin` endpoints. Latency, limits and faults do not apply to them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
@@ -21,6 +22,10 @@ const MAX_BODY_BYTES: usize = 4096;
 struct FaultUpdate {
     outage: Option<bool>,
     stall_ms: Option<u32>,
+    slow_prefixes: Option<BTreeMap<String, u32>>,
+    upload_bytes_per_second: Option<u64>,
+    shared_read_limit: Option<u32>,
+    shared_write_limit: Option<u32>,
 }
 
 fn create_response(status: StatusCode, json: impl Into<Body>) -> Response<Body> {
@@ -38,6 +43,13 @@ async fn update_faults(body: &mut Body, gate: &Gate) -> Result<(), s3s::StdError
     let update: FaultUpdate = serde_json::from_slice(&body.store_all_limited(MAX_BODY_BYTES).await?)?;
     gate.faults.send_modify(|faults| {
         faults.has_outage = update.outage.unwrap_or(faults.has_outage);
+        faults.upload_bytes_per_second =
+            update.upload_bytes_per_second.unwrap_or(faults.upload_bytes_per_second);
+        faults.shared_read_limit = update.shared_read_limit.unwrap_or(faults.shared_read_limit);
+        faults.shared_write_limit = update.shared_write_limit.unwrap_or(faults.shared_write_limit);
+        if let Some(slow_prefixes) = update.slow_prefixes {
+            faults.slow_prefixes = slow_prefixes;
+        }
         if let Some(stall_ms) = update.stall_ms {
             faults.stall_end = Some(Instant::now() + Duration::from_millis(stall_ms.into()));
         }
@@ -53,8 +65,16 @@ pub(crate) async fn handle_admin_request(
     let (parts, mut body) = request.into_parts();
     let describe_faults = || {
         let stall_ms = gate.get_remaining_stall().as_millis() as u64;
-        let has_outage = gate.faults.borrow().has_outage;
-        create_response(StatusCode::OK, json!({ "outage": has_outage, "stall_ms": stall_ms }).to_string())
+        let faults = gate.faults.borrow();
+        let description = json!({
+            "outage": faults.has_outage,
+            "stall_ms": stall_ms,
+            "slow_prefixes": faults.slow_prefixes,
+            "upload_bytes_per_second": faults.upload_bytes_per_second,
+            "shared_read_limit": faults.shared_read_limit,
+            "shared_write_limit": faults.shared_write_limit,
+        });
+        create_response(StatusCode::OK, description.to_string())
     };
     let describe_statistics = || match statistics.encode_json() {
         Ok(json) => create_response(StatusCode::OK, json),

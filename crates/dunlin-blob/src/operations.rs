@@ -204,7 +204,7 @@ impl S3 for Operations {
         let (key, body, attributes) = (input.key.clone(), input.body.take(), take_attributes!(input));
         let condition =
             WriteCondition { if_match: input.if_match.take(), if_none_match: input.if_none_match.take() };
-        let body = stage_body(self.storage.create_staged_file(), body, &request).await?;
+        let body = stage_body(self.storage.create_staged_file(), body, &request, &self.gate).await?;
         let finish_object =
             move || body.file.finish_object(key, hex::encode(body.md5), attributes).map_err(convert_io_error);
         let staged = run_blocking(finish_object).await?;
@@ -370,7 +370,9 @@ impl S3 for Operations {
         &self,
         mut request: S3Request<UploadPartInput>,
     ) -> S3Result<S3Response<UploadPartOutput>> {
-        let body = stage_body(self.storage.create_staged_file(), request.input.body.take(), &request).await?;
+        let body =
+            stage_body(self.storage.create_staged_file(), request.input.body.take(), &request, &self.gate)
+                .await?;
         admit_object_request!(self, request, Put);
         let (input, byte_count, e_tag) =
             (request.input, body.byte_count, Some(ETag::Strong(hex::encode(body.md5))));

@@ -16,6 +16,7 @@ use s3s::crypto::{Checksum, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Request, S3Result, s3_error};
 
+use crate::gate::Gate;
 use crate::object_file::StagedFile;
 use crate::storage::convert_io_error;
 
@@ -56,6 +57,7 @@ pub(crate) async fn stage_body<T>(
     file: StagedFile,
     mut body: Option<StreamingBlob>,
     request: &S3Request<T>,
+    gate: &Gate,
 ) -> S3Result<StagedBody> {
     let mut headers = request.headers.clone();
     let is_announced = |name: &str| {
@@ -81,6 +83,7 @@ pub(crate) async fn stage_body<T>(
                 body = None;
                 break;
             };
+            gate.pace_upload(frame.len()).await;
             byte_count += frame.len() as u64;
             frames.push(frame);
         }
