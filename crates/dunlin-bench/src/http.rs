@@ -1,5 +1,6 @@
 //! A pooled HTTP/1.1 client that does not copy response bodies.
 
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 pub use hyper::Method;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{
+    ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, HeaderValue,
+};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -46,6 +49,9 @@ impl Request {
 pub struct Response {
     pub status: u16,
     pub session_token: Option<HeaderValue>,
+    /// The length of the body before it was decompressed.
+    pub transferred_bytes: usize,
+    pub closes_connection: bool,
     frames: Vec<Bytes>,
 }
 
@@ -57,8 +63,13 @@ impl Response {
         }
     }
 
-    pub fn get_body_length(&self) -> usize {
-        self.frames.iter().map(Bytes::len).sum()
+    fn decompress_body(&mut self) -> Result<()> {
+        let (compressed, mut body) = (self.get_body(), Vec::new());
+        let decoder = flate2::bufread::MultiGzDecoder::new(&compressed[..]);
+        decoder.take(MAX_RESPONSE_BYTES as u64 + 1).read_to_end(&mut body)?;
+        ensure!(body.len() <= MAX_RESPONSE_BYTES, "decompressed response exceeds {MAX_RESPONSE_BYTES} bytes");
+        self.frames = vec![body.into()];
+        Ok(())
     }
 
     /// The first 400 bytes of the body.
@@ -94,6 +105,7 @@ pub struct HttpClient {
     /// `None` for plain HTTP.
     trusted_roots: Option<Arc<RootCertStore>>,
     authorization: Option<HeaderValue>,
+    pub accepts_gzip: bool,
 }
 
 impl HttpClient {
@@ -120,7 +132,7 @@ impl HttpClient {
             .pool_max_idle_per_host(MAX_CONNECTIONS_PER_NODE)
             .pool_idle_timeout(Duration::from_secs(10))
             .build(HttpsConnector::from((connector, tls_config)));
-        Self { client, trusted_roots, authorization }
+        Self { client, trusted_roots, authorization, accepts_gzip: false }
     }
 
     /// A client that uses HTTPS and trusts the PEM certificate at `certificate_path`.
@@ -136,7 +148,8 @@ impl HttpClient {
 
     /// A client with the same settings that shares no connection with this one.
     pub fn with_new_pool(&self) -> Self {
-        Self::create_with_roots(self.authorization.clone(), self.trusted_roots.clone())
+        let client = Self::create_with_roots(self.authorization.clone(), self.trusted_roots.clone());
+        Self { accepts_gzip: self.accepts_gzip, ..client }
     }
 
     /// `address` is HOST:PORT. An error means that no complete response arrived.
@@ -150,6 +163,9 @@ impl HttpClient {
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
+        if self.accepts_gzip {
+            builder = builder.header(ACCEPT_ENCODING, "gzip");
+        }
         if let Some(token) = &request.session_token {
             builder = builder.header(SESSION_HEADER, token);
         }
@@ -158,15 +174,22 @@ impl HttpClient {
         let mut response = Response {
             status: head.status.as_u16(),
             session_token: head.headers.get(SESSION_HEADER).cloned(),
+            transferred_bytes: 0,
+            closes_connection: head.headers.get(CONNECTION).is_some_and(|value| value == "close"),
             frames: Vec::new(),
         };
-        let mut body_length = 0;
         while let Some(frame) = body.frame().await {
             if let Ok(data) = frame?.into_data() {
-                body_length += data.len();
-                ensure!(body_length <= MAX_RESPONSE_BYTES, "response exceeds {MAX_RESPONSE_BYTES} bytes");
+                response.transferred_bytes += data.len();
+                ensure!(
+                    response.transferred_bytes <= MAX_RESPONSE_BYTES,
+                    "response exceeds {MAX_RESPONSE_BYTES} bytes"
+                );
                 response.frames.push(data);
             }
+        }
+        if head.headers.get(CONTENT_ENCODING).is_some_and(|value| value == "gzip") {
+            response.decompress_body()?;
         }
         Ok(response)
     }

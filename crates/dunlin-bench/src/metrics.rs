@@ -1,5 +1,6 @@
 //! Reads the nodes' `/metrics` and the blob services' statistics.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -9,6 +10,12 @@ use serde_json::Value;
 use crate::http::{HttpClient, Request};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(900);
+/// A tier's sample has the counters whose names, after `dunlin_`, start with one of these.
+const SAMPLED_COUNTER_PREFIXES: [&str; 6] =
+    ["rpc_", "fill_", "view_checks", "store_written_bytes", "http_response_bytes", "indexer_operations"];
+
+/// By name and labels, as in `rpc_calls{method="ViewRequest"}`.
+pub type Counters = BTreeMap<String, f64>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct StoreSample {
@@ -22,11 +29,12 @@ pub struct StoreSample {
     pub stored_bytes: f64,
 }
 
-/// The nodes of one tier. CPU time is cumulative and includes nodes that have exited.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// The nodes of one tier. CPU time and counters are cumulative and include nodes that have exited.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct TierSample {
     pub cpu_seconds: Option<f64>,
     pub max_resident_bytes: Option<f64>,
+    pub counters: Counters,
 }
 
 /// Reads an unlabelled metric. A counter's name may have the suffix `_total`.
@@ -37,19 +45,38 @@ pub fn parse_metric(text: &str, name: &str) -> Option<f64> {
     })
 }
 
-/// Accumulates the CPU time of a set of nodes across their exits and restarts.
+fn parse_counters(text: &str) -> Counters {
+    let parse_line = |line: &str| {
+        let line = line.strip_prefix("dunlin_")?;
+        SAMPLED_COUNTER_PREFIXES.iter().find(|prefix| line.starts_with(**prefix))?;
+        let (series, value) = line.rsplit_once(' ')?;
+        let (name, labels) = series.split_once("_total")?;
+        Some((format!("{name}{labels}"), value.parse().ok()?))
+    };
+    text.lines().filter_map(parse_line).collect()
+}
+
+/// Adds each counter's increase to `totals`. A counter that fell belongs to a restarted node.
+fn add_increases(totals: &mut Counters, previous: &Counters, current: &Counters) {
+    for (name, value) in current {
+        let previous_value = previous.get(name).filter(|previous_value| *previous_value <= value);
+        *totals.entry(name.clone()).or_default() += value - previous_value.unwrap_or(&0.0);
+    }
+}
+
+/// Accumulates the counters of a set of nodes across their exits and restarts.
 pub struct TierMonitor {
     addresses: Vec<String>,
-    last_cpu_seconds: Vec<f64>,
-    total_cpu_seconds: Option<f64>,
+    node_counters: Vec<Counters>,
+    totals: Counters,
 }
 
 impl TierMonitor {
     pub fn new(addresses: &[String]) -> Self {
         Self {
             addresses: addresses.to_vec(),
-            last_cpu_seconds: vec![0.0; addresses.len()],
-            total_cpu_seconds: None,
+            node_counters: vec![Counters::new(); addresses.len()],
+            totals: Counters::new(),
         }
     }
 
@@ -59,19 +86,22 @@ impl TierMonitor {
             |address| tokio::time::timeout(SCRAPE_TIMEOUT, client.fetch_body(address, &request));
         let outcomes = join_all(self.addresses.iter().map(String::as_str).map(fetch_metrics)).await;
         let mut max_resident_bytes: Option<f64> = None;
-        for (outcome, last_seconds) in outcomes.into_iter().zip(&mut self.last_cpu_seconds) {
+        for (outcome, previous_counters) in outcomes.into_iter().zip(&mut self.node_counters) {
             let Ok(Ok(body)) = outcome else { continue };
             let text = String::from_utf8_lossy(&body);
-            if let Some(seconds) = parse_metric(&text, "dunlin_process_cpu_seconds") {
-                // A counter that fell belongs to a restarted node.
-                let increase = if seconds < *last_seconds { seconds } else { seconds - *last_seconds };
-                *self.total_cpu_seconds.get_or_insert(0.0) += increase;
-                *last_seconds = seconds;
-            }
+            let mut counters = parse_counters(&text);
+            let cpu_seconds = parse_metric(&text, "dunlin_process_cpu_seconds");
+            counters.extend(cpu_seconds.map(|seconds| ("process_cpu_seconds".to_owned(), seconds)));
+            add_increases(&mut self.totals, previous_counters, &counters);
+            *previous_counters = counters;
             let resident_bytes = parse_metric(&text, "dunlin_process_resident_bytes");
             max_resident_bytes = max_resident_bytes.into_iter().chain(resident_bytes).reduce(f64::max);
         }
-        TierSample { cpu_seconds: self.total_cpu_seconds, max_resident_bytes }
+        TierSample {
+            cpu_seconds: self.totals.get("process_cpu_seconds").copied(),
+            max_resident_bytes,
+            counters: self.totals.clone(),
+        }
     }
 }
 
@@ -96,4 +126,22 @@ pub async fn sample_store(client: &HttpClient, addresses: &[String]) -> Option<S
         bytes_read_more_than_twice: sum_field("/bytes_read_more_than_twice"),
         stored_bytes: sum_field("/stored_bytes")?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counters_accumulate_across_a_restart_and_omit_gauges() {
+        let (mut totals, mut previous) = (Counters::new(), Counters::new());
+        for value in [5, 9, 2] {
+            let text =
+                format!("dunlin_rpc_calls_total{{method=\"A\"}} {value}\ndunlin_rpc_inbound_connections 3");
+            let current = parse_counters(&text);
+            add_increases(&mut totals, &previous, &current);
+            previous = current;
+        }
+        assert_eq!(totals, [("rpc_calls{method=\"A\"}".to_owned(), 11.0)].into());
+    }
 }

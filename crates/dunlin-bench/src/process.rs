@@ -6,16 +6,25 @@ use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
+use std::thread::JoinHandle;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cores::CoreList;
 
+/// A throttled process runs for 100 ms of every 500 ms.
+const THROTTLING_CYCLE: [(Signal, Duration); 2] =
+    [(Signal::STOP, Duration::from_millis(400)), (Signal::CONT, Duration::from_millis(100))];
+
 pub struct ChildProcess {
     child: Child,
     log_path: PathBuf,
+    /// The thread ends when the sender is dropped. The child is not reaped before that, so its id stays valid.
+    throttling: Option<(SyncSender<()>, JoinHandle<()>)>,
 }
 
 impl ChildProcess {
@@ -34,7 +43,7 @@ impl ChildProcess {
             });
         }
         let child = command.spawn().with_context(|| format!("cannot start {:?}", command.get_program()))?;
-        Ok(Self { child, log_path: log_path.to_owned() })
+        Ok(Self { child, log_path: log_path.to_owned(), throttling: None })
     }
 
     pub fn get_id(&self) -> u32 {
@@ -45,6 +54,32 @@ impl ChildProcess {
         // A reaped process's id may already belong to another process.
         if self.get_exit_status().is_none() {
             let _ = rustix::process::kill_process(Pid::from_child(&self.child), signal);
+        }
+    }
+
+    pub fn start_throttling(&mut self) -> Result<()> {
+        self.stop_throttling();
+        if self.get_exit_status().is_some() {
+            return Ok(());
+        }
+        let (process_id, (sender, receiver)) = (Pid::from_child(&self.child), sync_channel(0));
+        let thread = std::thread::Builder::new().spawn(move || {
+            for (signal, duration) in THROTTLING_CYCLE.into_iter().cycle() {
+                let _ = rustix::process::kill_process(process_id, signal);
+                if receiver.recv_timeout(duration) != Err(RecvTimeoutError::Timeout) {
+                    break;
+                }
+            }
+            let _ = rustix::process::kill_process(process_id, Signal::CONT);
+        })?;
+        self.throttling = Some((sender, thread));
+        Ok(())
+    }
+
+    pub fn stop_throttling(&mut self) {
+        if let Some((sender, thread)) = self.throttling.take() {
+            drop(sender);
+            let _ = thread.join();
         }
     }
 
@@ -67,6 +102,11 @@ impl ChildProcess {
     }
 
     pub fn get_exit_status(&mut self) -> Option<ExitStatus> {
+        if self.throttling.is_some() {
+            let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+            rustix::process::waitid(WaitId::Pid(Pid::from_child(&self.child)), options).ok()??;
+            self.stop_throttling();
+        }
         self.child.try_wait().ok().flatten()
     }
 
@@ -81,6 +121,7 @@ impl ChildProcess {
 
 impl Drop for ChildProcess {
     fn drop(&mut self) {
+        self.stop_throttling();
         let _ = self.child.kill();
         let _ = self.child.wait();
     }

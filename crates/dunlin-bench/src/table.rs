@@ -44,6 +44,10 @@ pub fn format_number(value: f64) -> String {
     }
 }
 
+pub fn format_optional_number(value: Option<f64>) -> String {
+    value.map_or("-".to_owned(), format_number)
+}
+
 pub fn format_figures(figures: &[Figure]) -> String {
     let mut rows = vec![["Figure", "Target", "Measured", "Result"].map(String::from).to_vec()];
     rows.extend(figures.iter().map(|figure| {

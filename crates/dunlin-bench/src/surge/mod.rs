@@ -4,7 +4,9 @@
 //! acknowledged, and `oracle` checks answers against those two alone. The rest applies load and reports.
 
 mod balancer;
+mod costs;
 pub(crate) mod dataset;
+mod disturbance;
 mod generator;
 mod ledger;
 pub(crate) mod lines;
@@ -22,7 +24,10 @@ mod results;
 mod run;
 mod searches;
 mod security;
+mod store_faults;
 mod targets;
+#[cfg(test)]
+mod targets_tests;
 mod timeline;
 #[cfg(test)]
 mod workload_tests;

@@ -7,7 +7,7 @@ use super::results::{ClusterSample, Counter};
 use crate::clock::{get_time_ms, sleep_ms};
 use crate::http::HttpClient;
 use crate::metrics::{TierMonitor, sample_store};
-use crate::table::format_number;
+use crate::table::format_optional_number;
 
 const PROGRESS_INTERVAL_SECONDS: usize = 5;
 
@@ -77,7 +77,6 @@ pub async fn print_progress(generator: &Generator) -> ! {
         let end_second = ((elapsed_ms / 1e3) as usize).saturating_sub(1);
         let results = generator.results.lock();
         let window = results.merge_seconds(end_second.saturating_sub(PROGRESS_INTERVAL_SECONDS), end_second);
-        let format_ms = |value: Option<f64>| value.map_or("-".to_owned(), format_number);
         eprintln!(
             "{:4.0} s {:9} {} searchers | searches {}/s p50 {} p99 {} ms | bulks p99 {} ms | \
              failed {}+{} | checked {}, wrong {}",
@@ -85,9 +84,9 @@ pub async fn print_progress(generator: &Generator) -> ! {
             generator.dataset.timeline.get_phase_name(elapsed_ms),
             generator.searchers.count_ready(),
             window.searches.get_count() / PROGRESS_INTERVAL_SECONDS as u64,
-            format_ms(window.searches.get_quantile_ms(0.5)),
-            format_ms(window.searches.get_quantile_ms(0.99)),
-            format_ms(window.bulks.get_quantile_ms(0.99)),
+            format_optional_number(window.searches.get_quantile_ms(0.5)),
+            format_optional_number(window.searches.get_quantile_ms(0.99)),
+            format_optional_number(window.bulks.get_quantile_ms(0.99)),
             results.get_count(Counter::FailedSearches),
             results.get_count(Counter::FailedBulks),
             results.get_count(Counter::CheckedAnswers),

@@ -1,5 +1,6 @@
 //! Command-line options and profiles.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -8,6 +9,8 @@ use clap::ValueEnum;
 use hyper::header::HeaderValue;
 use serde::{Deserialize, Serialize};
 
+use super::disturbance::Disturbance;
+use super::timeline::Timeline;
 use crate::local_cluster::LocalOptions;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
@@ -61,6 +64,13 @@ pub struct SurgeOptions {
     /// Fails the first searcher at 70% of the plateau.
     #[arg(long, value_enum)]
     pub searcher_fault: Option<Fault>,
+    /// Slows or limits a part of the cluster.
+    #[arg(long, value_enum)]
+    pub disturbance: Option<Disturbance>,
+    /// Sends `Accept-Encoding: gzip` with bulks and searches, as most shippers do. It saves response bytes and costs
+    /// CPU on both sides. The profiles leave it off, so that versions compare (journal/surge-disturbances.md).
+    #[arg(long)]
+    pub accept_encoding: bool,
     /// Receives results.json, report.md, surge.svg, schedule.json and the nodes' logs.
     #[arg(long, default_value = "target/bench/surge")]
     pub output_dir: PathBuf,
@@ -92,7 +102,7 @@ pub struct ExternalOptions {
     /// The searchers that start and stop at the times in schedule.json.
     #[arg(long, value_delimiter = ',', requires = "indexers", conflicts_with = "control")]
     pub surge_searchers: Vec<String>,
-    /// Blob services whose statistics are summed.
+    /// Blob services whose statistics are summed, and to which a disturbance of the store applies.
     #[arg(long, value_delimiter = ',', requires = "indexers")]
     pub blob_services: Vec<String>,
     /// The Unix time in seconds at which the timeline starts. The preload must end before it.
@@ -135,6 +145,8 @@ pub struct Settings {
     pub time_scale: f64,
     pub indexer_fault: Option<Fault>,
     pub searcher_fault: Option<Fault>,
+    pub disturbance: Option<Disturbance>,
+    pub accepts_gzip: bool,
     pub generator_count: usize,
 }
 
@@ -161,8 +173,16 @@ impl Settings {
             time_scale: 1.0,
             indexer_fault: None,
             searcher_fault: None,
+            disturbance: None,
+            accepts_gzip: false,
             generator_count: 1,
         }
+    }
+
+    /// The latency targets do not apply to requests that are scheduled in this period.
+    pub fn get_exempt_period_ms(&self) -> Range<f64> {
+        let timeline = Timeline::new(self.time_scale);
+        self.disturbance.map_or(0.0..0.0, |disturbance| disturbance.get_exempt_period_ms(&timeline))
     }
 
     /// The blob service's reads and writes per second and prefix.
@@ -191,6 +211,7 @@ impl Settings {
         pairs
             .filter(|(actual, expected)| actual != expected)
             .map(|((name, actual), (_, expected))| format!("{name}: {actual}, the profile has {expected}."))
+            .chain(self.accepts_gzip.then(|| "Accept-Encoding: gzip, the profile has none.".to_owned()))
             .collect()
     }
 }
@@ -212,11 +233,19 @@ impl SurgeOptions {
         settings.time_scale = self.time_scale;
         settings.indexer_fault = self.indexer_fault;
         settings.searcher_fault = self.searcher_fault;
+        settings.disturbance = self.disturbance;
+        settings.accepts_gzip = self.accept_encoding;
         settings.generator_count = external.generator_count;
         if self.has_external_nodes() {
             settings.indexer_count = external.indexers.len();
             settings.normal_searcher_count = external.searchers.len();
             settings.surge_searcher_count = external.surge_searchers.len();
+            let disturbs_store =
+                !matches!(self.disturbance, None | Some(Disturbance::SlowNodes | Disturbance::StickyClients));
+            ensure!(
+                !disturbs_store || !external.blob_services.is_empty(),
+                "a --disturbance of the store needs --blob-services"
+            );
         } else {
             let is_local = matches!(self.profile, Profile::Smoke | Profile::Local);
             ensure!(is_local, "the tenth and curlew profiles need --indexers and --searchers");

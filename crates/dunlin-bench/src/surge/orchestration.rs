@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use rustix::process::Signal;
 use serde::Serialize;
 
+use super::disturbance::{Disturbance, select_slow_nodes};
 use super::generator::Generator;
 use super::monitor::Topology;
 use super::options::{Fault, Profile, Settings, SurgeOptions};
@@ -28,6 +29,8 @@ pub enum Action {
     Terminate,
     Kill,
     Pause,
+    /// Run for 100 ms of every 500 ms, until `Resume`.
+    Slow,
     Resume,
 }
 
@@ -71,6 +74,14 @@ pub fn list_events(settings: &Settings, topology: &Topology, start_ms: i64) -> V
             add_event(fault_ms + timeline.fault_duration_ms, actions[1], address);
         }
     }
+    if settings.disturbance == Some(Disturbance::SlowNodes) {
+        let period_ms = Disturbance::SlowNodes.get_period_ms(&timeline);
+        let searchers = [topology.normal_searchers.as_slice(), &topology.surge_searchers].concat();
+        for address in select_slow_nodes(&topology.indexers).chain(select_slow_nodes(&searchers)) {
+            add_event(period_ms.start, Action::Slow, address);
+            add_event(period_ms.end, Action::Resume, address);
+        }
+    }
     events.sort_by(|left, right| left.unix_ms.total_cmp(&right.unix_ms));
     events
 }
@@ -95,13 +106,16 @@ pub fn compute_cache_sizes_mb(settings: &Settings, bytes_per_line: f64) -> [(u64
     ]
 }
 
+pub fn compute_searcher_budget_bytes(memory_cache_mb: u64) -> f64 {
+    ((memory_cache_mb * 5 / 4 + SEARCHER_WORKING_MEMORY_MB) << 20) as f64
+}
+
 pub struct ManagedCluster {
     cluster: LocalCluster,
     nodes: Vec<NodeSpec>,
     /// Nodes that were told to exit.
     stopped_addresses: HashSet<String>,
     pub topology: Topology,
-    pub searcher_memory_budget_bytes: f64,
 }
 
 impl ManagedCluster {
@@ -145,8 +159,6 @@ impl ManagedCluster {
                 surge_searchers,
                 blob_services: vec![blob_address],
             },
-            searcher_memory_budget_bytes: ((cache_sizes_mb[1].0 * 5 / 4 + SEARCHER_WORKING_MEMORY_MB) << 20)
-                as f64,
         })
     }
 
@@ -169,7 +181,14 @@ impl ManagedCluster {
                 Action::Terminate => Signal::TERM,
                 Action::Kill => Signal::KILL,
                 Action::Pause => Signal::STOP,
-                Action::Resume => Signal::CONT,
+                Action::Slow => {
+                    self.cluster.get_process(address)?.start_throttling()?;
+                    continue;
+                }
+                Action::Resume => {
+                    self.cluster.get_process(address)?.stop_throttling();
+                    Signal::CONT
+                }
             };
             let process = self.cluster.get_process(address)?;
             if matches!(action, Action::Terminate | Action::Kill) && process.get_exit_status().is_none() {

@@ -1,7 +1,6 @@
 //! Draws latency, load, node counts and store requests over time as an SVG.
 
 use super::results::{ClusterSample, Results, SecondLatencies};
-use super::targets::compute_rate;
 use super::timeline::Timeline;
 use crate::metrics::StoreSample;
 use crate::table::format_number;
@@ -40,7 +39,7 @@ fn list_panels(results: &Results) -> [Panel; 4] {
     let trace_store = |get_count: fn(&StoreSample) -> f64| {
         trace_steps(&|start| {
             let period_ms = (start as f64 * 1e3, (start + STEP_SECONDS) as f64 * 1e3 + 500.0);
-            compute_rate(results, period_ms, |sample| sample.store.as_ref().map(get_count))
+            results.compute_rate(period_ms, |sample| sample.store.as_ref().map(get_count))
         })
     };
     let latencies = vec![

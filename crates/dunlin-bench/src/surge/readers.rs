@@ -94,9 +94,10 @@ fn record_search(generator: &Generator, exchange: &Exchange, scheduled_ms: f64, 
     results.add_count(Counter::Searches, 1);
     results.record_latency(Series::SearchSendLag, exchange.sent_ms - dataset.start_ms as f64 - scheduled_ms);
     match &exchange.response {
-        Ok(response) => results.add_count(Counter::ResponseBytes, response.get_body_length() as u64),
+        Ok(response) => results.add_count(Counter::ResponseBytes, response.transferred_bytes as u64),
         Err(error) => {
-            results.add_count(Counter::FailedSearches, 1);
+            results.count_failed_request(Counter::FailedSearches, error, scheduled_ms);
+            results.add_count(Counter::FailedNormalPhaseSearches, (surge_age_ms < 0.0).into());
             results.record_failure(&format!("search {error:#}"), 1);
         }
     }
@@ -113,6 +114,9 @@ fn record_search(generator: &Generator, exchange: &Exchange, scheduled_ms: f64, 
         if is_recent {
             results.record_latency(Series::NormalPhaseSearch, latency_ms);
         }
+        return;
+    }
+    if dataset.settings.get_exempt_period_ms().contains(&scheduled_ms) {
         return;
     }
     results.record_latency(search.class.get_series(), latency_ms);

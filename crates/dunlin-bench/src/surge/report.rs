@@ -5,10 +5,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
+use super::costs::format_rpc_table;
 use super::plot::render_plot;
 use super::results::{Counter, Results};
 use super::targets::{is_generator_saturated, list_context_figures, list_target_figures};
-use crate::table::format_figures;
+use super::timeline::Timeline;
+use crate::table::{format_figures, format_optional_number, format_table};
+
+const WINDOW_SECONDS: usize = 10;
 
 #[derive(clap::Args)]
 pub struct ReportOptions {
@@ -40,11 +44,41 @@ pub fn merge_reports(options: &ReportOptions) -> Result<bool> {
         "the run had {count} generators, but the files are from {indexes:?}"
     );
     std::fs::create_dir_all(&options.output_dir)?;
-    write_report(&merged, &options.output_dir)
+    print_report(&merged, &options.output_dir)
 }
 
 /// Prints the report and writes it to `output_directory`. Returns whether the run had no violation.
-pub fn write_report(results: &Results, output_directory: &Path) -> Result<bool> {
+pub fn print_report(results: &Results, output_directory: &Path) -> Result<bool> {
+    println!("{}", write_report(results, output_directory)?);
+    let is_correct = results.get_count(Counter::Violations) == 0;
+    ensure!(!is_correct || results.is_audited, "the audit did not finish");
+    ensure!(!is_correct || results.disturbance_error.is_none(), "the disturbance could not be applied");
+    Ok(is_correct)
+}
+
+/// Searches of up to 1 h and bulks, by the time of their scheduled send.
+fn format_window_table(results: &Results) -> String {
+    let timeline = Timeline::new(results.settings.time_scale);
+    let header =
+        ["Second", "Phase", "Searches", "p50 ms", "p99 ms", "Failed", "Bulks", "p50 ms", "p99 ms", "Failed"];
+    let mut rows = vec![header.map(String::from).to_vec()];
+    for start in (0..results.seconds.len()).step_by(WINDOW_SECONDS) {
+        let window = results.merge_seconds(start, start + WINDOW_SECONDS);
+        let mut row = vec![start.to_string(), timeline.get_phase_name(start as f64 * 1e3).to_owned()];
+        for histogram in [window.searches, window.bulks] {
+            row.push(histogram.get_count().to_string());
+            row.extend(
+                [0.5, 0.99].map(|quantile| format_optional_number(histogram.get_quantile_ms(quantile))),
+            );
+            row.push(histogram.failure_count.to_string());
+        }
+        rows.push(row);
+    }
+    format_table(&rows)
+}
+
+/// Writes the report to `output_directory`, and returns its text.
+pub fn write_report(results: &Results, output_directory: &Path) -> Result<String> {
     let settings = &results.settings;
     let (targets, context) = (list_target_figures(results), list_context_figures(results));
     let is_correct = results.get_count(Counter::Violations) == 0;
@@ -58,6 +92,17 @@ pub fn write_report(results: &Results, output_directory: &Path) -> Result<bool> 
         settings.line_rate
     );
     let mut text = format!("# {title}\n\n{}\n{}\n", format_figures(&targets), format_figures(&context));
+    text += &format!("{}\n{}\n", format_rpc_table(results), format_window_table(results));
+    if let Some(disturbance) = settings.disturbance {
+        let period_ms = disturbance.get_period_ms(&Timeline::new(settings.time_scale));
+        let periods = [
+            (format!("Disturbance {disturbance:?}"), period_ms),
+            ("Exempt from the latency targets".to_owned(), settings.get_exempt_period_ms()),
+        ];
+        for (name, period_ms) in periods.into_iter().filter(|(_, period_ms)| !period_ms.is_empty()) {
+            text += &format!("- {name}: from {} to {} s.\n", period_ms.start / 1e3, period_ms.end / 1e3);
+        }
+    }
     if results.generator_indexes.len() < settings.generator_count {
         text += "- This is one generator's share. Merge all shares with `dunlin-bench report`.\n";
     }
@@ -73,10 +118,15 @@ pub fn write_report(results: &Results, output_directory: &Path) -> Result<bool> 
     if is_saturated {
         text += "The figures do not count: the load generator was saturated.\n";
     }
-    println!("{text}");
+    if !results.is_audited {
+        text += "The figures do not count: the audit did not finish.\n";
+    }
+    if let Some(error) = &results.disturbance_error {
+        text += &format!("The figures do not count: the disturbance could not be applied: {error}\n");
+    }
 
     let mut document = json!({
-        "is_correct": is_correct,
+        "is_correct": is_correct && results.is_audited,
         "is_generator_saturated": is_saturated,
         "targets": targets,
         "context": context,
@@ -87,8 +137,8 @@ pub fn write_report(results: &Results, output_directory: &Path) -> Result<bool> 
         fields.extend(raw);
     }
     std::fs::write(output_directory.join("results.json"), serde_json::to_vec(&document)?)?;
-    std::fs::write(output_directory.join("report.md"), text)?;
+    std::fs::write(output_directory.join("report.md"), &text)?;
     std::fs::write(output_directory.join("surge.svg"), render_plot(results, &title))?;
     eprintln!("Wrote results.json, report.md and surge.svg to {}", output_directory.display());
-    Ok(is_correct)
+    Ok(text)
 }

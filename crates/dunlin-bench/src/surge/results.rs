@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::disturbance::Disturbance;
 use super::options::Settings;
 use crate::latency::LatencyHistogram;
 use crate::metrics::{StoreSample, TierSample};
@@ -11,7 +12,7 @@ use crate::metrics::{StoreSample, TierSample};
 const MAX_EXAMPLE_COUNT: usize = 20;
 
 /// A latency distribution. Search and bulk series cover the surge (ramp, plateau and scale-in) unless
-/// their name says otherwise.
+/// their name says otherwise, and omit the exempt period of a disturbance.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Series {
@@ -37,6 +38,12 @@ pub enum Series {
 pub enum Counter {
     Searches,
     FailedSearches,
+    FailedNormalPhaseSearches,
+    /// Requests that got status 429 while a disturbance allowed it. They are not counted as failed.
+    AllowedRefusals,
+    /// Lines that were scheduled during the disturbance, and those that were acknowledged during it.
+    DisturbedScheduledLines,
+    DisturbedAcknowledgedLines,
     ResponseBytes,
     CheckedAnswers,
     ExactlyCheckedAnswers,
@@ -79,6 +86,7 @@ pub struct Results {
     pub start_ms: i64,
     pub generator_indexes: Vec<usize>,
     pub notes: Vec<String>,
+    pub is_audited: bool,
     pub counters: BTreeMap<Counter, u64>,
     pub violations: Vec<String>,
     /// Causes of failed requests, with their counts.
@@ -93,6 +101,10 @@ pub struct Results {
     pub idle_searcher_bytes: Option<f64>,
     pub searcher_memory_budget_bytes: Option<f64>,
     pub searcher_startup: LatencyHistogram,
+    /// The fraction of the earlier writes for which a limit on the store has capacity.
+    pub allowed_write_fraction: Option<f64>,
+    /// Why the disturbance could not be applied or ended.
+    pub disturbance_error: Option<String>,
 }
 
 impl Results {
@@ -102,6 +114,7 @@ impl Results {
             start_ms: 0,
             generator_indexes: vec![generator_index],
             notes: settings.list_deviations(),
+            is_audited: false,
             counters: BTreeMap::new(),
             violations: Vec::new(),
             failures: BTreeMap::new(),
@@ -113,6 +126,8 @@ impl Results {
             idle_searcher_bytes: None,
             searcher_memory_budget_bytes: None,
             searcher_startup: LatencyHistogram::default(),
+            allowed_write_fraction: None,
+            disturbance_error: None,
         }
     }
 
@@ -147,11 +162,31 @@ impl Results {
         }
     }
 
+    /// The increase per second of a cumulative value, over the samples from `start_ms` to `end_ms`.
+    pub fn compute_rate(
+        &self,
+        (start_ms, end_ms): (f64, f64),
+        get_value: impl Fn(&ClusterSample) -> Option<f64>,
+    ) -> Option<f64> {
+        let samples = self.samples.iter().filter(|sample| (start_ms..=end_ms).contains(&sample.elapsed_ms));
+        let mut points = samples.filter_map(|sample| Some((sample.elapsed_ms, get_value(sample)?)));
+        let (first, last) = (points.next()?, points.next_back()?);
+        Some((last.1 - first.1) / (last.0 - first.0) * 1e3)
+    }
+
     pub fn record_violation(&mut self, description: String) {
         self.add_count(Counter::Violations, 1);
         if self.violations.len() < MAX_EXAMPLE_COUNT {
             self.violations.push(description);
         }
+    }
+
+    /// Counts a request in `counter`, unless the disturbance allows its refusal.
+    pub fn count_failed_request(&mut self, counter: Counter, error: &anyhow::Error, scheduled_ms: f64) {
+        let is_allowed = self.settings.disturbance.is_some_and(Disturbance::allows_refusals)
+            && self.settings.get_exempt_period_ms().contains(&scheduled_ms)
+            && error.to_string().starts_with("status 429:");
+        self.add_count(if is_allowed { Counter::AllowedRefusals } else { counter }, 1);
     }
 
     /// Causes that differ only in their numbers, apart from the status, share the first one's entry.
@@ -167,6 +202,7 @@ impl Results {
 
     pub fn merge_from(&mut self, other: Self) {
         self.generator_indexes.extend(other.generator_indexes);
+        self.is_audited &= other.is_audited;
         for note in other.notes {
             if !self.notes.contains(&note) {
                 self.notes.push(note);

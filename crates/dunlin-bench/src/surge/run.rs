@@ -7,16 +7,20 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
-use super::balancer::Balancer;
+use super::balancer::{Balancer, BalancerOptions};
 use super::dataset::Dataset;
+use super::disturbance::Disturbance;
 use super::generator::Generator;
 use super::monitor::{Topology, print_preload_progress, print_progress, sample_cluster};
 use super::options::{Settings, SurgeOptions};
-use super::orchestration::{ManagedCluster, compute_cache_sizes_mb, find_faulted_services, list_events};
+use super::orchestration::{
+    ManagedCluster, compute_cache_sizes_mb, compute_searcher_budget_bytes, find_faulted_services, list_events,
+};
 use super::readers::{audit_services, send_searches};
-use super::report::write_report;
+use super::report::{print_report, write_report};
 use super::results::{Counter, Results};
 use super::security;
+use super::store_faults::disturb_store;
 use super::writers::{send_live_bulks, send_preload};
 use crate::clock::{get_time_ms, sleep_until};
 use crate::cores::{CoreList, CorePlan};
@@ -37,6 +41,7 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     eprintln!(
         "Cache limits (memory MB, disk MB): indexer {indexer_cache_mb:?}, searcher {searcher_cache_mb:?}"
     );
+    results.searcher_memory_budget_bytes = Some(compute_searcher_budget_bytes(searcher_cache_mb.0));
     let mut cluster = None;
     let topology = if options.has_external_nodes() {
         results
@@ -56,7 +61,6 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         plan.searchers.truncate(settings.normal_searcher_count + settings.surge_searcher_count);
         results.notes.extend(plan.sharing_note.clone());
         let cluster = cluster.insert(ManagedCluster::start(&options, &settings, &plan).await?);
-        results.searcher_memory_budget_bytes = Some(cluster.searcher_memory_budget_bytes);
         generator_cores = plan.support;
         cluster.topology.clone()
     };
@@ -71,8 +75,17 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     let bearer_token = external.cluster_secret.as_ref().map(|secret| format!("Bearer {secret}").try_into());
     let blob_client = HttpClient::new(bearer_token.transpose()?);
     let searcher_addresses = [topology.normal_searchers.as_slice(), &topology.surge_searchers].concat();
-    let [indexers, searchers] = [&topology.indexers, &searcher_addresses]
-        .map(|addresses| Balancer::start(addresses, client.with_new_pool(), &client, &external.ready_path));
+    let balancer_options = BalancerOptions {
+        ready_path: &external.ready_path,
+        generator_index: external.generator_index,
+        generator_count: external.generator_count,
+        is_sticky: settings.disturbance == Some(Disturbance::StickyClients),
+    };
+    let [indexers, searchers] = [&topology.indexers, &searcher_addresses].map(|addresses| {
+        let mut load_client = client.with_new_pool();
+        load_client.accepts_gzip = settings.accepts_gzip;
+        Balancer::start(addresses, load_client, &client, balancer_options)
+    });
     indexers.wait_until_ready(settings.indexer_count).await?;
     searchers.wait_until_ready(settings.normal_searcher_count).await?;
     let idle_sample = TierMonitor::new(&topology.normal_searchers).sample_tier(&client).await;
@@ -113,7 +126,12 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     let start_cpu_seconds = get_own_cpu_seconds();
     let bulks = write_runtime.spawn(send_live_bulks(generator.clone()));
     if generator.index == 0 {
-        tokio::spawn(sample_cluster(generator.clone(), topology.clone(), client.clone(), blob_client));
+        tokio::spawn(sample_cluster(
+            generator.clone(),
+            topology.clone(),
+            client.clone(),
+            blob_client.clone(),
+        ));
     }
     let run_timeline = async {
         let apply_events = async {
@@ -125,8 +143,12 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
                 }
             }
         };
-        let (start_times_ms, lookup) =
-            tokio::join!(apply_events, find_faulted_services(&generator, &topology, &client));
+        let (start_times_ms, lookup, disturbance) = tokio::join!(
+            apply_events,
+            find_faulted_services(&generator, &topology, &client),
+            disturb_store(&generator, &topology.blob_services, &blob_client)
+        );
+        generator.results.lock().disturbance_error = disturbance.err().map(|error| format!("{error:#}"));
         if let Err(error) = lookup {
             generator
                 .results
@@ -143,25 +165,31 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         never = print_progress(&generator) => never,
     };
     let generator_cpu_seconds = get_own_cpu_seconds() - start_cpu_seconds;
+    {
+        let mut results = generator.results.lock();
+        results.generator_cpu_seconds = generator_cpu_seconds;
+        results.add_count(Counter::RetriedBulks, generator.indexers.retry_count.load(Ordering::Relaxed));
+        results.add_count(Counter::RetriedSearches, generator.searchers.retry_count.load(Ordering::Relaxed));
+        for (backend, started_ms) in
+            generator.searchers.backends[settings.normal_searcher_count..].iter().zip(start_times_ms)
+        {
+            results
+                .searcher_startup
+                .record_latency(backend.first_ready_ms.get().map_or(f64::INFINITY, |ms| ms - started_ms));
+        }
+        // A run whose audit does not finish still has these figures.
+        write_report(&results, &options.output_dir)?;
+    }
     eprintln!("Auditing every service");
     write_runtime.spawn(audit_services(generator.clone())).await??;
 
     let mut results = generator.results.lock().clone();
-    results.generator_cpu_seconds = generator_cpu_seconds;
-    results.add_count(Counter::RetriedBulks, generator.indexers.retry_count.load(Ordering::Relaxed));
-    results.add_count(Counter::RetriedSearches, generator.searchers.retry_count.load(Ordering::Relaxed));
-    for (backend, started_ms) in
-        generator.searchers.backends[settings.normal_searcher_count..].iter().zip(start_times_ms)
-    {
-        results
-            .searcher_startup
-            .record_latency(backend.first_ready_ms.get().map_or(f64::INFINITY, |ms| ms - started_ms));
-    }
+    results.is_audited = true;
     for exit in cluster.iter_mut().flat_map(ManagedCluster::list_unexpected_exits) {
         results.add_count(Counter::UnexpectedExits, 1);
         results.notes.push(exit);
     }
-    write_report(&results, &options.output_dir)
+    print_report(&results, &options.output_dir)
 }
 
 fn write_schedule(

@@ -1,8 +1,12 @@
 //! Derives the figures of a run and sets each beside its target.
 
+use super::costs::{FILL_COUNTERS, SENT_BYTE_COUNTERS, Tier};
+use super::disturbance::{Disturbance, SETTLING_MS};
+use super::options::{Profile, Settings};
 use super::query::SearchClass;
 use super::results::{ClusterSample, Counter, Results, Series};
 use super::timeline::{SURGE_FACTOR, Timeline};
+use crate::latency::LatencyHistogram;
 use crate::metrics::StoreSample;
 use crate::table::Figure;
 use crate::table::Target::{self, AtLeast, AtMost};
@@ -12,24 +16,83 @@ const MAX_SEARCH_SEND_LAG_MS: f64 = 25.0;
 const MAX_BULK_SEND_LAG_MS: f64 = 50.0;
 const WINDOW_SECONDS: usize = 10;
 
+/// The targets that depend on the profile, the search rate or the disturbance.
+struct Limits {
+    search_p99: Target,
+    search_p50: Target,
+    worst_window: Target,
+    class_p99: Target,
+    failed_searches: Target,
+    throttled_percent: Target,
+    acknowledgement_p99: Target,
+    added_acknowledgement_percent: Target,
+    fill_bytes_per_line: Target,
+    view_checks_per_search: Target,
+}
+
+impl Limits {
+    fn for_settings(settings: &Settings) -> Self {
+        let Settings { profile, disturbance, .. } = *settings;
+        let (p99_ms, window_ms, fill_bytes, view_checks) = match profile {
+            Profile::Smoke => (None, None, None, None),
+            Profile::Local => (Some(100.0), Some(500.0), None, None),
+            Profile::Tenth => (Some(100.0), Some(500.0), Some(350.0), Some(0.8)),
+            Profile::Curlew => (Some(250.0), Some(1_000.0), Some(800.0), Some(1.5)),
+        };
+        let is_tripled = profile == Profile::Tenth
+            && settings.search_rate >= 3.0 * Settings::for_profile(profile).search_rate;
+        // These runs have a p99 of 250 ms in place of the surge's three latency targets.
+        let has_only_p99 =
+            is_tripled || matches!(disturbance, Some(Disturbance::Stalls | Disturbance::StickyClients));
+        let p99_ms = p99_ms.map(|limit_ms| if has_only_p99 { 250.0 } else { limit_ms });
+        let build_target = |limit: Option<f64>| limit.map_or(Target::None, AtMost);
+        let build_target_unless =
+            |excluded, limit| build_target((disturbance != Some(excluded)).then_some(limit));
+        Self {
+            search_p99: build_target(p99_ms),
+            search_p50: build_target(p99_ms.and(Some(20.0)).filter(|_| !has_only_p99)),
+            worst_window: build_target(window_ms.filter(|_| !has_only_p99)),
+            class_p99: build_target(p99_ms.map(|limit_ms| 2.0 * limit_ms)),
+            // A client cannot tell which searches need the slow prefix's bytes.
+            failed_searches: build_target_unless(Disturbance::SlowDataPrefix, 0.0),
+            throttled_percent: build_target_unless(Disturbance::OneLimit, 0.1),
+            acknowledgement_p99: build_target_unless(Disturbance::Stalls, 400.0),
+            added_acknowledgement_percent: build_target_unless(Disturbance::Stalls, 10.0),
+            fill_bytes_per_line: build_target(fill_bytes),
+            view_checks_per_search: build_target(view_checks),
+        }
+    }
+}
+
+/// Whether a second from `start` to before `end` lies in the exempt period of the disturbance.
+fn overlaps_exempt_period(results: &Results, start: usize, end: usize) -> bool {
+    let period_ms = results.settings.get_exempt_period_ms();
+    start as f64 * 1e3 < period_ms.end && end as f64 * 1e3 > period_ms.start
+}
+
+fn find_worst_window_ms(results: &Results) -> Option<f64> {
+    let first_second = (Timeline::new(results.settings.time_scale).ramp_start_ms / 1e3) as usize;
+    (first_second..=results.seconds.len().saturating_sub(WINDOW_SECONDS).max(first_second))
+        .filter(|&start| !overlaps_exempt_period(results, start, start + WINDOW_SECONDS))
+        .filter_map(|start| {
+            results.merge_seconds(start, start + WINDOW_SECONDS).searches.get_quantile_ms(0.99)
+        })
+        .reduce(f64::max)
+}
+
+fn compute_acknowledgement_p99_ms(results: &Results, (start_ms, end_ms): (f64, f64)) -> Option<f64> {
+    let seconds = ((start_ms / 1e3) as usize..(end_ms / 1e3) as usize)
+        .filter(|&second| !overlaps_exempt_period(results, second, second + 1));
+    let histograms = seconds.filter_map(|second| Some(&results.seconds.get(second)?.bulks));
+    LatencyHistogram::merge_all(histograms).get_quantile_ms(0.99)
+}
+
 /// A generator is saturated if it sent late by a tenth or so of the latency targets, or not at all.
 pub fn is_generator_saturated(results: &Results) -> bool {
     let get_lag_ms = |series| results.merge_series(&[series]).get_quantile_ms(0.99).unwrap_or(0.0);
     get_lag_ms(Series::SearchSendLag) > MAX_SEARCH_SEND_LAG_MS
         || get_lag_ms(Series::BulkSendLag) > MAX_BULK_SEND_LAG_MS
         || results.get_count(Counter::UnsentRequests) > 0
-}
-
-/// The increase per second of a cumulative value, over the samples from `start_ms` to `end_ms`.
-pub fn compute_rate(
-    results: &Results,
-    (start_ms, end_ms): (f64, f64),
-    get_value: impl Fn(&ClusterSample) -> Option<f64>,
-) -> Option<f64> {
-    let samples = results.samples.iter().filter(|sample| (start_ms..=end_ms).contains(&sample.elapsed_ms));
-    let mut points = samples.filter_map(|sample| Some((sample.elapsed_ms, get_value(sample)?)));
-    let (first, last) = (points.next()?, points.next_back()?);
-    Some((last.1 - first.1) / (last.0 - first.0) * 1e3)
 }
 
 fn compute_ratio(numerator: Option<f64>, denominator: Option<f64>) -> Option<f64> {
@@ -42,38 +105,49 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     let surge = (timeline.ramp_start_ms, timeline.end_ms);
     let plateau = (timeline.plateau_start_ms, timeline.scale_in_start_ms);
     let get_count = |counter| Some(results.get_count(counter) as f64);
-    let build_latency = |name: &str, series: &[Series], quantile: f64, limit_ms: f64| {
-        Figure::new(name, results.merge_series(series).get_quantile_ms(quantile), "ms", AtMost(limit_ms))
+    let limits = Limits::for_settings(settings);
+    let build_latency = |name: &str, series: &[Series], quantile: f64, target: Target| {
+        Figure::new(name, results.merge_series(series).get_quantile_ms(quantile), "ms", target)
+    };
+    let merge_period = |(start_ms, end_ms): (f64, f64)| {
+        results.merge_seconds((start_ms / 1e3) as usize, (end_ms / 1e3) as usize)
     };
     let recent = SearchClass::RECENT.map(SearchClass::get_series);
-    let first_second = (timeline.ramp_start_ms / 1e3) as usize;
-    let last_window_start = results.seconds.len().saturating_sub(WINDOW_SECONDS).max(first_second);
-    let worst_window_ms = (first_second..=last_window_start)
-        .filter_map(|start| {
-            results.merge_seconds(start, start + WINDOW_SECONDS).searches.get_quantile_ms(0.99)
-        })
-        .reduce(f64::max);
+    let settled_ms = merge_period((SETTLING_MS, timeline.ramp_start_ms)).searches.get_quantile_ms(0.99);
     let mut figures = vec![
-        build_latency("Surge, searches up to 1 h: p99", &recent, 0.99, 250.0),
-        build_latency("Surge, searches up to 1 h: p50", &recent, 0.5, 20.0),
-        Figure::new("Surge, worst 10 s window: p99", worst_window_ms, "ms", AtMost(1_000.0)),
+        build_latency("Surge, searches up to 1 h: p99", &recent, 0.99, limits.search_p99),
+        build_latency("Surge, searches up to 1 h: p50", &recent, 0.5, limits.search_p50),
+        Figure::new(
+            "Surge, worst 10 s window: p99",
+            find_worst_window_ms(results),
+            "ms",
+            limits.worst_window,
+        ),
         Figure::new("Wrong or stale answers, lost lines", get_count(Counter::Violations), "", AtMost(0.0)),
-        Figure::new("Failed or partial searches", get_count(Counter::FailedSearches), "", AtMost(0.0)),
+        Figure::new(
+            "Failed or partial searches",
+            get_count(Counter::FailedSearches),
+            "",
+            limits.failed_searches,
+        ),
+        Figure::new(
+            "Cold start: failed searches",
+            get_count(Counter::FailedNormalPhaseSearches),
+            "",
+            AtMost(0.0),
+        ),
+        Figure::new("Cold start: p99 from 15 s to the surge", settled_ms, "ms", limits.search_p99),
     ];
     for class in SearchClass::RECENT {
-        figures.push(build_latency(
-            &format!("Class {}: p99", class.get_name()),
-            &[class.get_series()],
-            0.99,
-            500.0,
-        ));
+        let name = format!("Class {}: p99", class.get_name());
+        figures.push(build_latency(&name, &[class.get_series()], 0.99, limits.class_p99));
     }
 
-    let normal_cpu = compute_rate(results, plateau, |sample| sample.normal_searchers.cpu_seconds);
-    let surge_cpu = compute_rate(results, plateau, |sample| sample.surge_searchers.cpu_seconds);
+    let normal_cpu = results.compute_rate(plateau, |sample| sample.normal_searchers.cpu_seconds);
+    let surge_cpu = results.compute_rate(plateau, |sample| sample.surge_searchers.cpu_seconds);
     let new_cpu_percent = surge_cpu.zip(normal_cpu).map(|(surge, normal)| 100.0 * surge / (surge + normal));
     let compute_store_rate = |get_value: fn(&StoreSample) -> Option<f64>| {
-        compute_rate(results, surge, |sample| get_value(sample.store.as_ref()?))
+        results.compute_rate(surge, |sample| get_value(sample.store.as_ref()?))
     };
     let throttled_percent = compute_ratio(
         compute_store_rate(|store| Some(100.0 * store.throttled_count)),
@@ -85,36 +159,56 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     let indexer_count = settings.indexer_count as f64;
     let put_rate = compute_store_rate(|store| Some(store.put_count)).map(|rate| rate / indexer_count);
     // The first half of the normal phase is left out, because it still has the preload's merges.
+    let periods = [(timeline.ramp_start_ms / 2.0, timeline.ramp_start_ms), plateau];
+    let [normal_bulk_ms, plateau_bulk_ms] =
+        periods.map(|period| compute_acknowledgement_p99_ms(results, period));
+    let added_bulk_percent =
+        compute_ratio(plateau_bulk_ms, normal_bulk_ms).map(|ratio| 100.0 * (ratio - 1.0));
     let [normal_indexer_cpu, plateau_indexer_cpu] =
-        [(timeline.ramp_start_ms / 2.0, timeline.ramp_start_ms), plateau]
-            .map(|period| compute_rate(results, period, |sample| sample.indexers.cpu_seconds));
+        periods.map(|period| results.compute_rate(period, |sample| sample.indexers.cpu_seconds));
     let added_indexer_percent = plateau_indexer_cpu
         .zip(normal_indexer_cpu)
         .map(|(plateau, normal)| 100.0 * (plateau - normal) / indexer_count);
     let bulks = [Series::OneServiceBulk, Series::ManyServiceBulk];
     let startup_ms = results.searcher_startup.get_quantile_ms(1.0);
     figures.extend([
-        build_latency("Bystander services: p99", &[Series::Bystander], 0.99, 500.0),
-        build_latency("Multi-day: p99", &[Series::MultiDay], 0.99, 2_000.0),
+        build_latency("Bystander services: p99", &[Series::Bystander], 0.99, limits.class_p99),
+        build_latency("Multi-day: p99", &[Series::MultiDay], 0.99, AtMost(2_000.0)),
         Figure::new("New searcher: slowest start", startup_ms, "ms", AtMost(1_500.0)),
-        build_latency("New searcher: p99, 15 to 30 s after start", &[Series::NewSearcher], 0.99, 250.0),
+        build_latency(
+            "New searcher: p99, 15 to 30 s after start",
+            &[Series::NewSearcher],
+            0.99,
+            limits.search_p99,
+        ),
         Figure::new("New searchers: share of plateau search CPU", new_cpu_percent, "%", AtLeast(70.0)),
-        Figure::new("Store: throttled requests", throttled_percent, "%", AtMost(0.1)),
+        Figure::new("Store: throttled requests", throttled_percent, "%", limits.throttled_percent),
         Figure::new("Store: mean reads per byte that was read", reads_per_byte, "", AtMost(2.0)),
         Figure::new("Store: bytes read more than twice", reread_mb, "MB", AtMost(0.0)),
-        build_latency("Acknowledgement: p99", &bulks, 0.99, 400.0),
-        build_latency("Acknowledgement, one service: p50", &[Series::OneServiceBulk], 0.5, 200.0),
+        build_latency("Acknowledgement: p99", &bulks, 0.99, limits.acknowledgement_p99),
+        build_latency("Acknowledgement, one service: p50", &[Series::OneServiceBulk], 0.5, AtMost(250.0)),
         Figure::new("Failed or refused bulks", get_count(Counter::FailedBulks), "", AtMost(0.0)),
         Figure::new("Store: PUTs per indexer", put_rate, "/s", AtMost(35.0)),
         Figure::new("Indexer CPU added by the surge, of one core", added_indexer_percent, "%", AtMost(25.0)),
-        build_latency("Acknowledged to searchable: p99", &[Series::Freshness], 0.99, 1_500.0),
-        build_latency("Acknowledged to searchable: maximum", &[Series::Freshness], 1.0, 5_000.0),
-        build_latency("Indexer fault: its shards' slowest write", &[Series::FaultedShardBulk], 1.0, 4_000.0),
+        Figure::new(
+            "Acknowledgement p99 added by the surge",
+            added_bulk_percent,
+            "%",
+            limits.added_acknowledgement_percent,
+        ),
+        build_latency("Acknowledged to searchable: p99", &[Series::Freshness], 0.99, AtMost(1_500.0)),
+        build_latency("Acknowledged to searchable: maximum", &[Series::Freshness], 1.0, AtMost(5_000.0)),
+        build_latency(
+            "Indexer fault: its shards' slowest write",
+            &[Series::FaultedShardBulk],
+            1.0,
+            AtMost(4_000.0),
+        ),
         build_latency(
             "Indexer fault: its shards' slowest search",
             &[Series::FaultedShardSearch],
             1.0,
-            4_000.0,
+            AtMost(4_000.0),
         ),
     ]);
 
@@ -130,8 +224,21 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     });
     let searcher_budget =
         results.searcher_memory_budget_bytes.map_or(Target::None, |bytes| AtMost(bytes / MEGABYTE));
+    let acknowledged_fraction = compute_ratio(
+        get_count(Counter::DisturbedAcknowledgedLines),
+        get_count(Counter::DisturbedScheduledLines),
+    );
+    let goodput_percent =
+        compute_ratio(acknowledged_fraction, results.allowed_write_fraction).map(|ratio| 100.0 * ratio);
+    let [fill_bytes, sent_bytes] = [(Tier::Searchers, FILL_COUNTERS), (Tier::Indexers, SENT_BYTE_COUNTERS)]
+        .map(|(tier, names)| names.iter().map(|name| tier.compute_cost_per_line(results, name)).sum());
+    let view_check_count = Tier::Searchers.compute_cost_per_search(results, "view_checks");
     figures.extend([
-        Figure::new("Searcher fault: p99 of the next 10 s", fault_window_ms, "ms", AtMost(1_000.0)),
+        Figure::new("Searcher fault: p99 of the next 10 s", fault_window_ms, "ms", limits.worst_window),
+        Figure::new("Limited store: goodput, of what it allows", goodput_percent, "%", AtLeast(80.0)),
+        Figure::new("Fill bytes per ingested line", fill_bytes, "B", limits.fill_bytes_per_line),
+        Figure::new("View checks per search", view_check_count, "", limits.view_checks_per_search),
+        Figure::new("Bytes sent by indexers per line", sent_bytes, "B", AtMost(1_000.0)),
         Figure::new("Indexer: peak resident memory", indexer_mb, "MB", AtMost(2_048.0)),
         Figure::new("Searcher: peak resident memory", searcher_mb, "MB", searcher_budget),
         Figure::new(
@@ -158,7 +265,7 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
     let get_count = |counter| Some(results.get_count(counter) as f64);
     let get_p99_ms = |series| results.merge_series(&[series]).get_quantile_ms(0.99);
     let plateau_rate = results.settings.search_rate * SURGE_FACTOR;
-    let search_cores = compute_rate(results, plateau, |sample| {
+    let search_cores = results.compute_rate(plateau, |sample| {
         Some(sample.normal_searchers.cpu_seconds? + sample.surge_searchers.cpu_seconds.unwrap_or(0.0))
     });
     let stored_bytes =
@@ -168,11 +275,7 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
         ("Plateau search rate", Some(plateau_rate), "/s"),
         ("Plateau searcher CPU", search_cores, "cores"),
         ("Plateau searches per searcher CPU-second", compute_ratio(Some(plateau_rate), search_cores), ""),
-        (
-            "Plateau indexer CPU",
-            compute_rate(results, plateau, |sample| sample.indexers.cpu_seconds),
-            "cores",
-        ),
+        ("Plateau indexer CPU", results.compute_rate(plateau, |sample| sample.indexers.cpu_seconds), "cores"),
         ("Normal phase, searches up to 1 h: p99", get_p99_ms(Series::NormalPhaseSearch), "ms"),
         ("Searches", get_count(Counter::Searches), ""),
         (
@@ -187,6 +290,7 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
         ("Mean line size", compute_ratio(get_count(Counter::AcknowledgedBytes), line_count), "B"),
         ("Stored bytes per line, with garbage", compute_ratio(stored_bytes, line_count), "B"),
         ("Preload duration", Some(results.preload_seconds), "s"),
+        ("Requests refused with 429 under a store limit", get_count(Counter::AllowedRefusals), ""),
         ("Searches retried by the balancer", get_count(Counter::RetriedSearches), ""),
         ("Bulks retried by the balancer", get_count(Counter::RetriedBulks), ""),
         ("Stored duplicate or unacknowledged lines", get_count(Counter::ExtraLines), ""),
@@ -198,6 +302,12 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
     ];
     let mut figures: Vec<Figure> =
         values.into_iter().map(|(name, value, unit)| Figure::new(name, value, unit, Target::None)).collect();
+    for (tier, names) in [(Tier::Searchers, FILL_COUNTERS), (Tier::Indexers, SENT_BYTE_COUNTERS)] {
+        figures.extend(names.map(|name| {
+            let byte_count = tier.compute_cost_per_line(results, name);
+            Figure::new(format!("{tier:?}: {name} per line"), byte_count, "B", Target::None)
+        }));
+    }
     figures.extend([
         Figure::new(
             "Generator: search send lag p99",

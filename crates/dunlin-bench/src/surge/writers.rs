@@ -216,14 +216,25 @@ async fn send_live_bulk(generator: &Generator, bulk: Bulk, scheduled_ms: f64, sh
         let mut results = generator.results.lock();
         results.record_latency(Series::BulkSendLag, send_lag_ms);
         if let Err(error) = &outcome {
-            results.add_count(Counter::FailedBulks, 1);
+            results.count_failed_request(Counter::FailedBulks, error, scheduled_ms);
             results.record_failure(&format!("bulk {error:#}"), 1);
+        }
+        if let Some(disturbance) = dataset.settings.disturbance {
+            for (counter, elapsed_ms) in [
+                (Counter::DisturbedScheduledLines, scheduled_ms),
+                (Counter::DisturbedAcknowledgedLines, scheduled_ms + latency_ms),
+            ] {
+                if disturbance.get_period_ms(&dataset.timeline).contains(&elapsed_ms) {
+                    results.add_count(counter, bulk.line_count);
+                }
+            }
         }
         if is_faulted {
             results.record_latency(Series::FaultedShardBulk, latency_ms);
         } else {
             results.get_second_mut(scheduled_ms).bulks.record_latency(latency_ms);
-            if scheduled_ms >= dataset.timeline.ramp_start_ms {
+            let is_exempt = dataset.settings.get_exempt_period_ms().contains(&scheduled_ms);
+            if scheduled_ms >= dataset.timeline.ramp_start_ms && !is_exempt {
                 let series =
                     if services.len() == 1 { Series::OneServiceBulk } else { Series::ManyServiceBulk };
                 results.record_latency(series, latency_ms);
@@ -258,5 +269,7 @@ async fn probe_freshness(generator: &Generator, service_index: usize, line: Line
     let is_faulted = generator.overlaps_indexer_fault(acknowledged_ms, generator.get_elapsed_ms())
         && generator.is_service_faulted(service_index);
     let series = if is_faulted { Series::FaultedShardSearch } else { Series::Freshness };
-    generator.results.lock().record_latency(series, delay_ms);
+    if !generator.dataset.settings.get_exempt_period_ms().contains(&acknowledged_ms) {
+        generator.results.lock().record_latency(series, delay_ms);
+    }
 }

@@ -1,0 +1,97 @@
+use super::costs::format_rpc_table;
+use super::disturbance::{Disturbance, select_slow_nodes};
+use super::options::{Profile, Settings};
+use super::report::print_report;
+use super::results::{ClusterSample, Counter, Results};
+use super::targets::list_target_figures;
+use crate::table::Figure;
+
+fn create_results(profile: Profile, disturbance: Option<Disturbance>) -> Results {
+    Results::new(&Settings { disturbance, ..Settings::for_profile(profile) }, 0)
+}
+
+fn find_figure(results: &Results, name: &str) -> Figure {
+    list_target_figures(results).into_iter().find(|figure| figure.name.contains(name)).unwrap()
+}
+
+#[test]
+fn targets_depend_on_profile_rate_and_disturbance() {
+    let list_targets = |results: &Results| {
+        ["1 h: p99", "worst 10 s", "Bystander", "Fill bytes"].map(|name| find_figure(results, name).target)
+    };
+    let mut results = create_results(Profile::Tenth, Some(Disturbance::SlowNodes));
+    assert_eq!(list_targets(&results), ["<= 100 ms", "<= 500 ms", "<= 200 ms", "<= 350 B"]);
+    results.settings.search_rate *= 3.0;
+    for results in [results, create_results(Profile::Tenth, Some(Disturbance::Stalls))] {
+        assert_eq!(list_targets(&results), ["<= 250 ms", "", "<= 500 ms", "<= 350 B"]);
+    }
+    let results = create_results(Profile::Curlew, None);
+    assert_eq!(list_targets(&results), ["<= 250 ms", "<= 1000 ms", "<= 500 ms", "<= 800 B"]);
+}
+
+#[test]
+fn worst_window_omits_only_the_first_15_seconds_of_slow_nodes() {
+    for (slow_second, is_met_expected) in [(215, false), (216, true), (230, true), (231, false), (419, false)]
+    {
+        let mut results = create_results(Profile::Tenth, Some(Disturbance::SlowNodes));
+        for second in 0..420 {
+            let latency_ms = if second == slow_second { 900.0 } else { 5.0 };
+            results.get_second_mut(f64::from(second) * 1e3).searches.record_latency(latency_ms);
+        }
+        assert_eq!(find_figure(&results, "worst 10 s").is_met, Some(is_met_expected), "second {slow_second}");
+    }
+}
+
+#[test]
+fn only_status_429_under_a_store_limit_is_not_a_failure() {
+    for (disturbance, status, scheduled_ms, expected_count) in [
+        (Disturbance::NarrowStore, 429, 255_000.0, 0),
+        (Disturbance::NarrowStore, 429, 256_000.0, 1),
+        (Disturbance::NarrowStore, 503, 220_000.0, 1),
+        (Disturbance::SlowNodes, 429, 220_000.0, 1),
+    ] {
+        let mut results = create_results(Profile::Tenth, Some(disturbance));
+        results.count_failed_request(
+            Counter::FailedBulks,
+            &anyhow::anyhow!("status {status}: "),
+            scheduled_ms,
+        );
+        assert_eq!(results.get_count(Counter::FailedBulks), expected_count);
+    }
+}
+
+#[test]
+fn costs_divide_plateau_rates_by_searches_and_logged_lines() {
+    let mut results = create_results(Profile::Tenth, None);
+    for second in [180.0, 360.0] {
+        let mut sample = ClusterSample { elapsed_ms: second * 1e3, ..Default::default() };
+        let rates = [
+            ("indexer_operations", 1e5),
+            ("rpc_sent_bytes{method=\"A\"}", 3e7),
+            ("rpc_sent_bytes{method=\"B\"}", 1e7),
+            ("store_written_bytes", 5e7),
+            ("http_response_bytes", 2e7),
+        ];
+        sample.indexers.counters = rates.map(|(name, rate)| (name.to_owned(), rate * second)).into();
+        sample.normal_searchers.counters.insert("view_checks".to_owned(), 500.0 * second);
+        sample.surge_searchers.counters.insert("view_checks".to_owned(), 1_000.0 * second);
+        results.samples.push(sample);
+    }
+    let values = ["Bytes sent", "View checks", "Fill bytes"].map(|name| find_figure(&results, name).value);
+    assert_eq!(values, [Some(1_100.0), Some(0.5), None]);
+    assert!(format_rpc_table(&results).replace(' ', "").contains("|Indexers|A|-|-|-|10000|300|"));
+}
+
+#[test]
+fn report_without_an_audit_has_figures_but_does_not_pass() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(print_report(&create_results(Profile::Smoke, None), directory.path()).is_err());
+    let text = std::fs::read_to_string(directory.path().join("report.md")).unwrap();
+    assert!(text.contains("Acknowledgement: p99") && text.contains("the audit did not finish"));
+}
+
+#[test]
+fn one_node_in_20_is_slow_and_at_least_one() {
+    let count_slow_nodes = |node_count| select_slow_nodes(&vec![String::new(); node_count]).count();
+    assert_eq!([1, 6, 60, 150].map(count_slow_nodes), [1, 1, 3, 7]);
+}
