@@ -89,6 +89,12 @@ pub fn get_rate_prefix(key: &str) -> &str {
     key.split_once('/').map_or(key, |(prefix, _)| prefix)
 }
 
+/// The index of the data prefix of `key`, below `DATA_PREFIX_COUNT`. `None` for a key in any other prefix.
+pub fn parse_data_prefix(key: &str) -> Option<usize> {
+    let index = get_rate_prefix(key).strip_prefix("data-")?.parse().ok()?;
+    (index < DATA_PREFIX_COUNT as usize).then_some(index)
+}
+
 impl ParsedKey {
     pub fn format_key(self) -> String {
         match self {

@@ -10,6 +10,7 @@ mod latency;
 pub mod layout;
 mod memory;
 mod metrics;
+mod prefix_health;
 mod retry;
 mod s3;
 mod s3_transport;

@@ -26,6 +26,8 @@ const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 const NOMINAL_RATE: f64 = 100e6;
 const HEDGE_RATE: f64 = 40e6;
 const TIMEOUT_RATE: f64 = 2e6;
+/// A first attempt is cancelled only below this rate, since another would start from its first byte again.
+const MIN_PROGRESS_RATE: f64 = 100e3;
 /// A larger transfer is slow more often for lack of bandwidth than because it has stalled, and a copy of it would
 /// slow every other. Its hedges are limited to this share of the transferred bytes, plus a burst.
 const MAX_SMALL_TRANSFER_BYTES: u64 = 256 << 10;
@@ -45,6 +47,8 @@ pub(crate) struct RetryPlan<'a> {
     /// The size of the body in either direction, if known.
     pub(crate) byte_count: u64,
     pub(crate) is_duplicated: bool,
+    /// The request fails at this many throttled responses.
+    pub(crate) max_throttled_count: u32,
     pub(crate) deadline: MonotonicTime,
 }
 
@@ -75,9 +79,16 @@ impl Retrier {
     }
 
     pub(crate) fn create_plan<'a>(&self, latency: &'a LatencyTracker, byte_count: u64) -> RetryPlan<'a> {
-        let timeout = OPERATION_TIMEOUT + compute_transfer_time(byte_count, TIMEOUT_RATE);
+        let timeout = OPERATION_TIMEOUT + compute_transfer_time(byte_count, MIN_PROGRESS_RATE);
         let deadline = self.environment.get_monotonic_time() + timeout;
-        RetryPlan { latency, budget: None, byte_count, is_duplicated: false, deadline }
+        RetryPlan {
+            latency,
+            budget: None,
+            byte_count,
+            is_duplicated: false,
+            max_throttled_count: u32::MAX,
+            deadline,
+        }
     }
 
     /// At `plan.deadline`, extended by any pause of this node, returns the last retryable error.
@@ -98,7 +109,7 @@ impl Retrier {
         let mut hedge_delay =
             plan.latency.get_hedge_delay() + compute_transfer_time(plan.byte_count, HEDGE_RATE);
         let mut backoff = INITIAL_BACKOFF;
-        let mut last_error = None;
+        let (mut last_error, mut throttled_count) = (None, 0);
         let mut attempts = FuturesUnordered::new();
         let now = environment.get_monotonic_time();
         attempts.push(start_attempt(now, plan.deadline));
@@ -126,6 +137,10 @@ impl Retrier {
                 Some((_, Some(Err(error)))) if error.is_retryable() => {
                     if let (BackendError::Throttled, Some(budget)) = (&error, plan.budget) {
                         budget.record_throttling(now);
+                    }
+                    throttled_count += u32::from(error == BackendError::Throttled);
+                    if throttled_count >= plan.max_throttled_count {
+                        return Err(error);
                     }
                     last_error = Some(error);
                     next_attempt_time = now + environment.apply_jitter(backoff);

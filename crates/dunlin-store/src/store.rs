@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::{Environment, Error, ErrorKind, Result, format_error};
@@ -13,9 +14,13 @@ use futures::future::try_join_all;
 use crate::backend::*;
 use crate::budget::{ReadBudgets, ReadPriority};
 use crate::latency::LatencyTracker;
-use crate::layout::{FIRST_SPLIT_NUMBER, PART_BYTES, format_part_key};
+use crate::layout::{FIRST_SPLIT_NUMBER, PART_BYTES, format_part_key, parse_data_prefix};
 use crate::metrics::{MeteredBackend, count_bytes};
+use crate::prefix_health::PrefixHealth;
 use crate::retry::Retrier;
+
+/// A takeover has no other source for a manifest page or a checkpoint, so it waits for a slow prefix.
+const WHOLE_DATA_OBJECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadOptions {
@@ -48,6 +53,7 @@ pub struct Store(Arc<Inner>);
 
 struct Inner {
     backend: Arc<dyn StoreBackend>,
+    health: Arc<PrefixHealth>,
     retrier: Retrier,
     budgets: ReadBudgets,
     read_latency: LatencyTracker,
@@ -76,8 +82,10 @@ fn is_same_content(mut bytes: &[u8], body: &[Bytes]) -> bool {
 impl Store {
     /// Registers metrics in `environment`, so create one store per node and clone it.
     pub fn new(environment: Environment, backend: Arc<dyn StoreBackend>) -> Self {
+        let backend = Arc::new(MeteredBackend::new(&environment, backend));
         Self(Arc::new(Inner {
-            backend: Arc::new(MeteredBackend::new(&environment, backend)),
+            health: PrefixHealth::new(environment.clone(), backend.clone()),
+            backend,
             retrier: Retrier::new(environment),
             budgets: ReadBudgets::default(),
             read_latency: LatencyTracker::default(),
@@ -93,6 +101,23 @@ impl Store {
 
     pub(crate) fn get_environment(&self) -> &Environment {
         &self.0.retrier.environment
+    }
+
+    /// Whether a new data object should have a key in another prefix. It is true for at most half of the prefixes.
+    pub fn is_prefix_avoided(&self, key: &str) -> bool {
+        self.0.health.is_avoided(key)
+    }
+
+    /// Runs `request` for `key`, but fails with `Unavailable` as soon as the data prefix of `key` is known to be
+    /// slow. Background work uses it to release its permits.
+    pub async fn run_unless_slow<T>(&self, key: &str, request: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            () = self.0.health.wait_until_slow(key) => {
+                Err(format_error!(Unavailable, "the store prefix of [{key}] does not answer probes"))
+            }
+            result = request => result,
+        }
     }
 
     /// Reads a whole object at high priority. Returns `None` if it does not exist.
@@ -161,6 +186,9 @@ impl Store {
             retrier.create_plan(read_latency, range.as_ref().map_or(0, |range| range.end - range.start));
         plan.budget = Some(&budget);
         plan.is_duplicated = options.is_duplicated;
+        if range.is_none() && parse_data_prefix(key).is_some() {
+            plan.deadline = retrier.environment.get_monotonic_time() + WHOLE_DATA_OBJECT_TIMEOUT;
+        }
         let permit =
             retrier.environment.run_until(plan.deadline, budget.acquire_permit(options.priority)).await;
         let Some(_permit) = permit.flatten() else {
@@ -193,8 +221,20 @@ impl Store {
     /// Writes an immutable object. A repeated attempt may take effect after the call has returned, so `key`
     /// must never be given other content.
     pub async fn put_object(&self, key: &str, body: Vec<Bytes>) -> Result<()> {
+        self.send_put(key, body, u32::MAX).await
+    }
+
+    /// [`Self::put_object`] for a data object that the caller renames after an error. It fails early if the prefix
+    /// of `key` is slow or throttles it twice.
+    pub async fn put_renamable_object(&self, key: &str, body: Vec<Bytes>) -> Result<()> {
+        let result = self.run_unless_slow(key, self.send_put(key, body, 2)).await;
+        result.inspect_err(|_| self.0.health.record_failed_upload(key))
+    }
+
+    async fn send_put(&self, key: &str, body: Vec<Bytes>, max_throttled_count: u32) -> Result<()> {
         let Inner { backend, retrier, write_latency, .. } = &*self.0;
-        let plan = retrier.create_plan(write_latency, count_bytes(&body));
+        let mut plan = retrier.create_plan(write_latency, count_bytes(&body));
+        plan.max_throttled_count = max_throttled_count;
         let result =
             retrier.run_request(&plan, || backend.put_object(key, body.clone(), PutCondition::None)).await;
         result.map(drop).map_err(|error| convert_write_error(error, key))

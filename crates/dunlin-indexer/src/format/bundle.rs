@@ -32,9 +32,9 @@ impl Bundle {
         SegmentLocation::Committed { object: self.object, offset }
     }
 
-    pub(crate) fn encode(mut self) -> Result<Vec<Bytes>> {
-        self.parts.push(encode_directory(&self.directory)?);
-        Ok(self.parts)
+    /// The content does not depend on `object`.
+    pub(crate) fn encode(&self) -> Result<Vec<Bytes>> {
+        Ok(self.parts.iter().cloned().chain([encode_directory(&self.directory)?]).collect())
     }
 }
 

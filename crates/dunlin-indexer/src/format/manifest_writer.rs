@@ -153,6 +153,20 @@ impl ManifestWriter {
         Ok(changes)
     }
 
+    /// Encodes the pages named `objects`, which no head lists, again under new names. Returns those with the bytes.
+    pub(crate) fn rename_pages(
+        &mut self,
+        objects: &[ObjectId],
+        mut allocate_object: impl FnMut() -> ObjectId,
+    ) -> Result<Vec<(ObjectId, Bytes)>> {
+        let rename_page = |page: &mut Page| {
+            let (_, entries) = Page::decode(self.shard, page.object, &page.bytes)?;
+            *page = Page::encode(self.shard, allocate_object(), &entries)?;
+            Ok((page.object, page.bytes.clone()))
+        };
+        self.pages.iter_mut().filter(|page| objects.contains(&page.object)).map(rename_page).collect()
+    }
+
     fn rewrite_page(
         &mut self,
         page_index: usize,

@@ -18,7 +18,7 @@ use dunlin_cluster::{Address, RpcClient};
 use dunlin_core::{ChunkRange, Environment, Error, HashMap, Result, SegmentId, ShardId, format_error};
 use dunlin_protocol::{ReadChunksRequest, SegmentEntry, SegmentLocation};
 use dunlin_segment::{ChunkSource, ReadError, ReadResult, SegmentReader, verify_chunk, verify_segment};
-use dunlin_store::{ReadOptions, ReadPriority, Store};
+use dunlin_store::{ReadOptions, ReadPriority, Store, layout};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -32,8 +32,8 @@ use crate::format::format_object_key;
 
 /// Of one segment's chunks.
 const CONCURRENT_READ_COUNT: usize = 64;
-/// The node's store reads for look-ups, and for background work.
-const MAX_LOOKUP_READ_COUNT: usize = 384;
+/// The node's store reads for look-ups in each data prefix, and for background work in all of them.
+const MAX_LOOKUP_READ_COUNT: usize = 96;
 const MAX_BACKGROUND_READ_COUNT: usize = 32;
 /// Smaller background reads are bounded by their number alone, so they never wait for a large one's turn.
 const MIN_PACED_READ_BYTES: u64 = 256 << 10;
@@ -62,7 +62,7 @@ pub(crate) struct SegmentStorage {
     background_pacer: Mutex<Pacer>,
     pub is_congested: AtomicBool,
     background_permits: Semaphore,
-    lookup_permits: Semaphore,
+    lookup_permits: [Semaphore; layout::DATA_PREFIX_COUNT as usize],
 }
 
 /// A segment that stays readable even if it is fresh and a commit or merge replaces its entry.
@@ -99,7 +99,7 @@ impl SegmentStorage {
             background_pacer: create_pacer(config.background_bytes_per_core_second),
             is_congested: AtomicBool::new(false),
             background_permits: Semaphore::new(MAX_BACKGROUND_READ_COUNT),
-            lookup_permits: Semaphore::new(MAX_LOOKUP_READ_COUNT),
+            lookup_permits: std::array::from_fn(|_| Semaphore::new(MAX_LOOKUP_READ_COUNT)),
         }
     }
 
@@ -132,10 +132,14 @@ impl SegmentStorage {
         let key = format_object_key(segment.shard, object);
         let start = offset.saturating_add(range.offset);
         let options = ReadOptions { priority, ..ReadOptions::default() };
-        let bytes = self
-            .store
-            .get_data_range(&key, object.number, start..start + u64::from(range.length), options)
-            .await?;
+        let read =
+            self.store.get_data_range(&key, object.number, start..start + u64::from(range.length), options);
+        let bytes = if priority == ReadPriority::Low {
+            self.store.run_unless_slow(&key, Box::pin(read)).await?
+        } else {
+            let _permit = self.lookup_permits[layout::parse_data_prefix(&key).unwrap_or(0)].acquire().await;
+            read.await?
+        };
         verify(&bytes).map_err(|error| error.add_context(&key))?;
         Ok(bytes)
     }
@@ -158,10 +162,7 @@ impl SegmentStorage {
         let bytes =
             match self.read_from_previous_owner(segment, chunk).await.filter(|bytes| verify(bytes).is_ok()) {
                 Some(bytes) => bytes,
-                None => {
-                    let _permit = self.lookup_permits.acquire().await;
-                    self.read_stored_range(entry, chunk, ReadPriority::High, verify).await?
-                }
+                None => self.read_stored_range(entry, chunk, ReadPriority::High, verify).await?,
             };
         self.cache.insert(segment, chunk.offset, bytes.clone());
         Ok((chunk, bytes))

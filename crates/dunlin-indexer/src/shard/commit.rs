@@ -1,23 +1,22 @@
 //! Commits: upload bundles and manifest pages, swap the head, and only then publish locations and truncate.
 //!
-//! Invariants: a head holds only durable operations. An upload or swap is repeated with the same bytes until
-//! it is decided, so an owner never abandons a commit. Losing a swap means that the shard was taken over.
+//! Invariants: a head holds only durable operations. An upload is repeated under new names until it succeeds, and
+//! a swap with the same bytes until it is decided, so an owner never abandons a commit. Losing a swap means that the
+//! shard was taken over.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use dunlin_core::{CpuPriority, IndexUuid, Result, SequenceNumber, format_error};
 use dunlin_log::LogPosition;
 use dunlin_protocol::{ObjectId, SegmentLocation};
-use dunlin_store::{ETag, SwapOutcome};
-use futures::{StreamExt, stream};
+use dunlin_store::{ETag, Store, SwapOutcome};
 
 use super::Shard;
+use super::upload::ObjectAllocator;
 use crate::format::bundle::Bundle;
 use crate::format::entry::{ArrivalClass, Change, Key, Segment, Value};
-use crate::format::format_object_key;
 use crate::format::head::{Head, StreamReference};
 use crate::format::manifest::Manifest;
 use crate::format::manifest_writer::ManifestWriter;
@@ -30,7 +29,6 @@ use crate::state::objects::ObjectChanges;
 const BUNDLE_BYTES: u64 = 16 << 20;
 /// A segment of this size gets an object of its own, so that it never has to be rewritten.
 pub(crate) const STANDALONE_SEGMENT_BYTES: usize = 4 << 20;
-const CONCURRENT_UPLOAD_COUNT: usize = 16;
 /// Between the starts of two commits, however many requests ask for one.
 const MIN_COMMIT_SPACING: Duration = Duration::from_millis(250);
 
@@ -42,7 +40,7 @@ pub(crate) struct Committer {
     pub(super) manifest: ManifestWriter,
     pub(super) etag: ETag,
     swap_count: u64,
-    next_object: ObjectId,
+    allocator: ObjectAllocator,
     names_earlier_streams: bool,
 }
 
@@ -77,13 +75,16 @@ impl Committer {
             manifest: ManifestWriter::new(head.shard, manifest)?,
             etag,
             swap_count: head.swap_count,
-            next_object: ObjectId { epoch: head.epoch, number: 1 },
+            allocator: ObjectAllocator {
+                shard: head.shard,
+                next_object: ObjectId { epoch: head.epoch, number: 1 },
+            },
             names_earlier_streams: head.streams.len() > 1,
         })
     }
 
     /// Assigns each upload its location, and returns the bundles.
-    fn create_bundles(&mut self, uploads: &mut [Upload]) -> Vec<Bundle> {
+    fn create_bundles(&mut self, store: &Store, uploads: &mut [Upload]) -> Vec<Bundle> {
         // Segments of similar size are replaced at similar times, so their bundle becomes garbage as a whole.
         uploads.sort_by_key(|upload| upload.pending.bytes.len());
         let mut bundles = Vec::<Bundle>::new();
@@ -91,7 +92,7 @@ impl Committer {
             if pending.bytes.len() >= STANDALONE_SEGMENT_BYTES
                 || bundles.last().is_none_or(|bundle| bundle.byte_count >= BUNDLE_BYTES)
             {
-                bundles.push(Bundle::new(allocate_object(&mut self.next_object)));
+                bundles.push(Bundle::new(self.allocator.allocate_object(store)));
             }
             if let Some(bundle) = bundles.last_mut() {
                 Arc::make_mut(&mut segment.entry).location =
@@ -116,10 +117,6 @@ impl Committer {
         }
         Ok(())
     }
-}
-
-fn allocate_object(next_object: &mut ObjectId) -> ObjectId {
-    std::mem::replace(next_object, ObjectId { number: next_object.number + 1, ..*next_object })
 }
 
 impl Shard {
@@ -206,7 +203,7 @@ impl Shard {
         self.objects.lock().apply_commit(
             object_changes,
             committer.manifest.list_metadata_objects(),
-            committer.next_object,
+            committer.allocator.next_object,
             node.get_time(),
         );
         self.publish_commit(head.sequence, &uploads);
@@ -226,7 +223,7 @@ impl Shard {
     pub(super) async fn upload_commit(self: &Arc<Self>, committer: &mut Committer) -> Result<UploadedCommit> {
         let node = &self.node;
         let sequence = self.views.lock().sequence;
-        let checkpoint = self.store_buffers(committer, sequence).await?;
+        self.store_buffers(committer, sequence).await?;
         let (checkpoint_changes, replaced_checkpoints);
         let Snapshot {
             sequence,
@@ -242,7 +239,7 @@ impl Shard {
             self.take_snapshot(&mut state, sequence)
         };
 
-        let bundles = committer.create_bundles(&mut uploads);
+        let bundles = self.upload_bundles(committer, &mut uploads).await?;
         let new_bundles: Vec<_> =
             bundles.iter().map(|bundle| (bundle.object, bundle.byte_count)).chain(uploaded_objects).collect();
         let bundle_changes = new_bundles.clone().into_iter().map(|(object, byte_count)| {
@@ -257,20 +254,7 @@ impl Shard {
             changes.into_iter().chain(checkpoint_changes).chain(bundle_changes).chain(segment_changes),
             &mut object_changes,
         )?;
-        let Committer { manifest, next_object, .. } = committer;
-        let pages = manifest.flush_pages(node.config.manifest_page_bytes, || allocate_object(next_object))?;
-        object_changes.replaced_pages = [pages.replaced, replaced_checkpoints].concat();
-
-        let mut objects: Vec<_> = pages
-            .written
-            .into_iter()
-            .chain(checkpoint)
-            .map(|(object, bytes)| (object, vec![bytes]))
-            .collect();
-        for bundle in bundles {
-            objects.push((bundle.object, bundle.encode()?));
-        }
-        self.upload_objects(objects).await;
+        object_changes.replaced_pages = [self.upload_pages(committer).await?, replaced_checkpoints].concat();
         self.wait_until_durable(last_position).await?;
 
         let stream =
@@ -291,12 +275,51 @@ impl Shard {
         Ok(UploadedCommit { head, uploads, object_changes })
     }
 
-    /// Puts every buffered row up to `sequence` in a segment or a checkpoint. Returns the new checkpoint, if any.
+    /// Gives each of `uploads` its final location, and returns the durable bundles.
+    async fn upload_bundles(&self, committer: &mut Committer, uploads: &mut [Upload]) -> Result<Vec<Bundle>> {
+        let store = &self.node.store;
+        let (mut bundles, mut durable_bundles) = (committer.create_bundles(store, uploads), Vec::new());
+        while !bundles.is_empty() {
+            let objects: Result<_> =
+                bundles.iter().map(|bundle| Ok((bundle.object, bundle.encode()?))).collect();
+            let abandoned_objects = self.upload_objects(objects?).await;
+            durable_bundles
+                .extend(bundles.extract_if(.., |bundle| !abandoned_objects.contains(&bundle.object)));
+            for bundle in &mut bundles {
+                let old_object =
+                    std::mem::replace(&mut bundle.object, committer.allocator.allocate_object(store));
+                for Upload { segment, .. } in uploads.iter_mut() {
+                    if let SegmentLocation::Committed { object, .. } =
+                        &mut Arc::make_mut(&mut segment.entry).location
+                        && *object == old_object
+                    {
+                        *object = bundle.object;
+                    }
+                }
+            }
+        }
+        Ok(durable_bundles)
+    }
+
+    /// Returns the pages that the new ones replace.
+    async fn upload_pages(&self, committer: &mut Committer) -> Result<Vec<ObjectId>> {
+        let Committer { manifest, allocator, .. } = committer;
+        let mut allocate_object = || allocator.allocate_object(&self.node.store);
+        let mut pages = manifest.flush_pages(self.node.config.manifest_page_bytes, &mut allocate_object)?;
+        while !pages.written.is_empty() {
+            let objects = pages.written.into_iter().map(|(object, bytes)| (object, vec![bytes])).collect();
+            let abandoned_objects = self.upload_objects(objects).await;
+            pages.written = manifest.rename_pages(&abandoned_objects, &mut allocate_object)?;
+        }
+        Ok(pages.replaced)
+    }
+
+    /// Puts every buffered row up to `sequence` in a segment or a durable checkpoint.
     async fn store_buffers(
         self: &Arc<Self>,
         committer: &mut Committer,
         sequence: SequenceNumber,
-    ) -> Result<Option<(ObjectId, Bytes)>> {
+    ) -> Result<()> {
         let node = &self.node;
         let mut plan = CheckpointPlan::default();
         if node.checkpoint_bytes.get_bytes() < node.config.max_uncommitted_bytes / 2 {
@@ -308,18 +331,24 @@ impl Shard {
         }
         node.retry_until_success("refreshing for a commit", || self.refresh_buffers(&plan.indexes)).await;
         if !plan.has_new_rows() {
-            return Ok(None);
+            return Ok(());
         }
-        let (shard, object) = (self.id, allocate_object(&mut committer.next_object));
-        let counter = node.checkpoint_bytes.clone();
-        let create_checkpoint = move || plan.create_checkpoint(shard, object, &counter);
-        let (checkpoint, bytes) =
-            node.environment.run_on_cpu_pool(CpuPriority::Foreground, create_checkpoint).await??;
+        let (shard, plan) = (self.id, Arc::new(plan));
+        let (object, checkpoint) = loop {
+            let object = committer.allocator.allocate_object(&node.store);
+            let (plan, counter) = (plan.clone(), node.checkpoint_bytes.clone());
+            let create_checkpoint = move || plan.create_checkpoint(shard, object, &counter);
+            let (checkpoint, bytes) =
+                node.environment.run_on_cpu_pool(CpuPriority::Foreground, create_checkpoint).await??;
+            if self.upload_objects(vec![(object, vec![bytes])]).await.is_empty() {
+                break (object, checkpoint);
+            }
+        };
         let mut state = self.state.lock();
         state.install_checkpoint(&checkpoint);
         state.checkpoints.push(object);
         node.metrics.checkpoints.inc();
-        Ok(Some((object, bytes)))
+        Ok(())
     }
 
     /// Every index has been refreshed or checkpointed up to `sequence` at least.
@@ -366,17 +395,6 @@ impl Shard {
             uploads,
             uploaded_objects,
         }
-    }
-
-    async fn upload_objects(&self, objects: Vec<(ObjectId, Vec<Bytes>)>) {
-        let node = &self.node;
-        let upload_object = |(object, body): (ObjectId, Vec<Bytes>)| async move {
-            let key = format_object_key(self.id, object);
-            node.retry_until_success("uploading a commit", || node.store.put_object(&key, body.clone()))
-                .await;
-            node.metrics.uploaded_bytes.inc_by(body.iter().map(|part| part.len() as u64).sum());
-        };
-        stream::iter(objects).for_each_concurrent(CONCURRENT_UPLOAD_COUNT, upload_object).await;
     }
 
     fn publish_commit(&self, sequence: SequenceNumber, uploads: &[Upload]) {

@@ -3,12 +3,13 @@
 //! Invariant: an object is deleted only after its deletion was decided while this node served the shard, and
 //! a probe that started after the decision has confirmed the ownership.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dunlin_core::{IndexUuid, MonotonicTime, Result, SegmentId, Timestamp};
 use dunlin_protocol::ObjectId;
 use dunlin_store::layout::{self, ParsedKey};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
@@ -51,7 +52,7 @@ impl Shard {
         // By then, no view of an earlier owner is left.
         let lease_end = serving_time + node.config.get_deletion_delay();
         let mut sweep_time = serving_time;
-        let mut undeleted_objects = Vec::new();
+        let (mut unlisted_prefixes, mut undeleted_objects) = (Vec::new(), Vec::new());
         loop {
             node.environment.sleep(node.environment.apply_jitter(node.config.maintenance_interval)).await;
             if !self.is_serving() {
@@ -63,15 +64,13 @@ impl Shard {
             }
             report_result("applying retention", self.expire_segments().await);
             report_result("rewriting bundles", self.rewrite_sparse_bundles().await);
-            if node.get_time() >= sweep_time
-                && report_result(
-                    "listing objects",
-                    self.find_orphans(&mut undeleted_objects, lease_end).await,
-                )
-            {
-                let now = node.get_time();
+            let now = node.get_time();
+            if now >= sweep_time {
+                unlisted_prefixes = layout::list_data_prefixes(self.id);
                 sweep_time = if now < lease_end { lease_end } else { now + node.config.sweep_interval };
             }
+            let result = self.find_orphans(&mut unlisted_prefixes, &mut undeleted_objects, lease_end).await;
+            report_result("listing objects", result);
             report_result("deleting objects", self.delete_garbage(&mut undeleted_objects).await);
         }
     }
@@ -163,14 +162,24 @@ impl Shard {
         results.into_iter().collect()
     }
 
-    /// Finds what earlier owners uploaded but never committed, and uploads that landed after their deletion.
+    /// Finds what earlier owners uploaded but never committed, abandoned names, and uploads that landed late.
     /// Before `lease_end` they become garbage, whose wait outlives this owner. After it they are added to `orphans`.
-    async fn find_orphans(&self, orphans: &mut Vec<ObjectId>, lease_end: MonotonicTime) -> Result<()> {
-        let prefixes = layout::list_data_prefixes(self.id);
-        let listings =
-            try_join_all(prefixes.iter().map(|prefix| self.node.store.list_objects(prefix, None))).await?;
+    /// `prefixes` keeps those whose listing failed.
+    async fn find_orphans(
+        &self,
+        prefixes: &mut Vec<String>,
+        orphans: &mut Vec<ObjectId>,
+        lease_end: MonotonicTime,
+    ) -> Result<()> {
+        let store = &self.node.store;
+        let listings = join_all(
+            prefixes.iter().map(|prefix| store.run_unless_slow(prefix, store.list_objects(prefix, None))),
+        )
+        .await;
+        let mut results = listings.iter();
+        prefixes.retain(|_| results.next().is_some_and(Result::is_err));
         let (mut table, now) = (self.objects.lock(), self.node.get_time());
-        for stored in listings.iter().flatten() {
+        for stored in listings.iter().flatten().flatten() {
             let Some(ParsedKey::Data { epoch, number, .. }) = layout::parse_key(&stored.key) else {
                 continue;
             };
@@ -183,7 +192,7 @@ impl Shard {
         }
         orphans.sort_unstable();
         orphans.dedup();
-        Ok(())
+        listings.into_iter().try_for_each(|listing| listing.map(drop))
     }
 
     /// `objects` holds those whose deletion has begun, and keeps them after an error.
@@ -196,6 +205,23 @@ impl Shard {
         if objects.is_empty() {
             return Ok(());
         }
+        self.log.confirm_ownership(node.get_time()).await?;
+        let mut batches = BTreeMap::<String, Vec<ObjectId>>::new();
+        for object in objects.drain(..) {
+            let key = format_object_key(self.id, object);
+            batches.entry(layout::get_rate_prefix(&key).to_owned()).or_default().push(object);
+        }
+        let deletions = batches
+            .iter()
+            .map(|(prefix, batch)| node.store.run_unless_slow(prefix, self.delete_objects(batch)));
+        let results = join_all(deletions).await;
+        let failures = batches.into_values().zip(&results).filter(|(_, result)| result.is_err());
+        objects.extend(failures.flat_map(|(batch, _)| batch));
+        results.into_iter().collect()
+    }
+
+    async fn delete_objects(&self, objects: &[ObjectId]) -> Result<()> {
+        let node = &self.node;
         let list_keys = |object: ObjectId| async move {
             let key = format_object_key(self.id, object);
             if object.number < layout::FIRST_SPLIT_NUMBER {
@@ -203,12 +229,11 @@ impl Shard {
             }
             Ok(node.store.list_objects(&key, None).await?.into_iter().map(|part| part.key).collect())
         };
-        let listings = stream::iter(objects.clone()).map(list_keys).buffered(CONCURRENT_READ_COUNT);
+        let listings = stream::iter(objects.to_vec()).map(list_keys).buffered(CONCURRENT_READ_COUNT);
         let keys: Vec<String> = listings.try_concat().await?;
-        self.log.confirm_ownership(node.get_time()).await?;
         node.store.delete_objects(&keys).await?;
         node.metrics.deleted_objects.inc_by(keys.len() as u64);
-        self.state.lock().changed_keys.extend(objects.drain(..).map(Key::Object));
+        self.state.lock().changed_keys.extend(objects.iter().copied().map(Key::Object));
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ mod refresh;
 mod release;
 mod segment_reads;
 mod streaming_merge;
+mod upload;
 mod view;
 mod write;
 

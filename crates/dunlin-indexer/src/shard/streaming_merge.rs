@@ -19,7 +19,8 @@ use crate::format::entry::decode_deleted_rows;
 use crate::format::format_object_key;
 use crate::segment_storage::PinnedSegment;
 
-/// A split object that is being uploaded. Dropping it makes the object garbage.
+/// A split object that is being uploaded. Dropping it makes the object garbage. A part is never renamed: after an
+/// error the merge is repeated, into a new object.
 pub(super) struct SplitUpload<'a> {
     shard: &'a Shard,
     object: ObjectId,
@@ -41,10 +42,17 @@ impl Drop for SplitUpload<'_> {
 }
 
 impl<'a> SplitUpload<'a> {
-    fn start(shard: &'a Shard, segment: SegmentId) -> Self {
-        let object = ObjectId { epoch: segment.epoch, number: FIRST_SPLIT_NUMBER + segment.number };
+    /// Also returns the id of the segment, which determines the prefix of every part.
+    fn start(shard: &'a Shard) -> (Self, SegmentId) {
+        let (segment, object) = loop {
+            let segment = shard.allocate_segment_id();
+            let object = ObjectId { epoch: segment.epoch, number: FIRST_SPLIT_NUMBER + segment.number };
+            if !shard.node.store.is_prefix_avoided(&format_object_key(shard.id, object)) {
+                break (segment, object);
+            }
+        };
         shard.objects.lock().start_upload(object);
-        Self { shard, object, part_count: 0, pieces: Vec::new(), is_published: false }
+        (Self { shard, object, part_count: 0, pieces: Vec::new(), is_published: false }, segment)
     }
 
     pub(super) fn get_location(&self) -> SegmentLocation {
@@ -76,7 +84,8 @@ impl<'a> SplitUpload<'a> {
     async fn upload_part(&mut self) -> Result<()> {
         let (node, byte_count) = (&self.shard.node, self.count_pending_bytes());
         let key = layout::format_part_key(&format_object_key(self.shard.id, self.object), self.part_count);
-        node.store.put_object(&key, std::mem::take(&mut self.pieces)).await?;
+        let request = node.store.put_object(&key, std::mem::take(&mut self.pieces));
+        node.store.run_unless_slow(&key, request).await?;
         node.metrics.uploaded_bytes.inc_by(byte_count);
         self.part_count += 1;
         Ok(())
@@ -100,9 +109,8 @@ impl Shard {
         let readers = try_join_all(inputs.iter().map(|input| storage.open_reader(&input.entry))).await?;
         let deleted_rows = inputs.iter().map(|input| decode_deleted_rows(&input.entry).map(Some));
         let readers = readers.into_iter().zip(deleted_rows.collect::<Result<Vec<_>>>()?).collect();
-        let id = self.allocate_segment_id();
+        let (mut upload, id) = SplitUpload::start(self);
         let mut merge = StreamingMerge::new(id, mapping, readers, GroupLimits::default());
-        let mut upload = SplitUpload::start(self, id);
         let mut input_bytes = Vec::<(usize, u64, Bytes)>::new();
         loop {
             let new_bytes = std::mem::take(&mut input_bytes);

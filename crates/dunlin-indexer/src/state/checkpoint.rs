@@ -52,7 +52,7 @@ impl CheckpointPlan {
 
     /// Copies the new rows out of their log records. Also returns the bytes to store.
     pub(crate) fn create_checkpoint(
-        self,
+        &self,
         shard: ShardId,
         object: ObjectId,
         counter: &ByteCounter,

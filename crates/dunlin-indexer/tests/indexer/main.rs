@@ -8,6 +8,7 @@ mod harness;
 mod history;
 mod overload;
 mod random_faults;
+mod slow_prefixes;
 mod streaming_merges;
 mod views;
 mod writes;

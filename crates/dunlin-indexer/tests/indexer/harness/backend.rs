@@ -25,6 +25,10 @@ pub enum Fault {
     Lose,
     /// A put is not answered, and takes effect after this long.
     ApplyLate(Duration),
+    /// The request reaches the bucket after this long.
+    Delay(Duration),
+    /// A put takes effect, and is reported as throttled.
+    ThrottleAfterEffect,
 }
 
 type FaultRule = Box<dyn FnMut(Method, &str) -> Option<Fault> + Send>;
@@ -69,14 +73,22 @@ impl FaultBackend {
         std::mem::take(&mut self.requests.lock())
     }
 
-    /// Returns the delay of a put that takes effect late.
-    fn apply_rule(&self, method: Method, key: &str) -> BackendResult<Option<Duration>> {
+    /// Returns the delay and the error of a put that takes effect late.
+    async fn apply_rule(&self, method: Method, key: &str) -> BackendResult<Option<(Duration, BackendError)>> {
         if method != Method::Get || !key.ends_with("/sealed") {
             self.requests.lock().push((method, key.to_owned()));
         }
-        match self.rule.lock()(method, key) {
+        let fault = self.rule.lock()(method, key);
+        match fault {
             None => Ok(None),
-            Some(Fault::ApplyLate(delay)) => Ok(Some(delay)),
+            Some(Fault::ApplyLate(delay)) => {
+                Ok(Some((delay, BackendError::OutcomeUnknown("injected timeout".into()))))
+            }
+            Some(Fault::ThrottleAfterEffect) => Ok(Some((Duration::ZERO, BackendError::Throttled))),
+            Some(Fault::Delay(delay)) => {
+                self.environment.sleep(delay).await;
+                Ok(None)
+            }
             Some(Fault::Lose) => Err(BackendError::OutcomeUnknown("injected fault".into())),
         }
     }
@@ -85,12 +97,12 @@ impl FaultBackend {
 #[async_trait]
 impl StoreBackend for FaultBackend {
     async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
-        self.apply_rule(Method::Get, key)?;
+        self.apply_rule(Method::Get, key).await?;
         self.get_bucket().get_object(key, range).await
     }
 
     async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
-        let Some(delay) = self.apply_rule(Method::Put, key)? else {
+        let Some((delay, error)) = self.apply_rule(Method::Put, key).await? else {
             return self.get_bucket().put_object(key, body, condition).await;
         };
         let (inner, key, delay) = (self.get_bucket(), key.to_owned(), self.environment.sleep(delay));
@@ -98,16 +110,16 @@ impl StoreBackend for FaultBackend {
             delay.await;
             let _ = inner.put_object(&key, body, condition).await;
         });
-        Err(BackendError::OutcomeUnknown("injected timeout".into()))
+        Err(error)
     }
 
     async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
-        self.apply_rule(Method::List, prefix)?;
+        self.apply_rule(Method::List, prefix).await?;
         self.get_bucket().list_page(prefix, start_after).await
     }
 
     async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
-        self.apply_rule(Method::Delete, &keys[0])?;
+        self.apply_rule(Method::Delete, &keys[0]).await?;
         self.get_bucket().delete_objects(keys).await
     }
 }

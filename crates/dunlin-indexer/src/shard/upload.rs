@@ -1,0 +1,54 @@
+//! Names and uploads the objects of a commit. An object whose upload fails is renamed into another prefix.
+//!
+//! Invariants: a name is given to one content only. It is allocated before its PUT, at or above the object table's
+//! first undecided object, so no sweep deletes it before the commit is decided. After that, an abandoned name is an
+//! orphan. Nothing names an object before it is durable, so a rename changes no other object.
+
+use bytes::Bytes;
+use dunlin_core::{Result, ShardId};
+use dunlin_protocol::ObjectId;
+use dunlin_store::Store;
+use futures::{StreamExt, stream};
+
+use super::Shard;
+use crate::format::format_object_key;
+
+const CONCURRENT_UPLOAD_COUNT: usize = 16;
+
+pub(super) struct ObjectAllocator {
+    pub shard: ShardId,
+    pub next_object: ObjectId,
+}
+
+impl ObjectAllocator {
+    /// Skips the names whose prefix `store` avoids.
+    pub(super) fn allocate_object(&mut self, store: &Store) -> ObjectId {
+        loop {
+            let object = self.next_object;
+            self.next_object.number += 1;
+            if !store.is_prefix_avoided(&format_object_key(self.shard, object)) {
+                return object;
+            }
+        }
+    }
+}
+
+impl Shard {
+    /// Returns the abandoned names, after a backoff if there is any. The caller renames those objects.
+    pub(super) async fn upload_objects(&self, objects: Vec<(ObjectId, Vec<Bytes>)>) -> Vec<ObjectId> {
+        let upload_object = |(object, body)| async move {
+            let error = self.upload_object(object, body).await.err()?;
+            self.node.wait_before_retry("uploading a commit", &error).await;
+            Some(object)
+        };
+        let results = stream::iter(objects).map(upload_object).buffer_unordered(CONCURRENT_UPLOAD_COUNT);
+        results.filter_map(std::future::ready).collect().await
+    }
+
+    async fn upload_object(&self, object: ObjectId, body: Vec<Bytes>) -> Result<()> {
+        let (node, byte_count) = (&self.node, body.iter().map(|part| part.len() as u64).sum());
+        node.store.put_renamable_object(&format_object_key(self.id, object), body).await?;
+        node.metrics.uploaded_bytes.inc_by(byte_count);
+        Ok(())
+    }
+}
