@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use dunlin_core::{DocumentId, GeneratedId, HashMap, IndexUuid, Result};
+use dunlin_core::{DocumentId, ErrorKind, GeneratedId, HashMap, IndexUuid, Result};
 use dunlin_segment::{FetchedRow, RowMetadata, hash_client_id};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
 use crate::format::record::RowAddress;
+use crate::node::create_not_owner_error;
 use crate::state::lookup::{FoundRow, Lookups, SegmentRead, SegmentRows, may_hold_row};
 
 const CONCURRENT_SEGMENT_COUNT: usize = 64;
@@ -61,7 +62,15 @@ impl Shard {
         }
         let reads: Vec<_> = reads.into_iter().map(read_segment).collect();
         let reads = stream::iter(reads).buffer_unordered(CONCURRENT_SEGMENT_COUNT).try_collect::<Vec<_>>();
-        let (results, scans) = try_join(reads, try_join_all(scans)).await?;
+        let result = try_join(reads, try_join_all(scans)).await;
+        // A successor may have deleted the object while this node was paused. The caller must then be told `NotOwner`.
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound) {
+            self.log
+                .confirm_ownership(self.node.get_time())
+                .await
+                .map_err(|_| create_not_owner_error(self.id))?;
+        }
+        let (results, scans) = result?;
         lookups.results.extend(results);
         lookups.scans.extend(scans);
         Ok(())
