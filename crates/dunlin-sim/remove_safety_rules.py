@@ -40,7 +40,7 @@ RULES = [
     Rule(
         "lease-wait",
         "indexer",
-        "OWNERSHIP_LEASE.mul_f64(CLOCK_DRIFT_FACTOR)",
+        "time + @@lease.mul_f64(CLOCK_DRIFT_FACTOR)@@",
         "std::time::Duration::ZERO",
         STALE_READ,
     ),

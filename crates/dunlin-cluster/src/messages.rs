@@ -21,7 +21,7 @@ const LEADER_RECORD_FORMAT: RecordFormat =
     RecordFormat { name: "leader record", magic: *b"DLCO", version: 1 };
 
 /// For how long a heartbeat shows that no successor has acknowledged a write to the sender's shards. It is below
-/// an indexer's silence timeout plus the ownership lease.
+/// an indexer's silence timeout plus `ACKNOWLEDGEMENT_LEASE`.
 pub(crate) const ASSIGNMENT_LIFETIME: Duration = Duration::from_secs(2);
 
 impl Role {

@@ -21,7 +21,10 @@ pub const MAX_BUCKETS: usize = 65_536;
 pub const MAX_SHARD_COUNT: usize = 1 << 11;
 
 /// An owner serves views for this long after a probe that found no seal marker was started.
-pub const OWNERSHIP_LEASE: Duration = Duration::from_millis(1_000);
+pub const OWNERSHIP_LEASE: Duration = Duration::from_secs(2);
+/// No successor acknowledges a write for this long after such a probe was started. Heads do not record it, so
+/// it must be the same in every release.
+pub const ACKNOWLEDGEMENT_LEASE: Duration = Duration::from_secs(1);
 /// The objects of a view stay in the store for this long after the view was served or renewed.
 pub const VIEW_LEASE: Duration = Duration::from_secs(300);
 /// A node waits this many times a lease's duration to outlast it, since monotonic clocks drift under 10%.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Address;
-use dunlin_core::limits::{CLOCK_DRIFT_FACTOR, OWNERSHIP_LEASE};
+use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, CLOCK_DRIFT_FACTOR, OWNERSHIP_LEASE};
 use dunlin_core::{CpuPriority, Epoch, MonotonicTime, NodeId, Result, ShardId, TaskGuard, format_error};
 use dunlin_log::{LogRecord, LogWriter, ReplayTarget, StreamReplay};
 use dunlin_store::{ETag, ReadOptions, SwapOutcome, layout};
@@ -263,10 +263,9 @@ impl Takeover {
             result => result?,
         };
         let replay_time = node.get_time();
-        let lease_end = recoveries
-            .iter()
-            .map(|recovery| recovery.sealed_time + OWNERSHIP_LEASE.mul_f64(CLOCK_DRIFT_FACTOR))
-            .max();
+        let sealed_time = recoveries.iter().map(|recovery| recovery.sealed_time).max();
+        let [acknowledgement_time, lease_end] = [ACKNOWLEDGEMENT_LEASE, head.ownership_lease]
+            .map(|lease| sealed_time.map(|time| time + lease.mul_f64(CLOCK_DRIFT_FACTOR)));
 
         let epoch = Epoch(head.epoch.0 + 1);
         let records = head
@@ -285,6 +284,7 @@ impl Takeover {
         let swap_time = node.get_time();
         let mut head =
             Head { swap_count: head.swap_count + 1, writer: node.membership.get_node_id(), epoch, ..head };
+        head.ownership_lease = head.ownership_lease.max(OWNERSHIP_LEASE);
         head.streams.push(StreamReference {
             stream: self.log.get_stream_id(),
             epoch,
@@ -312,7 +312,9 @@ impl Takeover {
         }
         node.segments.set_previous_owner(self.shard, self.offering_owner.take());
         let claim = ClaimedHead { head, etag, manifest, history };
-        let shard = Arc::new(Shard::new(node, self.log.clone(), self.shard, state, swap_time, serving_time));
+        let mut shard = Shard::new(node, self.log.clone(), self.shard, state, swap_time, serving_time);
+        shard.acknowledgement_time = acknowledgement_time.unwrap_or_default();
+        let shard = Arc::new(shard);
         *shard.id_loader.prefetch.lock() = self.id_prefetch.take();
         Ok(Some(ClaimedShard { shard, claim }))
     }

@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::Change;
 
-const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 1 };
+const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 2 };
+/// Version 1 lacks `ownership_lease`, which version 2 appends.
+const VERSION_1_OWNERSHIP_LEASE: Duration = Duration::from_secs(1);
 const CONCURRENT_READ_COUNT: usize = 64;
 
 /// One ownership whose stream may hold uncommitted operations, from `start` on.
@@ -48,22 +50,29 @@ pub(crate) struct Head {
     pub page_end_times: Vec<(ObjectId, Timestamp)>,
     /// They override the pages.
     pub recent_changes: Vec<Change>,
+    /// The longest ownership lease of the writers of `streams`.
+    #[serde(skip)]
+    pub ownership_lease: Duration,
 }
 
 impl Head {
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        HEAD_FORMAT.encode_record(self).map(Bytes::from)
+        HEAD_FORMAT.encode_record(&(self, self.ownership_lease)).map(Bytes::from)
     }
 
     /// A shard without a head object is empty and released.
     pub(crate) fn decode(shard: ShardId, bytes: Option<&Bytes>) -> Result<Self> {
         let Some(bytes) = bytes else { return Ok(Self { shard, ..Self::default() }) };
         let key = layout::format_head_key(shard);
-        let head: Self = HEAD_FORMAT.decode_record(bytes).map_err(|error| error.add_context(&key))?;
+        let decoded = HEAD_FORMAT.decode_record(bytes).or_else(|error| {
+            let head = RecordFormat { version: 1, ..HEAD_FORMAT }.decode_record(bytes);
+            head.map(|head| (head, VERSION_1_OWNERSHIP_LEASE)).map_err(|_| error.add_context(&key))
+        });
+        let (head, ownership_lease): (Self, Duration) = decoded?;
         if head.shard != shard {
             return Err(format_error!(Corrupt, "{key} holds the head of shard {}", head.shard));
         }
-        Ok(head)
+        Ok(Self { ownership_lease, ..head })
     }
 }
 
@@ -78,4 +87,19 @@ pub(crate) async fn read_all_heads(store: &Store) -> Result<Vec<Head>> {
         }
     }
     stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_the_ownership_lease_of_both_versions() {
+        let head = Head { swap_count: 7, ownership_lease: Duration::from_secs(5), ..Head::default() };
+        let version_1 = RecordFormat { version: 1, ..HEAD_FORMAT }.encode_record(&head).unwrap();
+        for (bytes, expected_seconds) in [(version_1.into(), 1), (head.encode().unwrap(), 5)] {
+            let decoded = Head::decode(head.shard, Some(&bytes)).unwrap();
+            assert_eq!((decoded.swap_count, decoded.ownership_lease.as_secs()), (7, expected_seconds));
+        }
+    }
 }

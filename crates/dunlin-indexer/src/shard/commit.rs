@@ -262,6 +262,7 @@ impl Shard {
         let head = Head {
             shard: self.id,
             swap_count: committer.swap_count + 1,
+            ownership_lease: dunlin_core::limits::OWNERSHIP_LEASE,
             writer: node.membership.get_node_id(),
             epoch: self.epoch,
             streams: vec![stream],

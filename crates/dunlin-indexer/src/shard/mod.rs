@@ -56,9 +56,11 @@ pub(crate) struct Shard {
     views: Arc<Mutex<Views>>,
     /// Empty until the history is loaded.
     objects: Mutex<ObjectTable>,
-    /// The end of the previous owner's lease. Nothing is answered before it.
+    /// The end of the previous owner's lease. No read is answered before it.
     serving_time: MonotonicTime,
     phase: AtomicPhase,
+    /// The end of the previous owner's `ACKNOWLEDGEMENT_LEASE`. No write is answered before it.
+    pub acknowledgement_time: MonotonicTime,
     is_release_requested: AtomicBool,
     /// Whether another node has asked for `handover_offer`.
     has_successor: AtomicBool,
@@ -119,6 +121,7 @@ impl Shard {
             objects: Mutex::default(),
             serving_time,
             phase: AtomicPhase::default(),
+            acknowledgement_time: serving_time,
             is_release_requested: AtomicBool::new(false),
             has_successor: AtomicBool::new(false),
             handover_offer: OnceLock::new(),
@@ -150,7 +153,7 @@ impl Shard {
             self.synchronize_clock().await;
             self.set_phase(Phase::Writable);
             // A release also waits for this, since the next owner of a released shard waits for no lease.
-            self.wait_for_previous_lease().await;
+            self.wait_for_time(self.serving_time).await;
             self.start_serving();
             Ok(())
         };
@@ -180,9 +183,9 @@ impl Shard {
         }
     }
 
-    async fn wait_for_previous_lease(&self) {
-        if self.node.get_time() < self.serving_time {
-            self.node.environment.sleep_until(self.serving_time).await;
+    async fn wait_for_time(&self, time: MonotonicTime) {
+        if self.node.get_time() < time {
+            self.node.environment.sleep_until(time).await;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use dunlin_core::limits::OWNERSHIP_LEASE;
+use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, OWNERSHIP_LEASE};
 use dunlin_core::{HashMap, Result, SequenceNumber, format_error};
 use dunlin_protocol::{
     IndexViewRequest, ObjectId, SegmentEntry, SegmentListUpdate, SegmentLocation, ShardView,
@@ -42,7 +42,8 @@ impl Shard {
     }
 
     pub(crate) async fn reveal_acknowledged_writes(&self) -> Result<()> {
-        self.confirm_lease_at(self.node.get_time()).await?;
+        // Only a probe within `ACKNOWLEDGEMENT_LEASE` shows that no successor has acknowledged a write.
+        self.confirm_lease_at(self.node.get_time() + (OWNERSHIP_LEASE - ACKNOWLEDGEMENT_LEASE)).await?;
         self.wait_until_visible(self.get_durable_sequence()).await
     }
 
@@ -82,15 +83,14 @@ impl Shard {
 
     /// False if the shard has stayed assigned to this node since the end of its lease.
     fn may_have_successor(&self) -> bool {
-        let lease_end = self.log.get_last_confirmation_time() + OWNERSHIP_LEASE;
+        let lease_end = self.log.get_last_confirmation_time() + ACKNOWLEDGEMENT_LEASE;
         !(self.is_serving()
             && self.node.membership.is_assignment_known_since(lease_end)
             && self.node.is_assigned(self.id))
             || self.is_release_requested.load(Ordering::Acquire)
     }
 
-    /// Tokens hold only durable sequence numbers. So either a successor issued this one, which happens within
-    /// the lease only if a clock has failed, or another cluster did.
+    /// Tokens hold only durable sequence numbers. So either a successor or another cluster issued this one.
     async fn explain_token(&self, sequence: SequenceNumber) -> dunlin_core::Error {
         let confirmation = self.log.confirm_ownership(self.node.get_time()).await;
         confirmation.and_then(|()| self.check_lease(self.node.get_time())).err().unwrap_or_else(|| {

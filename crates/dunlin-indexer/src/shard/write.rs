@@ -2,7 +2,7 @@
 //!
 //! Invariants: a record is resolved, appended and applied under one hold of the shard's lock. Every response
 //! that reveals the shard's state waits for a log slot that started after the response was decided, and for
-//! the end of the previous owner's lease, whose views would lack the write.
+//! the end of the previous owner's `ACKNOWLEDGEMENT_LEASE`, within which it vouches for every acknowledged write.
 
 use std::sync::Arc;
 
@@ -40,7 +40,7 @@ impl Shard {
         let must_be_visible = batch.wait_until_visible;
         drop(batch);
         self.confirm_record(position, deadline).await?;
-        self.wait_for_previous_lease().await;
+        self.wait_for_time(self.acknowledgement_time).await;
         if must_be_visible {
             self.reveal_record(outcome.last_sequence).await;
         }
@@ -128,6 +128,7 @@ impl Shard {
 
     /// Returns once every later view includes the durable `sequence`.
     async fn reveal_record(&self, sequence: SequenceNumber) {
+        self.wait_for_time(self.serving_time).await;
         // If the ownership ends first, later views come from a successor, whose first view includes the record.
         let _ = self.wait_until_visible(sequence).await;
     }
