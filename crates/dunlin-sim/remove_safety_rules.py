@@ -99,6 +99,31 @@ RULES = [
         ("Freshness",),
     ),
     Rule("successor-check", "indexer", "self.may_have_successor()", "!self.is_serving()", ("Freshness",)),
+    Rule("lease-invalidation", "indexer", "self.end_read_leases(sequence).await", "()", STALE_READ),
+    Rule("lease-confirmation", "indexer", "confirmation.is_err()", "false", STALE_READ),
+    Rule("lease-generation", "searcher", "lease.generation >= entry.minimum_generation", "true", STALE_READ),
+    Rule(
+        "lease-expiry",
+        "searcher",
+        "now < lease.end_time && wall_time < lease.end_wall_time",
+        "true",
+        STALE_READ,
+    ),
+    Rule(
+        "lease-sequence",
+        "searcher",
+        "Some((base.version.epoch, base.sequence)) == generation",
+        "generation.is_some()",
+        STALE_READ,
+    ),
+    Rule("lease-token", "searcher", "cached_sequence >= session_sequence", "true", ("Consistency",)),
+    Rule(
+        "lease-release",
+        "indexer",
+        "waits for no lease.\n@@self.end_read_leases(SequenceNumber(u64::MAX)).await@@",
+        "()",
+        STALE_READ,
+    ),
 ]
 
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use dunlin_cluster::RpcServer;
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::{
-    ChangeIndexesRequest, CheckAdmissionRequest, GetRequest, ReadChunksRequest, RefreshRequest,
-    RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest, ViewRequirement, ViewResponse, WriteBatch,
+    ChangeIndexesRequest, CheckAdmissionRequest, GetRequest, ReadChunksRequest, ReadLeaseRequest,
+    RefreshRequest, RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest, ViewRequirement, ViewResponse,
+    WriteBatch,
 };
 use futures::future::join_all;
 
@@ -65,6 +66,10 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
             .iter()
             .map(|request| async { node.get_served_shard(request.shard)?.get_view(request).await });
         Ok(ViewResponse { views: join_all(views).await, request_interval })
+    });
+    register_handler(node, server, |node, request: ReadLeaseRequest| async move {
+        node.metrics.view_checks.inc();
+        node.wait_for_shard(request.view.shard).await?.grant_read_lease(&request).await
     });
     register_handler(node, server, |node, request: ReadChunksRequest| async move {
         let chunks = node.segments.serve_chunks(&request.chunks).await;

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::{
-    ChunkRange, Epoch, Error, IndexUuid, SegmentId, SegmentSummary, SequenceNumber, ShardId, Timestamp,
+    ChunkRange, Epoch, Error, IndexUuid, NodeId, SegmentId, SegmentSummary, SequenceNumber, ShardId,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -156,3 +157,38 @@ pub struct RenewLeaseRequest {
 }
 
 declare_rpc!(122, RenewLeaseRequest => ());
+
+/// Asks for a view and a read lease, during which the shard's visible sequence number does not change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLeaseRequest {
+    pub holder: NodeId,
+    pub view: ShardViewRequest,
+    /// From the previous response. The owner holds the request until it has announced or advanced since.
+    pub known_event_number: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLeaseResponse {
+    pub view: ShardView,
+    pub epoch: Epoch,
+    /// Counted from when the request was sent, on the holder's clock. Zero if the lease is refused.
+    pub duration: Duration,
+    pub event_number: u64,
+    /// The time until the next request is due.
+    pub renewal_delay: Duration,
+}
+
+declare_rpc!(123, ReadLeaseRequest => ReadLeaseResponse);
+
+/// Orders the read leases of one shard.
+pub type LeaseGeneration = (Epoch, SequenceNumber);
+
+/// From an owner to a searcher. The response confirms that it will use no lease below `minimum_generation`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InvalidateLeaseRequest {
+    pub holder: NodeId,
+    pub shard: ShardId,
+    pub minimum_generation: LeaseGeneration,
+}
+
+declare_rpc!(390, InvalidateLeaseRequest => ());

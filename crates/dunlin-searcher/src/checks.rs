@@ -80,12 +80,12 @@ pub(crate) struct CheckBatcher {
     lanes: Mutex<HashMap<LaneKey, Lane>>,
     /// What each owner last asked for, unless that was 0.
     requested_intervals: BoundedCache<NodeId, Duration>,
-    owner_request_count: Counter,
+    pub owner_request_count: Counter,
 }
 
 impl CheckBatcher {
     pub(crate) fn new(peers: Arc<Peers>, config: &SearcherConfig) -> Arc<Self> {
-        let help = "Batches of view checks sent to shard owners";
+        let help = "Batches of view checks, and read lease requests, sent to shard owners";
         Arc::new(Self {
             owner_request_count: peers.environment.register_metric("view_checks", help, Counter::default()),
             owner_interval: Duration::from_secs(1) / config.owner_checks_per_second.max(1),

@@ -56,6 +56,8 @@ pub struct SearcherConfig {
     pub probe_delay: Duration,
     /// The view check RPCs per second that all searchers together send to an owner that asks for pacing.
     pub owner_checks_per_second: u32,
+    /// A searcher holds a read lease on a shard while that saves this many view check RPCs per second.
+    pub min_leased_check_rate: f64,
     /// The indexers' view lease. Long searches and points in time renew it after a fifth of this time.
     pub view_lease: Duration,
     pub fill_policy: FillPolicy,
@@ -90,6 +92,7 @@ impl Default for SearcherConfig {
             cool_down_duration: Duration::from_secs(12),
             probe_delay: Duration::from_millis(40),
             owner_checks_per_second: dunlin_protocol::VIEW_REQUESTS_PER_SECOND,
+            min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
             fill_policy: FillPolicy::default(),
             delegation_cost_bytes: 128 << 10,

@@ -17,6 +17,7 @@ mod fill;
 mod filters;
 mod isolation;
 mod leaf;
+mod leases;
 mod messages;
 mod metrics;
 mod node;

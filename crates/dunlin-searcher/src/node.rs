@@ -92,6 +92,7 @@ impl SearcherNode {
     }
 
     fn register_handlers(self: &Arc<Self>, server: &RpcServer) {
+        self.views.register_handler(server);
         self.register_handler(server, |_, _: PingRequest| async { Ok(()) });
         self.register_handler(server, |node, request: RootRequest| async move {
             node.serve_root_request(&request).await

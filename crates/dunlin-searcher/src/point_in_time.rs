@@ -119,6 +119,7 @@ impl SearcherNode {
             session,
             requirement: ViewRequirement::Committed,
             timeout: VIEW_TIMEOUT,
+            may_use_lease: false,
             allows_unconfirmed_views: false,
         };
         let snapshot = match self.views.acquire_snapshot(snapshot_request).await {

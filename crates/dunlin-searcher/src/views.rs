@@ -1,30 +1,35 @@
 //! The views that a search runs on, and the cache that lets owners answer with deltas.
 //!
-//! Invariants: all indexes of one shard come from one response, so from one sequence number. A cached view
-//! is only a base for deltas: it may hold deleted documents, so it is never searched without the owner's answer.
+//! Invariants: all indexes of one shard are read at one sequence number. A cached view may hold deleted
+//! documents, so it is searched only with the owner's answer, or with a read lease on its sequence number.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use dunlin_core::limits::VIEW_TIMEOUT;
+use dunlin_cluster::RpcServer;
+use dunlin_core::limits::{OWNERSHIP_LEASE, VIEW_TIMEOUT};
 use dunlin_core::{
     Error, HashSet, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, SessionToken, ShardId,
     Timestamp, format_error,
 };
 use dunlin_protocol::{
-    IndexMetadata, IndexView, IndexViewRequest, RenewLeaseRequest, SegmentEntry, SegmentListUpdate,
-    SegmentLocation, ShardViewRequest, UNCONFIRMED_VIEW_TIMEOUT, ViewRequirement, ViewVersion,
+    IndexMetadata, IndexView, IndexViewRequest, InvalidateLeaseRequest, ReadLeaseRequest, RenewLeaseRequest,
+    SegmentEntry, SegmentListUpdate, SegmentLocation, ShardViewRequest, UNCONFIRMED_VIEW_TIMEOUT,
+    ViewRequirement, ViewVersion,
 };
 use futures::future::join_all;
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use crate::SearcherConfig;
 use crate::bounded_cache::{BoundedCache, MemorySize, create_cache};
 use crate::checks::{CheckClass, CheckResult};
+use crate::leases::{LeaseTable, ReadLease, ViewKey};
 use crate::messages::{Resolved, StaleIndex};
 use crate::parking::ShardChecker;
 use crate::peers::Peers;
@@ -35,6 +40,8 @@ const MINUTE: Timestamp = 60_000_000_000;
 const VIEW_SPANS: [Timestamp; 3] = [65 * MINUTE, 25 * 60 * MINUTE, 8 * 24 * 60 * MINUTE];
 /// An owner is assumed to refresh an index ahead of demand for this long after a check.
 const REFRESHED_PERIOD: Duration = Duration::from_secs(3);
+/// The time between a failed request for a read lease and the next.
+const LEASE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// A replaced segment stays cached for this long, for searches in progress here and on other nodes.
 const REPLACED_RETENTION: Duration = Duration::from_secs(5);
@@ -43,7 +50,6 @@ const MAX_REPLACED_COUNT: usize = 100_000;
 
 /// Descending by the end of the time range.
 pub(crate) type SegmentList = Arc<[Arc<SegmentEntry>]>;
-type ViewKey = (ShardId, IndexUuid, Timestamp);
 
 #[derive(Clone)]
 struct CachedView {
@@ -51,7 +57,9 @@ struct CachedView {
     /// A sequence number of the shard at which `segments` were current.
     sequence: SequenceNumber,
     check_time: MonotonicTime,
+    metadata_version: u64,
     segments: SegmentList,
+    announced: Vec<Arc<SegmentEntry>>,
     memory_size: usize,
 }
 
@@ -89,12 +97,16 @@ pub(crate) struct SnapshotRequest<'a> {
     pub timeout: Duration,
     /// A shard without a confirmed view gets its owner's unconfirmed one, within a sixth of `timeout` more.
     pub allows_unconfirmed_views: bool,
+    /// False after a segment of an earlier view was unavailable, since a leased view would list it again.
+    pub may_use_lease: bool,
 }
 
 pub(crate) struct ViewCache {
     peers: Arc<Peers>,
     pub checker: Arc<ShardChecker>,
     views: BoundedCache<ViewKey, CachedView>,
+    leases: LeaseTable,
+    leased_view_count: Counter,
     view_lease: Duration,
     /// Segments that deltas have removed, in order of the time at which their bytes are dropped.
     replaced_segments: Mutex<VecDeque<(MonotonicTime, SegmentId)>>,
@@ -116,10 +128,40 @@ fn sort_segments(mut segments: Vec<Arc<SegmentEntry>>) -> SegmentList {
     segments.into()
 }
 
+fn create_index_request(
+    (&(_, index, start_time), base): (&ViewKey, &Option<CachedView>),
+) -> IndexViewRequest {
+    IndexViewRequest { index, start_time, known_version: base.as_ref().map(|base| base.version) }
+}
+
+/// Renews the read lease on `shard` while its views are in demand. `signal` reports invalidations.
+async fn run_lease_renewals(cache: Weak<ViewCache>, shard: ShardId, signal: Arc<Notify>) {
+    let mut event_number = None;
+    while let Some(cache) = cache.upgrade() {
+        let environment = cache.peers.environment.clone();
+        let keys = cache.leases.select_renewed_views(shard, environment.get_monotonic_time());
+        if keys.is_empty() {
+            return;
+        }
+        let delay;
+        (event_number, delay) = cache.request_read_lease(shard, &keys, event_number).await.unzip();
+        drop(cache);
+        if delay != Some(Duration::ZERO) {
+            environment.run_with_timeout(delay.unwrap_or(LEASE_RETRY_DELAY), signal.notified()).await;
+        }
+    }
+}
+
 impl ViewCache {
     pub(crate) fn new(peers: Arc<Peers>, config: &SearcherConfig) -> Arc<Self> {
         Arc::new(Self {
             checker: ShardChecker::new(peers.clone(), config),
+            leases: LeaseTable::new(config.min_leased_check_rate),
+            leased_view_count: peers.environment.register_metric(
+                "leased_views",
+                "Shard views searched under a read lease",
+                Counter::default(),
+            ),
             peers,
             views: create_cache(config.view_cache_bytes),
             view_lease: config.view_lease,
@@ -127,7 +169,17 @@ impl ViewCache {
         })
     }
 
-    /// Checks every shard of the indexes with its owner, waiting through a failover.
+    pub(crate) fn register_handler(self: &Arc<Self>, server: &RpcServer) {
+        let cache = Arc::downgrade(self);
+        server.register_handler(move |InvalidateLeaseRequest { holder, shard, minimum_generation }| {
+            let cache = cache.upgrade().filter(|cache| cache.peers.membership.get_node_id() == holder);
+            let cache =
+                cache.ok_or_else(|| format_error!(Unavailable, "searcher {holder} is not at this address"));
+            std::future::ready(cache.map(|cache| cache.leases.invalidate_leases(shard, minimum_generation)))
+        });
+    }
+
+    /// Checks every shard without a read lease with its owner, waiting through a failover.
     pub(crate) async fn acquire_snapshot(
         self: &Arc<Self>,
         request: SnapshotRequest<'_>,
@@ -136,7 +188,17 @@ impl ViewCache {
         for (index, metadata) in (0..).zip(request.indexes) {
             metadata.shards.iter().for_each(|shard| shards.entry(*shard).or_default().push(index));
         }
-        let checks = shards.iter().map(|(shard, indexes)| self.acquire_shard(*shard, indexes, &request));
+        // The checks of one owner's shards share a request.
+        let cluster = self.peers.membership.get_state();
+        let get_owner = |shard: &ShardId| cluster.shard_owners.get(usize::from(shard.0));
+        let owner_count = match shards.len() {
+            1 => 1,
+            _ => shards.keys().map(get_owner).collect::<HashSet<_>>().len(),
+        };
+        let request_share = owner_count as f64 / shards.len() as f64;
+        let checks = shards
+            .iter()
+            .map(|(shard, indexes)| self.acquire_shard(*shard, indexes, &request, request_share));
         let (mut snapshot, mut stale_indexes) = (Snapshot::default(), Vec::new());
         for (shard, outcome) in shards.keys().zip(join_all(checks).await) {
             match outcome {
@@ -155,6 +217,7 @@ impl ViewCache {
         shard: ShardId,
         indexes: &[u32],
         request: &SnapshotRequest<'_>,
+        request_share: f64,
     ) -> Resolved<(SequenceNumber, Vec<SnapshotPart>)> {
         let environment = &self.peers.environment;
         let (now, wall_time) = (environment.get_monotonic_time(), environment.get_wall_time());
@@ -166,6 +229,32 @@ impl ViewCache {
         let bases: Vec<_> = keys.iter().map(|key| self.views.get(key)).collect();
         let cached_sequence = bases.iter().flatten().map(|base| base.sequence).max().unwrap_or_default();
         let session_sequence = request.session.get_sequence(shard);
+        if request.requirement == ViewRequirement::Recent && request.may_use_lease {
+            if let Some(signal) = self.leases.record_search(shard, &keys, request_share, now) {
+                environment.spawn_task(run_lease_renewals(Arc::downgrade(self), shard, signal));
+            }
+            let generation = self.leases.get_valid_generation(shard, now, wall_time);
+            let create_leased_part = |(&index, base): (&u32, &Option<CachedView>)| {
+                let base = base.as_ref()?;
+                // Merges change no sequence number, so an older view may list deleted objects.
+                let is_current = Some((base.version.epoch, base.sequence)) == generation
+                    && now - base.check_time < OWNERSHIP_LEASE
+                    && base.metadata_version <= request.indexes[index as usize].version;
+                is_current.then(|| SnapshotPart {
+                    index,
+                    shard,
+                    segments: base.segments.clone(),
+                    announced: base.announced.clone(),
+                    failure: None,
+                })
+            };
+            if cached_sequence >= session_sequence
+                && let Some(parts) = indexes.iter().zip(&bases).map(create_leased_part).collect()
+            {
+                self.leased_view_count.inc();
+                return Resolved::Current((cached_sequence, parts));
+            }
+        }
         let is_refreshed = |base: &CachedView| now - base.check_time < REFRESHED_PERIOD;
         let class = match request.requirement {
             ViewRequirement::Committed => CheckClass::MayCommit,
@@ -176,9 +265,6 @@ impl ViewCache {
                 CheckClass::Refreshed
             }
             _ => CheckClass::MayRefresh,
-        };
-        let create_index_request = |(&(_, index, start_time), base): (_, &Option<CachedView>)| {
-            IndexViewRequest { index, start_time, known_version: base.as_ref().map(|base| base.version) }
         };
         let check = ShardViewRequest {
             shard,
@@ -239,6 +325,43 @@ impl ViewCache {
         })
     }
 
+    /// Returns the response's `event_number` and `renewal_delay`, or `None` after a failure, which searches
+    /// then find with their own checks.
+    async fn request_read_lease(
+        &self,
+        shard: ShardId,
+        keys: &[ViewKey],
+        known_event_number: Option<u64>,
+    ) -> Option<(u64, Duration)> {
+        let (environment, membership) = (&self.peers.environment, &self.peers.membership);
+        let owner = membership.get_state().get_shard_owner(shard).cloned()?;
+        let bases: Vec<_> = keys.iter().map(|key| self.views.get(key)).collect();
+        let view = ShardViewRequest {
+            shard,
+            minimum_sequence: bases.iter().flatten().map(|base| base.sequence).max().unwrap_or_default(),
+            requirement: ViewRequirement::Recent,
+            indexes: keys.iter().zip(&bases).map(create_index_request).collect(),
+        };
+        let request = ReadLeaseRequest { holder: membership.get_node_id(), view, known_event_number };
+        self.checker.batcher.owner_request_count.inc();
+        let (send_time, send_wall_time) = (environment.get_monotonic_time(), environment.get_wall_time());
+        let response = tokio::select! {
+            biased;
+            response = membership.get_rpc_client().call(&owner.rpc_address, &request, VIEW_TIMEOUT) => response.ok()?,
+            () = membership.wait_for_owner_change(shard, owner.id) => return None,
+        };
+        for ((key, base), update) in keys.iter().zip(&bases).zip(&response.view.indexes) {
+            self.apply_update(*key, base.as_ref(), update, response.view.sequence, send_time).ok()?;
+        }
+        let lease = ReadLease {
+            generation: (response.epoch, response.view.sequence),
+            end_time: send_time + response.duration.min(VIEW_TIMEOUT),
+            end_wall_time: send_wall_time.saturating_add(response.duration.as_nanos() as Timestamp),
+        };
+        self.leases.insert_lease(shard, lease);
+        Some((response.event_number, response.renewal_delay.min(VIEW_TIMEOUT)))
+    }
+
     /// Makes one attempt. Returns `None` if the owner does not answer in time.
     async fn fetch_unconfirmed_view(
         &self,
@@ -283,8 +406,9 @@ impl ViewCache {
             }
         };
         let is_newer = latest.is_none_or(|latest| {
-            (latest.sequence, latest.version, latest.check_time + REFRESHED_PERIOD / 4)
-                < (sequence, update.version, check_time)
+            (latest.sequence, latest.version, latest.check_time) < (sequence, update.version, check_time)
+                // A held renewal was sent before later checks, but has newer announcements.
+                || (latest.sequence, latest.version) == (sequence, update.version) && latest.announced.len() < update.announced.len()
         });
         if is_newer {
             let get_entry_size = |entry: &Arc<SegmentEntry>| {
@@ -296,7 +420,15 @@ impl ViewCache {
             let segments = segments.clone();
             self.views.insert(
                 key,
-                CachedView { version: update.version, sequence, check_time, segments, memory_size },
+                CachedView {
+                    version: update.version,
+                    sequence,
+                    check_time,
+                    metadata_version: update.metadata_version,
+                    segments,
+                    announced: update.announced.clone(),
+                    memory_size,
+                },
             );
         }
         Ok(Some(segments))

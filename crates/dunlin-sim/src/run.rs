@@ -165,6 +165,7 @@ impl Run {
         self.start_calm_span();
         workload.create_indexes().await;
         (0..settings.session_count).for_each(|_| workload.start_session(SESSION_PAUSE_SECONDS));
+        workload.start_polling();
         crate::catalog_workload::start_catalog_workload(&self);
         let observe_bucket = async {
             loop {

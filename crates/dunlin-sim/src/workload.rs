@@ -163,6 +163,25 @@ impl Workload {
         });
     }
 
+    /// Repeats one search without a token for seconds at a time, until `is_stopped`, so that searchers hold read leases.
+    pub fn start_polling(self: &Arc<Self>) {
+        let workload = self.clone();
+        self.get_executor().spawn_task(async move {
+            let executor = workload.get_executor();
+            let (mut expression, mut filter) = workload.draw_search();
+            while !workload.is_stopped.load(Relaxed) {
+                if executor.draw_bool(0.02) {
+                    (expression, filter) = workload.draw_search();
+                }
+                let workload = workload.clone();
+                executor.spawn_task(async move {
+                    workload.send_search(None, expression, filter, SearchOptions::default()).await;
+                });
+                executor.sleep(executor.draw_duration(0.0..0.4)).await;
+            }
+        });
+    }
+
     async fn send_random_request(self: Arc<Self>, session: usize) {
         let executor = self.get_executor();
         match executor.draw_index(0..200) {

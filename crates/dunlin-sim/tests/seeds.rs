@@ -19,6 +19,8 @@ fn check_random_faults(seeds: Range<u64>) {
         "writes acknowledged",
         "writes undecided",
         "rows checked",
+        "metric leased_views",
+        "metric indexer_lease_invalidations",
         "catalog writes checked",
         "catalog cycles completed",
         "store objects deleted, data",

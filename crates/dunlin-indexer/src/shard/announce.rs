@@ -62,6 +62,7 @@ impl Shard {
         built: &BuiltSegment,
     ) -> Option<Announcement<'_>> {
         let announcement = self.announce_segment(index, built)?;
+        self.wait_for_renewals().await;
         self.node
             .environment
             .sleep(MERGE_NOTICE + MERGE_NOTICE_PER_MIB * (built.bytes.len() >> 20) as u32)

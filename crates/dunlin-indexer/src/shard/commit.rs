@@ -190,7 +190,7 @@ impl Shard {
         let node = &self.node;
         // A timed commit ends at the visible sequence number, since an early advance would build extra segments.
         if self.needs_early_commit(&self.state.lock()) {
-            self.wait_until_visible(self.get_durable_sequence()).await?;
+            self.wait_for_scheduled_advance(self.get_durable_sequence()).await?;
         }
         let UploadedCommit { head, uploads, object_changes } = self.upload_commit(committer).await?;
         let swap_time = node.get_time();

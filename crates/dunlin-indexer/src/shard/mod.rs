@@ -11,6 +11,7 @@ pub(crate) mod id_hashes;
 mod maintenance;
 mod merge;
 mod phase;
+mod read_leases;
 mod refresh;
 mod release;
 mod segment_reads;
@@ -36,6 +37,7 @@ use self::history::ClaimedHead;
 use self::id_hashes::IdLoader;
 use self::phase::AtomicPhase;
 pub(crate) use self::phase::Phase;
+use self::read_leases::ReadLeases;
 use crate::admission::STORE_OUTAGE_THRESHOLD;
 use crate::format::entry::Segment;
 use crate::handover::HandoverOffer;
@@ -54,6 +56,7 @@ pub(crate) struct Shard {
     pub state: Mutex<ShardState>,
     pub id_loader: IdLoader,
     views: Arc<Mutex<Views>>,
+    read_leases: Mutex<ReadLeases>,
     /// Empty until the history is loaded.
     objects: Mutex<ObjectTable>,
     /// The end of the previous owner's lease. No read is answered before it.
@@ -116,6 +119,7 @@ impl Shard {
             node,
             log,
             views: state.views.clone(),
+            read_leases: Mutex::default(),
             state: Mutex::new(state),
             id_loader: IdLoader::default(),
             objects: Mutex::default(),

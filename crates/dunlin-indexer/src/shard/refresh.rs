@@ -10,13 +10,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_core::{CpuPriority, HashSet, IndexUuid, Mapping, Result, SegmentId, SequenceNumber, Timestamp};
+use dunlin_core::{
+    CpuPriority, HashSet, IndexUuid, Mapping, MonotonicTime, Result, SegmentId, SequenceNumber, Timestamp,
+};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
 use dunlin_segment::{BuiltSegment, InputRow, build_segment, hash_client_id};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedMutexGuard, SemaphorePermit};
 
-use super::announce::REFRESH_NOTICE;
 use super::{Phase, Shard};
 use crate::accounting::ByteCounter;
 use crate::format::entry::{ArrivalClass, Key, Segment, decode_deleted_rows, encode_deleted_rows};
@@ -338,17 +339,27 @@ impl Shard {
         // The shards of a node start together, and should not build together.
         let mut deadline =
             self.node.get_time() + environment.apply_jitter(interval * 2).saturating_sub(interval);
+        let mut build_duration = Duration::ZERO;
         loop {
-            let is_awaited = environment.run_until(deadline, self.advance_signal.notified()).await.is_some();
-            deadline = self.node.get_time() + interval;
-            self.advance_views(is_awaited).await;
+            self.read_leases.lock().schedule_advance(deadline, build_duration, self.node.get_time());
             self.progress_signal.notify_waiters();
+            let is_awaited = self.wait_for_advance_signal(deadline).await;
+            deadline = self.node.get_time() + interval;
+            build_duration = self.advance_views(is_awaited).await;
             self.flush_signal.notify_one();
         }
     }
 
-    /// Builds the segments of the indexes being searched, then makes every durable write visible.
-    async fn advance_views(self: &Arc<Self>, is_awaited: bool) {
+    /// Returns whether a request asked for an advance before `deadline`.
+    async fn wait_for_advance_signal(&self, deadline: MonotonicTime) -> bool {
+        let signal = self.node.environment.run_until(deadline, self.advance_signal.notified()).await;
+        self.read_leases.lock().record_timer(deadline, self.node.get_time());
+        signal.is_some()
+    }
+
+    /// Builds the segments of the indexes being searched, then makes every durable write visible. Returns the
+    /// duration of the builds.
+    async fn advance_views(self: &Arc<Self>, mut is_awaited: bool) -> Duration {
         let now = self.node.get_time();
         let (sequence, searched_indexes) = {
             let state = self.state.lock();
@@ -382,22 +393,28 @@ impl Shard {
             .flat_map(|refresh| refresh.new_segments.iter().map(|segment| (refresh.index, &segment.built)))
             .filter_map(|(index, built)| self.announce_segment(index, built))
             .collect();
-        if !announcements.is_empty()
-            && self
-                .node
-                .environment
-                .run_with_timeout(REFRESH_NOTICE, self.advance_signal.notified())
-                .await
-                .is_some()
-        {
-            // The waiting request may need a later sequence number than this advance's.
-            self.advance_signal.notify_one();
+        let built_time = self.node.get_time();
+        if sequence > self.views.lock().sequence {
+            if !is_awaited && (!announcements.is_empty() || self.read_leases.lock().has_holders(built_time)) {
+                let publish_time = self.read_leases.lock().record_announcement(built_time);
+                self.progress_signal.notify_waiters();
+                is_awaited = self.wait_for_advance_signal(publish_time).await;
+                if is_awaited {
+                    // The waiting request may need a later sequence number than this advance's.
+                    self.advance_signal.notify_one();
+                }
+            }
+            if is_awaited {
+                self.read_leases.lock().record_forced_advance(built_time);
+            }
+            self.end_read_leases(sequence).await;
         }
         let mut state = self.state.lock();
         let (changes, _removed_writes): (Vec<_>, Vec<_>) =
             refreshes.into_iter().filter_map(|refresh| self.apply_refresh(&mut state, refresh)).unzip();
         state.advance_views(sequence, now, changes);
         drop(state);
+        built_time - now
     }
 
     /// An index that fails here is refreshed on demand, where the error reaches a caller.

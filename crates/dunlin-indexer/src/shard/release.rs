@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_core::Result;
+use dunlin_core::{Result, SequenceNumber};
 use dunlin_store::SwapOutcome;
 
 use super::{Committer, Shard};
@@ -19,6 +19,8 @@ const MAX_OFFERED_PAGE_COUNT: usize = 32;
 impl Shard {
     pub(super) async fn release_shard(self: &Arc<Self>, mut committer: Committer) -> Result<()> {
         self.stop_serving();
+        // The next owner of a released shard waits for no lease.
+        self.end_read_leases(SequenceNumber(u64::MAX)).await;
         // No view is served any more, so the last writes are built and uploaded while the log confirms them.
         let applied_sequence = self.state.lock().applied_sequence;
         self.wait_until_visible(applied_sequence).await?;

@@ -130,7 +130,9 @@ impl Shard {
     async fn reveal_record(&self, sequence: SequenceNumber) {
         self.wait_for_time(self.serving_time).await;
         // If the ownership ends first, later views come from a successor, whose first view includes the record.
-        let _ = self.wait_until_visible(sequence).await;
+        if self.wait_until_visible(sequence).await.is_err() {
+            self.end_read_leases(SequenceNumber(u64::MAX)).await;
+        }
     }
 
     /// Logs a record without documents, and returns its sequence number once it is durable.

@@ -17,6 +17,8 @@ const SEARCH_MEMORY: Duration = Duration::from_secs(300);
 
 /// An index is busy if its view is checked at least this often.
 const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(60);
+/// It is also busy for this long after a request for a read lease, which replaces those checks.
+const LEASED_PERIOD: Duration = Duration::from_secs(2);
 
 /// The end of a segment's time range, and its id.
 type EntryKey = (Timestamp, SegmentId);
@@ -55,6 +57,7 @@ struct SearchActivity {
     times: [Option<MonotonicTime>; 2],
     /// The mean time between view checks.
     check_interval: Duration,
+    lease_time: Option<MonotonicTime>,
     /// The list's most recent changes, oldest first.
     changed_keys: VecDeque<EntryKey>,
 }
@@ -71,8 +74,11 @@ impl SegmentList {
     }
 
     pub(crate) fn is_busy(&self, now: MonotonicTime) -> bool {
-        self.searches.as_ref().is_some_and(|searches| searches.check_interval <= BUSY_CHECK_INTERVAL)
-            && self.was_searched(2, BUSY_CHECK_INTERVAL * 8, now)
+        self.searches.as_ref().is_some_and(|searches| {
+            searches.lease_time.is_some_and(|time| now - time <= LEASED_PERIOD)
+                || searches.check_interval <= BUSY_CHECK_INTERVAL
+                    && self.was_searched(2, BUSY_CHECK_INTERVAL * 8, now)
+        })
     }
 
     fn find_entry(&self, key: EntryKey) -> Result<usize, usize> {
@@ -207,6 +213,15 @@ impl Views {
             searches.check_interval = searches.times[0]
                 .map_or(longest, |time| (searches.check_interval * 15 + (now - time).min(longest)) / 16);
             searches.times = [Some(now), searches.times[0]];
+        }
+    }
+
+    pub(crate) fn record_leases(&mut self, requests: &[IndexViewRequest], now: MonotonicTime) {
+        for request in requests {
+            if let Some(searches) = self.lists.get_mut(&request.index).and_then(|list| list.searches.as_mut())
+            {
+                searches.lease_time = Some(now);
+            }
         }
     }
 

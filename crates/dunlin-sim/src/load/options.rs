@@ -56,6 +56,9 @@ pub struct LoadOptions {
     pub disturbance: Option<Disturbance>,
     #[arg(long, default_value_t = 64)]
     pub memory_cache_mb: u64,
+    /// Checks every search's views with their owners, to measure what read leases gain.
+    #[arg(long)]
+    pub no_read_leases: bool,
     #[command(flatten)]
     pub capacity: Capacity,
 }
@@ -101,6 +104,9 @@ impl LoadOptions {
             cache: dunlin_cache::CacheConfig { memory_bytes: self.memory_cache_mb << 20, disk_bytes: 0 },
             ..Settings::create_standard()
         };
+        if self.no_read_leases {
+            settings.searcher.min_leased_check_rate = f64::INFINITY;
+        }
         let divisor =
             (DESIGN_LINES_PER_INDEXER_SECOND * self.indexers as f64 / self.line_rate).max(1.0) as usize;
         let indexer = &mut settings.indexer;
