@@ -5,8 +5,9 @@
 //! with each other. Any node may stop forever, which covers crashes and pauses. An upload or a swap takes
 //! effect at any time after it was sent, and its sender may never learn of it.
 //!
-//! Leases are not modelled: they protect reads, and `dunlin-sim` tests them.
+//! Leases protect only reads, and have their own model in [`leases`].
 
+pub mod leases;
 mod owner;
 mod state;
 mod successor;
