@@ -13,6 +13,7 @@ mod local_cluster;
 mod metrics;
 mod process;
 mod scale;
+mod store_traffic;
 mod surge;
 mod table;
 

@@ -12,11 +12,12 @@ use rustix::process::Signal;
 use super::history::{Entry, Recorder};
 use super::network::{Network, STORE};
 use super::scenarios::{ALL_NODES, Disk, Disruption, INDEXERS, SEARCHERS};
-use crate::clock::sleep_ms;
+use crate::clock::{get_time_ms, sleep_ms};
 use crate::cores::CoreList;
 use crate::http::{HttpClient, Method, Request};
 use crate::local_cluster::{LocalCluster, LocalOptions, NodeSpec, allocate_addresses};
 use crate::process::start_runtime;
+use crate::store_traffic::Traffic;
 
 pub struct Injector {
     pub cluster: LocalCluster,
@@ -95,9 +96,17 @@ impl Injector {
         self.cluster.get_process(&self.nodes[node].address)?.limit_file_size(byte_count)
     }
 
-    async fn set_store_fault(&self, body: &'static str) -> Result<()> {
-        let request = Request::new(Method::PUT, "/_admin/faults", body);
+    async fn set_store_fault(&self, body: &str) -> Result<()> {
+        let request = Request::new(Method::PUT, "/_admin/faults", body.to_owned());
         self.client.fetch_body(&self.cluster.blob_address, &request).await.map(drop)
+    }
+
+    async fn slow_busiest_prefix(&self, kind: &str) -> Result<()> {
+        let addresses = std::slice::from_ref(&self.cluster.blob_address);
+        let traffic = Traffic::measure_until(&self.client, addresses, get_time_ms() + 500.0).await?;
+        // Before the first commit, no data prefix has been used.
+        let prefix = traffic.find_busiest_prefix(kind).cloned().unwrap_or_else(|| format!("{kind}0"));
+        self.set_store_fault(&serde_json::json!({"slow_prefixes": {prefix: 20_000}}).to_string()).await
     }
 
     pub async fn apply_disruption(&mut self, disruption: &Disruption) -> Result<()> {
@@ -105,6 +114,10 @@ impl Injector {
             Disruption::Kill(node, _) => self.send_signal(*node, Signal::KILL)?,
             Disruption::Drain(node) => self.send_signal(*node, Signal::TERM)?,
             Disruption::Pause(node) => self.send_signal(*node, Signal::STOP)?,
+            Disruption::SlowNode(node) => {
+                self.cluster.get_process(&self.nodes[*node].address)?.start_throttling()?
+            }
+            Disruption::SlowPrefix(kind) => self.slow_busiest_prefix(kind).await?,
             Disruption::FillDisk(node) => self.limit_file_size(*node, Some(0))?,
             Disruption::Delay(duration_ms) => sleep_ms(*duration_ms).await,
             Disruption::CorruptCache(node) => {
@@ -137,6 +150,10 @@ impl Injector {
                 self.cluster.start_node(&self.nodes[*node])?;
             }
             Disruption::Pause(node) => self.send_signal(*node, Signal::CONT)?,
+            Disruption::SlowNode(node) => {
+                self.cluster.get_process(&self.nodes[*node].address)?.stop_throttling()
+            }
+            Disruption::SlowPrefix(_) => self.set_store_fault(r#"{"slow_prefixes":{}}"#).await?,
             Disruption::FillDisk(node) => self.limit_file_size(*node, None)?,
             Disruption::CorruptCache(_) | Disruption::Delay(_) => {}
             Disruption::Cut(links, _) => {

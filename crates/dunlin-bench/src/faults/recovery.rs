@@ -51,6 +51,9 @@ impl Scenario {
                 | PauseCoordinator
                 | CorruptCaches
                 | FullDisks
+                | SlowIndexer
+                | SlowSearcher
+                | SlowLogPrefix
         )
     }
 }

@@ -26,6 +26,12 @@ pub enum Scenario {
     /// Searches are first made to wait for the store, so that the pause holds their views across merges.
     PauseSearcherMidSearch,
     PauseCoordinator,
+    /// The node runs for 100 ms of every 500 ms.
+    SlowIndexer,
+    SlowSearcher,
+    /// Requests for the busiest prefix take effect after 20 s, when their callers have timed out.
+    SlowDataPrefix,
+    SlowLogPrefix,
     DrainIndexer,
     DrainSearcher,
     CorruptCaches,
@@ -59,6 +65,10 @@ pub enum Disruption {
     /// SIGTERM. The node restarts when the fault ends.
     Drain(usize),
     Pause(usize),
+    /// The node is no victim: it must still answer.
+    SlowNode(usize),
+    /// The start of the name of the prefix.
+    SlowPrefix(&'static str),
     CorruptCache(usize),
     FillDisk(usize),
     /// Milliseconds before the next disruption starts.
@@ -116,6 +126,10 @@ impl Scenario {
             }
             Self::IsolateIndexer => (cut_node(endpoints().collect(), &[true, false]), 15.0),
             Self::PauseCoordinator => (vec![Disruption::Pause(rng.usize(COORDINATORS))], 12.0),
+            Self::SlowIndexer => (vec![Disruption::SlowNode(indexer)], 40.0),
+            Self::SlowSearcher => (vec![Disruption::SlowNode(searcher)], 40.0),
+            Self::SlowDataPrefix => (vec![Disruption::SlowPrefix("data-")], 40.0),
+            Self::SlowLogPrefix => (vec![Disruption::SlowPrefix("log-")], 40.0),
             Self::DrainIndexer => (vec![Disruption::Drain(indexer)], 6.0),
             Self::DrainSearcher => (vec![Disruption::Drain(searcher)], 4.0),
             Self::CorruptCaches => (SERVING_NODES.map(Disruption::CorruptCache).collect(), 3.0),

@@ -8,8 +8,9 @@ use serde_json::{Value, json};
 
 use super::disturbance::Disturbance;
 use super::generator::Generator;
-use crate::clock::{get_time_ms, sleep_until};
+use crate::clock::sleep_until;
 use crate::http::{HttpClient, Method, Request};
+use crate::store_traffic::Traffic;
 
 const SLOW_PREFIX_DELAY_MS: u32 = 20_000;
 const STALL_MS: u32 = 1_000;
@@ -18,41 +19,6 @@ const NARROW_STORE_FRACTION: f64 = 0.5;
 const READ_FIELDS: &[&str] = &["/requests/get", "/requests/list", "/requests/head"];
 const WRITE_FIELDS: &[&str] =
     &["/requests/put", "/deleted_reads/deleted_object_count", "/deleted_log_reads/deleted_object_count"];
-
-/// Each blob service's statistics at two times.
-struct Traffic {
-    first: Vec<Value>,
-    last: Vec<Value>,
-    seconds: f64,
-}
-
-impl Traffic {
-    /// Each service's increase per second of the sum of the fields at `pointers`.
-    fn compute_rates(&self, pointers: &[&str]) -> Vec<f64> {
-        let sum_fields = |statistics: &Value| -> f64 {
-            pointers.iter().filter_map(|pointer| statistics.pointer(pointer)?.as_f64()).sum()
-        };
-        let pairs = self.first.iter().zip(&self.last);
-        pairs.map(|(first, last)| (sum_fields(last) - sum_fields(first)) / self.seconds).collect()
-    }
-
-    fn compute_total_rate(&self, pointers: &[&str]) -> f64 {
-        self.compute_rates(pointers).iter().sum()
-    }
-
-    fn find_busiest_prefix(&self, kind: &str) -> Option<&String> {
-        let names = self.last.iter().filter_map(|statistics| statistics["prefixes"].as_object());
-        let names = names.flat_map(|prefixes| prefixes.keys()).filter(|name| name.starts_with(kind));
-        names
-            .max_by_key(|name| (self.compute_total_rate(&[&format!("/prefixes/{name}/writes")]) * 1e3) as u64)
-    }
-
-    fn divide_limit(&self, limit: u32, pointers: &[&str]) -> Vec<u32> {
-        let total_rate = self.compute_total_rate(pointers);
-        let compute_share = |rate| ((f64::from(limit) * rate / total_rate) as u32).max(1);
-        self.compute_rates(pointers).into_iter().map(compute_share).collect()
-    }
-}
 
 /// Returns when the disturbance has ended.
 pub async fn disturb_store(generator: &Generator, addresses: &[String], client: &HttpClient) -> Result<()> {
@@ -70,17 +36,8 @@ pub async fn disturb_store(generator: &Generator, addresses: &[String], client: 
         try_join_all(requests).await.map(drop)
     };
     let measure_traffic = async || {
-        let request = Request::new_get("/_admin/stats");
-        let fetch_statistics =
-            || try_join_all(addresses.iter().map(|address| client.fetch_json(address, &request)));
         wait_until(period_ms.start - dataset.timeline.fault_duration_ms).await;
-        let (first, first_ms) = (fetch_statistics().await?, get_time_ms());
-        wait_until(period_ms.start).await;
-        anyhow::Ok(Traffic {
-            first,
-            last: fetch_statistics().await?,
-            seconds: (get_time_ms() - first_ms) / 1e3,
-        })
+        Traffic::measure_until(client, addresses, dataset.start_ms as f64 + period_ms.start).await
     };
     let (updates, final_update) = match disturbance {
         Disturbance::SlowNodes | Disturbance::StickyClients => return Ok(()),
@@ -121,22 +78,4 @@ pub async fn disturb_store(generator: &Generator, addresses: &[String], client: 
     generator.results.lock().notes.push(format!("The blob services' faults were {}.", json!(updates)));
     wait_until(period_ms.end).await;
     set_faults(&[final_update]).await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn limits_and_slow_prefix_follow_recent_traffic() {
-        let build_statistics = |prefix: &str, count: u64| json!({"requests": {"put": count}, "prefixes": {prefix: {"writes": count}}});
-        let traffic = Traffic {
-            first: vec![build_statistics("log-0", 9_000), build_statistics("log-1", 0)],
-            last: vec![build_statistics("log-0", 9_100), build_statistics("log-1", 300)],
-            seconds: 10.0,
-        };
-        assert_eq!(traffic.divide_limit(200, WRITE_FIELDS), [50, 150]);
-        assert_eq!(traffic.find_busiest_prefix("log-").unwrap(), "log-1");
-        assert_eq!(traffic.find_busiest_prefix("data-"), None);
-    }
 }
