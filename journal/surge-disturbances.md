@@ -15,3 +15,14 @@ could not be repeated. Bytes per line came from network counters, which do not s
 
 These options were reasoned about, not measured against each other. `one-limit` is approximate on several blob services: one cannot use another's spare share.
 `--accept-encoding` is off by default, so that runs compare with those of versions that could not compress.
+
+**First runs.** One `smoke` run each at `--time-scale 0.15`, with a debug build on a busy machine, so only counts and large effects mean anything. No checked answer was wrong.
+
+| Run | Effect |
+|---|---|
+| `slow-nodes` | Search p99 2.1 s and bulk p99 3.3 s in the first window; nothing failed |
+| `slow-log-prefix` | 1,869 searches and 1,247 bulks failed |
+| `slow-data-prefix` | Nothing failed in its 31 s |
+| `narrow-store` | Goodput was 28% of what the limit allowed, over 4.5 s |
+| `stalls`, with `--accept-encoding` | Acknowledgement p99 938 ms; bulk responses were 42 bytes a line, against 209 |
+| `sticky-clients`, `one-limit` | None visible. `smoke` is far below the shared limit, so only a unit test has reached it. |

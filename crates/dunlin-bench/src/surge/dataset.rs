@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::lines::{Line, SHAPES, Shape, hash_pair};
+use super::lines::{KUBERNETES_SHAPE_INDEX, Line, SHAPES, Shape, hash_pair};
 use super::options::Settings;
 use super::timeline::Timeline;
 
@@ -16,7 +16,7 @@ pub const HISTORY_MS: i64 = 30 * DAY_MS;
 /// The most services behind one index wildcard, and behind one shared shipper.
 const GROUP_SIZE: usize = 50;
 const HOT_RANKS: [usize; 5] = [3, 10, 30, 100, 300];
-const HOT_LINE_FACTOR: f64 = 5.0;
+pub const HOT_LINE_FACTOR: f64 = 5.0;
 /// Line rates are constant within each of this many steps of the timeline.
 const RATE_STEP_COUNT: usize = 42;
 const IDLE_SERVICE_LINE_COUNT: f64 = 10.0;
@@ -31,6 +31,8 @@ struct RateStep {
 
 pub struct Service {
     pub index_name: String,
+    /// The name in its lines. It differs from `index_name` only where services share an index.
+    pub name: String,
     pub shape: &'static Shape,
     pub has_client_ids: bool,
     pub shipper_index: usize,
@@ -42,7 +44,15 @@ impl Service {
     /// A service outside any dataset, which emits `line_count` lines at a constant rate.
     pub fn new_steady(shape: &'static Shape, time_range_ms: Range<i64>, line_count: u64) -> Self {
         let (index_name, steps) = ("steady".to_owned(), Vec::new());
-        let mut service = Self { index_name, shape, has_client_ids: false, shipper_index: 0, seed: 1, steps };
+        let mut service = Self {
+            name: index_name.clone(),
+            index_name,
+            shape,
+            has_client_ids: false,
+            shipper_index: 0,
+            seed: 1,
+            steps,
+        };
         service.append_step(time_range_ms, line_count as f64);
         service
     }
@@ -121,6 +131,9 @@ pub struct Dataset {
 impl Dataset {
     /// The preloaded lines do not depend on `start_ms`, so they can be sent before it is known.
     pub fn new(settings: &Settings, preload_end_ms: i64, start_ms: i64) -> Self {
+        if settings.has_one_index() {
+            return Self::new_with_one_index(settings, preload_end_ms, start_ms);
+        }
         let active_count = settings.service_count * 3 / 4;
         let harmonic_sum: f64 = (1..=active_count).map(|rank| 1.0 / rank as f64).sum();
         let shares: Vec<f64> = (1..=active_count).map(|rank| 1.0 / rank as f64 / harmonic_sum).collect();
@@ -152,12 +165,43 @@ impl Dataset {
         dataset
     }
 
+    /// Each deployment has its own shipper, so the index's writes are divided among the generators.
+    fn new_with_one_index(settings: &Settings, preload_end_ms: i64, start_ms: i64) -> Self {
+        let indexes = 0..settings.service_count;
+        let share = 1.0 / indexes.len() as f64;
+        let bulk_rate = settings.line_rate / HOT_LINE_FACTOR * share / DEDICATED_BULK_LINE_COUNT;
+        let build_shipper =
+            |index| Shipper { service_indexes: vec![index], interval_ms: 1e3 / bulk_rate.max(1.0) };
+        let mut dataset = Self {
+            settings: settings.clone(),
+            timeline: Timeline::new(settings.time_scale),
+            services: Vec::new(),
+            shippers: indexes.clone().map(build_shipper).collect(),
+            hot_sets: Default::default(),
+            cumulative_shares: indexes.clone().map(|index| (index + 1) as f64 * share).collect(),
+            preload_end_ms,
+            start_ms,
+        };
+        let shares = vec![share; indexes.len()];
+        let build_deployment = |index| Service {
+            index_name: format!("{}-000-00", settings.index_prefix),
+            shape: &SHAPES[KUBERNETES_SHAPE_INDEX],
+            has_client_ids: false,
+            shipper_index: index,
+            ..dataset.build_service(index, &shares)
+        };
+        dataset.services = indexes.map(build_deployment).collect();
+        dataset
+    }
+
     fn build_service(&self, index: usize, shares: &[f64]) -> Service {
         let settings = &self.settings;
         let group_count = settings.service_count.div_ceil(GROUP_SIZE);
         let (group, member) = (index % group_count, index / group_count);
+        let name = format!("{}-{group:03}-{member:02}", settings.index_prefix);
         let mut service = Service {
-            index_name: format!("{}-{group:03}-{member:02}", settings.index_prefix),
+            index_name: name.clone(),
+            name,
             shape: &SHAPES[(index + index / 10) % SHAPES.len()],
             has_client_ids: index.is_multiple_of(3),
             shipper_index: 0,
@@ -182,7 +226,13 @@ impl Dataset {
             let hot_share: f64 = hot_set.iter().map(|&hot_index| shares[hot_index]).sum();
             // The other services slow down, so that the total stays at the peak rate for the whole run.
             let other_factor = (1.0 - hot_share * hot_factor) / (1.0 - hot_share);
-            let factor = if hot_set.contains(&index) { hot_factor } else { other_factor };
+            let factor = if settings.has_one_index() {
+                hot_factor / HOT_LINE_FACTOR
+            } else if hot_set.contains(&index) {
+                hot_factor
+            } else {
+                other_factor
+            };
             cumulative_count += settings.line_rate * share * factor * step_ms / 1e3;
             let get_boundary_ms = |step_index: usize| self.start_ms + (step_index as f64 * step_ms) as i64;
             service
@@ -198,7 +248,7 @@ impl Dataset {
     }
 
     pub fn is_bystander(&self, service_index: usize) -> bool {
-        !self.hot_sets.as_flattened().contains(&service_index)
+        !self.settings.has_one_index() && !self.hot_sets.as_flattened().contains(&service_index)
     }
 }
 

@@ -14,11 +14,13 @@ use super::timeline::Timeline;
 use crate::local_cluster::LocalOptions;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Profile {
     Smoke,
     Local,
     Tenth,
+    /// Only the hottest service of `curlew`, at its full size.
+    HotIndex,
     Curlew,
 }
 
@@ -157,6 +159,7 @@ impl Settings {
                 Profile::Smoke => (100, 2, 2_000.0, (2, 6), 10.0, 200_000),
                 Profile::Local => (1_400, 2, 66_000.0, (3, 22), 60.0, 30_000_000),
                 Profile::Tenth => (4_000, 6, 200_000.0, (20, 150), 400.0, 100_000_000),
+                Profile::HotIndex => (24, 10, 306_000.0, (40, 300), 574.0, 15_300_000),
                 Profile::Curlew => (40_000, 60, 2_000_000.0, (200, 1_500), 4_000.0, 500_000_000),
             };
         Self {
@@ -179,6 +182,12 @@ impl Settings {
         }
     }
 
+    /// Whether the services are equal deployments of one hot service, which write to one index.
+    /// `line_rate` is then the plateau's.
+    pub fn has_one_index(&self) -> bool {
+        self.profile == Profile::HotIndex
+    }
+
     /// The latency targets do not apply to requests that are scheduled in this period.
     pub fn get_exempt_period_ms(&self) -> Range<f64> {
         let timeline = Timeline::new(self.time_scale);
@@ -188,7 +197,7 @@ impl Settings {
     /// The blob service's reads and writes per second and prefix.
     pub fn get_prefix_limits(&self) -> (u32, u32) {
         match self.profile {
-            Profile::Smoke | Profile::Curlew => (5_500, 3_500),
+            Profile::Smoke | Profile::HotIndex | Profile::Curlew => (5_500, 3_500),
             Profile::Local | Profile::Tenth => (550, 350),
         }
     }
@@ -248,7 +257,7 @@ impl SurgeOptions {
             );
         } else {
             let is_local = matches!(self.profile, Profile::Smoke | Profile::Local);
-            ensure!(is_local, "the tenth and curlew profiles need --indexers and --searchers");
+            ensure!(is_local, "the tenth, hot-index and curlew profiles need --indexers and --searchers");
         }
         if self.control {
             settings.surge_searcher_count = 0;

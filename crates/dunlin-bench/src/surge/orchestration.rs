@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use rustix::process::Signal;
 use serde::Serialize;
 
+use super::dataset::HOT_LINE_FACTOR;
 use super::disturbance::{Disturbance, select_slow_nodes};
 use super::generator::Generator;
 use super::monitor::Topology;
@@ -96,7 +97,11 @@ fn split_cache_mb(total_bytes: f64, memory_divisor: u64) -> (u64, u64) {
 
 /// The cache sizes of an indexer and of a searcher. The last hour is taken at the end of the plateau.
 pub fn compute_cache_sizes_mb(settings: &Settings, bytes_per_line: f64) -> [(u64, u64); 2] {
-    let live_line_count = settings.line_rate * Timeline::new(settings.time_scale).scale_in_start_ms / 1e3;
+    let timeline = Timeline::new(settings.time_scale);
+    // A linear ramp emits as many lines as a step in its middle.
+    let step_ms = timeline.ramp_start_ms.midpoint(timeline.plateau_start_ms);
+    let normal_ms = if settings.has_one_index() { step_ms / HOT_LINE_FACTOR } else { step_ms };
+    let live_line_count = settings.line_rate * (normal_ms + timeline.scale_in_start_ms - step_ms) / 1e3;
     let last_hour_bytes = (0.6 * settings.preload_line_count as f64 + live_line_count) * bytes_per_line;
     let older_bytes = 0.4 * settings.preload_line_count as f64 * bytes_per_line;
     [

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use super::dataset::{Dataset, Service};
 use super::lines::{
-    HOST_COUNT, HOST_NAMES, LEVELS, LINES_PER_TRACE, Line, MESSAGES, STATUSES, Shape, append_trace_id,
+    HOST_COUNT, HOST_NAMES, KUBERNETES_NAME_PATH, LEVELS, LINES_PER_TRACE, Line, MESSAGES, STATUSES, Shape,
+    append_trace_id,
 };
 use super::results::Series;
 use crate::http::{Method, Request};
@@ -152,6 +153,8 @@ pub struct Search {
     /// How many trailing characters of the index name a wildcard replaces. Only trace look-ups have a
     /// wildcard, and a trace belongs to one service, so the answer depends on `service_index` alone.
     pub wildcard_length: usize,
+    /// Whether the search also matches the other services of a shared index. No generator can check it then.
+    pub spans_services: bool,
     pub time_range_ms: Range<i64>,
     pub conditions: Vec<Condition>,
     pub hit_count: usize,
@@ -168,6 +171,7 @@ impl Search {
             class,
             service_index,
             wildcard_length: 0,
+            spans_services: false,
             time_range_ms,
             conditions: Vec::new(),
             hit_count: 0,
@@ -181,7 +185,11 @@ impl Search {
     pub fn build_request(&self, dataset: &Dataset) -> Request {
         let service = &dataset.services[self.service_index];
         let (first_ms, last_ms) = (self.time_range_ms.start, self.time_range_ms.end - 1);
-        let clauses: Vec<String> = self.conditions.iter().map(|item| item.format_clause(service)).collect();
+        let mut clauses: Vec<String> =
+            self.conditions.iter().map(|item| item.format_clause(service)).collect();
+        if dataset.settings.has_one_index() && !self.spans_services {
+            clauses.push(format!(r#"{KUBERNETES_NAME_PATH}.keyword:\"{}\""#, service.name));
+        }
         let query_string = if clauses.is_empty() { "*".to_owned() } else { clauses.join(" AND ") };
         let mut body = format!(
             r#"{{"query":{{"bool":{{"filter":[{{"range":{{"@timestamp":{{"gte":{first_ms},"lte":{last_ms},"format":"epoch_millis"}}}}}},{{"query_string":{{"analyze_wildcard":true,"query":"{query_string}"}}}}]}}}}"#

@@ -75,7 +75,10 @@ fn submit_exchange(
     scheduled_ms: f64,
 ) {
     let is_answered = exchange.response.is_ok();
-    if !is_answered || !generator.owns_service(exchange.search.service_index) {
+    if !is_answered
+        || exchange.search.spans_services
+        || !generator.owns_service(exchange.search.service_index)
+    {
         return record_search(generator, &exchange, scheduled_ms, is_answered);
     }
     if let Err(TrySendError::Full(item) | TrySendError::Disconnected(item)) =
@@ -137,7 +140,8 @@ pub async fn audit_services(generator: Generator) -> Result<()> {
     let all_time_ms = dataset.preload_end_ms - HISTORY_MS - HOUR_MS..get_time_ms() as i64;
     let counts =
         (0..dataset.services.len()).map(|index| Search::new(SearchClass::Alert, index, all_time_ms.clone()));
-    let samples = (0..AUDIT_SEARCH_COUNT).map(|slot| build_search(dataset, slot, dataset.timeline.end_ms));
+    let samples = (0..AUDIT_SEARCH_COUNT)
+        .map(|slot| Search { spans_services: false, ..build_search(dataset, slot, dataset.timeline.end_ms) });
     let searches: Vec<Search> =
         counts.chain(samples).filter(|item| generator.owns_service(item.service_index)).collect();
     let deadline_ms = get_time_ms() + AUDIT_TIMEOUT_MS;

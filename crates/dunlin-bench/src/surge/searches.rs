@@ -13,6 +13,9 @@ use super::timeline::SURGE_FACTOR;
 
 pub const PERIOD_MS: f64 = 10_000.0;
 const HOT_SEARCH_SHARE: f64 = 0.8;
+/// In a shared index, one class cycle in this many searches a single service, so that the oracle can check it.
+/// It is prime, so those cycles reach every generator and service.
+const CYCLES_PER_CHECKED_CYCLE: usize = 53;
 pub const SEARCH_TEXTS: [&str; 16] = [
     "timeout",
     "refused",
@@ -72,7 +75,10 @@ pub fn build_search(dataset: &Dataset, slot: u64, elapsed_ms: f64) -> Search {
     let is_repeated = matches!(class, SearchClass::Panel | SearchClass::Alert);
     let repetition = if is_repeated { 0 } else { 1 + (elapsed_ms / PERIOD_MS) as u64 };
     let rng = &mut Rng::with_seed(hash_pair(hash_pair(dataset.settings.seed ^ 0x5EA2C4, slot), repetition));
-    let service_index = if slot as f64 >= count_normal_slots(dataset) && rng.f64() < HOT_SEARCH_SHARE {
+    let (cycle, has_one_index) = (slot as usize / CLASS_CYCLE.len(), dataset.settings.has_one_index());
+    let service_index = if has_one_index {
+        cycle % dataset.services.len()
+    } else if slot as f64 >= count_normal_slots(dataset) && rng.f64() < HOT_SEARCH_SHARE {
         draw_item(rng, &dataset.hot_sets[dataset.timeline.get_hot_set_index(elapsed_ms)])
     } else if rng.bool() {
         dataset.draw_weighted_service(rng)
@@ -81,6 +87,7 @@ pub fn build_search(dataset: &Dataset, slot: u64, elapsed_ms: f64) -> Search {
     };
     let now_ms = dataset.start_ms + elapsed_ms as i64;
     let mut search = Search::new(class, service_index, now_ms - HOUR_MS..now_ms);
+    search.spans_services = has_one_index && !cycle.is_multiple_of(CYCLES_PER_CHECKED_CYCLE);
     // Each range has 60 histogram buckets.
     let recent_ms = draw_item(rng, &[5 * MINUTE_MS, 15 * MINUTE_MS, HOUR_MS]);
     match class {

@@ -37,6 +37,7 @@ impl Limits {
             Profile::Smoke => (None, None, None, None),
             Profile::Local => (Some(100.0), Some(500.0), None, None),
             Profile::Tenth => (Some(100.0), Some(500.0), Some(350.0), Some(0.8)),
+            Profile::HotIndex => (Some(250.0), Some(1_000.0), None, None),
             Profile::Curlew => (Some(250.0), Some(1_000.0), Some(800.0), Some(1.5)),
         };
         let is_tripled = profile == Profile::Tenth
@@ -168,6 +169,8 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
         periods.map(|period| results.compute_rate(period, |sample| sample.indexers.cpu_seconds));
     let added_indexer_percent = plateau_indexer_cpu
         .zip(normal_indexer_cpu)
+        // With one index the line rate rises too, so the difference is not due to searches.
+        .filter(|_| !settings.has_one_index())
         .map(|(plateau, normal)| 100.0 * (plateau - normal) / indexer_count);
     let bulks = [Series::OneServiceBulk, Series::ManyServiceBulk];
     let startup_ms = results.searcher_startup.get_quantile_ms(1.0);

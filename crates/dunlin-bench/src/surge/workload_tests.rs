@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::dataset::{DAY_MS, Dataset, HOUR_MS};
+use super::dataset::{DAY_MS, Dataset, HOUR_MS, Service};
 use super::lines::append_source;
 use super::options::{Profile, Settings};
 use super::query::SearchClass;
@@ -79,4 +79,32 @@ fn searches_have_the_stated_rates_and_mix() {
     let distinct: HashSet<_> =
         plateau.iter().map(|search| format!("{:?}", (search.service_index, &search.conditions))).collect();
     assert!(distinct.len() * 2 >= plateau.len(), "{} of {} are distinct", distinct.len(), plateau.len());
+}
+
+#[test]
+fn hot_index_has_one_index_whose_writes_and_checks_are_divided_among_generators() {
+    let settings = Settings { generator_count: 8, ..Settings::for_profile(Profile::HotIndex) };
+    let dataset = Dataset::new(&settings, START_MS, START_MS);
+    assert!(dataset.services.iter().all(|service| service.index_name == "svc-000-00"));
+    for generator_index in 0..8 {
+        let is_owned = |service: &&Service| service.shipper_index % 8 == generator_index;
+        for (start_ms, expected_rate) in [(START_MS, 61_200.0), (START_MS + 300_000, 306_000.0)] {
+            let services = dataset.services.iter().filter(is_owned);
+            let lines = services.flat_map(|service| service.get_line_range(&(start_ms..start_ms + 8_000)));
+            assert_near(lines.count() as f64, expected_rate, 0.001);
+        }
+        let (mut search_count, mut checked_count) = (0.0, 0.0);
+        let schedule = schedule_searches(&dataset, generator_index);
+        for (slot, elapsed_ms) in schedule.filter(|(_, elapsed_ms)| (2e5..2.1e5).contains(elapsed_ms)) {
+            let search = build_search(&dataset, slot, elapsed_ms);
+            let service = &dataset.services[search.service_index];
+            let has_filter =
+                String::from_utf8_lossy(&search.build_request(&dataset).body).contains(&service.name);
+            assert_eq!(has_filter, !search.spans_services);
+            search_count += 1.0;
+            checked_count += f64::from(has_filter && is_owned(&service));
+        }
+        assert_near(search_count * 8.0 / 10.0, 4_300.0, 0.01);
+        assert_near(checked_count / search_count, 0.02, 0.2);
+    }
 }
