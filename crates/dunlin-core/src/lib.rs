@@ -1,6 +1,7 @@
 //! Identifiers, errors, limits and the injected environment. This crate depends on no other Dunlin crate.
 
 pub mod codec;
+pub mod compression;
 mod cpu_pool;
 mod document_id;
 mod environment;

@@ -47,21 +47,23 @@ pub fn check_rpc_frames(input: &[u8]) {
 }
 
 /// A record of format version 1 with a valid checksum.
-fn frame_record(magic: &[u8; 4], body: &[u8]) -> Vec<u8> {
-    let content = [magic, &1_u16.to_le_bytes()[..], body].concat();
+fn frame_record(magic: &[u8; 4], version: u16, body: &[u8]) -> Vec<u8> {
+    let content = [magic, &version.to_le_bytes()[..], body].concat();
     [&content[..], &crc32fast::hash(&content).to_le_bytes()].concat()
 }
 
 /// The input is read as it is, and as the bodies of headers and payloads between `|`, which get valid checksums.
 pub fn check_log_object(input: &[u8]) {
+    const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
     let _ = dunlin_log::read_object_payloads(Bytes::copy_from_slice(input));
     let mut parts = input.split(|&byte| byte == b'|');
     let prefix_length = |record: Vec<u8>| [(record.len() as u32).to_le_bytes().to_vec(), record].concat();
-    let mut object = prefix_length(frame_record(b"DLLO", parts.next().unwrap_or_default()));
+    let mut object = prefix_length(frame_record(b"DLLO", 1, parts.next().unwrap_or_default()));
     while let (Some(header), Some(payload)) = (parts.next(), parts.next()) {
         let payload_fields = (payload.len() as u64, crc32fast::hash(payload));
         let header = dunlin_core::codec::append_message(&payload_fields, header.to_vec()).unwrap();
-        object.extend(prefix_length(frame_record(b"DLLR", &header)));
+        let version = if payload.starts_with(ZSTD_MAGIC) { 2 } else { 1 };
+        object.extend(prefix_length(frame_record(b"DLLR", version, &header)));
         object.extend(payload);
     }
     let _ = dunlin_log::read_object_payloads(object.into());
@@ -72,7 +74,7 @@ pub fn check_tokens(input: &[u8]) {
     let texts = [
         String::from_utf8_lossy(input).into_owned(),
         URL_SAFE_NO_PAD.encode(input),
-        URL_SAFE_NO_PAD.encode(frame_record(b"DLST", input)),
+        URL_SAFE_NO_PAD.encode(frame_record(b"DLST", 1, input)),
     ];
     for text in texts {
         if let Some(token) = accept_client_error(SessionToken::decode(&text)) {

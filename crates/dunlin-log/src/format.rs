@@ -10,12 +10,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::codec::RecordFormat;
+use dunlin_core::compression::decompress_bytes;
 use dunlin_core::{Epoch, Result, ShardId, StreamId, format_error};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const OBJECT_FORMAT: RecordFormat = RecordFormat { name: "log object header", magic: *b"DLLO", version: 1 };
-const RECORD_FORMAT: RecordFormat = RecordFormat { name: "log record header", magic: *b"DLLR", version: 1 };
+const RECORD_FORMAT: RecordFormat = RecordFormat { name: "log record header", magic: *b"DLLR", version: 2 };
+/// The same fields, before a payload that is an LZ4 block after its 32-bit length.
+const LZ4_RECORD_FORMAT: RecordFormat = RecordFormat { version: 1, ..RECORD_FORMAT };
 
 pub(crate) const MARKER: Bytes = Bytes::from_static(b"fence");
 
@@ -32,21 +34,22 @@ pub struct LogPosition(pub u64);
 pub struct LogPayload {
     compressed: Bytes,
     checksum: u32,
+    /// True only for a replayed record of `LZ4_RECORD_FORMAT`.
+    is_lz4: bool,
 }
 
 impl LogPayload {
-    pub fn compress(bytes: &[u8]) -> Self {
-        Self::from_compressed(lz4_flex::compress_prepend_size(bytes).into())
-    }
-
-    /// `compressed` is an LZ4 block after its 32-bit length, and must be known to decompress.
+    /// `compressed` is a result of `compress_bytes`, and must be known to decompress.
     pub fn from_compressed(compressed: Bytes) -> Self {
-        Self { checksum: crc32fast::hash(&compressed), compressed }
+        Self { checksum: crc32fast::hash(&compressed), compressed, is_lz4: false }
     }
 
     pub fn decompress(&self) -> Result<Bytes> {
         if self.compressed.is_empty() {
             return Ok(Bytes::new());
+        }
+        if !self.is_lz4 {
+            return decompress_bytes(&self.compressed).map(Bytes::from);
         }
         lz4_flex::decompress_size_prepended(&self.compressed)
             .map(Bytes::from)
@@ -150,16 +153,20 @@ pub(crate) fn encode_record(
 
 /// `bytes` are whole sections of an object, after its header if `has_header`.
 pub(crate) fn decode_range(mut bytes: Bytes, has_header: bool) -> Result<DecodedRange> {
-    let header = has_header.then(|| decode_frame(OBJECT_FORMAT, &mut bytes)).transpose()?;
+    let header = has_header.then(|| OBJECT_FORMAT.decode_record(&split_frame(&mut bytes)?)).transpose()?;
     let mut records = Vec::new();
     while !bytes.is_empty() {
-        let record: RecordHeader = decode_frame(RECORD_FORMAT, &mut bytes)?;
+        let frame = split_frame(&mut bytes)?;
+        let (record, is_lz4): (RecordHeader, _) = match RECORD_FORMAT.decode_record(&frame) {
+            Ok(record) => (record, false),
+            Err(error) => (LZ4_RECORD_FORMAT.decode_record(&frame).or(Err(error))?, true),
+        };
         let compressed = split_prefix(&mut bytes, record.payload_length)?;
         let checksum = record.payload_checksum;
         if crc32fast::hash(&compressed) != checksum {
             return Err(format_error!(Corrupt, "log record {} fails its checksum", record.position.0));
         }
-        records.push((record, LogPayload { compressed, checksum }));
+        records.push((record, LogPayload { compressed, checksum, is_lz4 }));
     }
     Ok(DecodedRange { header, records })
 }
@@ -174,9 +181,9 @@ fn encode_frame(format: RecordFormat, value: &impl Serialize) -> Result<Bytes> {
     Ok([&(record.len() as u32).to_le_bytes()[..], &record].concat().into())
 }
 
-fn decode_frame<T: DeserializeOwned>(format: RecordFormat, bytes: &mut Bytes) -> Result<T> {
+fn split_frame(bytes: &mut Bytes) -> Result<Bytes> {
     let length = bytes::Buf::get_u32_le(&mut split_prefix(bytes, 4)?);
-    format.decode_record(&split_prefix(bytes, u64::from(length))?)
+    split_prefix(bytes, u64::from(length))
 }
 
 fn split_prefix(bytes: &mut Bytes, length: u64) -> Result<Bytes> {

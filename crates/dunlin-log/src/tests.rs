@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_core::compression::compress_bytes;
 use dunlin_core::{Environment, Epoch, ErrorKind, ShardId};
 use dunlin_store::{LatencyProfile, MemoryBackend, Store, layout};
 use futures::future::{join, join_all};
@@ -35,7 +36,8 @@ impl Fixture {
     /// The record's metadata and payload both hold its position.
     fn append_record(&self, shard: u16) -> LogPosition {
         let content = self.writer.get_next_position().0.to_le_bytes();
-        self.writer.append(ShardId(shard), EPOCH, &content, LogPayload::compress(&content))
+        let payload = LogPayload::from_compressed(compress_bytes(&content).unwrap().into());
+        self.writer.append(ShardId(shard), EPOCH, &content, payload)
     }
 
     async fn fence_and_replay(

@@ -30,7 +30,7 @@ const MIN_RETRY_TIME: Duration = Duration::from_secs(3);
 /// the client's own retry duplicates nothing.
 const MIN_SHED_BYTES: usize = 64 << 10;
 
-/// Compressing this takes about 1 ms, less than waiting for a pool thread that builds a segment.
+/// Compressing this takes about 2 ms, less than waiting for a pool thread that builds a segment.
 const MAX_INLINE_COMPRESSION_BYTES: usize = 1 << 20;
 
 /// The items of a write that go to one shard.
@@ -101,7 +101,7 @@ impl Router {
                     .run_on_cpu_pool(CpuPriority::Foreground, || BatchPayload::compress(payload))
                     .await?
             }
-        };
+        }?;
         let describe_index = |index: &Arc<IndexMetadata>| BatchIndex {
             timestamp_format: index.mapping.get_timestamp_format().map(str::to_owned),
             uuid: index.uuid,

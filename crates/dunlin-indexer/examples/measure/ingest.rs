@@ -94,7 +94,7 @@ pub async fn measure_ingest(options: Options) -> Result<(), Box<dyn std::error::
         let batches: Vec<_> = batches
             .into_iter()
             .map(|(batch, payload, _)| WriteBatch {
-                payload: dunlin_protocol::BatchPayload::compress(payload),
+                payload: dunlin_protocol::BatchPayload::compress(payload).unwrap(),
                 ..batch
             })
             .collect();

@@ -31,7 +31,7 @@ pub fn create_batch(shard: ShardId, number: u64) -> WriteBatch {
         wait_until_visible: false,
         indexes: Vec::new(),
         operations: Vec::new(),
-        payload: dunlin_protocol::BatchPayload::compress(Vec::new()),
+        payload: dunlin_protocol::BatchPayload::compress(Vec::new()).unwrap(),
     }
 }
 

@@ -118,7 +118,7 @@ impl Cluster {
                 metadata: Some(index.clone()),
             }],
             operations,
-            payload: dunlin_protocol::BatchPayload::compress(payload),
+            payload: dunlin_protocol::BatchPayload::compress(payload).unwrap(),
         }
     }
 
