@@ -14,6 +14,7 @@
 mod fencing;
 mod format;
 mod metrics;
+mod pacing;
 mod probe;
 mod replay;
 mod state;

@@ -5,9 +5,9 @@ use prometheus_client::metrics::counter::Counter;
 
 #[derive(Clone, Debug, Default)]
 pub struct LogMetrics {
-    pub(crate) upload_count: Counter,
-    pub(crate) uploaded_bytes: Counter,
-    pub(crate) appended_bytes: Counter,
+    pub upload_count: Counter,
+    pub uploaded_bytes: Counter,
+    pub appended_bytes: Counter,
 }
 
 impl LogMetrics {

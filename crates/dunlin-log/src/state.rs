@@ -5,13 +5,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use dunlin_core::{Epoch, MonotonicTime, Result, ShardId, StreamId};
 use tokio::sync::oneshot;
 
 use crate::format::{self, ObjectHeader, ShardTail, SlotExtent};
+use crate::pacing::{RecentBytes, UploadDuration};
 use crate::{LogPayload, LogPosition, WINDOW};
 
 /// Of links and their sections together. It bounds a header at about 32 KB. Replay takes two more read rounds
@@ -74,8 +73,10 @@ pub(crate) struct WriterState {
     chain: VecDeque<SlotExtent>,
     /// No slot below this one holds a record that replay needs. It is never above `confirmed.slot`.
     pub truncated_slot: u64,
-    /// A moving average over the last 20 or so uploads, with the end of the last one.
-    pub upload_duration: (Duration, MonotonicTime),
+    pub upload_duration: UploadDuration,
+    pub confirmed_bytes: RecentBytes,
+    /// The start of the first successful probe after the last outage. Earlier uploads count as lost.
+    pub outage_end_time: MonotonicTime,
     pub durability_waiters: Waiters<LogPosition>,
     pub ownership_waiters: Waiters<MonotonicTime>,
 }
@@ -154,7 +155,7 @@ impl WriterState {
         self.started.as_ref().is_some_and(|upload| upload.extent.slot >= self.confirmed.slot + WINDOW)
     }
 
-    pub fn confirm_slot(&mut self, confirmed: SlotExtent) {
+    pub fn confirm_slot(&mut self, confirmed: SlotExtent, now: MonotonicTime) {
         if confirmed.slot <= self.confirmed.slot {
             return;
         }
@@ -165,6 +166,7 @@ impl WriterState {
         while let Some((_, parts)) = self.unconfirmed.pop_front_if(|(tail, _)| tail.position < confirmed.end)
         {
             self.unconfirmed_bytes -= count_bytes(&parts);
+            self.confirmed_bytes.add_bytes(count_bytes(&parts), now);
         }
         self.durability_waiters.wake_below(confirmed.end);
         self.confirmed = confirmed;

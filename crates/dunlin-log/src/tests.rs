@@ -190,23 +190,18 @@ async fn corrupt_object_gives_an_error_that_names_it() {
     }
 }
 
-/// Scaled down 100 times from 15 MB/s, at which a limit of 8 MiB would allow about 13 slots a second.
 #[tokio::test(start_paused = true)]
-async fn overlap_limit_grows_with_the_delivered_rate() {
-    let mut request_counts = Vec::new();
-    for max_bytes in [84_000, 250_000] {
-        let mut fixture = Fixture::new(10);
-        let (overlapping_bytes, probe_interval) = (84_000..=max_bytes, Duration::from_secs(3_600));
-        let config = LogConfig { overlapping_bytes, probe_interval, ..LogConfig::default() };
-        fixture.writer =
-            LogWriter::start(&fixture.environment, &fixture.store, config, LogMetrics::default());
-        for _ in 0..2_000 {
-            fixture.writer.append(ShardId(0), EPOCH, &[0; 1_500], LogPayload::default());
+async fn slot_rate_falls_as_write_rate_rises() {
+    for (record_bytes, expected_slots_per_second) in [(100, 28), (30_000, 16)] {
+        let (fixture, metrics) = (Fixture::new(10), LogMetrics::default());
+        let writer =
+            LogWriter::start(&fixture.environment, &fixture.store, LogConfig::default(), metrics.clone());
+        for _ in 0..4_000 {
+            writer.append(ShardId(0), EPOCH, &vec![0; record_bytes], LogPayload::default());
             fixture.sleep_millis(10).await;
         }
-        request_counts.push(fixture.backend.get_request_count());
+        assert_eq!(metrics.upload_count.get() / 40, expected_slots_per_second);
     }
-    assert!(request_counts[0] < 20 * 20 && request_counts[1] > 25 * 20, "{request_counts:?}");
 }
 
 #[test]

@@ -15,27 +15,33 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::format::ShardTail;
+use crate::pacing::CONGESTED_UPLOAD_DURATION;
 use crate::state::WriterState;
 use crate::{LogMetrics, LogPayload, LogPosition, probe, truncation, upload};
 
+/// A longer gap between the starts of two successful probes was an outage.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Debug)]
 pub struct LogConfig {
-    /// The least time between the starts of two slots.
-    pub slot_interval: Duration,
+    /// The least time between the starts of two slots. It rises with the write rate, since repeats then cost more.
+    pub slot_interval: RangeInclusive<Duration>,
+    /// The rate of compressed bytes at which `slot_interval` reaches its end.
+    pub busy_bytes_per_second: f64,
     /// With nothing new to send, unconfirmed records are repeated in another slot after this long.
     pub repeat_interval: Duration,
-    /// Uploads overlap only while their objects total at most a limit in this range, which follows the delivered
-    /// rate. Each repeats its predecessors, so on a saturated network more of them would slow each other down.
-    pub overlapping_bytes: RangeInclusive<u64>,
+    /// Uploads overlap only while their objects total at most this.
+    pub max_overlapping_bytes: u64,
     pub probe_interval: Duration,
 }
 
 impl Default for LogConfig {
     fn default() -> Self {
         Self {
-            slot_interval: Duration::from_millis(35),
+            slot_interval: Duration::from_millis(35)..=Duration::from_millis(60),
+            busy_bytes_per_second: 1e6,
             repeat_interval: Duration::from_millis(125),
-            overlapping_bytes: 8 << 20..=24 << 20,
+            max_overlapping_bytes: 24 << 20,
             probe_interval: Duration::from_millis(200),
         }
     }
@@ -82,6 +88,10 @@ impl Stream {
 
     pub fn record_confirmation(&self, probe_start_time: MonotonicTime) {
         let mut state = self.state.lock();
+        if probe_start_time - self.get_last_confirmation_time() > MIN_OUTAGE_DURATION {
+            state.outage_end_time = probe_start_time;
+            self.upload_signal.notify_one();
+        }
         self.confirmation_nanos.fetch_max(probe_start_time.0.as_nanos() as u64, Ordering::AcqRel);
         state.ownership_waiters.wake_below(probe_start_time);
     }
@@ -194,15 +204,20 @@ impl LogWriter {
         self.stream.state.lock().confirmed.end
     }
 
-    /// The smoothed duration of uploads, or `None` if none has ended in the last 2 s.
+    /// The smoothed duration of uploads, or `None` if none has ended recently.
     pub fn get_upload_duration(&self) -> Option<Duration> {
-        let (duration, end_time) = self.stream.state.lock().upload_duration;
-        (self.stream.environment.get_monotonic_time() - end_time < Duration::from_secs(2)).then_some(duration)
+        self.stream.state.lock().upload_duration.get_recent_mean(self.stream.environment.get_monotonic_time())
     }
 
-    /// Whether uploads have been slow enough, in the last 2 s, that background transfers should yield to them.
+    /// Whether recent uploads were slow enough that background transfers should yield to them.
     pub fn is_congested(&self) -> bool {
-        self.get_upload_duration().is_some_and(|duration| duration > upload::CONGESTED_UPLOAD_DURATION)
+        self.get_upload_duration().is_some_and(|duration| duration > CONGESTED_UPLOAD_DURATION)
+    }
+
+    /// The bytes of the records that were confirmed in about the last 3 s.
+    pub fn get_recently_confirmed_bytes(&self) -> usize {
+        self.stream.state.lock().confirmed_bytes.get_bytes(self.stream.environment.get_monotonic_time())
+            as usize
     }
 
     pub fn get_unconfirmed_bytes(&self) -> usize {

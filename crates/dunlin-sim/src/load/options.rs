@@ -111,6 +111,7 @@ impl LoadOptions {
             (DESIGN_LINES_PER_INDEXER_SECOND * self.indexers as f64 / self.line_rate).max(1.0) as usize;
         let indexer = &mut settings.indexer;
         indexer.hot_index_bytes_per_second /= divisor as u64;
+        indexer.log.busy_bytes_per_second /= divisor as f64;
         indexer.commit_bytes /= divisor;
         indexer.max_uncommitted_bytes /= divisor;
         indexer.max_unconfirmed_bytes /= divisor;
