@@ -21,7 +21,7 @@ use crate::admission::{INDEX_WRITES_BYTES, OPERATION_BYTES};
 use crate::format::checkpoint::{StoredCheckpoint, fetch_checkpoints};
 use crate::format::head::{Head, StreamReference};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
-use crate::format::record::{RECORD_FORMAT, Record};
+use crate::format::record::Record;
 use crate::handover::{HandoverOffer, request_offer};
 use crate::node::Node;
 use crate::recovery::get_replay;
@@ -357,8 +357,7 @@ fn restore_state(
     }
     for (record_epoch, log_records) in records {
         for LogRecord { metadata, payload, .. } in log_records {
-            let (record, payload): (Record, _) =
-                (RECORD_FORMAT.decode_record(&metadata)?, payload.decompress()?);
+            let (record, payload): (Record, _) = (Record::decode(&metadata)?, payload.decompress()?);
             if record.first_sequence.0 != state.applied_sequence.0 + 1 {
                 return Err(format_error!(
                     Corrupt,

@@ -7,15 +7,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::codec::RecordFormat;
-use dunlin_core::{IndexUuid, SegmentId, SequenceNumber, Timestamp};
+use dunlin_core::{IndexUuid, Result, SegmentId, SequenceNumber, Timestamp};
 use dunlin_protocol::{BatchId, BatchOutcome};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::entry::IndexSettings;
 
-pub(crate) const RECORD_FORMAT: RecordFormat =
-    RecordFormat { name: "log record", magic: *b"DLOP", version: 1 };
+/// Each row is stored as its difference from the preceding row, which takes about half the bytes.
+const RECORD_FORMAT: RecordFormat = RecordFormat { name: "log record", magic: *b"DLOP", version: 2 };
+const ABSOLUTE_ROWS_FORMAT: RecordFormat = RecordFormat { version: 1, ..RECORD_FORMAT };
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -51,7 +52,7 @@ pub(crate) struct IndexWrites {
     pub updated_sources: Vec<u8>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Row {
     pub sequence: SequenceNumber,
     pub version: u64,
@@ -70,6 +71,68 @@ pub(crate) struct RowAddress {
     pub location: Option<(SegmentId, u32)>,
 }
 
+impl Row {
+    /// A range becomes its offset from the preceding range's end, and its length. All arithmetic wraps.
+    fn compute_difference(&self, previous: &Self) -> Self {
+        let subtract =
+            |range: &Range<u32>, base| range.start.wrapping_sub(base)..range.end.wrapping_sub(range.start);
+        Self {
+            sequence: SequenceNumber(self.sequence.0 ^ previous.sequence.0),
+            version: self.version,
+            timestamp: self.timestamp.wrapping_sub(previous.timestamp),
+            id: subtract(&self.id, previous.source.end),
+            source: subtract(&self.source, self.id.end),
+        }
+    }
+
+    /// The inverse of [`Self::compute_difference`].
+    fn apply_difference(&self, difference: &Self) -> Self {
+        let add = |range: &Range<u32>, base| {
+            let start = range.start.wrapping_add(base);
+            start..start.wrapping_add(range.end)
+        };
+        let id = add(&difference.id, self.source.end);
+        Self {
+            sequence: SequenceNumber(self.sequence.0 ^ difference.sequence.0),
+            version: difference.version,
+            timestamp: self.timestamp.wrapping_add(difference.timestamp),
+            source: add(&difference.source, id.end),
+            id,
+        }
+    }
+}
+
+impl Record {
+    /// Converts the rows in place, and restores them before it returns.
+    pub(crate) fn encode(&mut self) -> Result<Vec<u8>> {
+        let mut previous = Row::default();
+        for row in self.writes.iter_mut().flat_map(|writes| &mut writes.rows) {
+            previous = std::mem::replace(row, row.compute_difference(&previous));
+        }
+        let bytes = RECORD_FORMAT.encode_record(self);
+        self.restore_rows();
+        bytes
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        match RECORD_FORMAT.decode_record::<Self>(bytes) {
+            Ok(mut record) => {
+                record.restore_rows();
+                Ok(record)
+            }
+            Err(error) => ABSOLUTE_ROWS_FORMAT.decode_record(bytes).or(Err(error)),
+        }
+    }
+
+    fn restore_rows(&mut self) {
+        let mut previous = Row::default();
+        for row in self.writes.iter_mut().flat_map(|writes| &mut writes.rows) {
+            previous = previous.apply_difference(row);
+            *row = previous.clone();
+        }
+    }
+}
+
 pub(crate) fn convert_range(range: &Range<u32>) -> Range<usize> {
     range.start as usize..range.end as usize
 }
@@ -81,6 +144,30 @@ impl IndexWrites {
         match start.checked_sub(payload.len()) {
             Some(offset) if start < end => &self.updated_sources[offset..end - payload.len()],
             _ => payload.get(start..end).unwrap_or_default(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_versions_round_trip_extreme_and_descending_rows() {
+        let rows = [(9, i64::MAX, 500), (u64::MAX, i64::MIN, u32::MAX - 9), (1, 0, 0)].map(
+            |(sequence, timestamp, start)| Row {
+                sequence: SequenceNumber(sequence),
+                version: 3,
+                timestamp,
+                id: start + 5..start + 9,
+                source: start..start + 2,
+            },
+        );
+        let create_writes = || IndexWrites { rows: rows.iter().cloned().collect(), ..IndexWrites::default() };
+        let mut record = Record { writes: vec![create_writes(), create_writes()], ..Record::default() };
+        for bytes in [record.encode().unwrap(), ABSOLUTE_ROWS_FORMAT.encode_record(&record).unwrap()] {
+            let decoded = Record::decode(&bytes).unwrap();
+            assert_eq!([&decoded.writes[0].rows[..], &decoded.writes[1].rows[..]], [&rows; 2]);
         }
     }
 }

@@ -15,7 +15,7 @@ use dunlin_protocol::{Action, BatchOutcome, BatchResponse, IndexChange, WriteBat
 use super::Shard;
 use crate::accounting::Reservation;
 use crate::admission::admit_batch;
-use crate::format::record::{RECORD_FORMAT, Record};
+use crate::format::record::Record;
 use crate::state::lookup::Lookups;
 use crate::state::resolve::{Resolution, get_operation_id, resolve_batch, validate_batch};
 use crate::state::{ShardState, UncommittedRecord};
@@ -99,13 +99,13 @@ impl Shard {
     fn append_record(
         &self,
         state: &mut ShardState,
-        record: Record,
+        mut record: Record,
         payload: &Bytes,
         compressed_payload: LogPayload,
         mut reservation: Reservation,
     ) -> Result<LogPosition> {
         let node = &self.node;
-        let metadata = RECORD_FORMAT.encode_record(&record)?;
+        let metadata = record.encode()?;
         reservation.add_bytes(metadata.len());
         let position = self.log.append(self.id, self.epoch, &metadata, compressed_payload);
         let uncommitted =
