@@ -11,6 +11,8 @@ holds up the 20 that follow it, so a 1% stall rate delays about a fifth of all w
 
 ## Upload policy
 
+The interval and compression have since changed ([log-bytes.md](log-bytes.md)), and so has the guard against congestion.
+
 A small simulation made before any code existed gave these figures:
 
 | policy | p50 ms | p99 ms | PUT/s | bytes sent per byte |

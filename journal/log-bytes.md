@@ -1,0 +1,53 @@
+# Sending fewer bytes for the log
+
+## Problem
+
+On separate machines an indexer sent 2,000 bytes for a line of 506. The log was 767 of them: 4.5 copies of about 170 bytes.
+That saturated links. The target is 1,000 bytes in all.
+
+## Compression
+
+The router compresses a batch once, and the owner logs that form. The table has the surge benchmark's lines, 530 bytes each. Each
+cell gives bytes per line, then microseconds per line to compress plus decompress: the best of 15 passes, on a busy machine.
+
+| Lines per batch | LZ4 | zstd -1 | **zstd 1** | zstd 3 |
+|--:|--:|--:|--:|--:|
+| 1 | 491; 2.0 | 493; 4.4 | 378; 6.5 | 380; 7.3 |
+| 5 | 218; 0.8 | 199; 1.2 | 154; 2.1 | 155; 2.8 |
+| 15, of 3 services | 181; 0.9 | 157; 1.1 | 122; 1.5 | 121; 2.0 |
+| 50, of 2 services | 130; 1.1 | 105; 1.1 | 81; 1.9 | 80; 2.3 |
+| 500 | 100; 1.2 | 78; 1.4 | 58; 1.5 | 60; 1.8 |
+
+Level 1 costs 0.3 to 0.8 µs more per line from 15 lines on, where all of ingest had cost 4.3 µs. Negative levels skip the Huffman coding that halves
+hexadecimal ids, and level 3 gains nothing.
+
+With lines that small, a record's rows mattered: about 26 bytes of sequence number, timestamp and offsets. They are now stored as differences.
+
+## Upload policy
+
+`cargo run -p dunlin-log --example upload_policies` runs the real writer for 20 minutes of virtual time per row, on the cloud profile, with the log of 33,000 lines/s
+(200 writes a second) and no transfer time. Costs are for 60 indexers at $0.005 per 1,000 PUTs.
+
+| Policy | Interval ms | p50 ms | p99 ms | Copies | PUT/s | $/month |
+|---|--:|--:|--:|--:|--:|--:|
+| Cumulative | 35 | 154 | 277 | 4.5 | 28.6 | 22,213 |
+| Cumulative | 50 | 173 | 307 | 3.6 | 20.0 | 15,553 |
+| **Cumulative** | **60** | 182 | 320 | 3.1 | 16.7 | 12,961 |
+| Cumulative | 70 | 193 | 335 | 2.8 | 14.3 | 11,110 |
+| Cumulative | 100 | 217 | 370 | 2.1 | 10.0 | 7,777 |
+| Disjoint and hedged | 60 | 236 | 601 | 1.0 | 16.9 | 13,147 |
+
+The plan was 70 ms. But separate machines had measured a p99 of 354 ms at 35 ms, which is 77 ms above this table. By extrapolation 70 ms gives 412 ms, over the
+target of 400, and 60 ms gives 397. The difference is about 30 bytes per line. Below 1 MB/s of log, where copies are cheap, the interval falls with the rate to 35 ms.
+
+## Each change alone
+
+One run each of `dunlin-sim load --time-scale 0.35 --searchers 3 --surge-factor 1 --search-rate 20 --services 100 --line-rate 3000 --bulk-rate 30`. Bytes are per line.
+Latencies are the range of the first five 5 s windows, and half of the bulks wait for several indexers. Bulk responses are not simulated.
+
+| Change, added to the rows above | Logged | Uploaded | All that indexers send | Bulk p50 ms | p99 ms |
+|---|--:|--:|--:|--:|--:|
+| None | 156 | 547 | 1,217 | 203-221 | 286-326 |
+| zstd | 110 | 397 | 1,020 | 193-211 | 298-323 |
+| 70 ms | 108 | 308 | 967 | 232-256 | 333-350 |
+| Rows as differences, and 60 ms | 97 | 305 | 927 | 228-235 | 322-352 |
