@@ -68,6 +68,7 @@ struct LocalState {
     /// The last period that heartbeats answered with `is_assignment_current` have covered without a gap.
     assignment_period: Range<MonotonicTime>,
     expected_shards: Vec<ShardId>,
+    departing_shards: Vec<ShardId>,
     active_shard_count: usize,
     is_static: bool,
 }
@@ -127,6 +128,7 @@ impl Membership {
                 contact_time: None,
                 assignment_period: Range::default(),
                 expected_shards: Vec::new(),
+                departing_shards: Vec::new(),
                 active_shard_count: 0,
                 is_static,
             }),
@@ -186,6 +188,16 @@ impl Membership {
         self.wait_until(|_| self.link.local.lock().expected_shards != known_shards).await;
     }
 
+    /// The shards that the leader will assign to another indexer once this one stops reporting them as served.
+    pub fn list_departing_shards(&self) -> Vec<ShardId> {
+        if self.has_leader_contact() { self.link.local.lock().departing_shards.clone() } else { Vec::new() }
+    }
+
+    /// Sets [`Self::list_departing_shards`] in a static membership.
+    pub fn replace_departing_shards(&self, shards: Vec<ShardId>) {
+        self.link.set_planned_shards(Vec::new(), shards);
+    }
+
     /// Whether a leader that is renewing its record answered within the last second or so. Without that the
     /// assignment may be stale, and an indexer should keep what it serves but fence nobody.
     pub fn has_leader_contact(&self) -> bool {
@@ -227,7 +239,15 @@ impl Membership {
 
     /// Replaces the report that heartbeats carry. Call it about once a second, and when the served shards change.
     pub fn report_load(&self, report: LoadReport) {
-        self.link.local.lock().load = report;
+        let local = &mut *self.link.local.lock();
+        let serves_shard = |report: &LoadReport, shard| report.shards.iter().any(|load| load.shard == shard);
+        // Requests wait until the leader has assigned a released shard.
+        let has_released = (local.departing_shards.iter())
+            .any(|&shard| serves_shard(&local.load, shard) && !serves_shard(&report, shard));
+        local.load = report;
+        if has_released {
+            self.link.heartbeat_outdated.notify_waiters();
+        }
     }
 
     /// Tells the leader, waiting at most about 1 s, and stops heartbeating. An indexer releases its shards first.
@@ -295,8 +315,10 @@ impl Link {
         self.state_changed.notify_waiters();
     }
 
-    fn set_expected_shards(&self, shards: Vec<ShardId>) {
-        if std::mem::replace(&mut self.local.lock().expected_shards, shards.clone()) != shards {
+    fn set_planned_shards(&self, expected_shards: Vec<ShardId>, departing_shards: Vec<ShardId>) {
+        let mut local = self.local.lock();
+        if local.expected_shards != expected_shards || local.departing_shards != departing_shards {
+            (local.expected_shards, local.departing_shards) = (expected_shards, departing_shards);
             self.state_changed.notify_waiters();
         }
     }
@@ -335,7 +357,7 @@ impl Link {
                 {
                     Ok(needs_snapshot) => (includes_snapshot, last_error) = (needs_snapshot, None),
                     Err(error) => {
-                        self.set_expected_shards(Vec::new());
+                        self.set_planned_shards(Vec::new(), Vec::new());
                         if last_error.replace(error.clone()).is_none_or(|last_error| last_error != error) {
                             tracing::warn!(%error, "a heartbeat to the coordinator failed");
                         }
@@ -376,6 +398,7 @@ impl Link {
         let HeartbeatResponse::Updates {
             updates,
             expected_shards,
+            departing_shards,
             is_record_fresh,
             is_assignment_current,
             active_shard_count,
@@ -396,7 +419,7 @@ impl Link {
         if is_assignment_current {
             self.extend_assignment_period(send_time);
         }
-        self.set_expected_shards(expected_shards);
+        self.set_planned_shards(expected_shards, departing_shards);
         Ok(false)
     }
 

@@ -170,6 +170,8 @@ pub(crate) enum HeartbeatResponse {
     Updates {
         /// The shards that the member will be assigned if their suspected owners stay silent.
         expected_shards: Vec<ShardId>,
+        /// The shards that the member should release if it can commit them.
+        departing_shards: Vec<ShardId>,
         /// Encoded [`StateUpdate`]s that follow `known_stamp`, in order. The leader encodes each only once.
         updates: Vec<Bytes>,
         /// False if the leader has not renewed its record lately, and so may have been replaced unawares.

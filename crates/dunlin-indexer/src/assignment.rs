@@ -112,8 +112,13 @@ impl Supervisor {
         let node = self.node.clone();
         loop {
             let expected_shards = node.membership.list_expected_shards();
+            let departing_shards = node.membership.list_departing_shards();
             let cluster = node.membership.get_state();
             self.follow_assignment(&cluster, &expected_shards);
+            departing_shards
+                .iter()
+                .flat_map(|&shard| node.get_served_shard(shard))
+                .for_each(|shard| shard.request_commit());
             if cluster.topology_version != self.previous_cluster.topology_version {
                 node.serving_signal.notify_waiters();
             }
@@ -132,6 +137,7 @@ impl Supervisor {
                 () = node.assignment_signal.notified() => {}
                 _ = node.membership.wait_for_change(cluster.version) => {}
                 () = node.membership.wait_for_expected_shards(&expected_shards) => {}
+                _ = node.membership.wait_until(|_| node.membership.list_departing_shards() != departing_shards) => {}
                 () = node.environment.sleep(POLL_INTERVAL) => {}
             }
         }

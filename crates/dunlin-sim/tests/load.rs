@@ -23,9 +23,10 @@ fn narrow_links_make_bulks_queue() {
     assert!(get_median(&narrow) > 2 * get_median(&wide), "{wide}{narrow}");
 }
 
-/// The disturbance lasts from second 27 to second 54.
+/// The disturbance lasts from second 27 to second 54. The largest index starts on one shard with 13% of the lines,
+/// and the modelled line rate keeps that within one indexer's limits.
 const SIXTY_INDEXERS: &str = "--indexers 60 --searchers 2 --surge-factor 1 --services 200 --search-rate 2 \
-    --line-rate 300 --bulk-rate 20 --time-scale 0.15";
+    --line-rate 300 --bulk-rate 20 --time-scale 0.15 --modelled-indexer-line-rate 3000";
 
 #[test]
 fn no_shard_moves_while_indexers_are_all_healthy_or_all_slow() {

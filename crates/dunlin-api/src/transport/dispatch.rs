@@ -59,8 +59,9 @@ impl Api {
             Box::pin(discard_body(&mut body, Instant::now())).await;
         }
         self.metrics.response_bytes.inc_by(reply.body.len() as u64);
-        let closes_connection =
-            !self.is_ready.load(Ordering::Relaxed) || Instant::now() >= connection_expiry_time;
+        let closes_connection = !self.is_ready.load(Ordering::Relaxed)
+            || self.membership.is_ejected()
+            || Instant::now() >= connection_expiry_time;
         let mut response = reply.into_response(closes_connection);
         // The web page has its own sign-in form, which a challenge would cover with the browser's.
         if response.status() == StatusCode::UNAUTHORIZED && head.headers.contains_key("x-requested-with") {

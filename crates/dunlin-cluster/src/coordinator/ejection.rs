@@ -25,8 +25,17 @@ const MAX_DOUBLING_COUNT: u8 = 6;
 /// After each such period without an outlying sample, one relapse is forgotten.
 const RELAPSE_RETENTION: Duration = Duration::from_secs(600);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Symptom {
+    /// Every request to the member is delayed, whatever it asks for.
+    Delay,
+    /// Its writes queue. The cause may also be its shards or the store.
+    Backlog,
+}
+
 struct Signal {
     name: &'static str,
+    symptom: Symptom,
     /// `None` if the member has no measurement.
     get_value: fn(&HealthSample) -> Option<f32>,
     /// A value above this is slow. It is also an outlier if it is above `median_ratio` times the median.
@@ -37,24 +46,28 @@ struct Signal {
 const SIGNALS: [Signal; 4] = [
     Signal {
         name: "event loop lag in seconds",
+        symptom: Symptom::Delay,
         get_value: |sample| Some(sample.delays.event_loop_lag.as_secs_f32()),
         slow_value: 0.025,
         median_ratio: 5.0,
     },
     Signal {
         name: "round trip time in seconds",
+        symptom: Symptom::Delay,
         get_value: |sample| Some(sample.delays.round_trip_time.as_secs_f32()),
         slow_value: 0.075,
         median_ratio: 5.0,
     },
     Signal {
         name: "log upload duration in seconds",
+        symptom: Symptom::Backlog,
         get_value: |sample| Some(sample.load.log_upload_duration?.as_secs_f32()),
         slow_value: 0.4,
         median_ratio: 2.5,
     },
     Signal {
         name: "refused fraction",
+        symptom: Symptom::Backlog,
         // A searcher's refusals follow from its queries and its tenants' limits.
         get_value: |sample| (sample.member.role == Role::Indexer).then_some(sample.load.refused_fraction),
         slow_value: 0.05,
@@ -74,6 +87,8 @@ pub(super) struct HealthSample<'a> {
 struct HealthRecord {
     /// One bit per sample, the last one lowest.
     outlier_bits: u8,
+    /// Of the last sample.
+    symptom: Option<Symptom>,
     /// The last outlying sample, or the last change of `ejection_count`.
     reset_time: MonotonicTime,
 }
@@ -85,11 +100,10 @@ pub(super) struct OutlierDetector {
 }
 
 impl OutlierDetector {
-    /// False while the tier's median is slow.
-    pub fn is_outlier(&self, id: NodeId) -> bool {
-        self.records.get(&id).is_some_and(|record| {
-            record.outlier_bits & 1 == 1 && record.outlier_bits.count_ones() >= CONFIRMATION_SAMPLE_COUNT
-        })
+    /// `None` unless the member is a confirmed outlier.
+    pub fn get_symptom(&self, id: NodeId) -> Option<Symptom> {
+        let record = self.records.get(&id)?;
+        record.symptom.filter(|_| record.outlier_bits.count_ones() >= CONFIRMATION_SAMPLE_COUNT)
     }
 
     /// Called once a second with the tier's ready members. Returns whether it changed any of them.
@@ -109,9 +123,13 @@ impl OutlierDetector {
                 .filter_map(|(signal, median)| Some((signal, (signal.get_value)(sample)?, median)))
                 .filter(|(signal, value, _)| *value > signal.slow_value);
             let cause = slow_signals.find(|(signal, value, median)| *value > signal.median_ratio * median);
-            let mut record =
-                old_records.remove(&id).unwrap_or(HealthRecord { outlier_bits: 0, reset_time: now });
-            record.outlier_bits = record.outlier_bits << 1 | u8::from(cause.is_some() && !is_tier_slow);
+            let mut record = old_records.remove(&id).unwrap_or(HealthRecord {
+                outlier_bits: 0,
+                symptom: None,
+                reset_time: now,
+            });
+            record.symptom = cause.filter(|_| !is_tier_slow).map(|(signal, ..)| signal.symptom);
+            record.outlier_bits = record.outlier_bits << 1 | u8::from(record.symptom.is_some());
             // A slow tier hides whether an ejected member has recovered.
             if cause.is_some() || is_tier_slow {
                 record.reset_time = now;
@@ -126,7 +144,7 @@ impl OutlierDetector {
                 (is_ejected, ejected_count) = (false, ejected_count - 1);
             } else if let Some((signal, value, median)) = cause
                 && !is_ejected
-                && self.is_outlier(id)
+                && self.get_symptom(id).is_some()
                 && ejected_count < max_ejected_count
                 && total_utilization < (member_count - ejected_count - 1) as f32 * MAX_REMAINING_UTILIZATION
                 // A busy searcher needs more replicas of its data. Its load would overload any other searcher too.

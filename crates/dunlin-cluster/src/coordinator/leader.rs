@@ -15,6 +15,7 @@ use super::CoordinatorConfig;
 use super::autoscaling::{NodeSample, TierScaler};
 use super::ejection::{HealthSample, OutlierDetector};
 use super::history::StateHistory;
+use super::moves::PlannedMoves;
 use super::placement::{IndexerLoad, ShardPlacer, choose_cell, compute_shard_count};
 use super::silence::IndexerSilence;
 use crate::delay_meter::NodeDelays;
@@ -91,6 +92,7 @@ impl Tracker {
 fn list_indexers<'a>(
     members: &'a BTreeMap<NodeId, Arc<Member>>,
     trackers: &'a BTreeMap<NodeId, Tracker>,
+    outliers: &OutlierDetector,
 ) -> Vec<IndexerLoad<'a>> {
     (members.values().filter(|member| member.role == Role::Indexer))
         .filter_map(|member| {
@@ -99,6 +101,7 @@ fn list_indexers<'a>(
                 member,
                 cpu_utilization: *cpu_utilization,
                 queue_pressure: load.queue_pressure,
+                symptom: outliers.get_symptom(member.id).filter(|_| member.is_ejected),
                 shards: &load.shards,
             })
         })
@@ -108,6 +111,7 @@ fn list_indexers<'a>(
 #[derive(Default)]
 pub(super) struct TickOutcome {
     pub is_published: bool,
+    /// The expected or departing shards of an indexer have changed.
     pub has_new_successors: bool,
     pub is_isolated: bool,
     /// The desired shard count is above the persisted one.
@@ -131,6 +135,7 @@ pub(super) struct Leader {
     departure_times: HashMap<NodeId, MonotonicTime>,
     indexer_silence: IndexerSilence,
     placer: ShardPlacer,
+    planned_moves: PlannedMoves,
     indexer_outliers: OutlierDetector,
     searcher_outliers: OutlierDetector,
     searcher_scaler: TierScaler,
@@ -179,6 +184,7 @@ impl Leader {
             departure_times: HashMap::default(),
             indexer_silence: IndexerSilence::default(),
             placer: ShardPlacer::default(),
+            planned_moves: PlannedMoves::default(),
             indexer_outliers: OutlierDetector::default(),
             searcher_outliers: OutlierDetector::default(),
             searcher_scaler: TierScaler::new(config.scale_in_delay),
@@ -279,6 +285,7 @@ impl Leader {
         Ok(HeartbeatResponse::Updates {
             updates,
             expected_shards: self.placer.list_expected_shards(id),
+            departing_shards: self.planned_moves.list_departing_shards(id),
             is_record_fresh: can_update && self.is_record_fresh(),
             is_assignment_current: can_update && self.is_assignment_current,
             active_shard_count: self.active_shard_count,
@@ -345,13 +352,13 @@ impl Leader {
             self.is_assignment_current = is_record_fresh || self.has_contact_with_all_indexers(now);
             outcome.needs_shards = self.get_desired_shard_count() > self.persisted_shard_count;
             if is_record_fresh {
-                self.place_shards(now, is_sample_due, outcome.needs_shards);
+                outcome.has_new_successors = self.place_shards(now, is_sample_due, outcome.needs_shards);
             }
             self.count_active_shards(now);
             outcome.is_published = self.publish_changes(now);
             // A successor must not stop expecting a shard before it learns of the assignment.
             if self.state.shard_owners == self.history.get_state().shard_owners {
-                outcome.has_new_successors = self.plan_successors(now, is_record_fresh);
+                outcome.has_new_successors |= self.plan_successors(now, is_record_fresh);
             }
         }
         if is_sample_due {
@@ -526,7 +533,9 @@ impl Leader {
                 .is_some_and(|tracker| self.indexer_silence.is_suspected(id, tracker.heartbeat_time, now))
         };
         let (suspects, mut others): (Vec<_>, Vec<_>) =
-            list_indexers(&self.state.members, &self.trackers).into_iter().partition(is_suspected);
+            list_indexers(&self.state.members, &self.trackers, &self.indexer_outliers)
+                .into_iter()
+                .partition(is_suspected);
         let max_suspect_count = (others.len() / MASS_SUSPICION_RATIO).max(1);
         if !(is_record_fresh
             && now >= self.grace_deadline
@@ -537,25 +546,25 @@ impl Leader {
         self.placer.plan_successors(&self.state.shard_owners, &others)
     }
 
-    fn place_shards(&mut self, now: MonotonicTime, is_sample_due: bool, needs_shards: bool) {
+    /// Returns whether the planned moves have changed.
+    fn place_shards(&mut self, now: MonotonicTime, is_sample_due: bool, needs_shards: bool) -> bool {
         let owners = &mut self.state.shard_owners;
         owners.resize(owners.len().max(usize::from(self.persisted_shard_count)), None);
-        let indexers = list_indexers(&self.state.members, &self.trackers);
-        self.placer.assign_orphaned_shards(owners, &indexers, &self.config, now);
+        let indexers = list_indexers(&self.state.members, &self.trackers, &self.indexer_outliers);
+        let targets = &mut self.planned_moves.list_targets(owners);
+        self.placer.assign_orphaned_shards(targets, &indexers, &self.config, now);
         if is_sample_due {
             self.placer.sample_load(owners, &indexers);
-            let ejected_indexers = indexers.iter().filter(|indexer| indexer.member.is_ejected);
-            for outlier in
-                ejected_indexers.filter(|indexer| self.indexer_outliers.is_outlier(indexer.member.id))
-            {
-                self.placer.shed_shards(owners, &indexers, outlier, now);
+            for outlier in indexers.iter().filter(|indexer| indexer.symptom.is_some()) {
+                self.placer.shed_shards(targets, &indexers, outlier, now);
             }
             // New shards will go to the indexer for which they are being added.
             let idle_count = indexers.iter().filter(|indexer| indexer.shards.is_empty()).count();
             if !needs_shards && (now >= self.probation_deadline || 2 * idle_count > indexers.len()) {
-                self.placer.rebalance_shards(owners, &indexers, now);
+                self.placer.rebalance_shards(targets, &indexers, now);
             }
         }
+        self.planned_moves.assign_targets(owners, targets, &indexers)
     }
 
     fn sample_load(&mut self, now: MonotonicTime) {

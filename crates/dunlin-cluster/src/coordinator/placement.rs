@@ -10,6 +10,7 @@ use dunlin_core::limits::MAX_SHARD_COUNT;
 use dunlin_core::{MonotonicTime, NodeId, ShardId};
 
 use super::CoordinatorConfig;
+use super::ejection::Symptom;
 use crate::{CellId, Member, ShardLoad};
 
 /// The share of a new one-second sample in a smoothed rate.
@@ -62,6 +63,8 @@ pub(super) struct IndexerLoad<'a> {
     pub member: &'a Member,
     pub cpu_utilization: f32,
     pub queue_pressure: f32,
+    /// Set while it is ejected and still an outlier.
+    pub symptom: Option<Symptom>,
     /// The shards that it serves.
     pub shards: &'a [ShardLoad],
 }
@@ -75,7 +78,12 @@ impl IndexerLoad<'_> {
         self.member.is_ready() && self.member.is_live()
     }
 
-    fn serves_shard(&self, shard_index: usize) -> bool {
+    /// Whether it delays every request although it has idle CPU, so that its machine is the cause, not its load.
+    pub fn is_stalling(&self) -> bool {
+        self.symptom == Some(Symptom::Delay) && self.cpu_utilization <= BUSY_UTILIZATION
+    }
+
+    pub fn serves_shard(&self, shard_index: usize) -> bool {
         self.shards.iter().any(|load| usize::from(load.shard.0) == shard_index)
     }
 }
@@ -227,8 +235,8 @@ impl ShardPlacer {
         orphans
     }
 
-    /// Called once per sample while the ejected `outlier` stays slow. With idle CPU its load is probably not the cause,
-    /// and it sheds all shards at once. Otherwise it sheds one per step, and its heaviest last.
+    /// Called once per sample while the ejected `outlier` stays slow. If it is stalling, it sheds all shards at once.
+    /// Otherwise it sheds one per step, and its heaviest last.
     pub fn shed_shards(
         &mut self,
         owners: &mut [Option<NodeId>],
@@ -246,7 +254,7 @@ impl ShardPlacer {
             })
             .collect();
         shards.sort_by(|left, right| weights[*right].total_cmp(&weights[*left]));
-        if outlier.cpu_utilization > BUSY_UTILIZATION {
+        if !outlier.is_stalling() {
             let is_due = now - self.change_time >= STEP_INTERVAL;
             shards = shards.get(1).or(shards.first()).filter(|_| is_due).into_iter().copied().collect();
         }
@@ -303,6 +311,11 @@ impl ShardPlacer {
             totals.add_weight(Some(target), weights[index]);
             owners[index] = Some(target);
             (self.change_time, self.rebalance_time, self.busy_sample_count) = (now, Some(now), 0);
+            // An indexer that was ejected may relapse, so it gets one shard per step.
+            if indexers.iter().any(|indexer| indexer.member.id == target && indexer.member.ejection_count > 0)
+            {
+                return;
+            }
         }
     }
 }

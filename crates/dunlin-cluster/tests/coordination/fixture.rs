@@ -89,6 +89,7 @@ async fn report_load(environment: Environment, membership: Membership, load: Arc
                     .unwrap_or(&ShardLoad { shard, bytes_per_second: 0 }),
             );
         }
+        report.shards.retain(|load| !membership.list_departing_shards().contains(&load.shard));
         membership.report_load(report);
         environment.sleep(Duration::from_millis(250)).await;
     }

@@ -14,6 +14,7 @@ use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_store::{ETag, Store, SwapOutcome};
 
 use super::Shard;
+use super::release::MOVE_RETRY_DELAY;
 use super::upload::ObjectAllocator;
 use crate::format::bundle::Bundle;
 use crate::format::entry::{ArrivalClass, Change, Key, Segment, Value};
@@ -143,7 +144,15 @@ impl Shard {
         let mut must_commit = std::mem::take(&mut committer.names_earlier_streams);
         let mut deadline =
             node.get_time() + node.environment.apply_jitter(interval * 2).saturating_sub(interval);
+        let mut move_time = node.get_time();
         while !is_release_requested() {
+            if self.is_departing() && node.get_time() >= move_time {
+                match self.prepare_final_head(&mut committer).await? {
+                    Some(head) => return self.release_shard(committer, Some(head)).await,
+                    None => move_time = node.get_time() + MOVE_RETRY_DELAY,
+                }
+                continue;
+            }
             let start_time = node.get_time();
             let advance = if self.is_busy(&self.state.lock()) {
                 interval - interval / BUSY_DIVISOR
@@ -162,7 +171,7 @@ impl Shard {
                 node.environment.run_until(deadline, self.commit_signal.notified()).await;
             }
         }
-        self.release_shard(committer).await
+        self.release_shard(committer, None).await
     }
 
     fn is_commit_due(&self, has_interval_ended: bool) -> bool {
@@ -186,13 +195,17 @@ impl Shard {
         self.node.segments.resident.upload_bytes.get_bytes() > self.node.config.max_fresh_bytes
     }
 
-    async fn commit_state(self: &Arc<Self>, committer: &mut Committer) -> Result<()> {
-        let node = &self.node;
+    pub(super) async fn commit_state(self: &Arc<Self>, committer: &mut Committer) -> Result<()> {
         // A timed commit ends at the visible sequence number, since an early advance would build extra segments.
         if self.needs_early_commit(&self.state.lock()) {
             self.wait_for_scheduled_advance(self.get_durable_sequence()).await?;
         }
-        let UploadedCommit { head, uploads, object_changes } = self.upload_commit(committer).await?;
+        let commit = self.upload_commit(committer).await?;
+        self.swap_commit(committer, commit).await
+    }
+
+    pub(super) async fn swap_commit(&self, committer: &mut Committer, commit: UploadedCommit) -> Result<()> {
+        let (node, UploadedCommit { head, uploads, object_changes }) = (&self.node, commit);
         let swap_time = node.get_time();
         let SwapOutcome::Swapped(etag) = node.swap_head(self.id, Some(&committer.etag), head.encode()?).await
         else {

@@ -202,7 +202,7 @@ impl Shard {
     }
 
     fn stop_serving(&self) {
-        let was_serving = self.set_phase(Phase::Releasing) == Phase::Serving;
+        let was_serving = matches!(self.set_phase(Phase::Releasing), Phase::Serving | Phase::Closing);
         self.node.segments.set_previous_owner(self.id, None);
         if was_serving && self.id == ShardId::CATALOG {
             self.node.catalog.detach_shard();

@@ -19,6 +19,8 @@ pub(crate) enum Phase {
     /// Writes are logged. Nothing is answered until the previous owner's lease has ended.
     Writable,
     Serving,
+    /// Writes wait for the final commit of a planned move, and reads are served. Back to `Serving` if it is slow.
+    Closing,
     /// Nothing is served any more, whatever becomes of the final commit.
     Releasing,
     Ended,
@@ -31,7 +33,8 @@ pub(super) struct AtomicPhase(AtomicU8);
 impl Shard {
     pub(crate) fn get_phase(&self) -> Phase {
         use Phase::*;
-        [Claimed, Writable, Serving, Releasing, Ended][usize::from(self.phase.0.load(Ordering::Acquire))]
+        [Claimed, Writable, Serving, Closing, Releasing, Ended]
+            [usize::from(self.phase.0.load(Ordering::Acquire))]
     }
 
     /// Returns the previous phase.
@@ -47,7 +50,7 @@ impl Shard {
     }
 
     pub(crate) fn is_serving(&self) -> bool {
-        self.get_phase() == Phase::Serving && !self.log.is_fenced()
+        matches!(self.get_phase(), Phase::Serving | Phase::Closing) && !self.log.is_fenced()
     }
 
     pub(crate) fn is_writable(&self) -> bool {

@@ -169,7 +169,10 @@ impl Shard {
 
     pub(super) async fn acquire_build_permit(&self, urgency: Urgency) -> Option<SemaphorePermit<'_>> {
         // Requests wait for a release, and so for its builds.
-        if urgency != Urgency::Background || self.is_release_requested.load(Ordering::Acquire) {
+        if urgency != Urgency::Background
+            || self.get_phase() == Phase::Closing
+            || self.is_release_requested.load(Ordering::Acquire)
+        {
             return None;
         }
         self.node.build_permits.acquire().await.ok()

@@ -1,7 +1,11 @@
-//! Gives a shard up: stop serving, commit everything, and leave a head that names no stream.
+//! Gives a shard up: commit everything, and leave a head that names no stream.
+//!
+//! In a planned move the owner stops serving only once its final commit is uploaded, and keeps the shard if that is
+//! slow. If the shard is already assigned elsewhere, it stops serving first.
 //!
 //! Invariant: once the release has begun, this ownership never serves again, whatever becomes of its swap.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,22 +13,86 @@ use std::time::Duration;
 use dunlin_core::{Result, SequenceNumber};
 use dunlin_store::SwapOutcome;
 
-use super::{Committer, Shard};
+use super::commit::UploadedCommit;
+use super::{Committer, Phase, Shard};
+use crate::format::head::Head;
 use crate::handover::{HandoverOffer, OFFER_TIMEOUT};
 
 /// How long the old owner's own swap waits for the successor's, which it would make fail.
 const SUCCESSOR_CLAIM_PERIOD: Duration = Duration::from_secs(1);
+/// A planned move is abandoned if one of its commits takes longer, and is tried again after the delay.
+const MOVE_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_OFFERED_PAGE_COUNT: usize = 32;
 
 impl Shard {
-    pub(super) async fn release_shard(self: &Arc<Self>, mut committer: Committer) -> Result<()> {
+    /// Whether the coordinator plans to move the shard.
+    pub(super) fn is_departing(&self) -> bool {
+        self.node.membership.list_departing_shards().contains(&self.id)
+    }
+
+    /// Returns a head with every operation, in phase `Closing`, or `None` if the shard goes on serving.
+    pub(super) async fn prepare_final_head(
+        self: &Arc<Self>,
+        committer: &mut Committer,
+    ) -> Result<Option<Head>> {
+        // This commit shows that the store accepts one, and leaves little for the one that writes wait for.
+        let start_time = self.node.get_time();
+        self.commit_state(committer).await?;
+        if self.node.get_time() - start_time > MOVE_COMMIT_TIMEOUT || !self.is_departing() {
+            return Ok(None);
+        }
+        self.set_phase(Phase::Closing);
+        let applied_sequence = self.state.lock().applied_sequence;
+        let reopen_after_timeout = async {
+            self.node.environment.sleep(MOVE_COMMIT_TIMEOUT).await;
+            self.set_phase(Phase::Serving);
+            std::future::pending::<Infallible>().await
+        };
+        let upload = async {
+            // Views are still served, and may hold only durable operations.
+            let last_position = self.state.lock().get_last_position();
+            self.wait_until_durable(last_position).await?;
+            self.upload_final_commit(committer, applied_sequence).await
+        };
+        let commit = tokio::select! {
+            biased;
+            commit = upload => commit?,
+            never = reopen_after_timeout => match never {},
+        };
+        if self.get_phase() == Phase::Closing && self.is_departing() {
+            self.has_successor.store(true, Ordering::Release);
+            return Ok(Some(commit.head));
+        }
+        tracing::info!(shard = %self.id, "abandoned a planned move");
+        self.set_phase(Phase::Serving);
+        self.swap_commit(committer, commit).await.map(|()| None)
+    }
+
+    async fn upload_final_commit(
+        self: &Arc<Self>,
+        committer: &mut Committer,
+        applied_sequence: SequenceNumber,
+    ) -> Result<UploadedCommit> {
+        self.wait_until_visible(applied_sequence).await?;
+        self.upload_commit(committer).await
+    }
+
+    /// `final_head` is the result of [`Self::prepare_final_head`].
+    pub(super) async fn release_shard(
+        self: &Arc<Self>,
+        mut committer: Committer,
+        final_head: Option<Head>,
+    ) -> Result<()> {
         self.stop_serving();
         // The next owner of a released shard waits for no lease.
         self.end_read_leases(SequenceNumber(u64::MAX)).await;
-        // No view is served any more, so the last writes are built and uploaded while the log confirms them.
         let applied_sequence = self.state.lock().applied_sequence;
-        self.wait_until_visible(applied_sequence).await?;
-        let mut head = self.upload_commit(&mut committer).await?.head;
+        let mut head = match final_head {
+            Some(head) => head,
+            // No view is served any more, so the last writes are built and uploaded while the log confirms them.
+            None => self.upload_final_commit(&mut committer, applied_sequence).await?.head,
+        };
         head.streams.clear();
         let head = head.encode()?;
         let mut pages = committer.manifest.list_stored_pages();

@@ -144,7 +144,7 @@ impl Shard {
         // These records bypass admission, so an outage must not let retries pile up.
         self.check_lease(self.node.get_time())?;
         let (sequence, position) = {
-            let mut state = self.lock_served_state()?;
+            let mut state = self.lock_writable_state()?;
             let mut record = state.create_record();
             fill_record(&state, &mut record);
             let (sequence, reservation) =

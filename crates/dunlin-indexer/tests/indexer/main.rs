@@ -7,6 +7,7 @@ mod files;
 mod harness;
 mod history;
 mod overload;
+mod planned_moves;
 mod random_faults;
 mod slow_prefixes;
 mod streaming_merges;

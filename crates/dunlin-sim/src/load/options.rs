@@ -5,8 +5,6 @@ use std::time::Duration;
 use crate::capacity::Capacity;
 use crate::settings::Settings;
 
-const DESIGN_LINES_PER_INDEXER_SECOND: f64 = 33_333.0;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Disturbance {
     /// One indexer in 20 and one searcher in 20 run for 100 ms of every 500 ms.
@@ -40,7 +38,9 @@ pub struct LoadOptions {
     /// Each has one index. Their rates are Zipf with exponent 1.
     #[arg(long, default_value_t = 400)]
     pub services: usize,
-    /// The indexers' byte limits shrink with it, so they fill as fast as at 33,000 lines/s per indexer.
+    /// The indexers' byte limits shrink with `line_rate`, so they fill as fast as at this many lines/s per indexer.
+    #[arg(long, default_value_t = 33_333.0)]
+    pub modelled_indexer_line_rate: f64,
     #[arg(long, default_value_t = 4_000.0)]
     pub line_rate: f64,
     #[arg(long, default_value_t = 100.0)]
@@ -108,7 +108,7 @@ impl LoadOptions {
             settings.searcher.min_leased_check_rate = f64::INFINITY;
         }
         let divisor =
-            (DESIGN_LINES_PER_INDEXER_SECOND * self.indexers as f64 / self.line_rate).max(1.0) as usize;
+            (self.modelled_indexer_line_rate * self.indexers as f64 / self.line_rate).max(1.0) as usize;
         let indexer = &mut settings.indexer;
         indexer.hot_index_bytes_per_second /= divisor as u64;
         indexer.log.busy_bytes_per_second /= divisor as f64;

@@ -28,7 +28,7 @@ pub struct TestNode {
     pub indexer: Indexer,
     environment: Environment,
     member: Arc<Member>,
-    membership: Membership,
+    pub membership: Membership,
     server: RpcServer,
     has_frozen_state: AtomicBool,
 }
