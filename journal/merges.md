@@ -62,3 +62,30 @@ and 115.
 The limit is now 12 MiB, for every index (`hot-indexes.md`). At 8,800 lines/s that gives 1.9 merges per line and 210 segments
 (at most 282), and at 880 lines/s 3.6 and 25 (36). The test's bounds followed. A search no longer pays a request per segment, and
 an index that nobody searched was the worst case: its 128 MiB segments took up to 6 s to load when an incident began.
+
+## One merge per recent line
+
+On separate machines at `tenth`, a line was merged 3.1 times and searchers loaded every version: 985 fill bytes for a line stored in 65. Commits uploaded 284.
+
+The runs below are `dunlin-sim load --indexers 2 --searchers 3 --surge-factor 3 --search-rate 40 --line-rate 15000 --bulk-rate 40 --time-scale 0.3 --memory-cache-mb 256`,
+one seed each, on the plateau. They have about one copy of each index, so they count versions and not replicas.
+
+| Policy for rows of the last hour | Merges per line | Fill bytes per line | Commit bytes per line | Segments executed per search |
+|---|--:|--:|--:|--:|
+| Before: `g` = 4, with a floor of 128 rows | 2.98 | 324 | 205 | 11 |
+| `g` = 8, no floor, final at 40,000 rows | 1.43 | 226 | 168 | 51 |
+| The same, `g` = 16 | 0.80 | 210 | 135 | **95** |
+| The same, `g` = 32 | 0.29 | 165 | 111 | **133** |
+| 8 refresh outputs of any sizes, then `g` = 8, final at 32,768 rows | 1.86 | 248 | 168 | 26 |
+| **The same with 16** | 1.15 | 214 | 153 | 29 |
+
+**Raising `g` and removing the floor was wrong**, although the policy's unit test liked it (13 to 31 segments for small indexes). That test varies refresh sizes by 20%.
+Real ones vary a hundredfold, since one bulk can hold a minute's lines, and then no run ever reaches 12 times its largest input. Refresh outputs now merge
+by count, which makes their results similar enough for the growth rule. A test with bursts covers it. Whether a segment came from a refresh is known only in memory;
+a new owner treats all as merged, so a takeover starts no wave of merges.
+
+From 2,050 lines/s on a shard a line is merged once. An hour at 880 lines/s has 2.0 merges and 32 segments (3.6 and 25 before), and at 88 lines/s refreshed every second,
+2.8 and 16 (5.7 and 8). A single merge there would leave 370 segments waiting for it. Late and older rows, and quiet runs, keep the earlier rules, so an idle index ends as before.
+
+The cost is 2.7 times the segments per search. For an index with few lines and hundreds of searches a second, eager merges would be cheaper in total. The policy
+ignores that, because an owner that grants read leases no longer sees the search rate.

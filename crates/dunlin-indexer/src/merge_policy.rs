@@ -2,6 +2,9 @@
 //!
 //! Segments merge only within one arrival class and one retention window, in runs that are adjacent in time.
 //! A merge must grow its largest input by a factor, which bounds how often a row is rewritten.
+//!
+//! Searchers load every output with rows of the last hour, so a run that is still growing merges those rarely: its
+//! refresh outputs by count, whatever their sizes, and the results again only if they are small.
 
 use std::collections::BTreeMap;
 
@@ -14,13 +17,17 @@ const MAX_WINDOW_SECONDS: u64 = 86_400;
 const MAX_INPUT_COUNT: usize = 64;
 /// A run of segments that has not grown for this long is merged further.
 const QUIET_PERIOD: i64 = 60 * SECOND;
-/// In a searched index, smaller segments count as this many rows: rewriting them costs less than searching them.
-const SEARCHED_FLOOR_ROWS: u64 = 128;
+/// Smaller segments count as this many rows: rewriting them costs less than searching them.
+const FLOOR_ROWS: u64 = 128;
 
 /// Searchers load every merged segment again, and larger merges only copy row groups, so recent segments stay
 /// small. That holds for an index that nobody searches too, since an incident may begin at any time.
 const MAX_RECENT_BYTES: u64 = 12 << 20;
 const RECENT_PERIOD: i64 = 3_600 * SECOND;
+/// The recent refresh outputs of a growing run are merged when there are this many.
+const REFRESH_INPUT_COUNT: u64 = 16;
+/// A recent merge output of this many rows is not merged again while its run grows.
+const FINAL_RECENT_ROWS: u64 = 32_768;
 
 pub(crate) struct MergeContext {
     pub retention_seconds: Option<u64>,
@@ -30,10 +37,13 @@ pub(crate) struct MergeContext {
 }
 
 impl MergeContext {
+    fn is_recent(&self, segment: &Segment) -> bool {
+        self.now.saturating_sub(segment.entry.summary.time_range.end) < RECENT_PERIOD
+    }
+
     /// The largest output of a merge that includes `segment`.
     fn get_max_bytes(&self, segment: &Segment) -> u64 {
-        let is_recent = self.now.saturating_sub(segment.entry.summary.time_range.end) < RECENT_PERIOD;
-        if is_recent { self.max_bytes.min(MAX_RECENT_BYTES) } else { self.max_bytes }
+        if self.is_recent(segment) { self.max_bytes.min(MAX_RECENT_BYTES) } else { self.max_bytes }
     }
 }
 
@@ -57,15 +67,15 @@ fn count_live_rows(segment: &Segment) -> u64 {
     u64::from(segment.entry.summary.row_count - segment.get_deleted_count())
 }
 
-/// Returns disjoint merges. `segments` are those that are not being merged.
+/// Returns disjoint merges. `segments` are those that are not being merged, each with whether a refresh built it.
 pub(crate) fn plan_merges<'a>(
-    segments: impl Iterator<Item = &'a Segment>,
+    segments: impl Iterator<Item = (&'a Segment, bool)>,
     context: &MergeContext,
 ) -> Vec<Vec<SegmentId>> {
     let window_length = get_window_length(context.retention_seconds);
-    let mut groups = BTreeMap::<(i64, ArrivalClass), Vec<&Segment>>::new();
+    let mut groups = BTreeMap::<(i64, ArrivalClass), Vec<(&Segment, bool)>>::new();
     let mut merges = Vec::new();
-    for segment in segments {
+    for (segment, is_refresh_output) in segments {
         let summary = &segment.entry.summary;
         if u64::from(segment.get_deleted_count()) * 3 > u64::from(summary.row_count) {
             merges.push(vec![summary.id]);
@@ -77,29 +87,43 @@ pub(crate) fn plan_merges<'a>(
                 }
                 _ => segment.retention_start.div_euclid(window_length),
             };
-            groups.entry((window, segment.arrival_class)).or_default().push(segment);
+            groups.entry((window, segment.arrival_class)).or_default().push((segment, is_refresh_output));
         }
     }
-    for ((window, _), mut group) in groups.into_iter().filter(|(_, group)| group.len() > 1) {
-        group.sort_by_key(|segment| (segment.entry.summary.time_range.end, segment.get_id()));
-        let last_arrival = group.iter().map(|segment| segment.retention_start).max().unwrap_or_default();
+    for ((window, arrival_class), mut group) in groups.into_iter().filter(|(_, group)| group.len() > 1) {
+        group.sort_by_key(|(segment, _)| (segment.entry.summary.time_range.end, segment.get_id()));
+        let last_arrival = group.iter().map(|(segment, _)| segment.retention_start).max().unwrap_or_default();
         let window_end = window.saturating_add(1).saturating_mul(window_length);
-        let (growth_factor, floor_rows) = if context.now.saturating_sub(window_end) > QUIET_PERIOD {
-            (1, 1)
-        } else if context.now.saturating_sub(last_arrival) > QUIET_PERIOD {
-            (2, SEARCHED_FLOOR_ROWS)
-        } else if context.is_searched {
-            (4, SEARCHED_FLOOR_ROWS)
-        } else {
-            (8, 1)
-        };
-        let mut remaining = &group[..];
-        while remaining.len() > 1 {
-            let input_count = find_longest_run(remaining, growth_factor, floor_rows, context);
-            if input_count > 1 {
-                merges.push(remaining[..input_count].iter().map(|segment| segment.get_id()).collect());
+        let mut add_merges = |run: Vec<(&Segment, bool)>, growth_factor, floor_rows| {
+            let run: Vec<_> = run.into_iter().map(|(segment, _)| segment).collect();
+            let mut remaining = &run[..];
+            while remaining.len() > 1 {
+                let input_count = find_longest_run(remaining, growth_factor, floor_rows, context);
+                if input_count > 1 {
+                    merges.push(remaining[..input_count].iter().map(|segment| segment.get_id()).collect());
+                }
+                remaining = &remaining[input_count..];
             }
-            remaining = &remaining[input_count..];
+        };
+        if context.now.saturating_sub(window_end) > QUIET_PERIOD {
+            add_merges(group, 1, 1);
+        } else if context.now.saturating_sub(last_arrival) > QUIET_PERIOD {
+            add_merges(group, 2, FLOOR_ROWS);
+        } else {
+            if arrival_class == ArrivalClass::Current {
+                let recent =
+                    group.split_off(group.partition_point(|(segment, _)| !context.is_recent(segment)));
+                let (refreshed, mut merged): (Vec<_>, Vec<_>) =
+                    recent.into_iter().partition(|(_, is_refresh_output)| *is_refresh_output);
+                merged.retain(|(segment, _)| count_live_rows(segment) < FINAL_RECENT_ROWS);
+                // With this floor, all inputs count as equal in size.
+                add_merges(refreshed, REFRESH_INPUT_COUNT, u32::MAX.into());
+                add_merges(merged, 8, FLOOR_ROWS);
+            }
+            match context.is_searched {
+                true => add_merges(group, 4, FLOOR_ROWS),
+                false => add_merges(group, 8, 1),
+            }
         }
     }
     merges
@@ -138,7 +162,7 @@ fn find_longest_run(
 mod tests {
     use std::sync::Arc;
 
-    use dunlin_core::{ChunkRange, IndexUuid, SegmentSummary, TimeRange};
+    use dunlin_core::{ChunkRange, HashSet, IndexUuid, SegmentSummary, TimeRange};
     use dunlin_protocol::{SegmentEntry, SegmentLocation};
 
     use super::*;
@@ -151,6 +175,9 @@ mod tests {
         segments: Vec<Segment>,
         segment_count: u64,
         merged_rows: u64,
+        /// `None` if each row arrives at its timestamp.
+        arrival_time: Option<Timestamp>,
+        merge_outputs: HashSet<SegmentId>,
     }
 
     impl Simulation {
@@ -169,13 +196,18 @@ mod tests {
                 filter_chunk_count: 0,
             };
             let entry = Arc::new(SegmentEntry { summary, location: SegmentLocation::Fresh, deletes: None });
-            let arrival_class = ArrivalClass::Current;
+            let arrival_class = classify_arrival(end, self.arrival_time.unwrap_or(end));
             self.segments.push(Segment { index: IndexUuid(0), arrival_class, retention_start: end, entry });
         }
 
         fn run_merges(&mut self, is_searched: bool, now: Timestamp) {
             let context = MergeContext { retention_seconds: None, is_searched, max_bytes: 128 << 20, now };
-            while let Some(ids) = plan_merges(self.segments.iter(), &context).pop() {
+            loop {
+                let segments = self
+                    .segments
+                    .iter()
+                    .map(|segment| (segment, !self.merge_outputs.contains(&segment.get_id())));
+                let Some(ids) = plan_merges(segments, &context).pop() else { return };
                 let inputs: Vec<_> =
                     self.segments.extract_if(.., |segment| ids.contains(&segment.get_id())).collect();
                 let row_count: u64 = inputs.iter().map(count_live_rows).sum();
@@ -185,6 +217,7 @@ mod tests {
                     row_count as u32,
                     inputs.iter().map(|input| input.retention_start).max().unwrap(),
                 );
+                self.merge_outputs.extend(self.segments.last().map(Segment::get_id));
             }
         }
     }
@@ -193,12 +226,13 @@ mod tests {
     fn bounds_segments_and_rewrites_over_an_hour() {
         let mut random = fastrand::Rng::with_seed(1);
         for (lines_per_second, refresh_seconds, is_searched, max_merges_per_line, max_segment_count) in [
-            (8_800, 1, true, 2.2, 300),
-            (880, 1, true, 4.0, 40),
-            (88, 1, true, 6.5, 25),
-            (88, 10, true, 4.5, 18),
-            (9, 10, true, 4.5, 18),
-            (88, 10, false, 3.0, 25),
+            (8_800, 1, true, 1.0, 300),
+            (2_400, 1, true, 1.0, 300),
+            (880, 1, true, 2.0, 55),
+            (88, 1, true, 3.0, 35),
+            (88, 10, true, 2.0, 25),
+            (9, 10, true, 2.0, 25),
+            (88, 10, false, 2.0, 25),
         ] {
             let (mut simulation, mut segment_counts, mut line_count) = (Simulation::default(), Vec::new(), 0);
             for second in (0..3_600).step_by(refresh_seconds as usize) {
@@ -220,6 +254,28 @@ mod tests {
     }
 
     #[test]
+    fn bounds_segments_of_an_index_with_bursts() {
+        let (mut simulation, mut random) = (Simulation::default(), fastrand::Rng::with_seed(1));
+        for second in 0..3_600 {
+            simulation.add_segment(if random.u32(..12) == 0 { 400 } else { 2 }, second * SECOND);
+            simulation.run_merges(true, second * SECOND);
+            assert!(simulation.segments.len() <= 55, "{} segments", simulation.segments.len());
+        }
+    }
+
+    #[test]
+    fn merges_recent_segments_of_an_idle_index() {
+        let mut simulation = Simulation::default();
+        for second in 0..40 {
+            simulation.add_segment(2_500, second * SECOND);
+            simulation.run_merges(true, second * SECOND);
+        }
+        assert_eq!(simulation.segments.len(), 10);
+        simulation.run_merges(true, 40 * SECOND + QUIET_PERIOD);
+        assert_eq!(simulation.segments.len(), 1);
+    }
+
+    #[test]
     fn merges_each_past_day_into_one_segment() {
         let mut simulation = Simulation::default();
         for hour in 0..72 {
@@ -232,6 +288,7 @@ mod tests {
     #[test]
     fn merges_arbitrary_future_timestamps() {
         let (mut simulation, mut random) = (Simulation::default(), fastrand::Rng::with_seed(1));
+        simulation.arrival_time = Some(0);
         for _ in 0..2_000 {
             simulation.add_segment(1, random.i64(0..));
             simulation.run_merges(true, 0);

@@ -128,7 +128,7 @@ impl Shard {
                 .segments
                 .iter()
                 .filter(|live| !live.is_merging && !live.is_expired)
-                .map(|live| &live.segment),
+                .map(|live| (&live.segment, live.is_refresh_output)),
             &context,
         );
         let create_merge = |inputs: Vec<SegmentId>| {
@@ -273,7 +273,11 @@ impl Shard {
             let segment = Segment { retention_start, entry: entry.clone(), ..inputs[0].clone() };
             let is_in_filter = !replaced.iter().any(LiveSegment::lacks_id_hashes);
             let (id_hashes, new_id_hashes) = if is_in_filter { (id_hashes, None) } else { (None, id_hashes) };
-            index.insert_segment(LiveSegment { id_hashes, ..LiveSegment::new(segment, upload) });
+            index.insert_segment(LiveSegment {
+                id_hashes,
+                is_refresh_output: false,
+                ..LiveSegment::new(segment, upload)
+            });
             if let Some(id_hashes) = new_id_hashes.filter(|_| self.can_keep_id_hashes()) {
                 index.attach_id_hashes(entry.summary.id, id_hashes);
             }

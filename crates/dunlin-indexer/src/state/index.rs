@@ -74,13 +74,22 @@ pub(crate) struct LiveSegment {
     /// If set, the hashes are also in the index's filter.
     pub id_hashes: Option<Arc<IdHashes>>,
     pub is_merging: bool,
+    /// Whether a refresh of this owner built it. It is not stored, and affects only the merge policy.
+    pub is_refresh_output: bool,
     /// Its expiry has been logged. Look-ups and merges ignore it, and views drop it at that sequence number.
     pub is_expired: bool,
 }
 
 impl LiveSegment {
     pub(crate) fn new(segment: Segment, upload: Option<Arc<PendingUpload>>) -> Self {
-        Self { segment, upload, id_hashes: None, is_merging: false, is_expired: false }
+        Self {
+            is_refresh_output: upload.is_some(),
+            segment,
+            upload,
+            id_hashes: None,
+            is_merging: false,
+            is_expired: false,
+        }
     }
 
     pub(crate) fn pin_segment(&self) -> PinnedSegment {

@@ -100,8 +100,8 @@ async fn upserts_missing_document() {
 #[tokio::test(start_paused = true)]
 async fn replaces_and_deletes_by_generated_id_after_merges() {
     let (cluster, index) = (Cluster::start(5, 1, create_short_config()).await, create_index(1, 1));
-    for number in 0..12 {
-        cluster.write_documents(&index, &create_lines(number * 5..number * 5 + 5)).await;
+    for number in 0..20 {
+        cluster.write_documents(&index, &create_lines(number * 3..number * 3 + 3)).await;
         cluster.list_documents(&index).await;
     }
     cluster.sleep_seconds(5.0).await;
