@@ -13,6 +13,8 @@ and waits only for loads of a lower level; without that, two nodes with differen
 other. Reads of recent and of older segments travel in separate batches, or a last-hour search would join a load that is
 stuck behind a multi-day search's store read.
 
+The previous home and the two other policies below have since been removed (`read-path.md`). d45b8ef has all three.
+
 ## Comparison
 
 `dunlin-bench surge --profile local --search-rate 1000 --time-scale 0.2 --preload-lines 4000000`: 7,500 searches/s on 22

@@ -2,22 +2,6 @@
 
 use std::time::Duration;
 
-/// Where a cache miss is read from. See `journal/cache-fill.md`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum FillPolicy {
-    /// Peers first; only the top of the tree reads the owner and then the store.
-    #[default]
-    Tree,
-    /// As `Tree`, but the owner serves fresh segments only. It spares the indexers' disks and CPU. It is
-    /// off because the first search of every merged segment then waits for the store. Turn it on, with
-    /// `prefetch_committed_segments`, if indexers have no cache disk.
-    TreeWithoutOwnerCache,
-    /// Every searcher reads committed segments from the store itself. It saves the traffic between
-    /// searchers. It is off because store reads then grow with the number of searchers, and each costs
-    /// 50-300 ms. Turn it on only to measure the tree.
-    DirectStore,
-}
-
 /// Every searcher and indexer of a cluster should have the same settings. A difference costs cache hits,
 /// never a right answer.
 #[derive(Clone, Debug)]
@@ -60,7 +44,6 @@ pub struct SearcherConfig {
     pub min_leased_check_rate: f64,
     /// The indexers' view lease. Long searches and points in time renew it after a fifth of this time.
     pub view_lease: Duration,
-    pub fill_policy: FillPolicy,
     /// The bytes that cost as much to load as one request to a peer. Work that lacks more runs on a searcher that
     /// has them, and they are loaded once such requests have cost as much. See `journal/delegation.md`.
     pub delegation_cost_bytes: u64,
@@ -68,11 +51,6 @@ pub struct SearcherConfig {
     /// It is off because connections and fan-out then grow with the cluster. Turn it on only to measure
     /// cells. See `journal/cells.md`.
     pub use_single_ring: bool,
-    /// Copies a whole segment of the last hour into the cache when a view first shows it committed, so
-    /// later searches need no owner. It is off because it moves bytes that no search reads, and the
-    /// search that reveals the segment still has to wait. Turn it on with
-    /// [`FillPolicy::TreeWithoutOwnerCache`]. See `journal/cache-fill.md`.
-    pub prefetch_committed_segments: bool,
 }
 
 impl Default for SearcherConfig {
@@ -94,10 +72,8 @@ impl Default for SearcherConfig {
             owner_checks_per_second: dunlin_protocol::VIEW_REQUESTS_PER_SECOND,
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
-            fill_policy: FillPolicy::default(),
             delegation_cost_bytes: 128 << 10,
             use_single_ring: false,
-            prefetch_committed_segments: false,
         }
     }
 }

@@ -1,26 +1,31 @@
 //! Fetches the rows of the winning hits from the homes of their segments.
 
-use dunlin_core::{Error, HashMap, NodeId, Result, SegmentId, format_error};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::{HashMap, MonotonicTime, Result, SegmentId, format_error};
 use dunlin_query::SearchResult;
 use dunlin_segment::{ChunkSource, FetchedRow, ReadResult, SegmentReader};
 use futures::TryFutureExt;
-use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::future::join_all;
+use parking_lot::Mutex;
 
-use crate::delegation::{DelegatedJobs, Delegation, create_uncached_error};
+use crate::delegation::DelegatedJobs;
+use crate::isolation::SearchClass;
 use crate::leaf::is_segment_failure;
-use crate::messages::{FetchRequest, FetchResponse, FetchTask};
+use crate::messages::{FetchRequest, FetchResponse, FetchTask, RequestHeader};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::Placement;
-use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
+use crate::read_path::{RequestContext, SegmentOperation};
+use crate::reading::{SegmentJob, SegmentReads};
 use crate::scheduler::{InlineSlot, Lane};
 use crate::{HitContent, HitRow};
 
 /// More rows of one segment than this are decoded on the CPU pool.
 const MAX_INLINE_ROW_COUNT: usize = 1_000;
-
-/// The rows of each task, with its index in the request.
-type TaskResults = Vec<(usize, Result<Vec<HitRow>>)>;
+/// A search that has reached its deadline still fetches the hits of its partial result, for this long.
+const FETCH_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
 fn read_rows(
     reader: &SegmentReader,
@@ -41,69 +46,24 @@ fn read_rows(
     Ok(rows.iter().zip(fetched).map(create_row).collect())
 }
 
-impl SearcherNode {
-    pub(crate) async fn serve_fetch_request(&self, request: &FetchRequest) -> Result<FetchResponse> {
-        self.admit_delegation(request.delegation)?;
-        let ticket = self.scheduler.admit_leaf_request(request.tenant)?;
-        self.fetch_local_rows(InlineSlot::new(&ticket), request).await
-    }
+/// One fetch request on the node that serves it.
+struct RowFetch<'a> {
+    node: &'a SearcherNode,
+    context: RequestContext<'a>,
+    request: &'a FetchRequest,
+    /// The rows of each finished task, with its index in `request`.
+    results: Mutex<Vec<(usize, Result<Vec<HitRow>>)>>,
+}
 
-    /// Returns one result for each task of `request`.
-    async fn fetch_local_rows(&self, slot: InlineSlot<'_>, request: &FetchRequest) -> Result<FetchResponse> {
-        self.peers.record_homes(&request.homes);
-        let wall_time = self.environment.get_wall_time();
-        let create_job =
-            |(task_index, task): (_, &FetchTask)| SegmentJob::new(task_index, &task.segment, wall_time);
-        let jobs = request.tasks.iter().enumerate().map(create_job).collect();
-        let mut results = self.run_fetch_jobs(slot, request, jobs).await?;
-        results.sort_unstable_by_key(|(task_index, _)| *task_index);
-        Ok(FetchResponse(results.into_iter().map(|(_, rows)| rows).collect()))
-    }
-
-    /// Returns one result for each of `jobs`, in any order.
-    async fn run_fetch_jobs(
-        &self,
-        mut slot: InlineSlot<'_>,
-        request: &FetchRequest,
-        mut jobs: Vec<SegmentJob>,
-    ) -> Result<TaskResults> {
-        let (mut results, mut permit) = (Vec::with_capacity(jobs.len()), None);
-        loop {
-            let mut blocked = Vec::new();
-            for job in jobs {
-                match self.read_job_rows(&mut slot, request, job).await? {
-                    (job, Some(result)) => results.push((job.task_index, result)),
-                    (job, None) if request.delegation.is_cached_only => {
-                        results.push((job.task_index, Err(create_uncached_error())))
-                    }
-                    (job, None) => blocked.push(job),
-                }
-            }
-            slot.release();
-            drop(permit);
-            if blocked.is_empty() {
-                return Ok(results);
-            }
-            let delegated =
-                self.take_delegated_jobs(slot.ticket, &mut blocked, request.delegation, MAX_ROUND_BYTES);
-            if !delegated.is_empty() {
-                results.extend(self.fetch_with_delegations(slot, request, delegated, blocked).await?);
-                return Ok(results);
-            }
-            permit = self.reads.run_round(slot.ticket, &mut blocked, MAX_ROUND_BYTES).await;
-            jobs = blocked;
-        }
-    }
-
+impl RowFetch<'_> {
     /// Returns no result if `job` lacks chunks.
     async fn read_job_rows(
         &self,
         slot: &mut InlineSlot<'_>,
-        request: &FetchRequest,
         mut job: SegmentJob,
     ) -> Result<(SegmentJob, Option<Result<Vec<HitRow>>>)> {
-        let FetchTask { segment, rows, .. } = &request.tasks[job.task_index];
-        let (index, content) = (segment.index, request.content);
+        let FetchTask { segment, rows, .. } = &self.request.tasks[job.task_index];
+        let (node, index, content) = (self.node, segment.index, self.request.content);
         let run_job = move |reads: &SegmentReads, job: &mut SegmentJob, rows: &[u32]| {
             reads
                 .read_segment(job, Vec::new, |reader, chunks| read_rows(reader, chunks, index, rows, content))
@@ -114,55 +74,94 @@ impl SearcherNode {
         }
         if rows.len() <= MAX_INLINE_ROW_COUNT {
             slot.acquire().await;
-            let result = run_job(&self.reads, &mut job, rows);
+            let result = run_job(&node.reads, &mut job, rows);
             return Ok((job, result));
         }
         slot.release();
         let _pool_slot = slot.ticket.acquire_slot(Lane::Pool).await;
-        let (reads, rows) = (self.reads.clone(), rows.clone());
+        let (reads, rows) = (node.reads.clone(), rows.clone());
         let run_on_pool = move || {
             let result = run_job(&reads, &mut job, &rows);
             (job, result)
         };
-        self.environment.run_on_cpu_pool(slot.ticket.class.get_cpu_priority(), run_on_pool).await
+        node.environment.run_on_cpu_pool(slot.ticket.class.get_cpu_priority(), run_on_pool).await
+    }
+}
+
+impl SegmentOperation for RowFetch<'_> {
+    fn get_context(&self) -> RequestContext<'_> {
+        self.context
     }
 
-    /// Runs each of `groups` on its holder, and `local_jobs` here. See `delegation`.
-    fn fetch_with_delegations<'a>(
-        &'a self,
-        slot: InlineSlot<'a>,
-        request: &'a FetchRequest,
-        groups: Vec<DelegatedJobs>,
-        local_jobs: Vec<SegmentJob>,
-    ) -> BoxFuture<'a, Result<TaskResults>> {
-        let ticket = slot.ticket;
-        let run_group = move |DelegatedJobs { holder, delegation, jobs }| async move {
-            let tasks = jobs.iter().map(|job| request.tasks[job.task_index].clone()).collect();
-            let delegated = FetchRequest { tasks, homes: Vec::new(), delegation, ..*request };
-            let response = self.peers.call_unless_unresponsive(&holder, &delegated).await;
-            let mut fetched = response.into_iter().flat_map(|response| response.0);
-            let (mut results, mut remaining) = (Vec::new(), Vec::new());
-            for job in jobs {
-                match fetched.next() {
-                    Some(Ok(rows)) => results.push((job.task_index, Ok(rows))),
-                    _ => remaining.push(job),
-                }
+    async fn run_cached_jobs(
+        &self,
+        jobs: Vec<SegmentJob>,
+        slot: &mut InlineSlot<'_>,
+    ) -> Result<Vec<SegmentJob>> {
+        let mut blocked = Vec::new();
+        for job in jobs {
+            match self.read_job_rows(slot, job).await? {
+                (job, Some(result)) => self.results.lock().push((job.task_index, result)),
+                (job, None) => blocked.push(job),
             }
-            results.extend(self.run_fetch_jobs(InlineSlot::new(ticket), request, remaining).await?);
-            Ok::<_, Error>(results)
+        }
+        slot.release();
+        Ok(blocked)
+    }
+
+    async fn delegate_jobs(&self, header: RequestHeader, group: DelegatedJobs) -> Result<Vec<SegmentJob>> {
+        let DelegatedJobs { parent, mut jobs } = group;
+        let tasks = jobs.iter().map(|job| self.request.tasks[job.task_index].clone()).collect();
+        let request = FetchRequest { header, tasks, content: self.request.content };
+        let response = self.node.peers.call_unless_unresponsive(&parent, &request).await;
+        let mut fetched = response.into_iter().flat_map(|response| response.0);
+        jobs.retain(|job| {
+            let Some(Ok(rows)) = fetched.next() else { return true };
+            self.results.lock().push((job.task_index, Ok(rows)));
+            false
+        });
+        Ok(jobs)
+    }
+}
+
+impl SearcherNode {
+    pub(crate) async fn serve_fetch_request(self: Arc<Self>, request: FetchRequest) -> Result<FetchResponse> {
+        let (node, class) = (self.clone(), request.header.class);
+        let response = async move {
+            let ticket = node.scheduler.admit_leaf_request(request.header.tenant)?.with_class(class);
+            node.fetch_local_rows(InlineSlot::new(&ticket), &request).await
         };
-        Box::pin(async move {
-            let delegated = try_join_all(groups.into_iter().map(run_group));
-            let (delegated, local) =
-                futures::try_join!(delegated, self.run_fetch_jobs(slot, request, local_jobs))?;
-            Ok(delegated.into_iter().flatten().chain(local).collect())
-        })
+        match class {
+            SearchClass::Ordinary => response.await,
+            SearchClass::Heavy => self.isolation.run_heavy_search(Box::pin(response)).await,
+        }
+    }
+
+    /// Returns one result for each task of `request`.
+    async fn fetch_local_rows(
+        &self,
+        mut slot: InlineSlot<'_>,
+        request: &FetchRequest,
+    ) -> Result<FetchResponse> {
+        let wall_time = self.environment.get_wall_time();
+        let create_job =
+            |(task_index, task): (_, &FetchTask)| SegmentJob::new(task_index, &task.segment, wall_time);
+        let jobs = request.tasks.iter().enumerate().map(create_job).collect();
+        let serve = |context| async move {
+            let fetch = RowFetch { node: self, context, request, results: Mutex::default() };
+            self.run_jobs(&fetch, jobs, &mut slot).await?;
+            let mut results = fetch.results.into_inner();
+            results.sort_unstable_by_key(|(task_index, _)| *task_index);
+            Ok(FetchResponse(results.into_iter().map(|(_, rows)| rows).collect()))
+        };
+        self.run_with_context(&request.header, serve).await
     }
 
     /// Returns the rows of every hit of `result` by segment, ascending.
     pub(crate) async fn fetch_hit_rows(
         &self,
         slot: InlineSlot<'_>,
+        deadline: MonotonicTime,
         placement: &Placement<'_>,
         result: &SearchResult,
         content: HitContent,
@@ -181,23 +180,20 @@ impl SearcherNode {
         let placement = placement.place_fetches(|segment| rows_by_segment.contains_key(&segment));
         let (local_tasks, groups) = placement.group_tasks(0..placement.tasks.len(), None);
         let ticket = slot.ticket;
-        let mut create_request = |task_indexes: &[usize], homes: &[NodeId]| {
+        let header = self.create_header(ticket, deadline + FETCH_GRACE_PERIOD);
+        let mut create_request = |task_indexes: &[usize], candidates| {
+            let mut header = header.clone();
+            header.add_candidates(candidates);
             let create_task = |task_index: &usize| {
                 let segment = placement.tasks[*task_index].clone();
                 let rows = rows_by_segment.remove(&segment.entry.summary.id).unwrap_or_default();
                 FetchTask { segment, rows }
             };
-            FetchRequest {
-                tenant: ticket.get_tenant(),
-                content,
-                homes: homes.to_vec(),
-                delegation: Delegation::default(),
-                tasks: task_indexes.iter().map(create_task).collect(),
-            }
+            FetchRequest { header, content, tasks: task_indexes.iter().map(create_task).collect() }
         };
         let local_request = create_request(&local_tasks, &[]);
         let requests: Vec<_> =
-            groups.iter().map(|group| create_request(&group.task_indexes, &group.homes)).collect();
+            groups.iter().map(|group| create_request(&group.task_indexes, &group.candidates)).collect();
         if let Some(segment) = rows_by_segment.keys().next() {
             return Err(format_error!(Internal, "a hit names segment {segment}, which was not searched"));
         }

@@ -28,7 +28,7 @@ const MAX_ORDINARY_WEIGHT: usize = 256;
 const MAX_ORDINARY_RESULT_BYTES: usize = 4 << 20;
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum SearchClass {
     Ordinary,
     Heavy,
@@ -106,8 +106,15 @@ impl Isolation {
                 result => return result,
             }
         }
+        self.run_heavy_search(start_heavy()).await
+    }
+
+    pub(crate) async fn run_heavy_search<T: Send + 'static>(
+        &self,
+        search: BoxFuture<'static, Result<T>>,
+    ) -> Result<T> {
         self.heavy_search_count.inc();
-        poll_in_background(&self.environment, start_heavy()).await?
+        poll_in_background(&self.environment, search).await?
     }
 }
 

@@ -6,7 +6,6 @@
 //! Invariant: each task is merged into the result at most once, and a task that is neither merged nor
 //! ruled out by the plan is listed as a failure, unless the future is dropped.
 
-mod delegated;
 mod old_rounds;
 
 use std::hash::Hash;
@@ -15,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{
-    Error, ErrorKind, HashMap, Result, SegmentId, SequenceNumber, TimeRange, Timestamp, format_error,
+    Error, ErrorKind, HashMap, HashSet, Result, SegmentId, SequenceNumber, TimeRange, Timestamp, format_error,
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, SegmentLocation};
 use dunlin_query::{
@@ -27,15 +26,15 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::Xxh3;
 
-use self::old_rounds::RoundPlan;
 use crate::bounded_cache::{BoundedCache, MemorySize};
-use crate::delegation::{Delegation, create_uncached_error};
+use crate::delegation::DelegatedJobs;
 use crate::isolation::SearchClass;
-use crate::messages::{LeafRequest, LeafResponse, SegmentTask};
+use crate::messages::{LeafRequest, LeafResponse, RequestHeader, SegmentTask};
 use crate::node::SearcherNode;
+use crate::read_path::{RequestContext, RoundPlan, SegmentOperation, Splitting};
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
 use crate::routing::compute_routing_key;
-use crate::scheduler::{InlineSlot, Lane, Ticket};
+use crate::scheduler::{InlineSlot, Lane, Phase, Ticket};
 use crate::topology::mix_hashes;
 
 /// A segment that is expected to take longer runs on the CPU pool, where it cannot delay I/O.
@@ -112,7 +111,7 @@ pub(crate) struct Execution<'a> {
     pub indexes: &'a [Arc<IndexMetadata>],
     pub tasks: &'a [SegmentTask],
     pub allows_failures: bool,
-    delegation: Delegation,
+    context: RequestContext<'a>,
     /// One for each index.
     plans: Vec<Arc<SearchPlan>>,
     /// `None` if this search neither reads nor fills the result cache.
@@ -168,6 +167,7 @@ impl<'a> Execution<'a> {
     pub(crate) fn new(
         node: &'a SearcherNode,
         ticket: &'a Ticket,
+        context: RequestContext<'a>,
         request: &'a Arc<SearchRequest>,
         indexes: &'a [Arc<IndexMetadata>],
         tasks: &'a [SegmentTask],
@@ -213,7 +213,7 @@ impl<'a> Execution<'a> {
             indexes,
             tasks,
             allows_failures,
-            delegation: Delegation::default(),
+            context,
             plans,
             results,
             progress,
@@ -230,16 +230,12 @@ impl<'a> Execution<'a> {
 
     /// Returns a request for this search that has no task yet.
     pub(crate) fn create_empty_request(&self) -> LeafRequest {
-        let (indexes, tasks, homes, delegation) = Default::default();
-        let (tenant, request) = (self.ticket.get_tenant(), self.request.clone());
         LeafRequest {
-            tenant,
-            request,
-            indexes,
-            tasks,
-            homes,
+            header: self.node.create_header(self.ticket, self.context.deadline),
+            request: self.request.clone(),
+            indexes: Vec::new(),
+            tasks: Vec::new(),
             allows_failures: self.allows_failures,
-            delegation,
         }
     }
 
@@ -338,89 +334,7 @@ impl<'a> Execution<'a> {
             }
             jobs.push(job);
         }
-        for prefetch in jobs.iter().filter_map(|job| node.reads.create_prefetch(job)) {
-            node.environment.spawn_task(prefetch);
-        }
-        self.run_jobs(jobs, slot, true).await
-    }
-
-    /// Unless `may_split`, `jobs` are one batch of a [`RoundPlan`].
-    async fn run_jobs(
-        &self,
-        mut jobs: Vec<SegmentJob>,
-        slot: &mut InlineSlot<'_>,
-        may_split: bool,
-    ) -> Result<()> {
-        let node = self.node;
-        let may_end_early =
-            self.request.aggregations.is_empty() && self.request.track_total_hits != TrackTotalHits::Exact;
-        let mut round_bytes = if may_end_early { FIRST_ROUND_BYTES } else { MAX_ROUND_BYTES };
-        let mut permit = None;
-        loop {
-            let (mut blocked, mut expensive) = (Vec::new(), Vec::new());
-            for mut job in jobs {
-                slot.acquire().await;
-                let Some(work) = self.prepare_work(&job)? else { continue };
-                if job.is_blocked() {
-                    blocked.push(job);
-                } else if self.is_expensive(&work) {
-                    expensive.push(job);
-                } else {
-                    let start_time = node.environment.get_monotonic_time();
-                    let outcome = work.search_segment(&node.reads, &mut job);
-                    let duration = node.environment.get_monotonic_time() - start_time;
-                    let store_result = |result| {
-                        self.results.iter().for_each(|cache| cache.insert(work.key, Arc::clone(&result)))
-                    };
-                    blocked.extend(self.finish_job(job, &work, outcome, duration, store_result)?);
-                }
-            }
-            if expensive.is_empty() && blocked.is_empty() {
-                return Ok(());
-            }
-            slot.release();
-            let mut outcomes = stream::iter(expensive)
-                .map(|job| self.run_expensive_job(job))
-                .buffer_unordered(node.environment.get_core_count());
-            while let Some(outcome) = outcomes.next().await {
-                blocked.extend(outcome?);
-            }
-            drop(permit.take());
-            if blocked.is_empty() {
-                return Ok(());
-            }
-            if self.delegation.is_cached_only {
-                return blocked
-                    .iter()
-                    .try_for_each(|job| self.record_failure(job.task_index, create_uncached_error()));
-            }
-            blocked.sort_by_key(|job| job.task_index);
-            let delegated = node.take_delegated_jobs(self.ticket, &mut blocked, self.delegation, round_bytes);
-            if !delegated.is_empty() {
-                return self.run_with_delegations(delegated, blocked).await;
-            }
-            // Fresh segments come from memory, and may make every read of the store unnecessary.
-            let is_fresh = |job: &&SegmentJob| job.entry.location == SegmentLocation::Fresh;
-            let job_count = match blocked.iter().take_while(is_fresh).count() {
-                fresh_count @ 1.. if may_end_early => fresh_count,
-                _ => blocked.len(),
-            };
-            if may_split && blocked[..job_count].iter().any(|job| !job.is_recent()) {
-                match self.plan_old_round(&mut blocked, may_end_early) {
-                    RoundPlan::Together => {}
-                    RoundPlan::Restart => {
-                        jobs = blocked;
-                        continue;
-                    }
-                    RoundPlan::Batches(batches, concurrency) => {
-                        return self.run_batches(batches, concurrency).await;
-                    }
-                }
-            }
-            permit = node.reads.run_round(self.ticket, &mut blocked[..job_count], round_bytes).await;
-            round_bytes = (round_bytes * 2).min(MAX_ROUND_BYTES);
-            jobs = blocked;
-        }
+        node.run_jobs(self, jobs, slot).await
     }
 
     fn is_expensive(&self, work: &SegmentWork) -> bool {
@@ -506,6 +420,90 @@ impl<'a> Execution<'a> {
     }
 }
 
+impl SegmentOperation for Execution<'_> {
+    fn get_context(&self) -> RequestContext<'_> {
+        self.context
+    }
+
+    async fn run_cached_jobs(
+        &self,
+        jobs: Vec<SegmentJob>,
+        slot: &mut InlineSlot<'_>,
+    ) -> Result<Vec<SegmentJob>> {
+        let node = self.node;
+        let (mut blocked, mut expensive) = (Vec::new(), Vec::new());
+        for mut job in jobs {
+            slot.acquire().await;
+            let Some(work) = self.prepare_work(&job)? else { continue };
+            if job.is_blocked() {
+                blocked.push(job);
+            } else if self.is_expensive(&work) {
+                expensive.push(job);
+            } else {
+                let start_time = node.environment.get_monotonic_time();
+                let outcome = work.search_segment(&node.reads, &mut job);
+                let duration = node.environment.get_monotonic_time() - start_time;
+                let store_result = |result| {
+                    self.results.iter().for_each(|cache| cache.insert(work.key, Arc::clone(&result)))
+                };
+                blocked.extend(self.finish_job(job, &work, outcome, duration, store_result)?);
+            }
+        }
+        if !expensive.is_empty() {
+            slot.release();
+            let mut outcomes = stream::iter(expensive)
+                .map(|job| self.run_expensive_job(job))
+                .buffer_unordered(node.environment.get_core_count());
+            while let Some(outcome) = outcomes.next().await {
+                blocked.extend(outcome?);
+            }
+        }
+        Ok(blocked)
+    }
+
+    async fn delegate_jobs(&self, header: RequestHeader, group: DelegatedJobs) -> Result<Vec<SegmentJob>> {
+        let DelegatedJobs { parent, jobs } = group;
+        let (request, positions) =
+            self.create_leaf_request(jobs.iter().map(|job| (job.task_index, Some(job.time_range))));
+        if positions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let request = LeafRequest { header, allows_failures: true, ..request };
+        let call = self.node.peers.call_unless_unresponsive(&parent, &request);
+        let Some(response) = self.ticket.measure_phase(Phase::Leaves, call).await else { return Ok(jobs) };
+        let failed: Option<HashSet<_>> = response
+            .failures
+            .iter()
+            .map(|(position, _)| positions.get(*position as usize).copied())
+            .collect();
+        let Some(failed) = failed else { return Ok(jobs) };
+        self.merge_result(&response.result, response.cpu_time)?;
+        Ok((0..).zip(jobs).filter(|(position, _)| failed.contains(position)).map(|(_, job)| job).collect())
+    }
+
+    fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, splitting: Splitting) -> RoundPlan {
+        let may_end_early =
+            self.request.aggregations.is_empty() && self.request.track_total_hits != TrackTotalHits::Exact;
+        // Fresh segments come from memory, and may make every read of the store unnecessary.
+        let is_fresh = |job: &&SegmentJob| job.entry.location == SegmentLocation::Fresh;
+        let job_count = match blocked.iter().take_while(is_fresh).count() {
+            fresh_count @ 1.. if may_end_early => fresh_count,
+            _ => blocked.len(),
+        };
+        if splitting == Splitting::Allowed
+            && blocked[..job_count].iter().any(|job| !job.is_recent())
+            && let Some(plan) = self.plan_old_round(blocked, may_end_early)
+        {
+            return plan;
+        }
+        let max_bytes = match may_end_early {
+            true => FIRST_ROUND_BYTES.saturating_mul(2_u64.saturating_pow(round_count)).min(MAX_ROUND_BYTES),
+            false => MAX_ROUND_BYTES,
+        };
+        RoundPlan::Load { job_count, max_bytes }
+    }
+}
+
 /// Whether `error` says that a segment cannot be read, not that the request is at fault or refused.
 pub(crate) fn is_segment_failure(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Internal)
@@ -518,8 +516,11 @@ impl SearcherNode {
             let (node, leaf) = (self.clone(), leaf.clone());
             async move { node.run_leaf_request(&leaf, SearchClass::Heavy).await }.boxed()
         };
+        if leaf.header.class == SearchClass::Heavy {
+            return self.isolation.run_heavy_search(start_heavy()).await;
+        }
         let start_ordinary = || self.run_leaf_request(leaf, SearchClass::Ordinary);
-        self.isolation.run_search(leaf.tenant, &leaf.request, start_ordinary, start_heavy).await
+        self.isolation.run_search(leaf.header.tenant, &leaf.request, start_ordinary, start_heavy).await
     }
 
     pub(crate) async fn run_leaf_request(
@@ -527,16 +528,16 @@ impl SearcherNode {
         request: &LeafRequest,
         class: SearchClass,
     ) -> Result<LeafResponse> {
-        let LeafRequest { tenant, request, indexes, tasks, homes, allows_failures, delegation } = request;
-        self.admit_delegation(*delegation)?;
-        self.peers.record_homes(homes);
-        let ticket = self.scheduler.admit_leaf_request(*tenant)?.with_class(class);
-        let mut slot = InlineSlot::new(&ticket);
-        slot.acquire().await;
-        let execution = Execution::new(self, &ticket, request, indexes, tasks, *allows_failures)?;
-        let execution = Execution { delegation: *delegation, ..execution };
-        execution.run_tasks(&(0..tasks.len()).collect::<Vec<_>>(), &mut slot).await?;
-        slot.release();
-        Ok(LeafResponse { cpu_time: ticket.get_used_time(), ..execution.into_response() })
+        let LeafRequest { header, request, indexes, tasks, allows_failures } = request;
+        let ticket = &self.scheduler.admit_leaf_request(header.tenant)?.with_class(class);
+        let serve = |context| async move {
+            let mut slot = InlineSlot::new(ticket);
+            slot.acquire().await;
+            let execution = Execution::new(self, ticket, context, request, indexes, tasks, *allows_failures)?;
+            execution.run_tasks(&(0..tasks.len()).collect::<Vec<_>>(), &mut slot).await?;
+            slot.release();
+            Ok(LeafResponse { cpu_time: ticket.get_used_time(), ..execution.into_response() })
+        };
+        self.run_with_context(header, serve).await
     }
 }

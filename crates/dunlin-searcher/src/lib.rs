@@ -2,8 +2,8 @@
 //!
 //! A [`SearchClient`] picks a root (`routing`). The root gets a view of each shard from its owner (`views`,
 //! `checks`), places the segments (`placement`), runs them (`leaf`) and fetches the winning rows (`fetch`).
-//! Missing bytes come through the fill tree (`reading`, `fill`), or the work goes to them (`delegation`). A searcher
-//! owns nothing: every cache and every routing decision affects speed only.
+//! Both use `read_path`: missing bytes come through the fill tree (`reading`, `fill`), or the work goes to them
+//! (`delegation`). A searcher owns nothing: every cache and every routing decision affects speed only.
 
 mod api;
 mod bounded_cache;
@@ -26,6 +26,7 @@ mod peers;
 mod placement;
 mod point_in_time;
 mod prefetch;
+mod read_path;
 mod reading;
 mod root;
 mod routing;
@@ -35,6 +36,6 @@ mod views;
 
 pub use api::*;
 pub use client::SearchClient;
-pub use config::{FillPolicy, SearcherConfig};
+pub use config::SearcherConfig;
 pub use node::Searcher;
 pub use point_in_time::MAX_KEEP_ALIVE;

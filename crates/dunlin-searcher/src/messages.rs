@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dunlin_cluster::Member;
 use dunlin_core::{Error, NodeId, Result, SessionToken, TimeRange};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, ShardView, ShardViewRequest, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use serde::{Deserialize, Serialize};
 
 use crate::checks::CheckClass;
-use crate::delegation::Delegation;
 use crate::fill::ChunkRead;
+use crate::isolation::SearchClass;
 use crate::point_in_time::{PinnedSnapshot, PointInTimeId};
 use crate::routing::Spread;
 use crate::{HitContent, HitRow, SearchOptions, SearchResponse};
@@ -91,18 +92,41 @@ pub(crate) struct SegmentTask {
     pub time_range: Option<TimeRange>,
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum RequestOrigin {
+    Root,
+    /// A child in the fill tree that lacks the bytes. The receiver does not delegate further.
+    Delegation,
+}
+
+/// Common to leaf and fetch requests.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RequestHeader {
+    pub tenant: u64,
+    pub class: SearchClass,
+    /// Until the search's deadline, when the request was created.
+    pub remaining_time: Duration,
+    pub origin: RequestOrigin,
+    /// The sender's suspects, and then the request's candidates in order. Those before the receiver have not
+    /// answered, so its fills avoid them.
+    pub attempt_order: Vec<NodeId>,
+}
+
+impl RequestHeader {
+    pub(crate) fn add_candidates(&mut self, candidates: &[Arc<Member>]) {
+        self.attempt_order.extend(candidates.iter().map(|member| member.id));
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LeafRequest {
-    pub tenant: u64,
+    pub header: RequestHeader,
     pub request: Arc<SearchRequest>,
     /// Only those that `tasks` refer to.
     pub indexes: Vec<Arc<IndexMetadata>>,
     pub tasks: Vec<SegmentTask>,
-    /// The nodes that the root would have chosen if none lagged.
-    pub homes: Vec<NodeId>,
     /// If false, the first failed segment ends the request.
     pub allows_failures: bool,
-    pub delegation: Delegation,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -124,12 +148,9 @@ pub(crate) struct FetchTask {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchRequest {
-    pub tenant: u64,
+    pub header: RequestHeader,
     pub content: HitContent,
     pub tasks: Vec<FetchTask>,
-    /// As in [`LeafRequest`].
-    pub homes: Vec<NodeId>,
-    pub delegation: Delegation,
 }
 
 /// One result for each task.

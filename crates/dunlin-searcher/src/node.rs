@@ -101,7 +101,7 @@ impl SearcherNode {
             node.serve_leaf_request(&request).await
         });
         self.register_handler(server, |node, request: FetchRequest| async move {
-            node.serve_fetch_request(&request).await
+            node.serve_fetch_request(request).await
         });
         self.register_handler(server, |node, request: FillRequest| async move {
             Ok(node.reads.loader.load_chunks(&request.reads).await)
@@ -200,7 +200,7 @@ impl Searcher {
         let local_member =
             Arc::new(Member::new(membership.get_node_id(), Role::Searcher, server.get_address().clone()));
         let peers = Peers::new(environment, membership, &config);
-        let loader = ChunkLoader::new(peers.clone(), store, cache, config.fill_policy);
+        let loader = ChunkLoader::new(peers.clone(), store, cache);
         let node = Arc::new(SearcherNode {
             environment: environment.clone(),
             local_member,

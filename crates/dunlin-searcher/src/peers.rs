@@ -74,8 +74,6 @@ struct Peer {
     /// That wait of the latest request alone.
     last_delay: Duration,
     is_suspect: bool,
-    /// Until then, a root's word that the peer lags spares fills the wait for it.
-    bypass_end_time: MonotonicTime,
     /// Set while a task probes the peer. Yields whether the first probe was answered.
     probe: Option<Shared<oneshot::Receiver<bool>>>,
 }
@@ -177,18 +175,22 @@ impl Peers {
         self.state.lock().peers.get(&node).map_or(Duration::ZERO, |peer| peer.get_delay(now))
     }
 
-    /// Records that a root has sent this node work that belongs to `homes`, which it does only if they lag.
-    /// It never affects where this node sends work, or two nodes could keep such a report alive.
-    pub(crate) fn record_homes(&self, homes: &[NodeId]) {
-        for home in homes.iter().filter(|home| **home != self.membership.get_node_id()) {
-            let end_time = self.environment.get_monotonic_time() + DELAY_HALF_LIFE;
-            self.update_peer(*home, |peer| peer.bypass_end_time = end_time);
-        }
+    /// Up to `MAX_ATTEMPT_COUNT` of the peers that do not answer this node.
+    pub(crate) fn list_suspects(&self) -> Vec<NodeId> {
+        let state = self.state.lock();
+        let suspects = state.peers.iter().filter(|(_, peer)| peer.is_suspect && peer.probe.is_some());
+        suspects.map(|(node, _)| *node).take(MAX_ATTEMPT_COUNT).collect()
     }
 
-    pub(crate) fn is_bypassed(&self, node: NodeId) -> bool {
-        let now = self.environment.get_monotonic_time();
-        self.state.lock().peers.get(&node).is_some_and(|peer| peer.bypass_end_time > now)
+    /// Avoids the nodes before this one in `attempt_order` until each answers a probe, so that a search waits only
+    /// once for a failure to be detected.
+    pub(crate) fn adopt_suspects(self: &Arc<Self>, attempt_order: &[NodeId]) {
+        for node in attempt_order.iter().take_while(|node| **node != self.membership.get_node_id()) {
+            if let Some(member) = self.membership.get_state().get_member(*node) {
+                self.update_peer(*node, |peer| peer.is_suspect = true);
+                drop(self.start_probe(member));
+            }
+        }
     }
 
     /// Takes the nodes to offer a request to from `ranked`: suspects last, and the second choice first if

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dunlin_cluster::Member;
-use dunlin_core::{NodeId, SegmentId, TimeRange, Timestamp};
+use dunlin_core::{SegmentId, TimeRange, Timestamp};
 use dunlin_protocol::{IndexMetadata, SegmentEntry};
 use dunlin_query::SearchRequest;
 
@@ -92,8 +92,6 @@ pub(crate) struct TaskGroup {
     /// The node to ask first, then the ones to fall back on. This node is among them.
     pub candidates: Vec<Arc<Member>>,
     pub hedging: Hedging,
-    /// The first choice of each partition that has one replica.
-    pub homes: Vec<NodeId>,
     /// Ascending.
     pub task_indexes: Vec<usize>,
 }
@@ -280,7 +278,6 @@ impl<'a> Placement<'a> {
             let replica_count = search_hash.map_or(1, |_| self.count_replicas(&task_indexes));
             let replica_count = replica_count.min(cell.map_or(1, Cell::get_size));
             let ranked = cell.map(|cell| preference.rank_replicas(cell, home_key, replica_count));
-            let home = ranked.iter().flatten().next().map(|member| member.id);
             let mut candidates =
                 peers.order_candidates(ranked.unwrap_or_default(), replica_count, local_queue_delay);
             if !candidates.iter().any(|member| peers.is_local(member)) {
@@ -290,18 +287,12 @@ impl<'a> Placement<'a> {
                 .enable_if(self.is_recent);
             if replica_count > 1 {
                 // Two partitions on one node would have different second choices.
-                groups.push(TaskGroup { candidates, hedging, homes: Vec::new(), task_indexes });
+                groups.push(TaskGroup { candidates, hedging, task_indexes });
             } else if peers.is_local(&candidates[0]) {
                 local_tasks.extend(task_indexes);
             } else {
                 let group = groups_by_node.entry(candidates[0].id);
-                let group = group.or_insert(TaskGroup {
-                    candidates,
-                    hedging,
-                    homes: Vec::new(),
-                    task_indexes: Vec::new(),
-                });
-                group.homes.extend(home.filter(|home| !group.homes.contains(home)));
+                let group = group.or_insert(TaskGroup { candidates, hedging, task_indexes: Vec::new() });
                 group.task_indexes.extend(task_indexes);
             }
         }

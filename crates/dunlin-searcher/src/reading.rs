@@ -64,7 +64,6 @@ impl SegmentJob {
             location: *location,
             cell_key: task.cell_key,
             home_key: task.home_key,
-            end_time: summary.time_range.end,
             is_recent,
         };
         let (pinned, missing) = Default::default();
@@ -133,7 +132,6 @@ pub(crate) struct SegmentReads {
     pinned_kib: [Semaphore; 3],
     /// The segments whose prefetch has started.
     prefetched: BoundedCache<SegmentId, ()>,
-    prefetches_committed_segments: bool,
     /// The capacity of each of them.
     max_pinned_kib: usize,
 }
@@ -145,7 +143,6 @@ impl SegmentReads {
             readers: create_cache(config.reader_cache_bytes),
             pinned_kib: [(); 3].map(|()| Semaphore::new(PINNED_KIB_PER_CORE * core_count)),
             prefetched: create_cache(8 << 20),
-            prefetches_committed_segments: config.prefetch_committed_segments,
             max_pinned_kib: PINNED_KIB_PER_CORE * core_count,
         })
     }
@@ -266,19 +263,6 @@ impl SegmentReads {
             }
         }
         permit
-    }
-
-    /// Returns the task that loads all of a recent committed segment, if `prefetch_committed_segments` is set.
-    pub(crate) fn create_prefetch(
-        self: &Arc<Self>,
-        job: &SegmentJob,
-    ) -> Option<impl Future<Output = ()> + use<>> {
-        let SegmentSource { segment, location, is_recent, .. } = job.source;
-        let is_due = self.prefetches_committed_segments && location != SegmentLocation::Fresh && is_recent;
-        (is_due && !self.prefetched.contains_key(&segment)).then(|| {
-            let (reads, job) = (self.clone(), job.clone());
-            async move { reads.prefetch_segment(&job).await }
-        })
     }
 
     /// Loads all of the segment of `job`, once. It asks for one batch at a time, so searches go in between.

@@ -21,13 +21,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::isolation::SearchClass;
 use crate::leaf::{Execution, is_segment_failure};
-use crate::messages::{
-    LeafRequest, MAX_SEARCH_DURATION, Resolved, RootRequest, RootResponse, RootTarget, SegmentTask,
-};
+use crate::messages::{MAX_SEARCH_DURATION, Resolved, RootRequest, RootResponse, RootTarget, SegmentTask};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::{Placement, TaskGroup, compute_time_range};
 use crate::prefetch::prefetch_announced_segments;
+use crate::read_path::RequestContext;
 use crate::routing::{SearchCost, Spread, compute_routing_key};
 use crate::scheduler::{InlineSlot, Phase, Ticket};
 use crate::views::{Snapshot, SnapshotRequest};
@@ -327,7 +326,8 @@ impl RootSearch<'_> {
                     .await?;
             }
             let (mut rows, excluded_count) = (Vec::new(), excluded.len());
-            let fetch = self.node.fetch_hit_rows(slot, &placement, &result, self.options.hit_content);
+            let fetch =
+                self.node.fetch_hit_rows(slot, self.deadline, &placement, &result, self.options.hit_content);
             for (segment, fetched) in self.ticket.measure_phase(Phase::Fetch, fetch).await? {
                 let error = match fetched {
                     Ok(fetched) => {
@@ -386,8 +386,16 @@ impl RootSearch<'_> {
         needs_restart: &impl Fn(u32, ShardId, &Error) -> bool,
     ) -> Result<SearchResult> {
         let (node, allows_failures) = (self.node, self.options.allow_partial_results);
-        let execution =
-            Execution::new(node, self.ticket, request, self.indexes, &placement.tasks, allows_failures)?;
+        let context = RequestContext::create_for_root(self.deadline);
+        let execution = Execution::new(
+            node,
+            self.ticket,
+            context,
+            request,
+            self.indexes,
+            &placement.tasks,
+            allows_failures,
+        )?;
         if let Some(announced) = announced {
             prefetch_announced_segments(&execution, &announced, self.spread);
         }
@@ -445,11 +453,11 @@ async fn run_distributed(
 
 /// Runs the tasks of `group` on one of its candidates, and merges their result.
 async fn run_leaf(execution: &Execution<'_>, group: &TaskGroup) -> Result<()> {
-    let TaskGroup { candidates, hedging, homes, task_indexes } = group;
+    let TaskGroup { candidates, hedging, task_indexes } = group;
     let node = execution.node;
-    let (request, positions) =
+    let (mut request, positions) =
         execution.create_leaf_request(task_indexes.iter().map(|task_index| (*task_index, None)));
-    let request = LeafRequest { homes: homes.clone(), ..request };
+    request.header.add_candidates(candidates);
     let sent_indexes: Vec<_> = positions.into_iter().map(|position| task_indexes[position]).collect();
     let Some(&first_index) = sent_indexes.first() else { return Ok(()) };
     let cache_entry = execution.locate_leaf_result(&request);

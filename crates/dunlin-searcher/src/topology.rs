@@ -17,8 +17,6 @@ use crate::SearcherConfig;
 
 /// While searchers warm up or cool down, their shares are recomputed this often.
 const WARM_UP_STEP: Duration = Duration::from_millis(250);
-/// For this long after it joined, a searcher asks a key's previous home before the owner and the store.
-const PREVIOUS_HOME_PERIOD: Duration = Duration::from_secs(600);
 /// Searchers that joined within this time of one another are equally cold.
 pub(crate) const GENERATION_GAP: Duration = Duration::from_secs(20);
 const FULL_SHARE: u64 = 1 << 16;
@@ -157,12 +155,6 @@ impl Layout {
 pub(crate) struct Topology {
     /// The searchers that take new work.
     pub current: Layout,
-    /// The searchers that were warm when this node joined. It is empty once that is long ago.
-    pub previous: Layout,
-    /// When this node had taken its keys from `previous`, which therefore lacks any later segment.
-    pub warm_time: Timestamp,
-    /// `current` as it was before its draining searchers began to give up keys. It is empty if none drains.
-    pub before_drains: Layout,
     pub searcher_count: usize,
     local_cell_index: Option<usize>,
     version: u64,
@@ -197,34 +189,17 @@ impl Topology {
         let mut current = Layout::build(state, config, |member| {
             member.is_ready().then(|| get_share(member)).or_else(|| get_remaining_share(member))
         });
-        let before_drains = match drain_times.is_empty() {
-            true => Layout::default(),
-            false => Layout::build(state, config, |member| {
-                (member.is_ready() || drain_times.contains_key(&member.id)).then(|| get_share(member))
-            }),
-        };
         if current.cells.is_empty() {
             // Draining searchers still answer.
             let is_draining = |member: &Member| member.status == MemberStatus::Draining;
             current = Layout::build(state, config, |member| is_draining(member).then_some(FULL_SHARE));
         }
-        let local_age = state.get_member(local_node).map(|member| get_age(member));
-        let join_time = state.get_member(local_node).map_or(0, |member| member.join_time);
-        let previous = match local_age.filter(|age| *age < PREVIOUS_HOME_PERIOD) {
-            Some(local_age) => Layout::build(state, config, |member| {
-                (get_age(member) > local_age + GENERATION_GAP).then_some(FULL_SHARE)
-            }),
-            None => Layout::default(),
-        };
         let is_changing = !drain_times.is_empty()
             || current.list_members().any(|member| get_age(member) < config.warm_up_duration);
         Self {
             searcher_count: current.list_members().count(),
             local_cell_index: current.cells.iter().position(|cell| cell.contains_node(local_node)),
             current,
-            previous,
-            warm_time: join_time.saturating_add(config.warm_up_duration.as_nanos() as Timestamp),
-            before_drains,
             version: state.topology_version,
             expiry_time: now + if is_changing { WARM_UP_STEP } else { GENERATION_GAP },
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use dunlin_cache::CacheConfig;
 use dunlin_cluster::CoordinatorConfig;
 use dunlin_indexer::IndexerConfig;
-use dunlin_searcher::{FillPolicy, SearcherConfig};
+use dunlin_searcher::SearcherConfig;
 use dunlin_store::LatencyProfile;
 
 use crate::capacity::Capacity;
@@ -113,13 +113,6 @@ impl Settings {
             min_leased_check_rate: random.choose_value([0.0, 0.0, standard.searcher.min_leased_check_rate]),
             max_local_write_rate: random.choose_value([0, standard.searcher.max_local_write_rate]),
             delegation_cost_bytes: random.choose_value([1, 2 << 10, standard.searcher.delegation_cost_bytes]),
-            fill_policy: random.choose_value([
-                FillPolicy::Tree,
-                FillPolicy::Tree,
-                FillPolicy::TreeWithoutOwnerCache,
-                FillPolicy::DirectStore,
-            ]),
-            prefetch_committed_segments: random.draw_bool(0.1),
             ..standard.searcher
         };
         Self {

@@ -13,7 +13,7 @@ use dunlin_cluster::{Address, CoordinatorConfig, Role, RpcConfig, TcpTransport, 
 use dunlin_core::Environment;
 use dunlin_indexer::IndexerConfig;
 use dunlin_node::{Node, NodeConfig, NodeResources};
-use dunlin_searcher::{FillPolicy, SearcherConfig};
+use dunlin_searcher::SearcherConfig;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -85,21 +85,9 @@ pub struct NodeArguments {
     /// The cluster grows to this many shards for each indexer, and never shrinks. Coordinators use it.
     #[arg(long, env = "DUNLIN_SHARDS_PER_INDEXER", default_value_t = CoordinatorConfig::default().shards_per_indexer as u16, value_parser = clap::value_parser!(u16).range(1..))]
     shards_per_indexer: u16,
-    /// Where a searcher reads what its cache lacks.
-    #[arg(
-        long,
-        env = "DUNLIN_FILL_POLICY",
-        value_enum,
-        default_value = "tree",
-        help_heading = "Experiments"
-    )]
-    fill_policy: FillPolicyArgument,
     /// Treat all searchers as one cell.
     #[arg(long, env = "DUNLIN_SINGLE_RING", help_heading = "Experiments")]
     single_ring: bool,
-    /// Copy recent segments to searchers when they are committed.
-    #[arg(long, env = "DUNLIN_PREFETCH_COMMITTED", help_heading = "Experiments")]
-    prefetch_committed: bool,
 }
 
 #[derive(Args, Debug)]
@@ -117,13 +105,6 @@ enum RoleArgument {
     Coordinator,
     Indexer,
     Searcher,
-}
-
-#[derive(Clone, Copy, Debug, ValueEnum)]
-enum FillPolicyArgument {
-    Tree,
-    TreeWithoutOwnerCache,
-    DirectStore,
 }
 
 pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
@@ -273,13 +254,7 @@ fn create_node_config(
         },
         searcher: SearcherConfig {
             result_cache_bytes: convert_to_bytes(arguments.result_cache_mb),
-            fill_policy: match arguments.fill_policy {
-                FillPolicyArgument::Tree => FillPolicy::Tree,
-                FillPolicyArgument::TreeWithoutOwnerCache => FillPolicy::TreeWithoutOwnerCache,
-                FillPolicyArgument::DirectStore => FillPolicy::DirectStore,
-            },
             use_single_ring: arguments.single_ring,
-            prefetch_committed_segments: arguments.prefetch_committed,
             ..SearcherConfig::default()
         },
     })

@@ -1,20 +1,19 @@
-//! Loads chunks into the cache: from disk, from a parent in the fill tree, and at its top from the origin.
+//! Loads chunks into the cache: from disk, and otherwise from their `sources`.
 //!
 //! Invariants: every chunk is verified before it is cached or returned. A load has a level, the position
 //! of this node in the chunk's tree, and waits only for loads of a lower level on other nodes, so nodes
 //! that disagree about the tree cannot deadlock. A load outlives the search that started it.
 
 mod background;
-mod origin;
+mod sources;
+mod store;
 mod tree;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_cache::ByteCache;
-use dunlin_cluster::Member;
-use dunlin_core::{ChunkRange, Error, ErrorKind, HashMap, NodeId, Result, SegmentId, Timestamp};
+use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId};
 use dunlin_protocol::SegmentLocation;
 use dunlin_segment::verify_chunk;
 use dunlin_store::Store;
@@ -25,17 +24,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use self::background::BackgroundQueue;
-use self::origin::Allowance;
-pub(crate) use self::tree::Holder;
-use self::tree::{FillTree, TreePosition};
-use crate::FillPolicy;
-use crate::messages::FillRequest;
+use self::sources::list_sources;
+use self::tree::FillTree;
 use crate::node::receive_result;
-use crate::peers::{MAX_ATTEMPT_COUNT, Peers};
+use crate::peers::Peers;
 
-/// Bounds the time for which one response occupies the I/O thread of either side.
-const MAX_BATCH_BYTES: u64 = 2 << 20;
-/// The level of the top of a tree. A request with this level is answered from the cache alone.
+/// The level of a load that has no parent.
 const TOP_LEVEL: u32 = 0;
 
 /// Where a segment's bytes come from, and which searchers cache them.
@@ -46,11 +40,30 @@ pub(crate) struct SegmentSource {
     /// As in [`SegmentTask`](crate::messages::SegmentTask).
     pub cell_key: u64,
     pub home_key: u64,
-    /// The timestamp of its newest row.
-    pub end_time: Timestamp,
-    /// Whether it has rows of about the last hour. Such reads are never batched with ones that are likely
-    /// to wait for the store.
+    /// Whether it has rows of about the last hour.
     pub is_recent: bool,
+}
+
+/// In descending order of priority. Loads of different classes are never batched together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum FillClass {
+    Fresh,
+    Recent,
+    Old,
+}
+
+impl FillClass {
+    const ALL: [Self; 3] = [Self::Fresh, Self::Recent, Self::Old];
+}
+
+impl SegmentSource {
+    fn get_class(&self) -> FillClass {
+        match self.location {
+            SegmentLocation::Fresh => FillClass::Fresh,
+            _ if self.is_recent => FillClass::Recent,
+            _ => FillClass::Old,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -73,8 +86,6 @@ impl ChunkRead {
 }
 
 type LoadKey = (SegmentId, ChunkRange, u32);
-/// The reads to send to each node.
-type ReadsByNode = BTreeMap<NodeId, (Arc<Member>, Vec<ChunkRead>)>;
 
 pub(crate) struct FillMetrics {
     pub peer_bytes: Counter,
@@ -88,17 +99,12 @@ pub(crate) struct ChunkLoader {
     peers: Arc<Peers>,
     store: Store,
     pub cache: ByteCache,
-    policy: FillPolicy,
     /// One sender for each waiting search, which admission bounds.
     loads: Mutex<HashMap<LoadKey, Vec<oneshot::Sender<Result<Bytes>>>>>,
     background: Mutex<BackgroundQueue>,
-    duplicated_reads: Allowance,
-    bypassed_bytes: Allowance,
+    /// The time at which the hedge budget is full again.
+    hedge_refill_time: Mutex<MonotonicTime>,
     pub metrics: FillMetrics,
-}
-
-fn add_read(reads_by_node: &mut ReadsByNode, member: &Arc<Member>, read: ChunkRead) {
-    reads_by_node.entry(member.id).or_insert_with(|| (member.clone(), Vec::new())).1.push(read);
 }
 
 /// Splits `reads` into batches of about `batch_bytes`.
@@ -110,14 +116,8 @@ pub(crate) fn split_reads(reads: &[ChunkRead], batch_bytes: u64) -> impl Iterato
     })
 }
 
-fn list_batches(reads_by_node: &ReadsByNode) -> impl Iterator<Item = (&Arc<Member>, &[ChunkRead])> {
-    reads_by_node
-        .values()
-        .flat_map(|(member, reads)| split_reads(reads, MAX_BATCH_BYTES).map(move |batch| (member, batch)))
-}
-
 impl ChunkLoader {
-    pub(crate) fn new(peers: Arc<Peers>, store: Store, cache: ByteCache, policy: FillPolicy) -> Arc<Self> {
+    pub(crate) fn new(peers: Arc<Peers>, store: Store, cache: ByteCache) -> Arc<Self> {
         let register = |name, help| peers.environment.register_metric(name, help, Counter::default());
         let metrics = FillMetrics {
             peer_bytes: register("fill_peer_bytes", "Segment bytes loaded from other searchers"),
@@ -133,11 +133,9 @@ impl ChunkLoader {
             peers,
             store,
             cache,
-            policy,
             loads: Mutex::default(),
             background: Mutex::default(),
-            duplicated_reads: Allowance::default(),
-            bypassed_bytes: Allowance::default(),
+            hedge_refill_time: Mutex::default(),
             metrics,
         })
     }
@@ -149,7 +147,7 @@ impl ChunkLoader {
     /// Returns one result for each of `reads`. A segment that no longer exists is `SegmentUnavailable`.
     pub(crate) async fn load_chunks(self: &Arc<Self>, reads: &[ChunkRead]) -> Vec<Result<Bytes>> {
         let mut tree = self.create_tree();
-        let (mut recent_loads, mut old_loads) = (Vec::new(), Vec::new());
+        let mut new_loads = FillClass::ALL.map(|class| (class, Vec::new()));
         let mut waits = Vec::with_capacity(reads.len());
         for read in reads {
             if let Some(bytes) = self.cache.get_from_memory(read.source.segment, read.chunk) {
@@ -158,25 +156,19 @@ impl ChunkLoader {
             }
             let (sender, receiver) = oneshot::channel();
             waits.push(Either::Right(receiver));
-            if read.level == TOP_LEVEL {
-                let (loader, read) = (self.clone(), *read);
-                self.peers.environment.spawn_task(async move {
-                    let bytes = loader.read_from_disk(&read).await;
-                    let _ = sender.send(bytes.ok_or_else(|| Error::new(ErrorKind::NotFound, "")));
-                });
-                continue;
-            }
-            let level = self.find_position(&mut tree, read).map_or(TOP_LEVEL, |position| position.level);
+            // A node that is not below the level of `read` skips its parent.
+            let level = tree.find_position(&read.source).map(|position| position.level);
+            let level = level.filter(|level| *level < read.level).unwrap_or(TOP_LEVEL);
             let load = ChunkRead { level, ..*read };
             let mut loads = self.loads.lock();
             let senders = loads.entry(load.get_load_key()).or_default();
             if senders.is_empty() {
-                if load.source.is_recent { &mut recent_loads } else { &mut old_loads }.push(load);
+                new_loads[load.source.get_class() as usize].1.push(load);
             }
             senders.push(sender);
         }
-        for loads in [recent_loads, old_loads].into_iter().filter(|loads| !loads.is_empty()) {
-            self.peers.environment.spawn_task(self.clone().run_loads(loads));
+        for (class, loads) in new_loads.into_iter().filter(|(_, loads)| !loads.is_empty()) {
+            self.peers.environment.spawn_task(self.clone().run_loads(class, loads));
         }
         let mut results = Vec::with_capacity(waits.len());
         for wait in waits {
@@ -186,15 +178,6 @@ impl ChunkLoader {
             });
         }
         results
-    }
-
-    /// Returns `None` if this node reads the origin itself: it is the top of the tree, or it is not below
-    /// the level of `read`.
-    fn find_position(&self, tree: &mut FillTree<'_>, read: &ChunkRead) -> Option<TreePosition> {
-        if self.policy == FillPolicy::DirectStore && read.source.location != SegmentLocation::Fresh {
-            return None;
-        }
-        tree.find_position(&read.source).filter(|position| position.level < read.level)
     }
 
     async fn read_from_disk(&self, read: &ChunkRead) -> Option<Bytes> {
@@ -226,58 +209,16 @@ impl ChunkLoader {
     }
 
     /// Completes every one of `loads`.
-    async fn run_loads(self: Arc<Self>, loads: Vec<ChunkRead>) {
+    async fn run_loads(self: Arc<Self>, class: FillClass, loads: Vec<ChunkRead>) {
         let load_from_disk = async |load: ChunkRead| {
             let Some(bytes) = self.read_from_disk(&load).await else { return Some(load) };
             let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
             self.complete_load(&load, Ok(bytes));
             None
         };
-        let loads = join_all(loads.into_iter().map(load_from_disk)).await;
-        self.load_from_tree(loads.into_iter().flatten().collect(), MAX_ATTEMPT_COUNT).await;
-    }
-
-    async fn load_from_tree(&self, loads: Vec<ChunkRead>, attempt_count: usize) {
-        let mut tree = self.create_tree();
-        let (mut by_parent, mut origin_loads) = (ReadsByNode::new(), Vec::new());
-        for load in loads {
-            match self.find_position(&mut tree, &ChunkRead { level: load.level.saturating_add(1), ..load }) {
-                Some(position) if attempt_count > 0 => add_read(&mut by_parent, &position.parent, load),
-                _ => origin_loads.push(load),
-            }
+        let loads = join_all(loads.into_iter().map(load_from_disk)).await.into_iter().flatten().collect();
+        for (load, error) in self.load_from_sources(list_sources(class), loads).await {
+            self.complete_load(&load, Err(error));
         }
-        let load_batch = async |parent: &Arc<Member>, batch: &[ChunkRead]| {
-            let results = tokio::select! {
-                biased;
-                results = self.request_chunks(parent, batch.to_vec()) => results,
-                true = self.bypass_slow_parent(parent, batch) => return,
-            };
-            let Some(results) = results else {
-                // The parent is now a suspect, which the tree leaves out.
-                return Box::pin(self.load_from_tree(batch.to_vec(), attempt_count - 1)).await;
-            };
-            let mut remaining = Vec::new();
-            for (load, result) in batch.iter().zip(results) {
-                match result {
-                    Ok(bytes) => remaining.extend(
-                        self.accept_bytes(load, bytes, &self.metrics.peer_bytes).err().map(|_| *load),
-                    ),
-                    // Only the parent may be cut off from the owner or the store.
-                    Err(error) if error.kind == ErrorKind::Unavailable => remaining.push(*load),
-                    Err(error) => self.complete_load(load, Err(error)),
-                }
-            }
-            self.load_from_origin(remaining).await;
-        };
-        let batches: Vec<_> =
-            list_batches(&by_parent).map(|(parent, batch)| load_batch(parent, batch)).collect();
-        futures::join!(join_all(batches), self.load_from_origin(origin_loads));
-    }
-
-    /// Returns one result for each of `reads`, or `None` if `peer` does not answer.
-    async fn request_chunks(&self, peer: &Arc<Member>, reads: Vec<ChunkRead>) -> Option<Vec<Result<Bytes>>> {
-        let request = FillRequest { reads };
-        let results = self.peers.call_unless_unresponsive(peer, &request).await;
-        results.filter(|results| results.len() == request.reads.len())
     }
 }

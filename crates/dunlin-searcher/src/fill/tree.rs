@@ -15,17 +15,10 @@ use crate::topology::{Cell, Topology};
 const FAN_IN: usize = 3;
 
 #[derive(Clone)]
-pub(super) struct TreePosition {
+pub(crate) struct TreePosition {
     /// Above that of `parent`, and never 0.
     pub level: u32,
     pub parent: Arc<Member>,
-}
-
-/// The searcher that is most likely to have a segment's bytes, if this node lacks them.
-pub(crate) struct Holder {
-    pub member: Arc<Member>,
-    /// Whether it is the previous home, and not the parent.
-    pub is_previous: bool,
 }
 
 /// The keys that rank the cells and the nodes within a cell.
@@ -48,19 +41,12 @@ impl<'a> FillTree<'a> {
     }
 
     /// Returns `None` at the top of the tree.
-    pub(super) fn find_position(&mut self, source: &SegmentSource) -> Option<TreePosition> {
+    pub(crate) fn find_position(&mut self, source: &SegmentSource) -> Option<TreePosition> {
         let keys = get_keys(source);
         if self.last_position.as_ref().is_none_or(|(last_keys, _)| *last_keys != keys) {
             self.last_position = Some((keys, self.compute_position(keys)));
         }
         self.last_position.as_ref()?.1.clone()
-    }
-
-    pub(crate) fn find_holder(&mut self, source: &SegmentSource) -> Option<Holder> {
-        Some(match self.find_position(source) {
-            Some(position) => Holder { member: position.parent, is_previous: false },
-            None => Holder { member: self.find_previous_home(source)?.clone(), is_previous: true },
-        })
     }
 
     fn rank_responsive_members<'b>(&self, cell: &'b Cell, node_key: u64) -> Vec<&'b Arc<Member>> {
@@ -89,15 +75,5 @@ impl<'a> FillTree<'a> {
             }
         };
         Some(TreePosition { level: (cell_rank << 16 | node_rank) as u32, parent: parent.clone() })
-    }
-
-    /// The node that was the top of the tree before it began to drain, or else before this node joined.
-    pub(super) fn find_previous_home(&self, source: &SegmentSource) -> Option<&Arc<Member>> {
-        let (cell_key, node_key) = get_keys(source);
-        let [draining_home, older_home] = [&self.topology.before_drains, &self.topology.previous]
-            .map(|layout| Some(layout.rank_cells(cell_key).first()?.find_home(node_key)));
-        let older_home = older_home.filter(|_| source.end_time <= self.topology.warm_time);
-        let home = draining_home.filter(|home| !home.is_ready()).or(older_home)?;
-        (!self.peers.is_suspect(home.id) && !self.peers.is_local(home)).then_some(home)
     }
 }

@@ -5,15 +5,13 @@
 
 use std::sync::atomic::Ordering;
 
-use dunlin_core::{Result, TimeRange};
+use dunlin_core::TimeRange;
 use dunlin_query::ReadStrategy;
-use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Execution, estimate_row_count};
 use crate::messages::SegmentTask;
+use crate::read_path::RoundPlan;
 use crate::reading::SegmentJob;
-use crate::scheduler::InlineSlot;
 
 /// A search for the first hits in time expects them among this many rows for each, up to the maximum.
 const LIKELY_ROWS_PER_HIT: u64 = 400;
@@ -23,15 +21,6 @@ const MAX_LIKELY_HIT_ROWS: u64 = 65_536;
 const MAX_INDEPENDENT_JOB_COUNT: usize = 32;
 /// A batch of a large scan ends with the segment that reaches the bytes per core divided by this.
 const BATCHES_PER_CORE: u64 = 12;
-
-pub(super) enum RoundPlan {
-    /// One round for all jobs.
-    Together,
-    /// The jobs name their chunks again, because the read strategy has changed.
-    Restart,
-    /// Each batch runs to its end by itself, this many at a time.
-    Batches(Vec<Vec<SegmentJob>>, usize),
-}
 
 impl Execution<'_> {
     pub(super) fn select_read_strategy(&self, job: &SegmentJob) -> ReadStrategy {
@@ -48,25 +37,29 @@ impl Execution<'_> {
         }
     }
 
-    /// `blocked` has a job that is not recent. For [`RoundPlan::Batches`] it is left empty.
-    pub(super) fn plan_old_round(&self, blocked: &mut Vec<SegmentJob>, may_end_early: bool) -> RoundPlan {
+    /// `blocked` has a job that is not recent. Returns `None` if the jobs load together.
+    pub(super) fn plan_old_round(
+        &self,
+        blocked: &mut Vec<SegmentJob>,
+        may_end_early: bool,
+    ) -> Option<RoundPlan> {
         if self.plans.iter().all(|plan| plan.is_identifier_lookup()) {
             return match blocked.len() {
-                count @ 2..=MAX_INDEPENDENT_JOB_COUNT => {
-                    RoundPlan::Batches(blocked.drain(..).map(|job| vec![job]).collect(), count)
+                concurrency @ 2..=MAX_INDEPENDENT_JOB_COUNT => {
+                    let batches = blocked.drain(..).map(|job| vec![job]).collect();
+                    Some(RoundPlan::Split { batches, concurrency })
                 }
-                _ => RoundPlan::Together,
+                _ => None,
             };
         }
         self.likely_hit_times.get_or_init(|| self.find_likely_hit_times());
         let byte_count: u64 = blocked.iter().map(SegmentJob::count_missing_bytes).sum();
         let bytes_per_core = self.node.config.old_round_bytes_per_core;
         if may_end_early || byte_count <= bytes_per_core {
-            return RoundPlan::Together;
+            return None;
         }
         if !self.is_large_scan.swap(true, Ordering::Relaxed) {
-            blocked.iter_mut().for_each(SegmentJob::clear_missing_chunks);
-            return RoundPlan::Restart;
+            return Some(RoundPlan::Restart);
         }
         let min_batch_bytes = bytes_per_core / BATCHES_PER_CORE;
         let (mut batches, mut batch_bytes) = (Vec::<Vec<_>>::new(), min_batch_bytes);
@@ -80,17 +73,7 @@ impl Execution<'_> {
         }
         let max_bytes = bytes_per_core * self.node.environment.get_core_count() as u64;
         let concurrency = (batches.len() as u64 * max_bytes / byte_count).max(1);
-        RoundPlan::Batches(batches, concurrency as usize)
-    }
-
-    pub(super) fn run_batches(
-        &self,
-        batches: Vec<Vec<SegmentJob>>,
-        concurrency: usize,
-    ) -> BoxFuture<'_, Result<()>> {
-        let run_batch =
-            move |jobs| async move { self.run_jobs(jobs, &mut InlineSlot::new(self.ticket), false).await };
-        Box::pin(stream::iter(batches).map(run_batch).buffer_unordered(concurrency).try_collect())
+        Some(RoundPlan::Split { batches, concurrency: concurrency as usize })
     }
 
     /// The end of the time range from which hits are taken, with about `LIKELY_ROWS_PER_HIT` rows for each.

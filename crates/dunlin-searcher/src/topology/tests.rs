@@ -44,7 +44,6 @@ fn new_searchers_take_keys_gradually_and_old_ones_exchange_none() {
         let mut shares = Vec::new();
         for elapsed in [0, 4 * SECOND, 15 * SECOND] {
             let topology = build_topology(old_count, new_count, SURGE_TIME + elapsed);
-            assert_eq!(list_homes(&topology.previous), before);
             let homes = list_homes(&topology.current);
             assert!(homes.iter().zip(&before).all(|(home, old_home)| home == old_home || *home >= old_count));
             shares.push(homes.iter().filter(|home| **home >= old_count).count() as f64 / KEY_COUNT as f64);

@@ -6,19 +6,19 @@ use std::time::Duration;
 use dunlin_cluster::MemberStatus;
 use dunlin_core::{NodeId, ShardId};
 use dunlin_protocol::IndexMetadata;
-use dunlin_searcher::{FillPolicy, SearcherConfig};
+use dunlin_searcher::SearcherConfig;
 use futures::future::join_all;
 
 use crate::cluster::*;
 
 /// Sends `search_count` searches through every searcher, all at once.
-async fn search_from_all(cluster: &TestCluster, index: &Arc<IndexMetadata>, search_count: usize) {
+pub async fn search_from_all(cluster: &TestCluster, index: &Arc<IndexMetadata>, search_count: usize) {
     let clients = cluster.searchers.iter().flat_map(|searcher| vec![searcher.get_client(); search_count]);
     join_all(clients.map(async |client| cluster.assert_search_from(&client, &[index]).await)).await;
 }
 
 /// Searches until every searcher is a root of `index`.
-async fn make_index_hot(cluster: &TestCluster, index: &Arc<IndexMetadata>) {
+pub async fn make_index_hot(cluster: &TestCluster, index: &Arc<IndexMetadata>) {
     // On the paused clock a search has only its fixed cost, so it takes about 10,000 a second to fill three cells.
     for _ in 0..200 {
         search_from_all(cluster, index, 40).await;
@@ -33,14 +33,9 @@ async fn make_index_hot(cluster: &TestCluster, index: &Arc<IndexMetadata>) {
 #[tokio::test(start_paused = true)]
 async fn origin_serves_each_hot_byte_once() {
     let mut origin_bytes = Vec::new();
-    for (fill_policy, use_single_ring) in
-        [(FillPolicy::Tree, false), (FillPolicy::Tree, true), (FillPolicy::DirectStore, false)]
-    {
-        let mut cluster = TestCluster::start(
-            24,
-            SearcherConfig { fill_policy, use_single_ring, ..SearcherConfig::default() },
-        )
-        .await;
+    for use_single_ring in [false, true] {
+        let mut cluster =
+            TestCluster::start(24, SearcherConfig { use_single_ring, ..SearcherConfig::default() }).await;
         let index = create_index(1, &[1]);
         make_index_hot(&cluster, &index).await;
         cluster.sleep_millis(1_000).await;
@@ -52,40 +47,21 @@ async fn origin_serves_each_hot_byte_once() {
         );
         let owner = cluster.owner.lock();
         assert!(owner.served_bytes <= owner.cached_segments[&fresh].len());
+        let store_bytes = cluster.list_statuses(|status| status.bytes_from_store);
+        assert_eq!(store_bytes.iter().filter(|byte_count| **byte_count > 0).count(), 1);
         origin_bytes.push(cluster.sum_statuses(|status| status.bytes_from_store));
     }
-    assert_eq!(origin_bytes, [origin_bytes[0], origin_bytes[0], origin_bytes[0] * 24]);
+    assert_eq!(origin_bytes[0], origin_bytes[1]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_searchers_fill_from_previous_homes() {
-    let mut cluster = TestCluster::start(3, SearcherConfig::default()).await;
-    let indexes: Vec<_> = (0..30).map(|number| create_index(number, &[1])).collect();
-    for index in &indexes {
-        cluster.add_segment(index, 1, 100, Residence::StoreOnly).await;
-        cluster.assert_search(&[index]).await;
-    }
-    let store_bytes = cluster.sum_statuses(|status| status.bytes_from_store);
-    cluster.add_searchers(19).await;
-    for _ in 0..4 {
-        cluster.sleep_millis(5_000).await;
-        for index in &indexes {
-            assert!(cluster.assert_search(&[index]).await < Duration::from_millis(50));
-        }
-    }
-    assert!(cluster.list_statuses(|status| status.search_count)[3..].iter().sum::<u64>() > 60);
-    assert_eq!(cluster.sum_statuses(|status| status.bytes_from_store), store_bytes);
-}
-
-#[tokio::test(start_paused = true)]
-async fn draining_searcher_gives_up_its_indexes_gradually_and_with_their_bytes() {
+async fn draining_searcher_gives_up_its_indexes_gradually() {
     let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
     let indexes: Vec<_> = (0..60).map(|number| create_index(number, &[1])).collect();
     for index in &indexes {
         cluster.add_segment(index, 1, 100, Residence::StoreOnly).await;
         cluster.assert_search(&[index]).await;
     }
-    let store_bytes = cluster.sum_statuses(|status| status.bytes_from_store);
     cluster.get_searcher_node(0).member.status = MemberStatus::Draining;
     cluster.publish_state(NodeId(0));
     let mut search_counts = vec![cluster.list_statuses(|status| status.search_count)[0]];
@@ -101,7 +77,6 @@ async fn draining_searcher_gives_up_its_indexes_gradually_and_with_their_bytes()
         added_counts[0] > added_counts[1] && added_counts[1] > 0 && added_counts[2] == 0,
         "{added_counts:?}"
     );
-    assert_eq!(cluster.sum_statuses(|status| status.bytes_from_store), store_bytes);
 }
 
 #[tokio::test(start_paused = true)]
@@ -151,26 +126,6 @@ async fn searchers_that_disagree_about_the_tree_do_not_deadlock() {
     }
     let (_, duration) = cluster.measure(search_from_all(&cluster, &index, 2)).await;
     assert!(duration < Duration::from_secs(5));
-}
-
-#[tokio::test(start_paused = true)]
-async fn prefetch_loads_a_whole_committed_segment() {
-    let config = SearcherConfig {
-        fill_policy: FillPolicy::TreeWithoutOwnerCache,
-        prefetch_committed_segments: true,
-        ..SearcherConfig::default()
-    };
-    let mut cluster = TestCluster::start(2, config).await;
-    let index = create_index(1, &[1]);
-    let segment = cluster.add_segment(&index, 1, 40_000, Residence::OwnerAndStore).await;
-    cluster.assert_search(&[&index]).await;
-    cluster.sleep_millis(5_000).await;
-    let owner = cluster.owner.lock();
-    assert_eq!(owner.served_bytes, 0);
-    assert_eq!(
-        cluster.sum_statuses(|status| status.bytes_from_store),
-        owner.cached_segments[&segment].len() as u64
-    );
 }
 
 #[tokio::test(start_paused = true)]

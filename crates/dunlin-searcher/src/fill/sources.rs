@@ -1,0 +1,173 @@
+//! The ordered sources of a chunk that this node lacks, and the walk through them. See `journal/read-path.md`.
+//!
+//! Invariant: a load completes as soon as any source returns its verified bytes. It fails only once every source
+//! that was asked has ended without them, or with a parent's error that the next source would repeat.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_cluster::Member;
+use dunlin_core::{Error, ErrorKind, HashSet, format_error};
+use dunlin_protocol::ReadChunksRequest;
+use futures::future::{BoxFuture, Either, join_all, select};
+
+use super::store::Hedge;
+use super::{ChunkLoader, ChunkRead, FillClass, split_reads};
+use crate::messages::FillRequest;
+
+/// Bounds the time for which one response occupies the I/O thread of either side.
+const MAX_BATCH_BYTES: u64 = 2 << 20;
+/// The next source is asked too if an owner has not answered after this time.
+const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    /// This node's parent in the fill tree, which walks its own sources.
+    Parent,
+    Owner,
+    Store,
+}
+
+/// Loads that are not complete, each with the error of the last source.
+pub(super) type FailedLoads = Vec<(ChunkRead, Error)>;
+
+pub(super) fn list_sources(class: FillClass) -> &'static [Source] {
+    match class {
+        FillClass::Fresh => &[Source::Parent, Source::Owner],
+        FillClass::Recent | FillClass::Old => &[Source::Parent, Source::Owner, Source::Store],
+    }
+}
+
+fn fail_loads(loads: &[ChunkRead], cause: &str) -> FailedLoads {
+    let create_error = |segment| format_error!(SegmentUnavailable, "cannot read segment {segment}: {cause}");
+    loads.iter().map(|load| (*load, create_error(load.source.segment))).collect()
+}
+
+impl ChunkLoader {
+    /// Completes those of `loads` that one of `sources` has.
+    pub(super) fn load_from_sources<'a>(
+        &'a self,
+        sources: &'a [Source],
+        loads: Vec<ChunkRead>,
+    ) -> BoxFuture<'a, FailedLoads> {
+        Box::pin(async move {
+            let (source, next_sources) = match sources {
+                _ if loads.is_empty() => return Vec::new(),
+                [] => return fail_loads(&loads, "its shard has no owner"),
+                [Source::Store, ..] => return self.load_from_store(&loads).await,
+                [source, next_sources @ ..] => (*source, next_sources),
+            };
+            let (mut tree, state) = (self.create_tree(), self.peers.membership.get_state());
+            let (mut loads_by_node, mut skipped) = (BTreeMap::new(), Vec::new());
+            for load in loads {
+                let member = match source {
+                    Source::Parent => tree
+                        .find_position(&load.source)
+                        .filter(|position| position.level <= load.level)
+                        .map(|position| position.parent),
+                    _ => state.get_shard_owner(load.source.segment.shard).cloned(),
+                };
+                match member {
+                    Some(member) => {
+                        loads_by_node.entry(member.id).or_insert((member, Vec::new())).1.push(load)
+                    }
+                    None => skipped.push(load),
+                }
+            }
+            let mut batches = Vec::new();
+            for (member, loads) in loads_by_node.values() {
+                for batch in split_reads(loads, MAX_BATCH_BYTES) {
+                    batches.push(self.load_batch(source, member, next_sources, batch));
+                }
+            }
+            let (batches, skipped) =
+                futures::join!(join_all(batches), self.load_from_sources(next_sources, skipped));
+            batches.into_iter().flatten().chain(skipped).collect()
+        })
+    }
+
+    /// Loads `batch` from `member`, which is its `source`, and the remainder from `next_sources`.
+    async fn load_batch(
+        &self,
+        source: Source,
+        member: &Arc<Member>,
+        next_sources: &[Source],
+        batch: &[ChunkRead],
+    ) -> FailedLoads {
+        let mut attempt = pin!(match source {
+            Source::Parent => Either::Left(self.load_from_parent(member, batch)),
+            _ => Either::Right(self.load_from_owner(member, batch)),
+        });
+        // A parent that answers probes is late because of its own sources, which a hedge would load further.
+        let is_hedged = async {
+            self.peers.environment.sleep(OWNER_HEDGE_DELAY).await;
+            self.reserve_hedges(Hedge::AfterDelay, 1)
+        };
+        tokio::select! {
+            biased;
+            failed = &mut attempt => return match next_sources {
+                [] => failed,
+                _ => self.load_from_sources(next_sources, failed.into_iter().map(|(load, _)| load).collect()).await,
+            },
+            true = is_hedged, if next_sources == [Source::Store] => {}
+        }
+        let (attempt_failures, mut hedge_failures) =
+            match select(attempt, self.load_from_sources(next_sources, batch.to_vec())).await {
+                Either::Left((failed, _)) | Either::Right((failed, _)) if failed.is_empty() => return failed,
+                Either::Left((failed, hedge)) => (failed, hedge.await),
+                Either::Right((failed, attempt)) => (attempt.await, failed),
+            };
+        let incomplete: HashSet<_> = attempt_failures.iter().map(|(load, _)| load.get_load_key()).collect();
+        hedge_failures.retain(|(load, _)| incomplete.contains(&load.get_load_key()));
+        hedge_failures
+    }
+
+    async fn load_from_parent(&self, parent: &Arc<Member>, batch: &[ChunkRead]) -> FailedLoads {
+        let results =
+            self.peers.call_unless_unresponsive(parent, &FillRequest { reads: batch.to_vec() }).await;
+        let Some(results) = results.filter(|results| results.len() == batch.len()) else {
+            return fail_loads(batch, "the parent searcher does not answer");
+        };
+        let mut failed = Vec::new();
+        for (load, result) in batch.iter().zip(results) {
+            match result.map(|bytes| self.accept_bytes(load, bytes, &self.metrics.peer_bytes)) {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => failed.push((*load, error)),
+                // The parent alone may be partitioned from the owner or the store.
+                Err(error) if error.kind == ErrorKind::Unavailable => failed.push((*load, error)),
+                Err(error) => self.complete_load(load, Err(error)),
+            }
+        }
+        failed
+    }
+
+    /// `batch` is not empty.
+    async fn load_from_owner(&self, owner: &Member, batch: &[ChunkRead]) -> FailedLoads {
+        // A node that loads continuously duplicates no read, so the store serves each of its bytes about once.
+        self.reserve_hedges(Hedge::Immediate, 1);
+        let (membership, shard) = (&self.peers.membership, batch[0].source.segment.shard);
+        let request = ReadChunksRequest {
+            chunks: batch.iter().map(|load| (load.source.segment, load.chunk)).collect(),
+        };
+        let response = tokio::select! {
+            biased;
+            response = membership.get_rpc_client().call(&owner.rpc_address, &request, OWNER_TIMEOUT) => response,
+            () = membership.wait_for_owner_change(shard, owner.id) => {
+                return fail_loads(batch, &format!("shard {shard} has a new owner"));
+            }
+        };
+        let mut chunks = match response {
+            Ok(chunks) => chunks.into_iter(),
+            Err(error) => return fail_loads(batch, &error.message),
+        };
+        let mut remaining = batch.to_vec();
+        remaining.retain(|load| {
+            let bytes = chunks.next().flatten();
+            bytes.is_none_or(|bytes| self.accept_bytes(load, bytes, &self.metrics.owner_bytes).is_err())
+        });
+        fail_loads(&remaining, "its owner no longer has it")
+    }
+}

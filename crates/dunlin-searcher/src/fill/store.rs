@@ -1,0 +1,116 @@
+//! Reads committed chunks from the store, in ranges, and keeps the node's budget of hedged reads.
+
+use std::time::Duration;
+
+use dunlin_core::{ErrorKind, format_error};
+use dunlin_protocol::{ObjectId, SegmentLocation};
+use dunlin_store::layout::format_data_key;
+use dunlin_store::{ReadOptions, ReadPriority};
+use futures::future::join_all;
+
+use super::sources::FailedLoads;
+use super::{ChunkLoader, ChunkRead};
+
+/// Chunks at most this far apart are read with one request. The gap takes 1.3 ms at 100 MB/s.
+const MAX_GAP_BYTES: u64 = 128 << 10;
+/// One request of this size takes 40 ms beyond its latency.
+const MAX_RANGE_BYTES: u64 = 4 << 20;
+/// The hedge budget regains one read in this time.
+const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A store read that duplicates another request. The value is the number of reads that the budget allows in a burst,
+/// so immediate hedges leave a reserve for the others.
+#[derive(Clone, Copy)]
+pub(super) enum Hedge {
+    /// Sent with the first attempt, since a search waits for the slowest read of each round.
+    Immediate = 96,
+    /// Sent because an owner is late.
+    AfterDelay = 128,
+}
+
+/// A load of a committed chunk, and where it starts in its object.
+struct StoredChunk {
+    load: ChunkRead,
+    object: ObjectId,
+    offset: u64,
+}
+
+impl StoredChunk {
+    fn get_end(&self) -> u64 {
+        self.offset.saturating_add(self.load.chunk.length.into())
+    }
+}
+
+impl ChunkLoader {
+    pub(super) async fn load_from_store(&self, loads: &[ChunkRead]) -> FailedLoads {
+        let (mut chunks, mut failed) = (Vec::new(), Vec::new());
+        for &load in loads {
+            match load.source.location {
+                SegmentLocation::Committed { object, offset } => chunks.push(StoredChunk {
+                    load,
+                    object,
+                    offset: offset.saturating_add(load.chunk.offset),
+                }),
+                SegmentLocation::Fresh => failed.push((
+                    load,
+                    format_error!(Internal, "segment {} is not committed", load.source.segment),
+                )),
+            }
+        }
+        let get_object = |chunk: &StoredChunk| (chunk.load.source.segment.shard, chunk.object);
+        chunks.sort_unstable_by_key(|chunk| (get_object(chunk), chunk.offset));
+        let mut range_start = None;
+        let ranges: Vec<_> = chunks
+            .chunk_by(|previous, next| {
+                let start = *range_start.get_or_insert(previous.offset);
+                let is_adjacent = get_object(previous) == get_object(next)
+                    && next.offset.saturating_sub(previous.get_end()) <= MAX_GAP_BYTES
+                    && next.get_end() - start <= MAX_RANGE_BYTES;
+                range_start.take_if(|_| !is_adjacent);
+                is_adjacent
+            })
+            .collect();
+        let is_duplicated = self.reserve_hedges(Hedge::Immediate, ranges.len() as u32);
+        let reads = join_all(ranges.into_iter().map(|range| self.load_range(range, is_duplicated)));
+        reads.await.into_iter().flatten().chain(failed).collect()
+    }
+
+    /// Takes `read_count` reads from the hedge budget. Returns false, and takes none, if it has fewer.
+    pub(super) fn reserve_hedges(&self, hedge: Hedge, read_count: u32) -> bool {
+        let (now, mut refill_time) =
+            (self.peers.environment.get_monotonic_time(), self.hedge_refill_time.lock());
+        let later_time = (*refill_time).max(now) + HEDGE_INTERVAL * read_count;
+        let is_allowed = later_time - now <= HEDGE_INTERVAL * hedge as u32;
+        if is_allowed {
+            *refill_time = later_time;
+        }
+        is_allowed
+    }
+
+    /// `chunks` are of one object, ascending and not empty.
+    async fn load_range(&self, chunks: &[StoredChunk], is_duplicated: bool) -> FailedLoads {
+        let StoredChunk { load: first, object, offset: start } = chunks[0];
+        let end = chunks.iter().map(StoredChunk::get_end).max().unwrap_or(start);
+        let key = format_data_key(first.source.segment.shard, object.epoch, object.number);
+        let priority = if first.source.is_recent { ReadPriority::High } else { ReadPriority::Normal };
+        self.metrics.recent_store_reads.inc_by(first.source.is_recent.into());
+        let options =
+            ReadOptions { priority, is_duplicated: is_duplicated && end - start <= MAX_RANGE_BYTES / 4 };
+        let range =
+            self.store.get_data_range(&key, object.number, start..end, options).await.map_err(|error| {
+                match error.kind {
+                    ErrorKind::NotFound => format_error!(SegmentUnavailable, "{error}"),
+                    _ => error,
+                }
+            });
+        let accept_chunk = |chunk: &StoredChunk| {
+            let accepted = range.clone().and_then(|bytes| {
+                let bytes = bytes.slice((chunk.offset - start) as usize..(chunk.get_end() - start) as usize);
+                self.accept_bytes(&chunk.load, bytes, &self.metrics.store_bytes)
+                    .map_err(|error| error.add_context(format_args!("object [{key}] is corrupt")))
+            });
+            accepted.err().map(|error| (chunk.load, error))
+        };
+        chunks.iter().filter_map(accept_chunk).collect()
+    }
+}

@@ -1,0 +1,164 @@
+//! The loop that searches and fetches share: run what the cache allows, delegate or load the rest, and repeat.
+//! See `journal/read-path.md`.
+//!
+//! Invariants: each job ends exactly once, here or on the node that it was delegated to, unless the whole request
+//! fails. No slot is held while a job waits for chunks or for a peer.
+
+use dunlin_core::{MonotonicTime, NodeId, Result, format_error};
+use futures::future::{BoxFuture, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::delegation::DelegatedJobs;
+use crate::messages::{RequestHeader, RequestOrigin};
+use crate::node::SearcherNode;
+use crate::reading::{MAX_ROUND_BYTES, SegmentJob};
+use crate::scheduler::{InlineSlot, Ticket};
+
+/// A [`RequestHeader`] on its receiver, without the fields that the [`Ticket`] holds.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestContext<'a> {
+    pub deadline: MonotonicTime,
+    origin: RequestOrigin,
+    attempt_order: &'a [NodeId],
+}
+
+impl RequestContext<'_> {
+    pub(crate) fn create_for_root(deadline: MonotonicTime) -> Self {
+        Self { deadline, origin: RequestOrigin::Root, attempt_order: &[] }
+    }
+}
+
+pub(crate) enum RoundPlan {
+    /// Loads chunks for the first `job_count` jobs, as far as `max_bytes` allows.
+    Load { job_count: usize, max_bytes: u64 },
+    /// The jobs name their chunks again, because the read strategy has changed.
+    Restart,
+    /// Each batch runs to its end independently, `concurrency` at a time.
+    Split { batches: Vec<Vec<SegmentJob>>, concurrency: usize },
+}
+
+/// Whether a set of jobs may become a [`RoundPlan::Split`]. Its batches may not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Splitting {
+    Allowed,
+    Forbidden,
+}
+
+/// What a request does with each of its segments. It collects its own results.
+pub(crate) trait SegmentOperation: Sync {
+    fn get_context(&self) -> RequestContext<'_>;
+
+    /// Runs `jobs` on the chunks in memory, and returns those that lack chunks.
+    fn run_cached_jobs(
+        &self,
+        jobs: Vec<SegmentJob>,
+        slot: &mut InlineSlot<'_>,
+    ) -> impl Future<Output = Result<Vec<SegmentJob>>> + Send;
+
+    /// Runs `group` on its parent, and returns the jobs that have no result from there.
+    fn delegate_jobs(
+        &self,
+        header: RequestHeader,
+        group: DelegatedJobs,
+    ) -> impl Future<Output = Result<Vec<SegmentJob>>> + Send;
+
+    /// `blocked` has had `round_count` rounds. A [`RoundPlan::Split`] takes its jobs.
+    fn plan_round(
+        &self,
+        blocked: &mut Vec<SegmentJob>,
+        _round_count: u32,
+        _splitting: Splitting,
+    ) -> RoundPlan {
+        RoundPlan::Load { job_count: blocked.len(), max_bytes: MAX_ROUND_BYTES }
+    }
+}
+
+impl SearcherNode {
+    pub(crate) fn create_header(&self, ticket: &Ticket, deadline: MonotonicTime) -> RequestHeader {
+        RequestHeader {
+            tenant: ticket.get_tenant(),
+            class: ticket.class,
+            remaining_time: deadline - self.environment.get_monotonic_time(),
+            origin: RequestOrigin::Root,
+            attempt_order: self.peers.list_suspects(),
+        }
+    }
+
+    /// Runs the future that `serve` returns, for at most `header.remaining_time`.
+    pub(crate) async fn run_with_context<'a, T, F: Future<Output = Result<T>>>(
+        &self,
+        header: &'a RequestHeader,
+        serve: impl FnOnce(RequestContext<'a>) -> F,
+    ) -> Result<T> {
+        let RequestHeader { remaining_time, origin, attempt_order, .. } = header;
+        let deadline = self.environment.get_monotonic_time() + *remaining_time;
+        let response = serve(RequestContext { deadline, origin: *origin, attempt_order });
+        self.environment.run_until(deadline, std::pin::pin!(response)).await.unwrap_or_else(|| {
+            Err(format_error!(Unavailable, "it exceeded the remaining {remaining_time:?} of its timeout"))
+        })
+    }
+
+    /// Runs `jobs` to their end. `slot` may still be held afterwards.
+    pub(crate) async fn run_jobs(
+        &self,
+        operation: &impl SegmentOperation,
+        jobs: Vec<SegmentJob>,
+        slot: &mut InlineSlot<'_>,
+    ) -> Result<()> {
+        let blocked = operation.run_cached_jobs(jobs, slot).await?;
+        if blocked.is_empty() {
+            return Ok(());
+        }
+        slot.release();
+        self.peers.adopt_suspects(operation.get_context().attempt_order);
+        self.run_blocked_jobs(operation, blocked, slot.ticket, Splitting::Allowed).await
+    }
+
+    fn run_blocked_jobs<'a>(
+        &'a self,
+        operation: &'a impl SegmentOperation,
+        mut blocked: Vec<SegmentJob>,
+        ticket: &'a Ticket,
+        splitting: Splitting,
+    ) -> BoxFuture<'a, Result<()>> {
+        let context = operation.get_context();
+        let run_locally = move |jobs, splitting| self.run_blocked_jobs(operation, jobs, ticket, splitting);
+        let run_on_parent = move |group| async move {
+            let header = RequestHeader {
+                origin: RequestOrigin::Delegation,
+                ..self.create_header(ticket, context.deadline)
+            };
+            run_locally(operation.delegate_jobs(header, group).await?, splitting).await
+        };
+        Box::pin(async move {
+            let mut round_count = 0;
+            while !blocked.is_empty() {
+                let groups = match context.origin {
+                    RequestOrigin::Root => self.take_delegated_jobs(ticket, &mut blocked),
+                    RequestOrigin::Delegation => Vec::new(),
+                };
+                if !groups.is_empty() {
+                    let delegated = try_join_all(groups.into_iter().map(run_on_parent));
+                    return futures::try_join!(delegated, run_locally(blocked, splitting)).map(drop);
+                }
+                blocked.sort_by_key(|job| job.task_index);
+                let _pinned_bytes = match operation.plan_round(&mut blocked, round_count, splitting) {
+                    RoundPlan::Load { job_count, max_bytes } => {
+                        self.reads.run_round(ticket, &mut blocked[..job_count], max_bytes).await
+                    }
+                    RoundPlan::Restart => {
+                        blocked.iter_mut().for_each(SegmentJob::clear_missing_chunks);
+                        None
+                    }
+                    RoundPlan::Split { batches, concurrency } => {
+                        let runs = stream::iter(batches).map(|jobs| run_locally(jobs, Splitting::Forbidden));
+                        return runs.buffer_unordered(concurrency).try_collect().await;
+                    }
+                };
+                round_count += 1;
+                blocked = operation.run_cached_jobs(blocked, &mut InlineSlot::new(ticket)).await?;
+            }
+            Ok(())
+        })
+    }
+}
