@@ -12,6 +12,7 @@ mod memory;
 mod metrics;
 mod prefix_health;
 mod retry;
+mod retry_budget;
 mod s3;
 mod s3_transport;
 mod store;

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use dunlin_core::{Environment, MonotonicTime};
 use futures::stream::{FuturesUnordered, StreamExt};
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::budget::ReadBudget;
 use crate::latency::LatencyTracker;
+use crate::layout::{DATA_PREFIX_COUNT, parse_data_prefix};
+use crate::retry_budget::RetryBudget;
 use crate::{BackendError, BackendResult};
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -28,15 +29,12 @@ const HEDGE_RATE: f64 = 40e6;
 const TIMEOUT_RATE: f64 = 2e6;
 /// A first attempt is cancelled only below this rate, since another would start from its first byte again.
 const MIN_PROGRESS_RATE: f64 = 100e3;
-/// A larger transfer is slow more often for lack of bandwidth than because it has stalled, and a copy of it would
-/// slow every other. Its hedges are limited to this share of the transferred bytes, plus a burst.
+/// The latency of a larger transfer is not sampled.
 const MAX_SMALL_TRANSFER_BYTES: u64 = 256 << 10;
-const HEDGED_BYTES_FRACTION: f64 = 0.05;
-const MAX_HEDGE_BURST_BYTES: f64 = 24e6;
 
 pub(crate) struct Retrier {
     pub(crate) environment: Environment,
-    hedge_budget_bytes: Mutex<f64>,
+    retry_budgets: [RetryBudget; DATA_PREFIX_COUNT as usize],
     hedges: Counter,
     retries: Counter,
 }
@@ -44,6 +42,8 @@ pub(crate) struct Retrier {
 pub(crate) struct RetryPlan<'a> {
     pub(crate) latency: &'a LatencyTracker,
     pub(crate) budget: Option<&'a ReadBudget>,
+    /// `None` outside the data prefixes: fencing, replay and swaps are exempt.
+    retry_budget: Option<&'a RetryBudget>,
     /// The size of the body in either direction, if known.
     pub(crate) byte_count: u64,
     pub(crate) is_duplicated: bool,
@@ -61,29 +61,22 @@ impl Retrier {
         let register_counter = |name, help| environment.register_metric(name, help, Counter::default());
         let hedges = register_counter("store_hedges", "Store requests repeated while another was pending");
         let retries = register_counter("store_retries", "Store requests repeated after a failure");
-        Self { environment, hedge_budget_bytes: Mutex::new(MAX_HEDGE_BURST_BYTES), hedges, retries }
+        Self { environment, retry_budgets: Default::default(), hedges, retries }
     }
 
-    /// Returns whether a transfer of `byte_count` may be hedged now.
-    fn charge_hedge(&self, byte_count: u64) -> bool {
-        let mut budget_bytes = self.hedge_budget_bytes.lock();
-        let cost = if byte_count > MAX_SMALL_TRANSFER_BYTES { byte_count as f64 } else { 0.0 };
-        let is_allowed = cost <= *budget_bytes;
-        *budget_bytes -= if is_allowed { cost } else { 0.0 };
-        is_allowed
-    }
-
-    fn record_transfer(&self, byte_count: u64) {
-        let mut budget_bytes = self.hedge_budget_bytes.lock();
-        *budget_bytes = MAX_HEDGE_BURST_BYTES.min(*budget_bytes + byte_count as f64 * HEDGED_BYTES_FRACTION);
-    }
-
-    pub(crate) fn create_plan<'a>(&self, latency: &'a LatencyTracker, byte_count: u64) -> RetryPlan<'a> {
+    pub(crate) fn create_plan<'a>(
+        &'a self,
+        key: &str,
+        latency: &'a LatencyTracker,
+        byte_count: u64,
+    ) -> RetryPlan<'a> {
+        let retry_budget = parse_data_prefix(key).map(|index| &self.retry_budgets[index]);
         let timeout = OPERATION_TIMEOUT + compute_transfer_time(byte_count, MIN_PROGRESS_RATE);
         let deadline = self.environment.get_monotonic_time() + timeout;
         RetryPlan {
             latency,
             budget: None,
+            retry_budget,
             byte_count,
             is_duplicated: false,
             max_throttled_count: u32::MAX,
@@ -105,6 +98,12 @@ impl Retrier {
             async move { (start_time, environment.run_until(deadline, request).await) }
         };
         let is_throttled = |now| plan.budget.is_some_and(|budget| budget.is_throttled(now));
+        let charge_repeat = |may_use_floor, now| {
+            plan.retry_budget.is_none_or(|budget| budget.charge_repeat(plan.byte_count, may_use_floor, now))
+        };
+        if let Some(budget) = plan.retry_budget {
+            budget.record_first_attempt(plan.byte_count);
+        }
 
         let mut hedge_delay =
             plan.latency.get_hedge_delay() + compute_transfer_time(plan.byte_count, HEDGE_RATE);
@@ -120,7 +119,7 @@ impl Retrier {
         }
         let mut next_attempt_time = now + hedge_delay;
         // After this, the likelier cause of a missing response is a lost connection.
-        let unlimited_hedge_time = now + attempt_timeout;
+        let lost_connection_time = now + attempt_timeout;
         let mut deadline = plan.deadline;
         loop {
             let wake_time = next_attempt_time.min(deadline);
@@ -147,7 +146,6 @@ impl Retrier {
                     backoff = (backoff * 2).min(MAX_BACKOFF);
                 }
                 Some((start_time, Some(result))) => {
-                    self.record_transfer(plan.byte_count);
                     // The faster of two copies would bias the samples, and so would a wait for bandwidth.
                     if !plan.is_duplicated && plan.byte_count <= MAX_SMALL_TRANSFER_BYTES {
                         let transfer_time = compute_transfer_time(plan.byte_count, NOMINAL_RATE);
@@ -161,17 +159,20 @@ impl Retrier {
                 Some((_, None)) => next_attempt_time = now,
                 None if now >= deadline => return Err(last_error.unwrap_or_else(create_timeout_error)),
                 None => {
-                    if attempts.is_empty() {
-                        self.retries.inc();
-                        attempts.push(start_attempt(now, now + attempt_timeout));
-                    } else if attempts.len() < MAX_CONCURRENT_ATTEMPTS
-                        && !is_throttled(now)
-                        && (now >= unlimited_hedge_time || self.charge_hedge(plan.byte_count))
+                    let is_retry = attempts.is_empty();
+                    if !(is_retry || (attempts.len() < MAX_CONCURRENT_ATTEMPTS && !is_throttled(now)))
+                        || !charge_repeat(is_retry || now >= lost_connection_time, now)
                     {
+                        next_attempt_time = now + environment.apply_jitter(hedge_delay.min(MAX_BACKOFF));
+                        continue;
+                    }
+                    if is_retry {
+                        self.retries.inc();
+                    } else {
                         self.hedges.inc();
-                        attempts.push(start_attempt(now, now + attempt_timeout));
                         hedge_delay = (hedge_delay * 2).min(attempt_timeout);
                     }
+                    attempts.push(start_attempt(now, now + attempt_timeout));
                     next_attempt_time = now + hedge_delay;
                 }
             }

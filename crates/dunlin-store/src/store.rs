@@ -183,7 +183,7 @@ impl Store {
         let Inner { backend, retrier, budgets, read_latency, .. } = &*self.0;
         let budget = budgets.get_budget(key);
         let mut plan =
-            retrier.create_plan(read_latency, range.as_ref().map_or(0, |range| range.end - range.start));
+            retrier.create_plan(key, read_latency, range.as_ref().map_or(0, |range| range.end - range.start));
         plan.budget = Some(&budget);
         plan.is_duplicated = options.is_duplicated;
         if range.is_none() && parse_data_prefix(key).is_some() {
@@ -208,7 +208,7 @@ impl Store {
         let mut objects: Vec<ObjectMetadata> = Vec::new();
         loop {
             let last_key = objects.last().map(|object| object.key.as_str()).or(start_after);
-            let plan = retrier.create_plan(batch_latency, 0);
+            let plan = retrier.create_plan(prefix, batch_latency, 0);
             let page = retrier.run_request(&plan, || backend.list_page(prefix, last_key)).await;
             let page = page.map_err(|error| convert_read_error(error, prefix))?;
             objects.extend(page.objects);
@@ -233,7 +233,7 @@ impl Store {
 
     async fn send_put(&self, key: &str, body: Vec<Bytes>, max_throttled_count: u32) -> Result<()> {
         let Inner { backend, retrier, write_latency, .. } = &*self.0;
-        let mut plan = retrier.create_plan(write_latency, count_bytes(&body));
+        let mut plan = retrier.create_plan(key, write_latency, count_bytes(&body));
         plan.max_throttled_count = max_throttled_count;
         let result =
             retrier.run_request(&plan, || backend.put_object(key, body.clone(), PutCondition::None)).await;
@@ -285,7 +285,7 @@ impl Store {
                 _ => Ok(SwapOutcome::Conflict(current)),
             }
         };
-        let plan = retrier.create_plan(write_latency, count_bytes(&body));
+        let plan = retrier.create_plan(key, write_latency, count_bytes(&body));
         retrier.run_request(&plan, send_swap).await.map_err(|error| convert_write_error(error, key))
     }
 
@@ -294,7 +294,7 @@ impl Store {
     pub async fn delete_objects(&self, keys: &[String]) -> Result<()> {
         let Inner { backend, retrier, batch_latency, .. } = &*self.0;
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
-            let plan = retrier.create_plan(batch_latency, 0);
+            let plan = retrier.create_plan(&batch[0], batch_latency, 0);
             retrier.run_request(&plan, || backend.delete_objects(batch)).await.map_err(|error| {
                 format_error!(
                     OutcomeUnknown,

@@ -188,18 +188,39 @@ async fn hedging_hides_stalls_with_few_extra_requests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_large_transfers_are_hedged_only_within_the_byte_budget() {
+async fn large_transfers_are_hedged_only_within_the_byte_budget() {
     let (store, backend) = create_store((0..10).map(|_| Fault::Hang));
     let body = vec![Bytes::from(vec![0; 10 << 20])];
-    let keys: Vec<String> = (0..10).map(|number| format!("k{number}")).collect();
+    let keys: Vec<String> = (0..10).map(|number| format!("data-0/{number}")).collect();
     let count_objects = async {
         Environment::create_seeded(2).sleep(Duration::from_secs(5)).await;
-        backend.memory.list_page("k", None).await.unwrap().objects.len()
+        backend.memory.list_keys().len()
     };
     let (results, hedged_count) =
         futures::join!(join_all(keys.iter().map(|key| store.put_object(key, body.clone()))), count_objects);
-    assert_eq!(hedged_count, 2);
+    assert_eq!(hedged_count, 1);
     assert!(results.iter().all(Result::is_ok), "a lost connection must still be replaced");
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_in_a_data_prefix_are_a_tenth_of_first_attempts() {
+    const FAULT_COUNT: usize = 100_000;
+    let create_faults: [fn() -> Fault; 2] =
+        [|| Fault::Hang, || Fault::Fail(BackendError::OutcomeUnknown("HTTP 500".into()))];
+    for create_fault in create_faults {
+        for (key, expected_counts) in [("data-0/k", 1_100..1_130), ("log-0/k", 5_000..FAULT_COUNT)] {
+            let (store, backend) = create_store(std::iter::repeat_with(create_fault).take(FAULT_COUNT));
+            let environment = Environment::create_seeded(2);
+            join_all((0..1_000).map(async |index| {
+                environment.sleep(Duration::from_millis(10) * index).await;
+                store.put_object(key, create_body("x")).await.unwrap_err();
+            }))
+            .await;
+            let request_count = FAULT_COUNT - backend.faults.lock().len();
+            println!("{key}: {request_count} requests for 1,000 puts");
+            assert!(expected_counts.contains(&request_count), "{key}: {request_count}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
