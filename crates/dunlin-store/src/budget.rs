@@ -16,7 +16,7 @@ use crate::layout::get_rate_prefix;
 const MAX_CONCURRENCY: f64 = 128.0;
 const MAX_QUEUE_LENGTH: usize = 4096;
 /// Throttled responses within one round trip have one cause, so they lower the limit once.
-const DECREASE_INTERVAL: Duration = Duration::from_millis(300);
+pub(crate) const DECREASE_INTERVAL: Duration = Duration::from_millis(300);
 /// For this long after a throttled response, reads are neither hedged nor duplicated.
 const HEDGE_SUSPENSION: Duration = Duration::from_secs(2);
 /// After this long without a throttled response, the limit returns to `MAX_CONCURRENCY`.
@@ -40,11 +40,15 @@ pub(crate) struct ReadBudgets(Mutex<HashMap<String, Arc<ReadBudget>>>);
 impl ReadBudgets {
     /// The map stays small because the key layout has a fixed set of prefixes.
     pub(crate) fn get_budget(&self, key: &str) -> Arc<ReadBudget> {
-        Arc::clone(self.0.lock().entry(get_rate_prefix(key).to_owned()).or_default())
+        Arc::clone(
+            self.0
+                .lock()
+                .entry(get_rate_prefix(key).to_owned())
+                .or_insert_with(|| Arc::new(ReadBudget::new(MAX_CONCURRENCY as usize))),
+        )
     }
 }
 
-#[derive(Default)]
 pub(crate) struct ReadBudget(Mutex<State>);
 
 #[derive(Default)]
@@ -52,6 +56,7 @@ struct State {
     /// `None` while the prefix has not been throttled for `RESET_INTERVAL`.
     throttling: Option<Throttling>,
     permit_count: usize,
+    max_permit_count: usize,
     queues: [VecDeque<oneshot::Sender<ReadPermit>>; 3],
 }
 
@@ -63,7 +68,7 @@ struct Throttling {
 impl State {
     fn has_capacity(&self) -> bool {
         let limit = self.throttling.as_ref().map_or(MAX_CONCURRENCY, |throttling| throttling.limit);
-        self.permit_count < limit as usize
+        self.permit_count < self.max_permit_count.min(limit as usize)
     }
 }
 
@@ -92,6 +97,14 @@ impl Drop for ReadPermit {
 }
 
 impl ReadBudget {
+    pub(crate) fn new(max_permit_count: usize) -> Self {
+        Self(Mutex::new(State { max_permit_count, ..State::default() }))
+    }
+
+    pub(crate) fn is_at_lowest_limit(&self) -> bool {
+        self.0.lock().throttling.as_ref().is_some_and(|throttling| throttling.limit < 2.0)
+    }
+
     /// Returns `None` if the queue of `priority` is full.
     pub(crate) async fn acquire_permit(self: &Arc<Self>, priority: ReadPriority) -> Option<ReadPermit> {
         let receiver = {

@@ -11,6 +11,7 @@ pub mod layout;
 mod memory;
 mod metrics;
 mod prefix_health;
+mod read_pacer;
 mod retry;
 mod retry_budget;
 mod s3;

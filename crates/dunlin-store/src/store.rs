@@ -17,6 +17,7 @@ use crate::latency::LatencyTracker;
 use crate::layout::{FIRST_SPLIT_NUMBER, PART_BYTES, format_part_key, parse_data_prefix};
 use crate::metrics::{MeteredBackend, count_bytes};
 use crate::prefix_health::PrefixHealth;
+use crate::read_pacer::ReadPacer;
 use crate::retry::Retrier;
 
 /// A takeover has no other source for a manifest page or a checkpoint, so it waits for a slow prefix.
@@ -56,6 +57,7 @@ struct Inner {
     health: Arc<PrefixHealth>,
     retrier: Retrier,
     budgets: ReadBudgets,
+    pacer: ReadPacer,
     read_latency: LatencyTracker,
     write_latency: LatencyTracker,
     /// Listings and batch deletes, whose latency depends on the number of keys.
@@ -88,6 +90,7 @@ impl Store {
             backend,
             retrier: Retrier::new(environment),
             budgets: ReadBudgets::default(),
+            pacer: ReadPacer::new(),
             read_latency: LatencyTracker::default(),
             write_latency: LatencyTracker::default(),
             batch_latency: LatencyTracker::default(),
@@ -180,24 +183,43 @@ impl Store {
         range: Option<Range<u64>>,
         options: ReadOptions,
     ) -> Result<StoredObject> {
-        let Inner { backend, retrier, budgets, read_latency, .. } = &*self.0;
+        let Inner { backend, retrier, budgets, pacer, read_latency, .. } = &*self.0;
+        let (environment, prefix_index) = (&retrier.environment, parse_data_prefix(key));
         let budget = budgets.get_budget(key);
         let mut plan =
             retrier.create_plan(key, read_latency, range.as_ref().map_or(0, |range| range.end - range.start));
         plan.budget = Some(&budget);
         plan.is_duplicated = options.is_duplicated;
-        if range.is_none() && parse_data_prefix(key).is_some() {
-            plan.deadline = retrier.environment.get_monotonic_time() + WHOLE_DATA_OBJECT_TIMEOUT;
+        if range.is_none() && prefix_index.is_some() {
+            plan.deadline = environment.get_monotonic_time() + WHOLE_DATA_OBJECT_TIMEOUT;
         }
-        let permit =
-            retrier.environment.run_until(plan.deadline, budget.acquire_permit(options.priority)).await;
+        let acquire_permit = async {
+            if prefix_index.is_some() {
+                pacer.wait_before_read(environment, options.priority).await?;
+            }
+            budget.acquire_permit(options.priority).await
+        };
+        let permit = environment.run_until(plan.deadline, acquire_permit).await;
         let Some(_permit) = permit.flatten() else {
             return Err(format_error!(
                 Overloaded,
                 "cannot read [{key}]: too many reads are queued for its prefix"
             ));
         };
-        let result = retrier.run_request(&plan, || backend.get_object(key, range.clone())).await;
+        let send_read = || async {
+            let result = backend.get_object(key, range.clone()).await;
+            match (&result, prefix_index) {
+                (Ok(_), Some(_)) => pacer.record_success(),
+                (Err(BackendError::Throttled), Some(index)) => pacer.record_throttling(
+                    index,
+                    budget.is_at_lowest_limit(),
+                    environment.get_monotonic_time(),
+                ),
+                _ => {}
+            }
+            result
+        };
+        let result = retrier.run_request(&plan, send_read).await;
         result.map_err(|error| convert_read_error(error, key))
     }
 
