@@ -6,6 +6,7 @@
 mod backend;
 mod budget;
 mod check;
+mod credentials;
 mod latency;
 pub mod layout;
 mod memory;

@@ -4,6 +4,7 @@
 //! `http://` store has static credentials, so it never contacts a metadata address, a proxy or a redirect.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -21,6 +22,7 @@ use object_store::{
 use url::{Host, Url};
 
 use crate::backend::*;
+use crate::credentials::BackgroundCredentials;
 use crate::layout::{DATA_PREFIX_COUNT, LOG_PREFIX_COUNT, get_rate_prefix};
 use crate::s3_transport::{ClassifyingConnector, FailureSlot};
 
@@ -184,13 +186,15 @@ impl Endpoint {
         } else {
             create_local_builder(&url, cluster_secret)?
         };
-        let client = builder
+        let builder = builder
             .with_bucket_name(bucket)
             // Every stored format has checksums, and SHA-256 of the cumulative log would cost indexer CPU.
             .with_unsigned_payload(true)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .build()
-            .map_err(create_url_error)?;
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        // Only a built client reveals the provider that the `AWS_*` variables select.
+        let provider = builder.clone().build().map_err(create_url_error)?.credentials().clone();
+        let credentials = Arc::new(BackgroundCredentials::new(provider));
+        let client = builder.with_credentials(credentials).build().map_err(create_url_error)?;
         let key_prefix = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
         Ok(Self { client, url, key_prefix })
     }
@@ -256,9 +260,11 @@ impl StoreBackend for S3Backend {
         let mode = match condition {
             PutCondition::None => PutMode::Overwrite,
             PutCondition::IfAbsent => PutMode::Create,
-            PutCondition::IfMatch(etag) => {
-                PutMode::Update(UpdateVersion { e_tag: Some(etag.0), version: None })
-            }
+            // Ceph and DigitalOcean Spaces refuse a quoted ETag. S3 and MinIO accept both forms.
+            PutCondition::IfMatch(etag) => PutMode::Update(UpdateVersion {
+                e_tag: Some(etag.0.trim_matches('"').to_owned()),
+                version: None,
+            }),
         };
         let failure = FailureSlot::default();
         let options = PutOptions { mode, extensions: failure.create_extensions(), ..Default::default() };

@@ -17,6 +17,8 @@ use object_store::client::{
 use crate::BackendError;
 
 const MAX_MESSAGE_LENGTH: usize = 300;
+/// Codes of a 503. The last two are MinIO's.
+const SLOW_DOWN_CODES: [&str; 3] = ["SlowDown", "SlowDownRead", "SlowDownWrite"];
 /// Codes of a 400 that the AWS SDKs retry.
 const THROTTLING_CODES: [&str; 3] = ["Throttling", "ThrottlingException", "RequestThrottled"];
 const TRANSIENT_CODES: [&str; 2] = ["RequestTimeout", "BadDigest"];
@@ -55,7 +57,7 @@ fn classify_response(status: StatusCode, body: &str) -> BackendError {
         409 => BackendError::Race,
         404 if has_code("NoSuchKey") => BackendError::NotFound,
         429 => BackendError::Throttled,
-        503 if has_code("SlowDown") => BackendError::Throttled,
+        503 if SLOW_DOWN_CODES.into_iter().any(has_code) => BackendError::Throttled,
         400 if THROTTLING_CODES.into_iter().any(has_code) => BackendError::Throttled,
         400 if TRANSIENT_CODES.into_iter().any(has_code) => BackendError::OutcomeUnknown(format_message()),
         300..=407 | 410..=499 | 501 => BackendError::Rejected(format_message()),
@@ -126,6 +128,8 @@ mod tests {
         };
         assert_eq!(classify(404, "NoSuchKey"), BackendError::NotFound);
         assert_eq!(classify(503, "SlowDown"), BackendError::Throttled);
+        assert_eq!(classify(503, "SlowDownRead"), BackendError::Throttled);
+        assert_eq!(classify(503, "SlowDownWrite"), BackendError::Throttled);
         assert_eq!(classify(400, "ThrottlingException"), BackendError::Throttled);
         assert_eq!(classify(304, ""), BackendError::PreconditionFailed);
         assert!(
