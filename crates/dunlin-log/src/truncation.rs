@@ -9,17 +9,27 @@ use crate::writer::Stream;
 
 /// Between passes. It exceeds the upload timeout, so the last pass also finds uploads that landed late.
 const PASS_INTERVAL: Duration = Duration::from_secs(12);
+/// Each deleted slot is listed by this many further passes, since a versioned bucket is slow to list past delete
+/// markers. An upload that lands later still is deleted with its stream.
+const RELISTING_PASS_COUNT: usize = 10;
 
 pub(crate) async fn run_truncation(stream: &Stream) {
+    // The truncated slots of the last passes, oldest first.
+    let mut earlier_slots = [0; RELISTING_PASS_COUNT + 1];
     loop {
         stream.truncation_signal.notified().await;
         let mut previous_slot = None;
         loop {
             let truncated_slot = stream.state.lock().truncated_slot;
-            match delete_below(stream, truncated_slot).await {
+            let result = delete_below(stream, earlier_slots[0], truncated_slot).await;
+            if result.is_ok() {
+                earlier_slots[0] = truncated_slot;
+                earlier_slots.rotate_left(1);
+            }
+            match result {
                 Ok(()) if previous_slot == Some(truncated_slot) => break,
                 Ok(()) => previous_slot = Some(truncated_slot),
-                Err(error) => tracing::debug!(stream = %stream.id, %error, "cannot truncate the log"),
+                Err(error) => tracing::info!(stream = %stream.id, %error, "cannot truncate the log"),
             }
             stream.environment.sleep(PASS_INTERVAL).await;
         }
@@ -27,8 +37,8 @@ pub(crate) async fn run_truncation(stream: &Stream) {
 }
 
 /// `confirmed_slot` was confirmed before this call, and is kept.
-async fn delete_below(stream: &Stream, confirmed_slot: u64) -> Result<()> {
+async fn delete_below(stream: &Stream, first_slot: u64, confirmed_slot: u64) -> Result<()> {
     stream.confirm_ownership(stream.environment.get_monotonic_time()).await?;
-    let slots = list_slots(&stream.store, stream.id, 0).await?.data.into_keys();
+    let slots = list_slots(&stream.store, stream.id, first_slot).await?.data.into_keys();
     delete_slots(&stream.store, stream.id, slots.filter(|&slot| slot < confirmed_slot)).await
 }
