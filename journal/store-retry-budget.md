@@ -1,0 +1,25 @@
+# The store's retry budget
+
+## Problem
+
+Only hedges of over 256 KiB had a budget, and it was lifted after 3 s. So a failing or slow prefix got many requests for each call, when it could least take them.
+
+## Design
+
+Each data prefix has one token bucket for requests and one for bytes. A first attempt adds a tenth of itself, and a retry or hedge needs both. One budget per node was rejected, since one slow prefix would use up the hedges of the
+other seven. The floor of one a second applies only to an attempt that has failed or is presumed lost; for ordinary hedges it would allow a 16 MiB bundle a second on a saturated link.
+
+Two kinds of repeat are not charged. A duplicated read is sent at once, not because of a delay, and stops under throttling. A renamed upload counts as a first attempt in its new prefix, after a backoff.
+
+## Result
+
+Virtual time, `cargo test -p dunlin-store -- --nocapture`: 1,000 puts over 10 s.
+
+| Every attempt | Requests without a budget (a log prefix) | With it |
+|---|--:|--:|
+| Hangs | 11,000 | 1,120 |
+| Fails | 24,029 | 1,124 |
+
+Under one shared read limit, the budget alone lowers the throttled reads from 660 to 277 a second (`store-shared-limit.md`).
+
+It did nothing for the simulation's narrow store: 2,420 bulks failed against 2,432, with 1,445 hedges against 1,567.
