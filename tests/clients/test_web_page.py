@@ -1,9 +1,10 @@
 """Uses the web page in Chromium, on a cluster that requires credentials."""
 
+import csv
 import json
 import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any
@@ -32,6 +33,10 @@ class SecuredCluster:
         assert response.ok, response.text()
         return response.json()
 
+    def write_lines(self, index: str, lines: Iterable[object]) -> None:
+        body = "".join(f'{{"create":{{}}}}\n{json.dumps(line)}\n' for line in lines)
+        assert not self.post_json(f"/{index}/_bulk?refresh=true", body)["errors"]
+
     def set_store_outage(self, outage: bool) -> None:
         url = self.store_url.removesuffix("/dunlin") + "/_admin/faults"
         assert self.administrator.put(url, data={"outage": outage}).ok
@@ -59,8 +64,7 @@ def secured(playwright: Playwright, tmp_path_factory: pytest.TempPathFactory) ->
                 extra_http_headers={"Authorization": f"Bearer {SECRET}"}, timeout=TIMEOUT_MS
             )
             cluster = SecuredCluster(started_cluster.url, started_cluster.store_url, administrator)
-            body = "".join(f'{{"create":{{}}}}\n{json.dumps(create_line(n))}\n' for n in range(LINE_COUNT))
-            assert not cluster.post_json("/shop-web/_bulk?refresh=true", body)["errors"]
+            cluster.write_lines("shop-web", map(create_line, range(LINE_COUNT)))
             yield cluster
 
 
@@ -94,7 +98,7 @@ def submit_query(page: Page, query: str) -> None:
 
 
 def expect_line_count(page: Page, line_count: int) -> None:
-    expect(page.locator("#summary strong")).to_have_text(re.compile(f"^{line_count} lines?$"))
+    expect(page.locator("#summary strong")).to_have_text(re.compile(f"^{line_count:,} lines?$"))
 
 
 def test_searches_filters_zooms_and_shares(secured: SecuredCluster, page: Page) -> None:
@@ -156,6 +160,113 @@ def test_shows_only_what_an_api_key_may_read(secured: SecuredCluster, page: Page
     expect(page.get_by_role("alert")).to_contain_text("HTTP 403")
     page.get_by_role("button", name="Sign out").click()
     expect(page.locator("#secret")).to_be_visible()
+
+
+def test_pages_a_growing_index_without_a_limit(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines("paged", ({"message": str(number)} for number in range(3400)))
+    sign_in(page, f"{secured.url}/_ui#index=paged")
+    expect_line_count(page, 3400)
+    secured.write_lines("paged", [{"message": "newer"}] * 200)
+    for line_count in [600, 1100, 1600, 2100, 2600, 3100, 3400]:
+        page.locator("#more").click()
+        expect(page.locator(".line")).to_have_count(line_count)
+    assert page.locator(".message").all_text_contents() == [str(number) for number in range(3399, -1, -1)]
+    expect(page.locator("#more")).to_be_hidden()
+    page.locator("#order").select_option("asc")
+    expect(page.locator(".message")).to_have_text([str(number) for number in range(100)])
+
+
+def test_shows_nanoseconds_other_level_fields_and_long_values(secured: SecuredCluster, page: Page) -> None:
+    keyword = {"keyword": {"type": "keyword", "ignore_above": 20}}
+    properties = {"@timestamp": {"type": "date_nanos"}, "message": {"type": "text", "fields": keyword}}
+    index = "mixed-payment-gateway-service"
+    assert secured.administrator.put(
+        f"{secured.url}/{index}", data={"mappings": {"properties": properties}}
+    ).ok
+    timestamp = f"{datetime.now(UTC) - timedelta(minutes=5):%FT%T}.123456789Z"
+    line = {"@timestamp": timestamp, "severity_text": "CRITICAL", "message": "long value " * 300}
+    secured.write_lines(index, [line])
+    secured.write_lines("mixed-other", [{"@timestamp": timestamp, "level": "ERROR", "severity": "error"}])
+    sign_in(page, f"{secured.url}/_ui#index=mixed-*")
+    expect(page.locator(".bar", has_text="2 lines, 2 errors")).to_have_count(1)
+    long_line = page.locator(".line", has_text="CRITICAL")
+    long_line.locator("summary").click()
+    for cell in long_line.locator("summary > span:not(.message)").all():
+        assert cell.evaluate("cell => cell.scrollWidth <= cell.clientWidth")
+    assert long_line.locator("th span", has_text="severity_text").evaluate("cell => cell.clientHeight") < 25
+    page.get_by_label("Query").fill("value")
+    long_line.get_by_label("Only message.keyword").click()
+    expect(page.locator(".chip")).to_be_visible()
+    expect_line_count(page, 1)
+    expect(page.get_by_label("Query")).to_have_value("value")
+
+
+def test_explains_likely_mistakes(secured: SecuredCluster, page: Page) -> None:
+    sign_in(page, f"{secured.url}/_ui#index=shop-web&{TIME_RANGE}")
+    for query, hint in [
+        ("levl:ERROR", '"shop-web" has no field "levl".'),
+        ("line and 10", '"and" is searched as a word. The operator is AND.'),
+        ('level:"a: and b"', ""),
+    ]:
+        submit_query(page, query)
+        expect(page.locator("#hints")).to_have_text(hint)
+    page.goto(f"{secured.url}/_ui#index=shpo-*")
+    expect(page.locator("#hints")).to_have_text('No index matches "shpo-*".')
+
+
+def test_tail_marks_skipped_lines_and_pauses(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines("fast", [{"message": "first", "pod": "a"}])
+    sign_in(page, f"{secured.url}/_ui#index=fast&live=true")
+    expect_line_count(page, 1)
+    secured.write_lines("fast", [{"message": "burst"}] * 150)
+    expect(page.locator(".gap + .line")).to_contain_text("first")
+    page.locator(".gap + .line summary").click()
+    expect(page.locator("#pause")).to_have_text("Resume")
+    page.get_by_role("button", name="pod", exact=True).click()
+    expect(page.locator(".term")).to_have_text(re.compile("a.*1"))
+    expect(page.locator(".line[open]")).to_contain_text("first")
+    page.locator("#pause").click()
+    secured.write_lines("fast", [{"message": "last"}])
+    expect_line_count(page, 152)
+    expect(page.locator(".gap + .line .message")).to_have_text(["first"])
+
+
+def test_shows_surrounding_lines_of_the_same_pod(secured: SecuredCluster, page: Page) -> None:
+    lines = ({"message": f"step {number}", "pod": f"web-{number % 2}"} for number in range(100))
+    secured.write_lines("context", lines)
+    sign_in(page, f"{secured.url}/_ui#index=context&q=message:50")
+    page.locator(".line summary").click()
+    page.get_by_role("button", name="Show surrounding lines").click()
+    expect(page.locator(".context .message")).to_have_text([f"step {n}" for n in range(30, 71, 2)])
+
+
+def test_exports_every_match(secured: SecuredCluster, page: Page) -> None:
+    lines = [{"message": f'=1+{number},"é"\n', "trace": {"id": 2**62 + number}} for number in range(4500)]
+    secured.write_lines("exported", lines)
+    sign_in(page, f"{secured.url}/_ui#index=exported&oldest=true")
+    expect_line_count(page, len(lines))
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Export NDJSON").click()
+    assert list(map(json.loads, download.value.path().read_text().splitlines())) == lines
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Export CSV").click()
+    with download.value.path().open(encoding="utf-8-sig", newline="") as file:
+        rows = list(csv.DictReader(file))
+    assert len(rows) == len(lines)
+    assert rows[1] == {"_index": "exported", "message": f"'{lines[1]['message']}", "trace.id": str(2**62 + 1)}
+
+
+def test_cluster_view_reports_an_outage_and_a_hang(secured: SecuredCluster, page: Page) -> None:
+    sign_in(page, f"{secured.url}/_ui#view=cluster")
+    secured.set_store_outage(True)
+    try:
+        expect(page.get_by_role("alert")).to_contain_text("Health is red.")
+    finally:
+        secured.set_store_outage(False)
+    expect(page.get_by_role("alert")).to_be_hidden()
+    page.route("**/_cat/nodes*", lambda route: None)
+    expect(page.locator("#cluster-view")).to_have_class("stale")
+    expect(page.get_by_role("alert")).to_contain_text("stale")
 
 
 def test_shows_the_cluster(secured: SecuredCluster, page: Page) -> None:

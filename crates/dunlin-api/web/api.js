@@ -38,9 +38,10 @@ function preserveLargeInteger(_key, value, context) {
  * @param {string} path
  * @param {AbortSignal} signal
  * @param {object} [body]
+ * @param {(key: string, value: unknown, context?: {source?: string}) => unknown} reviver For `JSON.parse`.
  * @returns {Promise<any>}
  */
-export async function fetchJson(path, signal, body) {
+export async function fetchJson(path, signal, body, reviver = preserveLargeInteger) {
   const headers = new Headers({ "Content-Type": "application/json", "X-Requested-With": "XMLHttpRequest" });
   const authorization = sessionStorage.getItem(STORAGE_KEY);
   if (authorization) headers.set("Authorization", authorization);
@@ -53,7 +54,7 @@ export async function fetchJson(path, signal, body) {
   });
   const text = await response.text();
   const isJson = response.headers.get("Content-Type")?.includes("json");
-  const result = isJson ? JSON.parse(text, preserveLargeInteger) : undefined;
+  const result = isJson ? JSON.parse(text, reviver) : undefined;
   signal.throwIfAborted();
   if (response.ok && isJson) return result;
   const reason = result?.error?.root_cause?.[0]?.reason ?? result?.error?.reason ?? text.slice(0, 500);

@@ -2,7 +2,7 @@
 
 import { fetchJson, pollUntilAborted, showError } from "./api.js";
 import { renderLineChart } from "./chart.js";
-import { createElement, getElement, hideBanner } from "./dom.js";
+import { createElement, getElement, hideBanner, showBanner } from "./dom.js";
 import { formatBytes, formatCompact, formatCount } from "./format.js";
 
 /**
@@ -12,6 +12,7 @@ import { formatBytes, formatCompact, formatCount } from "./format.js";
  */
 
 const POLL_INTERVAL_MS = 2000;
+const POLL_TIMEOUT_MS = 5000;
 const HISTORY_MS = 10 * 60_000;
 
 /** @type {Record<string, Record<string, (getRate: RateReader, nodes: Row[]) => number>>} */
@@ -163,14 +164,21 @@ function renderCharts() {
  */
 async function refreshCluster(previous, signal) {
   const time = Date.now();
-  /** @type {[Row[], Row[], Parameters<typeof renderTiles>[2]]} */
-  const [nodes, shards, scaling] = await Promise.all([
+  /** @type {[Row[], Row[], Parameters<typeof renderTiles>[2], {status: string}]} */
+  const [nodes, shards, scaling, health] = await Promise.all([
     fetchJson("/_cat/nodes?format=json&bytes=b", signal),
     fetchJson("/_cat/owners?format=json&bytes=b", signal),
     // Only this needs a leading coordinator. Its tiles say when it is missing.
-    fetchJson("/_autoscaling", signal).catch(() => undefined),
+    fetchJson("/_autoscaling", AbortSignal.any([signal, AbortSignal.timeout(POLL_TIMEOUT_MS / 2)])).catch(
+      () => undefined,
+    ),
+    fetchJson("/_cluster/health", signal),
   ]);
   signal.throwIfAborted();
+  if (health.status === "green") hideBanner();
+  else if (health.status === "yellow")
+    showBanner("warning", "Health is yellow.", "No coordinator confirms it.");
+  else showBanner("error", "Health is red.", "A shard is not served, or no searcher is ready.");
   /** @type {RateReader} */
   const getRate = (column, role) => {
     const members = nodes.filter((node) => !role || node.role === role);
@@ -223,13 +231,16 @@ export function showCluster(signal) {
   let previous;
   const refresh = async () => {
     try {
-      previous = await refreshCluster(previous, signal);
-      hideBanner();
+      previous = await refreshCluster(
+        previous,
+        AbortSignal.any([signal, AbortSignal.timeout(POLL_TIMEOUT_MS)]),
+      );
     } catch (error) {
       previous = undefined;
       if (!signal.aborted)
         showError("Cannot read the cluster's status, so any figures below are stale.", error);
     }
+    getElement("cluster-view").classList.toggle("stale", previous === undefined);
   };
   pollUntilAborted(refresh, POLL_INTERVAL_MS, signal);
 }

@@ -13,13 +13,16 @@ export const openFields = new Set(["level", "log.level", "severity_text", "servi
 /**
  * @param {string} field
  * @param {string} value
+ * @param {typeof addFilter} applyFilter
  */
-export function createFilterButtons(field, value) {
+export function createFilterButtons(field, value, applyFilter = addFilter) {
   return createElement(
     "span",
     "actions",
-    createSmallButton("+", `Only ${field}: ${value}`, () => addFilter({ field, value, isExcluded: false })),
-    createSmallButton("−", `Exclude ${field}: ${value}`, () => addFilter({ field, value, isExcluded: true })),
+    createSmallButton("+", `Only ${field}: ${value}`, () => applyFilter({ field, value, isExcluded: false })),
+    createSmallButton("−", `Exclude ${field}: ${value}`, () =>
+      applyFilter({ field, value, isExcluded: true }),
+    ),
   );
 }
 
@@ -51,9 +54,9 @@ function createBreakdown(field, terms, lineCount) {
  * @param {() => void} refresh Fetches the breakdowns of `openFields`.
  */
 export function renderFields(fields, breakdowns, lineCount, refresh) {
-  const names = [...fields.keys()].sort(
-    (left, right) => Number(breakdowns.has(right)) - Number(breakdowns.has(left)),
-  );
+  const names = [...fields.keys()]
+    .filter((name) => fields.get(name))
+    .sort((left, right) => Number(breakdowns.has(right)) - Number(breakdowns.has(left)));
   const items = names.slice(0, MAX_LISTED_FIELD_COUNT).map((name) => {
     const terms = breakdowns.get(name);
     const button = createElement("button", "field", name);

@@ -34,3 +34,15 @@ export function classifyLevel(level) {
   if (/^(err|fatal|crit|alert|emerg|panic|severe)/i.test(String(level))) return "error";
   return /^warn/i.test(String(level)) ? "warning" : "normal";
 }
+
+/**
+ * @param {object} source
+ * @param {string} prefix
+ * @returns {[string, unknown][]}
+ */
+export function flattenSource(source, prefix = "") {
+  return Object.entries(source).flatMap(([key, value]) => {
+    const hasMembers = value instanceof Object && !Array.isArray(value) && Object.keys(value).length > 0;
+    return hasMembers ? flattenSource(value, `${prefix}${key}.`) : [[prefix + key, value]];
+  });
+}

@@ -5,7 +5,10 @@ import { createSvgElement, getElement } from "./dom.js";
 import { classifyLevel, formatCount, formatTime } from "./format.js";
 import { updateState } from "./state.js";
 
-/** @typedef {{key: number, doc_count: number, levels?: {buckets: {key: unknown, doc_count: number}[]}}} Bucket */
+/**
+ * @typedef {{levels?: {buckets: {key: unknown, doc_count: number}[]}, others?: LevelCounts}} LevelCounts
+ * @typedef {{key: number, doc_count: number} & LevelCounts} Bucket
+ */
 
 const HEIGHT = 150;
 
@@ -23,9 +26,11 @@ export function renderHistogram(buckets, intervalMs) {
   const extent = { width: container.clientWidth, height: HEIGHT, startTime, endTime, maxValue };
   const { svg, getX, getY, getTime } = createPlot(extent, "Lines over time. Drag to zoom.");
   const width = (getX(startTime + intervalMs) - getX(startTime)) * 0.86;
-  for (const { key, doc_count: total, levels } of buckets) {
+  for (const { key, doc_count: total, ...levelCounts } of buckets) {
     const counts = { error: 0, warning: 0, normal: 0 };
-    for (const level of levels?.buckets ?? []) counts[classifyLevel(level.key)] += level.doc_count;
+    for (let part = /** @type {LevelCounts | undefined} */ (levelCounts); part; part = part.others) {
+      for (const level of part.levels?.buckets ?? []) counts[classifyLevel(level.key)] += level.doc_count;
+    }
     counts.normal = Math.max(total - counts.error - counts.warning, 0);
     const tooltip = `${formatTime(key)} UTC\n${formatCount(total)} lines, ${formatCount(counts.error)} errors`;
     const bar = createSvgElement("g", { class: "bar" }, createSvgElement("title", {}, tooltip));

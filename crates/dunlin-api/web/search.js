@@ -45,10 +45,29 @@ function createBound(text, offsetMs = 0) {
 }
 
 /**
- * @param {State} state
- * @param {string | undefined} levelField Splits each bucket.
+ * Counts each line under the first of `fields` that it has.
+ * @param {string[]} fields
+ * @returns {object | undefined}
  */
-export function createHistogramRequest(state, levelField) {
+function createLevelAggregations([field, ...otherFields]) {
+  if (!field) return undefined;
+  const aggs = createLevelAggregations(otherFields);
+  return { levels: { terms: { field, size: 20 } }, others: aggs && { missing: { field }, aggs } };
+}
+
+/**
+ * A total order, so that `search_after` can page. The time is in milliseconds whatever its mapping.
+ * @param {"asc" | "desc"} order
+ */
+export function createSort(order) {
+  return [{ "@timestamp": { order, numeric_type: "date" } }, { _doc: order }];
+}
+
+/**
+ * @param {State} state
+ * @param {string[]} levelFields Split each bucket.
+ */
+export function createHistogramRequest(state, levelFields) {
   const spanMs = parseTime(state.to) - parseTime(state.from);
   if (spanMs <= 0) throw new Error(`The start "${state.from}" is not before the end "${state.to}".`);
   const interval =
@@ -60,13 +79,13 @@ export function createHistogramRequest(state, levelField) {
       min_doc_count: 0,
       extended_bounds: { min: createBound(state.from), max: createBound(state.to, -1) },
     },
-    aggs: levelField ? { levels: { terms: { field: levelField, size: 20 } } } : undefined,
+    aggs: createLevelAggregations(levelFields),
   };
   return { interval, intervalMs: parseDuration(interval), aggregation };
 }
 
 /** @param {State} state */
-function createQuery(state) {
+export function createQuery(state) {
   /** @param {boolean} isExcluded */
   const listClauses = (isExcluded) =>
     state.filters
@@ -104,13 +123,15 @@ export async function runSearch(state, options, signal) {
 /**
  * @param {string} index
  * @param {AbortSignal} signal
- * @returns {Promise<Map<string, string>>} For each field that can be aggregated, the name to aggregate on.
+ * @returns {Promise<Map<string, string>>} For each field, the name to aggregate on, or "" if it has none.
  */
 export async function fetchFields(index, signal) {
   /** @type {{fields: Record<string, Record<string, {aggregatable: boolean}>>}} */
   const { fields } = await fetchJson(`/${encodeURIComponent(index)}/_field_caps?fields=*`, signal);
-  const names = Object.keys(fields).filter(
-    (name) => name !== "@timestamp" && Object.values(fields[name]).every((type) => type.aggregatable),
-  );
-  return new Map(names.sort().map((name) => [name.replace(/\.keyword$/, ""), name]));
+  /** @param {string} name */
+  const isAggregatable = (name) =>
+    name !== "@timestamp" && Object.values(fields[name]).every((type) => type.aggregatable);
+  // `name.keyword` sorts after `name`, so it replaces that entry.
+  const names = Object.keys(fields).sort();
+  return new Map(names.map((name) => [name.replace(/\.keyword$/, ""), isAggregatable(name) ? name : ""]));
 }

@@ -1,5 +1,7 @@
 // The page's state. All of it is in the URL's fragment, so a link reproduces a search and reaches no access log.
 
+import { getInput } from "./dom.js";
+
 /**
  * @typedef {{field: string, value: string, isExcluded: boolean}} Filter
  * @typedef {object} State
@@ -9,6 +11,7 @@
  * @property {string} from
  * @property {string} to
  * @property {boolean} isLive
+ * @property {"asc" | "desc"} order
  * @property {Filter[]} filters
  */
 
@@ -26,15 +29,17 @@ export function readState() {
     from: parameters.get("from") || "now-1h",
     to: parameters.get("to") || "now",
     isLive: parameters.has("live"),
+    order: parameters.has("oldest") && !parameters.has("live") ? "asc" : "desc",
     filters,
   };
 }
 
 /** @param {Partial<State>} changes */
 export function createFragment(changes) {
-  const { view, index, query, from, to, isLive, filters } = { ...readState(), ...changes };
+  const { view, index, query, from, to, isLive, order, filters } = { ...readState(), ...changes };
   const parameters = new URLSearchParams({ view, index, q: query, from, to });
   if (isLive) parameters.set("live", "true");
+  if (order === "asc") parameters.set("oldest", "true");
   for (const { field, value, isExcluded } of filters) {
     parameters.append(`${isExcluded ? "not" : "is"}.${field}`, value);
   }
@@ -42,11 +47,11 @@ export function createFragment(changes) {
 }
 
 /**
- * Renders the page again, even if nothing changed.
+ * Renders the page again, even if nothing changed. A query that was typed but not submitted is kept.
  * @param {Partial<State>} changes
  */
 export function updateState(changes) {
-  const fragment = createFragment(changes);
+  const fragment = createFragment({ query: getInput("query").value.trim(), ...changes });
   if (fragment !== location.hash) history.pushState(null, "", fragment);
   dispatchEvent(new PopStateEvent("popstate"));
 }
