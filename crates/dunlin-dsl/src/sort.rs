@@ -48,7 +48,7 @@ pub(crate) fn assign_fraction_orders(fields: &mut [SortField]) {
     let mut time_order = None;
     for field in fields {
         field.fraction_order = time_order.filter(|_| field.key == SortKey::Doc);
-        time_order = (field.is_timestamp() && !field.uses_nanoseconds).then_some(field.order);
+        time_order = (field.is_timestamp() && !field.uses_nanoseconds()).then_some(field.order);
     }
 }
 
@@ -92,13 +92,13 @@ fn read_sort_field(
         field.mode = object.take_choice("mode", &modes)?;
         // Integers and floats always compare by value.
         let types = [
-            ("long", false),
-            ("unsigned_long", false),
-            ("double", false),
-            ("date", false),
-            ("date_nanos", true),
+            ("long", None),
+            ("unsigned_long", None),
+            ("double", None),
+            ("date", Some(false)),
+            ("date_nanos", Some(true)),
         ];
-        field.uses_nanoseconds = object.take_choice("numeric_type", &types)?.unwrap_or(false);
+        field.nanosecond_override = object.take_choice("numeric_type", &types)?.flatten();
         Ok((field, dates.format))
     })
 }

@@ -54,7 +54,7 @@ impl SortField {
                 }
                 (_, doc) => Value::Integer(doc),
             },
-            SortKey::Field(_) => Value::from_timestamp(hit.timestamp, self.uses_nanoseconds),
+            SortKey::Field(_) => Value::from_timestamp(hit.timestamp, self.uses_nanoseconds()),
         }
     }
 }
@@ -156,7 +156,9 @@ impl<'a> HitOrder<'a> {
 
     fn compare_keys(self, left: &Hit, right: &Hit, is_derived: bool) -> Ordering {
         for (index, field) in self.fields.iter().enumerate() {
-            let ordering = if is_derived && matches!(field.key, SortKey::Field(_)) && !field.uses_nanoseconds
+            let ordering = if is_derived
+                && matches!(field.key, SortKey::Field(_))
+                && !field.uses_nanoseconds()
             {
                 let milliseconds = [left, right].map(|hit| convert_to_milliseconds(hit.timestamp));
                 field.order.apply_to(milliseconds[0].cmp(&milliseconds[1]))

@@ -238,9 +238,11 @@ impl Compiler<'_> {
                 columns.push(None);
                 continue;
             };
-            let field = self.resolve_values(name, Usage::Sort { has_nanoseconds: key.uses_nanoseconds })?;
+            let field =
+                self.resolve_values(name, Usage::Sort { has_nanoseconds: key.nanosecond_override })?;
             is_derived &= key.is_timestamp()
-                && *field.get_conversion() == Conversion::Timestamp { has_nanoseconds: key.uses_nanoseconds };
+                && *field.get_conversion()
+                    == Conversion::Timestamp { has_nanoseconds: key.uses_nanoseconds() };
             let missing = match &key.missing {
                 SortMissing::Value(literal) => {
                     self.inspect_literal(&field, Some(literal));

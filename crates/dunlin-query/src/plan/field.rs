@@ -55,7 +55,7 @@ pub(crate) enum FieldClass {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Usage {
     Keys,
-    Sort { has_nanoseconds: bool },
+    Sort { has_nanoseconds: Option<bool> },
     Numbers,
     Dates,
 }
@@ -223,8 +223,8 @@ impl<'a> FieldResolver<'a> {
                         "Field [{name}] of type keyword, text or ip is not supported for an aggregation on numbers or dates"
                     ))
                 }
-                (Usage::Sort { has_nanoseconds: true }, conversion) => {
-                    Ok((source, conversion.with_precision(true)))
+                (Usage::Sort { has_nanoseconds: Some(has_nanoseconds) }, conversion) => {
+                    Ok((source, conversion.with_precision(has_nanoseconds)))
                 }
                 (Usage::Sort { .. }, conversion) => Ok((source, conversion)),
                 (_, conversion) => Ok((source, conversion.with_precision(false))),

@@ -87,8 +87,8 @@ pub struct SortField {
     pub missing: SortMissing,
     /// Which value of a multi-valued row counts: by default the least if ascending, else the greatest.
     pub mode: Option<SortMode>,
-    /// `numeric_type: date_nanos`. Otherwise only a field declared as `date_nanos` sorts below milliseconds.
-    pub uses_nanoseconds: bool,
+    /// True for `numeric_type: date_nanos`, and false for `date`. Otherwise the field's declared type decides.
+    pub nanosecond_override: Option<bool>,
     /// For `_doc` after a `@timestamp` key in milliseconds: that key's order. Rows are then compared by the nanoseconds
     /// within their millisecond first. Unless those are 0, the sort value is the string `nanoseconds:doc`.
     pub fraction_order: Option<SortOrder>,
@@ -101,9 +101,13 @@ impl SortField {
             order,
             missing: SortMissing::Last,
             mode: None,
-            uses_nanoseconds: false,
+            nanosecond_override: None,
             fraction_order: None,
         }
+    }
+
+    pub fn uses_nanoseconds(&self) -> bool {
+        self.nanosecond_override == Some(true)
     }
 }
 

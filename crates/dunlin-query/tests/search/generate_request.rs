@@ -270,7 +270,7 @@ impl RequestGenerator<'_> {
                 },
                 mode: this
                     .generate_option(30, |this| this.pick(&modes[..if name == "count" { 5 } else { 2 }])),
-                uses_nanoseconds: name == "@timestamp" && this.random.u8(..5) == 0,
+                nanosecond_override: (name == "@timestamp" && this.random.u8(..5) == 0).then_some(true),
                 fraction_order: None,
             }
         };

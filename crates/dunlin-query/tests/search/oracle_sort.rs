@@ -65,7 +65,7 @@ pub fn read_sort_value(document: &Document, field: &SortField) -> Value {
     let SortKey::Field(name) = &field.key else { return Value::Integer(document.get_doc_value()) };
     let convert_value = |value| match detect_date(value, name) {
         Value::Boolean(boolean) => Value::Integer(boolean.into()),
-        value if field.uses_nanoseconds || name == "precise" => value,
+        value if field.uses_nanoseconds() || name == "precise" => value,
         value => truncate_date(value),
     };
     let mut values: Vec<Value> = list_values(document, name).into_iter().map(convert_value).collect();

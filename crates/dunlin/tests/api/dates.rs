@@ -14,7 +14,8 @@ async fn handles_dates() {
         detects_date_spellings_in_any_field,
         rounds_bounds_to_the_field_resolution,
         returns_nanoseconds_in_fields,
-        pages_in_nanosecond_order
+        pages_in_nanosecond_order,
+        sorts_nanoseconds_as_milliseconds_on_request
     );
 }
 
@@ -252,4 +253,13 @@ async fn pages_in_nanosecond_order(client: Client) {
             assert_eq!(ids, expected, "{search}");
         }
     }
+}
+
+async fn sorts_nanoseconds_as_milliseconds_on_request(client: Client) {
+    write_dates(&client, "coarse", Some("date_nanos"), &json!(["2026-01-02T03:04:05.123456789Z"])).await;
+    let options = json!({"numeric_type": "date"});
+    let response = client
+        .fetch_json("POST /coarse/_search", json!({"sort": [{"time": options}, {"@timestamp": options}]}))
+        .await;
+    assert_eq!(response["hits"]["hits"][0]["sort"], json!(vec![1_767_323_045_123_u64; 2]));
 }
