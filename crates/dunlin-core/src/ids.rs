@@ -40,7 +40,8 @@ define_id! {
 }
 define_id! {
     /// One log stream, drawn at random. A sealed stream is never written again.
-    StreamId(u64), "{:016x}"
+    /// The 64 low bits are random, and the next one is set if the stream has two prefixes.
+    StreamId(u128), "{:016x}"
 }
 
 impl ShardId {

@@ -219,7 +219,7 @@ impl Takeover {
         else {
             return Ok(false);
         };
-        Ok(self.node.store.get_object(&layout::format_seal_key(reference.stream)).await?.is_some())
+        Ok(self.node.store.get_object(&layout::format_seal_key(reference.stream, 0)).await?.is_some())
     }
 
     /// Returns `None` if the head has to be read again.

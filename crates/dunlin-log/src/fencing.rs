@@ -20,7 +20,7 @@ const FENCE_POLL_DELAY: Duration = Duration::from_millis(120);
 #[derive(Clone, Debug)]
 pub struct FencedStream {
     pub stream: StreamId,
-    /// The seal marker existed at this time, from which the writer's lease is waited out.
+    /// Every seal marker existed at this time, from which the writer's lease is waited out.
     pub sealed_time: MonotonicTime,
     /// 0 if the stream holds no data.
     pub(crate) highest_data_slot: u64,
@@ -48,6 +48,11 @@ impl SlotListing {
         } else {
             self.data.insert(slot, byte_count);
         }
+    }
+
+    fn add_listing(&mut self, listing: Self) {
+        self.data.extend(listing.data);
+        self.fences.extend(listing.fences);
     }
 
     /// The slot and its size, or zeros.
@@ -86,10 +91,15 @@ pub(crate) async fn seal_stream(
     first_slot: u64,
 ) -> Result<SealedStream> {
     // The marker has one possible content, and a condition would cost each successor but the first another round trip.
-    let seal_key = layout::format_seal_key(stream);
-    run_twice(|| store.put_object(&seal_key, vec![MARKER])).await?;
+    let put_marker = |stripe| async move {
+        let seal_key = layout::format_seal_key(stream, stripe);
+        run_twice(|| store.put_object(&seal_key, vec![MARKER])).await
+    };
+    try_join_all(layout::list_stripes(stream).map(put_marker)).await?;
     let sealed_time = environment.get_monotonic_time();
-    let listing = run_twice(|| list_slots(store, stream, first_slot)).await?;
+    let listing =
+        merge_listings(stream, |stripe| run_twice(move || list_stripe(store, stream, stripe, first_slot)))
+            .await?;
     Ok(SealedStream { stream, sealed_time, listing })
 }
 
@@ -126,8 +136,7 @@ pub(crate) async fn put_fences(
                 slots.add_object(slot, byte_count);
             }
             listing = &mut poll => {
-                slots.data.extend(listing.data);
-                slots.fences.extend(listing.fences);
+                slots.add_listing(listing);
                 poll.set(poll_fences(highest_data_slot));
             }
         }
@@ -156,7 +165,7 @@ pub async fn list_streams(store: &Store) -> Result<Vec<StreamListing>> {
     for object in listings.into_iter().flatten() {
         let (stream, is_seal) = match layout::parse_key(&object.key) {
             Some(ParsedKey::Slot { stream, .. }) => (stream, false),
-            Some(ParsedKey::Seal { stream }) => (stream, true),
+            Some(ParsedKey::Seal { stream, .. }) => (stream, true),
             _ => continue,
         };
         let listing = streams.entry(stream).or_insert(StreamListing { stream, ..StreamListing::default() });
@@ -167,9 +176,32 @@ pub async fn list_streams(store: &Store) -> Result<Vec<StreamListing>> {
 }
 
 pub(crate) async fn list_slots(store: &Store, stream: StreamId, first_slot: u64) -> Result<SlotListing> {
+    merge_listings(stream, |stripe| list_stripe(store, stream, stripe, first_slot)).await
+}
+
+async fn merge_listings<F: Future<Output = Result<SlotListing>>>(
+    stream: StreamId,
+    list_stripe: impl Fn(usize) -> F,
+) -> Result<SlotListing> {
+    let mut merged = SlotListing::default();
+    for listing in try_join_all(layout::list_stripes(stream).map(list_stripe)).await? {
+        merged.add_listing(listing);
+    }
+    Ok(merged)
+}
+
+pub(crate) async fn list_stripe(
+    store: &Store,
+    stream: StreamId,
+    stripe: usize,
+    first_slot: u64,
+) -> Result<SlotListing> {
     let mut listing = SlotListing::default();
-    let start_after = first_slot.checked_sub(1).map(|slot| layout::format_slot_key(stream, slot));
-    for object in store.list_objects(&layout::format_stream_prefix(stream), start_after.as_deref()).await? {
+    let previous_slot = (0..first_slot).rfind(|&slot| layout::get_stripe(stream, slot) == stripe);
+    let start_after = previous_slot.map(|slot| layout::format_slot_key(stream, slot));
+    for object in
+        store.list_objects(&layout::format_stripe_prefix(stream, stripe), start_after.as_deref()).await?
+    {
         if let Some(ParsedKey::Slot { slot, .. }) = layout::parse_key(&object.key) {
             listing.add_object(slot, object.byte_count);
         }

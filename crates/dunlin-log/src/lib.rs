@@ -10,6 +10,10 @@
 //! 4. The writer deletes only below a confirmed slot, after a probe that started after that confirmation
 //!    found no seal marker. A successor seals before it lists, so it lists that slot or a higher one.
 //! 5. Fences and seal markers are never deleted.
+//!
+//! Slots alternate between two prefixes, the stripes, so that the writer needs only one of them. It may skip a slot,
+//! which equals an upload that never arrives. A stream is sealed once both stripes have a marker, so a probe reads
+//! either. A listing covers both, and need not be atomic: the slot that rule 4 keeps exists throughout.
 
 mod fencing;
 mod format;

@@ -19,6 +19,7 @@ pub(crate) const CONGESTED_UPLOAD_DURATION: Duration = Duration::from_millis(270
 
 pub(crate) struct PendingAttempt {
     pub slot: u64,
+    pub stripe: usize,
     pub byte_count: u64,
     pub start_time: MonotonicTime,
 }
@@ -82,7 +83,8 @@ pub(crate) fn compute_upload_interval(
     let mut interval = config.slot_interval.end().mul_f64(load).max(*config.slot_interval.start());
     let attempts = pending_attempts
         .iter()
-        .filter(|attempt| attempt.slot > state.confirmed.slot && attempt.start_time >= state.outage_end_time);
+        .filter(|attempt| attempt.slot > state.confirmed.slot && attempt.start_time >= state.outage_end_time)
+        .filter(|attempt| !state.is_lagging(attempt.stripe));
     if let (Some(oldest), Some(newest)) = (attempts.clone().next(), attempts.clone().next_back()) {
         let mean_duration = state.upload_duration.mean;
         let slowdown = mean_duration.div_duration_f64(CONGESTED_UPLOAD_DURATION).min(10.0);

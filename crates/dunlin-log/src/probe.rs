@@ -1,6 +1,6 @@
 //! Reads the stream's seal marker at a fixed interval, and sooner for a caller of `confirm_ownership`.
 //!
-//! Probes overlap, so one stalled request does not let the lease lapse.
+//! Probes overlap, so one stalled request does not let the lease lapse. They alternate between the stripes.
 
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ pub(crate) async fn run_probes(stream: &Stream) {
     let environment = &stream.environment;
     let mut probes = FuturesUnordered::new();
     let mut last_start_time = MonotonicTime::default();
+    let mut stripe = 0;
     loop {
         let newest_request_time = stream.state.lock().ownership_waiters.get_highest_key();
         let start_time = match newest_request_time {
@@ -30,8 +31,15 @@ pub(crate) async fn run_probes(stream: &Stream) {
         let now = environment.get_monotonic_time();
         if start_time <= now {
             last_start_time = now;
-            probes.push(environment.run_with_timeout(PROBE_TIMEOUT, probe_seal(stream, now)));
             let mut state = stream.state.lock();
+            // A lagging stripe is probed too, to detect its recovery.
+            for _ in 0..layout::STRIPE_COUNT {
+                stripe = (stripe + 1) % layout::STRIPE_COUNT;
+                probes.push(environment.run_with_timeout(PROBE_TIMEOUT, probe_seal(stream, stripe, now)));
+                if !state.is_lagging(stripe) {
+                    break;
+                }
+            }
             state.ownership_waiters.remove_abandoned();
             state.durability_waiters.remove_abandoned();
             continue;
@@ -45,9 +53,9 @@ pub(crate) async fn run_probes(stream: &Stream) {
     }
 }
 
-async fn probe_seal(stream: &Stream, start_time: MonotonicTime) {
-    match stream.store.get_backend().get_object(&layout::format_seal_key(stream.id), None).await {
-        Err(BackendError::NotFound) => stream.record_confirmation(start_time),
+async fn probe_seal(stream: &Stream, stripe: usize, start_time: MonotonicTime) {
+    match stream.store.get_backend().get_object(&layout::format_seal_key(stream.id, stripe), None).await {
+        Err(BackendError::NotFound) => stream.record_confirmation(stripe, start_time),
         Ok(_) => stream.mark_fenced("found its seal marker"),
         Err(error) => tracing::debug!(stream = %stream.id, %error, "cannot read the seal marker"),
     }

@@ -188,7 +188,7 @@ impl StreamReplay {
         let mut next_position = tail;
         while let Some(position) = next_position.filter(|&position| position >= target.start) {
             let (header, payload) = records.get(&position).ok_or_else(|| {
-                let prefix = layout::format_stream_prefix(self.stream);
+                let prefix = format!("log-*/{}/", self.stream);
                 format_error!(
                     Corrupt,
                     "no object under {prefix} holds record {} of shard {}",

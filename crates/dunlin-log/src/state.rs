@@ -1,12 +1,14 @@
 //! The writer's state machine. It does no I/O.
 //!
 //! Invariants: `unconfirmed` holds exactly the records at or above `confirmed.end`, in order, and
-//! `started.slot <= confirmed.slot + WINDOW`.
+//! `started_slot <= confirmed.slot + WINDOW`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Epoch, MonotonicTime, Result, ShardId, StreamId};
+use dunlin_core::{Epoch, MonotonicTime, Result, ShardId, StreamId, format_error};
+use dunlin_store::layout::{STRIPE_COUNT, get_stripe};
 use tokio::sync::oneshot;
 
 use crate::format::{self, ObjectHeader, ShardTail, SlotExtent};
@@ -16,6 +18,9 @@ use crate::{LogPayload, LogPosition, WINDOW};
 /// Of links and their sections together. It bounds a header at about 32 KB. Replay takes two more read rounds
 /// for each further chain of this length.
 const MAX_CHAIN_ENTRY_COUNT: usize = 4_096;
+
+/// A stripe's slots are skipped while its last successful probe is this much older than the other's.
+const MAX_STRIPE_LAG: Duration = Duration::from_millis(500);
 
 /// One slot's object, which every attempt sends unchanged.
 #[derive(Clone)]
@@ -66,8 +71,13 @@ pub(crate) struct WriterState {
     unconfirmed: VecDeque<(ShardTail, [Bytes; 2])>,
     pub unconfirmed_bytes: usize,
     tails: BTreeMap<ShardId, ShardTail>,
-    /// The highest slot that was started.
-    pub started: Option<SlotUpload>,
+    /// The highest slot that was started, and the end of its records.
+    started_slot: u64,
+    started_end: LogPosition,
+    /// The unconfirmed uploads of the last `STRIPE_COUNT` slots, in the order in which they are repeated.
+    last_uploads: VecDeque<SlotUpload>,
+    /// By stripe, the start of the latest probe that found no seal marker.
+    pub probe_times: [MonotonicTime; STRIPE_COUNT],
     pub confirmed: SlotExtent,
     /// Every slot that raised `confirmed` and is not truncated, ascending.
     chain: VecDeque<SlotExtent>,
@@ -109,16 +119,33 @@ impl WriterState {
 
     /// Whether a record or barrier is in no slot yet.
     pub fn has_unsent_positions(&self) -> bool {
-        self.started.as_ref().map_or(self.confirmed.end, |upload| upload.extent.end) < self.next_position
+        self.started_end < self.next_position
     }
 
-    /// Starts the next slot or, if the window is full, returns the highest slot for another attempt.
+    pub fn is_lagging(&self, stripe: usize) -> bool {
+        self.probe_times.iter().any(|&time| time - self.probe_times[stripe] > MAX_STRIPE_LAG)
+    }
+
+    /// Starts the next slot or, if the window is full, returns a stripe's highest slot for another attempt.
     pub fn prepare_upload(&mut self, stream: StreamId) -> Result<SlotUpload> {
-        let slot = match &self.started {
-            Some(upload) if self.is_window_full() => return Ok(upload.clone()),
-            Some(upload) => upload.extent.slot + 1,
-            None => self.confirmed.slot + 1,
-        };
+        if self.is_window_full() {
+            for _ in 0..self.last_uploads.len() {
+                self.last_uploads.rotate_left(1);
+                if let Some(upload) = self.last_uploads.back()
+                    && !self.is_lagging(get_stripe(stream, upload.extent.slot))
+                {
+                    return Ok(upload.clone());
+                }
+            }
+            return Err(format_error!(Internal, "the window of log stream {stream} has no slot to repeat"));
+        }
+        let mut slot = self.started_slot + 1;
+        // The last slots of the window are never skipped, so a full window has one to repeat in each stripe.
+        if self.is_lagging(get_stripe(stream, slot))
+            && slot + STRIPE_COUNT as u64 <= self.confirmed.slot + WINDOW
+        {
+            slot += 1;
+        }
         let mut chain_end = self.confirmed.end;
         let continues_chain = |link: &&SlotExtent| {
             let is_next = link.end == chain_end;
@@ -148,11 +175,15 @@ impl WriterState {
             sections: sections.collect(),
         };
         parts.extend(records.iter().flat_map(|(_, record_parts)| record_parts.clone()));
-        Ok(self.started.insert(SlotUpload { extent, parts }).clone())
+        (self.started_slot, self.started_end) = (slot, extent.end);
+        let upload = SlotUpload { extent, parts };
+        self.last_uploads.retain(|upload| upload.extent.slot + STRIPE_COUNT as u64 > slot);
+        self.last_uploads.push_front(upload.clone());
+        Ok(upload)
     }
 
     pub fn is_window_full(&self) -> bool {
-        self.started.as_ref().is_some_and(|upload| upload.extent.slot >= self.confirmed.slot + WINDOW)
+        self.started_slot >= self.confirmed.slot + WINDOW
     }
 
     pub fn confirm_slot(&mut self, confirmed: SlotExtent, now: MonotonicTime) {
@@ -162,7 +193,7 @@ impl WriterState {
         if confirmed.end > self.confirmed.end {
             self.chain.push_back(confirmed.clone());
         }
-        self.started.take_if(|upload| upload.extent.slot == confirmed.slot);
+        self.last_uploads.retain(|upload| upload.extent.slot > confirmed.slot);
         while let Some((_, parts)) = self.unconfirmed.pop_front_if(|(tail, _)| tail.position < confirmed.end)
         {
             self.unconfirmed_bytes -= count_bytes(&parts);

@@ -169,7 +169,7 @@ async fn sweep_leaves_only_fences_and_the_seal_marker() {
         fence_stream(&fixture.environment, &fixture.store, fixture.writer.get_stream_id()).await.unwrap();
     sweep_stream(&fixture.store, &fenced).await.unwrap();
     assert_eq!(fixture.count_data_objects().await, 0);
-    assert_eq!(fixture.backend.list_keys().len() as u64, WINDOW + 1);
+    assert_eq!(fixture.backend.list_keys().len() as u64, WINDOW + layout::STRIPE_COUNT as u64);
 }
 
 #[tokio::test(start_paused = true)]
@@ -232,6 +232,22 @@ async fn shards_share_one_read_of_a_third_of_the_objects() {
         let target = ReplayTarget { shard, epoch: EPOCH, start: LogPosition(0) };
         assert_eq!(replay.recover_records(target, &shards).await.unwrap().records.len(), 125);
     }
-    let read_count = fixture.backend.get_request_count() - initial_request_count - WINDOW - 4;
+    let read_count = fixture.backend.get_request_count()
+        - initial_request_count
+        - WINDOW
+        - 4 * layout::STRIPE_COUNT as u64;
     assert!(read_count < object_count / 3, "{read_count} reads of {object_count} objects");
+}
+
+#[test]
+fn skips_lagging_stripe_and_repeats_full_window_in_either_stripe() {
+    let (stream, mut state) = (layout::create_stream_id(0), state::WriterState::default());
+    let mut prepare_slots = |probe_seconds: [u64; 2], count| -> Vec<_> {
+        state.probe_times =
+            probe_seconds.map(|seconds| dunlin_core::MonotonicTime(Duration::from_secs(seconds)));
+        (0..count).map(|_| state.prepare_upload(stream).unwrap().extent.slot).collect()
+    };
+    assert_eq!(prepare_slots([5, 1], 11), [2, 4, 6, 8, 10, 12, 14, 15, 16, 16, 16]);
+    assert_eq!(prepare_slots([5, 9], 2), [15, 15]);
+    assert_eq!(prepare_slots([9, 9], 3), [16, 15, 16]);
 }

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use dunlin_core::Result;
+use dunlin_store::layout;
+use futures::future::join_all;
 
-use crate::fencing::{delete_slots, list_slots};
+use crate::fencing::{delete_slots, list_stripe};
 use crate::writer::Stream;
 
-/// Between passes. It exceeds the upload timeout, so the last pass also finds uploads that landed late.
+/// Between passes. It exceeds the timeout of a small upload, so the last pass also finds uploads that landed late.
 const PASS_INTERVAL: Duration = Duration::from_secs(12);
 /// Each deleted slot is listed by this many further passes, since a versioned bucket is slow to list past delete
 /// markers. An upload that lands later still is deleted with its stream.
@@ -39,6 +41,9 @@ pub(crate) async fn run_truncation(stream: &Stream) {
 /// `confirmed_slot` was confirmed before this call, and is kept.
 async fn delete_below(stream: &Stream, first_slot: u64, confirmed_slot: u64) -> Result<()> {
     stream.confirm_ownership(stream.environment.get_monotonic_time()).await?;
-    let slots = list_slots(&stream.store, stream.id, first_slot).await?.data.into_keys();
-    delete_slots(&stream.store, stream.id, slots.filter(|&slot| slot < confirmed_slot)).await
+    let truncate_stripe = |stripe| async move {
+        let slots = list_stripe(&stream.store, stream.id, stripe, first_slot).await?.data.into_keys();
+        delete_slots(&stream.store, stream.id, slots.filter(|&slot| slot < confirmed_slot)).await
+    };
+    join_all(layout::list_stripes(stream.id).map(truncate_stripe)).await.into_iter().collect()
 }

@@ -1,7 +1,7 @@
 //! Starts slots and handles their responses.
 //!
 //! A failed slot is not retried, because the next slot holds its records too. Only when the window is full
-//! is the highest slot sent again.
+//! is each stripe's highest slot sent again.
 
 use std::time::Duration;
 
@@ -37,7 +37,12 @@ pub(crate) async fn run_uploads(stream: &Stream) {
             let (slot, byte_count) = (upload.extent.slot, upload.extent.get_byte_count());
             let timeout = ATTEMPT_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / TIMEOUT_RATE);
             last_start_time = now;
-            pending_attempts.push(PendingAttempt { slot, byte_count, start_time: now });
+            pending_attempts.push(PendingAttempt {
+                slot,
+                stripe: layout::get_stripe(stream.id, slot),
+                byte_count,
+                start_time: now,
+            });
             attempts
                 .push(environment.run_with_timeout(timeout, upload_slot(stream, upload)).map(move |_| now));
             continue;

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use dunlin_core::{Environment, Epoch, MonotonicTime, Result, ShardId, StreamId, TaskGuard, format_error};
-use dunlin_store::Store;
+use dunlin_store::{Store, layout};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -86,8 +86,9 @@ impl Stream {
         }
     }
 
-    pub fn record_confirmation(&self, probe_start_time: MonotonicTime) {
+    pub fn record_confirmation(&self, stripe: usize, probe_start_time: MonotonicTime) {
         let mut state = self.state.lock();
+        state.probe_times[stripe] = state.probe_times[stripe].max(probe_start_time);
         if probe_start_time - self.get_last_confirmation_time() > MIN_OUTAGE_DURATION {
             state.outage_end_time = probe_start_time;
             self.upload_signal.notify_one();
@@ -135,7 +136,7 @@ impl LogWriter {
     /// Starts a new stream. It writes nothing until a record or barrier is appended.
     pub fn start(environment: &Environment, store: &Store, config: LogConfig, metrics: LogMetrics) -> Self {
         let stream = Arc::new(Stream {
-            id: StreamId(environment.generate_random_u64()),
+            id: layout::create_stream_id(environment.generate_random_u64()),
             environment: environment.clone(),
             store: store.clone(),
             config,

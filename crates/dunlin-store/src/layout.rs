@@ -10,12 +10,14 @@
 //! data-{0..7}/{shard}/{epoch}-{number}.{part}  one part of a split object; immutable
 //! ```
 //!
-//! A stream stays in one prefix, so one listing shows it. A shard's objects rotate through all data
+//! A stream alternates between two prefixes, its stripes, and has a seal marker in each.
+//! A shard's objects rotate through all data
 //! prefixes, so one hot shard can use the read capacity of all of them.
 
 use dunlin_core::{Epoch, ShardId, StreamId};
 
 pub const LOG_PREFIX_COUNT: u64 = 4;
+pub const STRIPE_COUNT: usize = 2;
 pub const DATA_PREFIX_COUNT: u64 = 8;
 /// A data object from this number on is split: it is stored as parts, so that its writer need not hold all of it.
 /// Unlike those of a multipart upload, abandoned parts can be listed and deleted like any object.
@@ -33,7 +35,7 @@ pub enum ParsedKey {
     Head { shard: ShardId },
     Check { unix_seconds: u64, random: u64 },
     Slot { stream: StreamId, slot: u64 },
-    Seal { stream: StreamId },
+    Seal { stream: StreamId, stripe: usize },
     Data { shard: ShardId, epoch: Epoch, number: u64 },
 }
 
@@ -50,17 +52,31 @@ pub fn list_log_prefixes() -> Vec<String> {
     (0..LOG_PREFIX_COUNT).map(|index| format!("log-{index}/")).collect()
 }
 
-/// The list prefix of a stream's slots and seal marker.
-pub fn format_stream_prefix(stream: StreamId) -> String {
-    format!("log-{}/{stream}/", stream.0 % LOG_PREFIX_COUNT)
+/// The id of a stream with `STRIPE_COUNT` stripes.
+pub fn create_stream_id(random: u64) -> StreamId {
+    StreamId(1 << 64 | u128::from(random))
+}
+
+/// Streams of release 0.1.0 have ids of 64 bits, and one stripe.
+pub fn list_stripes(stream: StreamId) -> std::ops::Range<usize> {
+    0..if stream.0 >> 64 == 0 { 1 } else { STRIPE_COUNT }
+}
+
+pub fn get_stripe(stream: StreamId, slot: u64) -> usize {
+    slot as usize % list_stripes(stream).len()
+}
+
+/// The list prefix of one stripe's slots and seal marker.
+pub fn format_stripe_prefix(stream: StreamId, stripe: usize) -> String {
+    format!("log-{}/{stream}/", (stream.0 as u64).wrapping_add(stripe as u64) % LOG_PREFIX_COUNT)
 }
 
 pub fn format_slot_key(stream: StreamId, slot: u64) -> String {
-    format!("{}{slot:020}", format_stream_prefix(stream))
+    format!("{}{slot:020}", format_stripe_prefix(stream, get_stripe(stream, slot)))
 }
 
-pub fn format_seal_key(stream: StreamId) -> String {
-    format!("{}sealed", format_stream_prefix(stream))
+pub fn format_seal_key(stream: StreamId, stripe: usize) -> String {
+    format!("{}sealed", format_stripe_prefix(stream, stripe))
 }
 
 /// The list prefixes that together hold every data object of `shard`.
@@ -102,7 +118,7 @@ impl ParsedKey {
             Self::Head { shard } => format_head_key(shard),
             Self::Check { unix_seconds, random } => format_check_key(unix_seconds, random),
             Self::Slot { stream, slot } => format_slot_key(stream, slot),
-            Self::Seal { stream } => format_seal_key(stream),
+            Self::Seal { stream, stripe } => format_seal_key(stream, stripe),
             Self::Data { shard, epoch, number } => format_data_key(shard, epoch, number),
         }
     }
@@ -120,6 +136,7 @@ pub fn parse_key(key: &str) -> Option<ParsedKey> {
 
 fn parse_object_key(key: &str) -> Option<ParsedKey> {
     let parse_hexadecimal = |text| u64::from_str_radix(text, 16).ok();
+    let parse_stream = |text| u128::from_str_radix(text, 16).ok().map(StreamId);
     let parsed = match key.split('/').collect::<Vec<_>>()[..] {
         ["meta", "coordinator"] => ParsedKey::Coordinator,
         ["meta", "shards", shard, "head"] => ParsedKey::Head { shard: ShardId(shard.parse().ok()?) },
@@ -127,9 +144,15 @@ fn parse_object_key(key: &str) -> Option<ParsedKey> {
             let (unix_seconds, random) = name.split_once('-')?;
             ParsedKey::Check { unix_seconds: unix_seconds.parse().ok()?, random: parse_hexadecimal(random)? }
         }
-        [_, stream, "sealed"] => ParsedKey::Seal { stream: StreamId(parse_hexadecimal(stream)?) },
+        [_, stream, "sealed"] => {
+            let stream = parse_stream(stream)?;
+            ParsedKey::Seal {
+                stream,
+                stripe: list_stripes(stream).find(|&stripe| format_seal_key(stream, stripe) == key)?,
+            }
+        }
         [prefix, stream, slot] if prefix.starts_with("log-") => {
-            ParsedKey::Slot { stream: StreamId(parse_hexadecimal(stream)?), slot: slot.parse().ok()? }
+            ParsedKey::Slot { stream: parse_stream(stream)?, slot: slot.parse().ok()? }
         }
         [_, shard, name] => {
             let (epoch, number) = name.split_once('-')?;

@@ -99,7 +99,7 @@ async fn lists_and_deletes_across_pages() {
     for key in keys.iter().chain([&format_slot_key(StreamId(11), 0)]) {
         store.put_object(key, create_body("x")).await.unwrap();
     }
-    let objects = store.list_objects(&format_stream_prefix(stream), Some(&keys[9])).await.unwrap();
+    let objects = store.list_objects(&format_stripe_prefix(stream, 0), Some(&keys[9])).await.unwrap();
     assert!(objects.iter().map(|object| &object.key).eq(&keys[10..]));
     store.delete_objects(&keys).await.unwrap();
     assert_eq!(backend.memory.list_keys(), [format_slot_key(StreamId(11), 0)]);
@@ -277,18 +277,21 @@ async fn start_up_check_refuses_credentials_that_may_not_list() {
 
 #[test]
 fn keys_round_trip_and_foreign_keys_are_not_parsed() {
-    let (shard, stream) = (ShardId(12), StreamId(0xabc));
+    let (shard, stream) = (ShardId(12), create_stream_id(0xabc));
     for parsed in [
         ParsedKey::Coordinator,
         ParsedKey::Head { shard },
         ParsedKey::Check { unix_seconds: 5, random: 6 },
         ParsedKey::Slot { stream, slot: u64::MAX },
-        ParsedKey::Seal { stream },
+        ParsedKey::Seal { stream, stripe: 1 },
+        ParsedKey::Seal { stream: StreamId(u64::MAX.into()), stripe: 0 },
         ParsedKey::Data { shard, epoch: Epoch(3), number: 9 },
     ] {
         assert_eq!(parse_key(&parsed.format_key()), Some(parsed));
     }
-    assert!(format_slot_key(stream, u64::MAX) < format_seal_key(stream));
+    assert!(format_slot_key(stream, u64::MAX) < format_seal_key(stream, 1));
+    assert_eq!(format_slot_key(StreamId(7), 1), "log-3/0000000000000007/00000000000000000001");
+    assert_eq!(format_slot_key(create_stream_id(7), 1), "log-0/10000000000000007/00000000000000000001");
     for key in ["", "backup/12/3-9", "log-0/abc/5", "data-1/12/sealed"] {
         assert_eq!(parse_key(key), None);
     }

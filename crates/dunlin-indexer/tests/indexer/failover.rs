@@ -9,7 +9,12 @@ use dunlin_protocol::*;
 use crate::harness::*;
 
 fn count_seals(cluster: &Cluster) -> usize {
-    cluster.list_keys("log-").iter().filter(|key| key.ends_with("/sealed")).count()
+    cluster
+        .list_keys("log-")
+        .iter()
+        .filter(|key| key.ends_with("/sealed"))
+        .count()
+        .div_ceil(dunlin_store::layout::STRIPE_COUNT)
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,3 +96,21 @@ async fn paces_chunks_and_declines_only_stored_ones() {
         assert!(cluster.get_time() > start_time);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_and_views_continue_without_any_one_log_prefix() {
+    for prefix in dunlin_store::layout::list_log_prefixes() {
+        let (cluster, index) = (Cluster::start(5, 2, IndexerConfig::default()).await, create_index(1, 1));
+        cluster.get_node(0).backend.set_rule(move |_, key| key.starts_with(&prefix).then_some(Fault::Lose));
+        for number in 0..100 {
+            cluster
+                .call_node(0, &cluster.create_batch(&index, &create_lines(number..number + 1)))
+                .await
+                .unwrap();
+            cluster.get_node_view(0, &create_view_request(&index, ViewRequirement::Recent)).await.unwrap();
+        }
+        cluster.kill_node(0);
+        cluster.assign_all_shards(1);
+        cluster.assert_lines(&index, 100).await;
+    }
+}
