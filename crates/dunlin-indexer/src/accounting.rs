@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use dunlin_core::MonotonicTime;
+use dunlin_core::{HashMap, MonotonicTime};
 
 /// The sum of its live reservations.
 #[derive(Clone, Default)]
@@ -60,5 +60,31 @@ impl WriteRate {
         self.bytes_per_second =
             self.get_bytes_per_second(now) + byte_count as f64 / Self::TIME_CONSTANT_SECONDS;
         self.time = now;
+    }
+}
+
+/// The write rates of a node and of each tenant on it.
+#[derive(Default)]
+pub(crate) struct WriteRates {
+    pub total: WriteRate,
+    tenants: HashMap<u64, WriteRate>,
+}
+
+impl WriteRates {
+    const MAX_TENANT_COUNT: usize = 4_096;
+
+    pub(crate) fn get_tenant_rate(&self, tenant: u64, now: MonotonicTime) -> f64 {
+        self.tenants.get(&tenant).map_or(0.0, |rate| rate.get_bytes_per_second(now))
+    }
+
+    pub(crate) fn add_bytes(&mut self, tenant: Option<u64>, byte_count: usize, now: MonotonicTime) {
+        self.total.add_bytes(byte_count, now);
+        let Some(tenant) = tenant else { return };
+        if self.tenants.len() >= Self::MAX_TENANT_COUNT {
+            // At most half of the tenants exceed twice the mean.
+            let min_rate = 2.0 * self.total.get_bytes_per_second(now) / Self::MAX_TENANT_COUNT as f64;
+            self.tenants.retain(|_, rate| rate.get_bytes_per_second(now) > min_rate);
+        }
+        self.tenants.entry(tenant).or_default().add_bytes(byte_count, now);
     }
 }

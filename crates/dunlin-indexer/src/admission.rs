@@ -1,12 +1,13 @@
-//! Backpressure: a batch is delayed, and then refused, before anything of it is logged.
+//! Backpressure: a write is delayed, and then refused, before anything of it is logged.
 //!
-//! Invariant: uncommitted bytes exceed their limit by at most one batch per thread, and delayed batches are
-//! bounded too. The heavier a batch's indexes, the lower the limit that applies to it.
+//! Pressure is the fraction in use of a shard's scarcest budget. Invariants: a new write passes below a threshold of
+//! at most 1, which is lower for heavy indexes and tenants. A batch of an admitted write passes below `HARD_PRESSURE`,
+//! so a write that has begun finishes. The bytes of delayed writes are bounded, and the excess is refused at once.
 
 use std::time::Duration;
 
 use dunlin_core::{Result, format_error};
-use dunlin_protocol::WriteBatch;
+use dunlin_protocol::{BatchSummary, Headroom, WriteBatch};
 
 use crate::accounting::Reservation;
 use crate::node::create_not_owner_error;
@@ -19,66 +20,136 @@ pub(crate) const INDEX_WRITES_BYTES: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// With no successful probe for this long, a logged write would most likely end with an unknown outcome.
 pub(crate) const STORE_OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
-/// The fraction of each limit that applies to an index with all of the node's writes.
-const HEAVIEST_INDEX_FRACTION: f64 = 0.7;
+/// Below this pressure, routers send batches without asking first.
+const AMPLE_HEADROOM_PRESSURE: f64 = 0.5;
+/// The threshold of an index with all of the node's writes.
+const HEAVIEST_WRITER_PRESSURE: f64 = 0.7;
+const HARD_PRESSURE: f64 = 1.25;
+/// The log's budget is what it has recently confirmed, which bounds the wait for it at any bandwidth. It is at least
+/// this fraction of `max_unconfirmed_bytes`.
+const MIN_LOG_BUDGET_DIVISOR: usize = 16;
+/// Estimates the log bytes of a batch that has not arrived.
+const COMPRESSION_RATIO: usize = 5;
+/// How long a batch that passed after a delay counts as if it had arrived. Otherwise all delayed ones would pass at once.
+const EXPECTED_BATCH_PERIOD: Duration = Duration::from_millis(50);
 
-/// The share of the node's recent writes that the indexes of `batch` have, averaged over its operations.
-fn compute_write_share(shard: &Shard, batch: &WriteBatch) -> f64 {
-    let now = shard.node.get_time();
-    let node_rate = shard.node.write_rate.lock().get_bytes_per_second(now);
+/// From `HEAVIEST_WRITER_PRESSURE` to 1, by the shares of the node's recent writes that the batch's indexes and its
+/// tenant have.
+fn compute_threshold(shard: &Shard, batch: &BatchSummary) -> f64 {
+    let (node, now) = (&shard.node, shard.node.get_time());
+    let (mut rate_sum, mut operation_count) = (0.0, 0.0_f64);
     let state = shard.state.lock();
-    let get_rate =
-        |uuid| state.indexes.get(uuid).map_or(0.0, |index| index.write_rate.get_bytes_per_second(now));
-    let rates: Vec<f64> = batch.indexes.iter().map(|index| get_rate(&index.uuid)).collect();
-    let rate_sum: f64 = batch.operations.iter().map(|operation| rates[operation.index as usize]).sum();
-    (rate_sum / (batch.operations.len() as f64 * node_rate).max(1.0)).min(1.0)
+    for (uuid, count) in &batch.operation_counts {
+        let rate = state.indexes.get(uuid).map_or(0.0, |index| index.write_rate.get_bytes_per_second(now));
+        rate_sum += rate * f64::from(*count);
+        operation_count += f64::from(*count);
+    }
+    let index_rate = rate_sum / operation_count.max(1.0);
+    let rates = node.write_rates.lock();
+    let tenant_rate = batch.tenant.map_or(index_rate, |tenant| rates.get_tenant_rate(tenant, now));
+    // The square root separates a writer with a few percent of the writes from a nearly idle one.
+    let compute_weight = |rate: f64| (rate / rates.total.get_bytes_per_second(now).max(1.0)).min(1.0).sqrt();
+    1.0 - (1.0 - HEAVIEST_WRITER_PRESSURE) * (compute_weight(index_rate) + compute_weight(tenant_rate)) / 2.0
 }
 
-fn find_exceeded_limit(shard: &Shard, limit_fraction: f64) -> Option<&'static str> {
-    let node = &shard.node;
-    let is_above = |byte_count: usize, limit: usize| byte_count as f64 >= limit as f64 * limit_fraction;
-    if !shard.log.is_ownership_confirmed(node.get_time() - STORE_OUTAGE_THRESHOLD) {
+fn is_store_unreachable(shard: &Shard) -> bool {
+    !shard.log.is_ownership_confirmed(shard.node.get_time() - STORE_OUTAGE_THRESHOLD)
+}
+
+fn find_exceeded_limit(shard: &Shard, threshold: f64) -> Option<&'static str> {
+    let (node, max_log_budget) = (&shard.node, shard.node.config.max_unconfirmed_bytes);
+    let (log_budget, expected_bytes) = if threshold >= HARD_PRESSURE {
+        (max_log_budget, 0)
+    } else {
+        let confirmed_bytes = shard.log.get_recently_confirmed_bytes();
+        (
+            confirmed_bytes.clamp(max_log_budget / MIN_LOG_BUDGET_DIVISOR, max_log_budget),
+            node.expected_bytes.get_bytes(),
+        )
+    };
+    // A shard that cannot commit counts its further bytes five times, so it takes at most a fifth of the remaining budget.
+    let uncommitted_bytes = node.uncommitted_bytes.get_bytes() + 4 * shard.get_overdue_bytes();
+    let is_above = |byte_count: usize, budget: usize| byte_count as f64 > budget as f64 * threshold;
+    if is_store_unreachable(shard) {
         Some("the object store does not respond")
-    } else if is_above(shard.log.get_unconfirmed_bytes(), node.config.max_unconfirmed_bytes) {
+    } else if is_above(shard.log.get_unconfirmed_bytes() + expected_bytes / COMPRESSION_RATIO, log_budget) {
         Some("too many bytes wait for the object store")
-    } else if is_above(node.uncommitted_bytes.get_bytes(), node.config.max_uncommitted_bytes) {
+    } else if is_above(uncommitted_bytes + expected_bytes, node.config.max_uncommitted_bytes) {
         Some("too many bytes wait for a commit")
     } else {
         None
     }
 }
 
-/// Fails with `Unavailable`, which the caller repeats, while even the lightest index would be delayed.
-pub(crate) fn check_admission(shard: &Shard) -> Result<()> {
-    match find_exceeded_limit(shard, 1.0) {
-        Some(cause) => Err(format_error!(Unavailable, "shard {} refuses writes: {cause}", shard.id)),
-        None => Ok(()),
-    }
+pub(crate) fn get_headroom(shard: &Shard) -> Headroom {
+    let is_low = shard.node.delayed_bytes.get_bytes() > 0
+        || find_exceeded_limit(shard, AMPLE_HEADROOM_PRESSURE).is_some();
+    if is_low { Headroom::Low } else { Headroom::Ample }
 }
 
-pub(crate) async fn admit_batch(shard: &Shard, batch: &WriteBatch) -> Result<Reservation> {
+/// Waits until the pressure is below `threshold`. Returns whether it had to wait.
+async fn wait_for_budget(shard: &Shard, byte_count: usize, threshold: f64) -> Result<bool> {
     let node = &shard.node;
+    // Writes for a shard that cannot commit leave half of the queue to the others.
+    let queue_divisor = if shard.get_overdue_bytes() > 0 { 8.0 } else { 4.0 };
+    let max_delayed_bytes = node.config.max_uncommitted_bytes as f64 / queue_divisor * threshold;
+    let may_wait = (node.delayed_bytes.get_bytes() as f64) < max_delayed_bytes;
+    let (deadline, mut delayed) = (node.get_time() + node.config.admission_timeout, None);
+    while let Some(cause) = find_exceeded_limit(shard, threshold) {
+        if !shard.is_writable() {
+            return Err(create_not_owner_error(shard.id));
+        }
+        if !may_wait || node.get_time() >= deadline {
+            node.metrics.refused_batches.inc();
+            return Err(format_error!(Overloaded, "shard {} refuses writes: {cause}", shard.id));
+        }
+        delayed.get_or_insert_with(|| node.delayed_bytes.reserve_bytes(byte_count));
+        node.environment.sleep(POLL_INTERVAL).await;
+    }
+    Ok(delayed.is_some())
+}
+
+/// Answers a `CheckAdmissionRequest`.
+pub(crate) async fn check_admission(shard: &Shard, batch: Option<BatchSummary>) -> Result<Headroom> {
+    let node = &shard.node;
+    if let Some(batch) = batch {
+        if wait_for_budget(shard, batch.byte_count, compute_threshold(shard, &batch)).await? {
+            let (reservation, environment) =
+                (node.expected_bytes.reserve_bytes(batch.byte_count), node.environment.clone());
+            node.environment.spawn_task(async move {
+                environment.sleep(EXPECTED_BATCH_PERIOD).await;
+                drop(reservation);
+            });
+            return Ok(Headroom::Low);
+        }
+    } else if is_store_unreachable(shard) {
+        return Err(format_error!(
+            Unavailable,
+            "shard {} refuses writes: the object store does not respond",
+            shard.id
+        ));
+    }
+    Ok(get_headroom(shard))
+}
+
+fn summarize_batch(batch: &WriteBatch) -> BatchSummary {
+    let mut operation_counts: Vec<_> = batch.indexes.iter().map(|index| (index.uuid, 0)).collect();
+    batch.operations.iter().for_each(|operation| operation_counts[operation.index as usize].1 += 1);
+    BatchSummary { byte_count: batch.payload.len(), operation_counts, tenant: batch.tenant }
+}
+
+/// Also returns the shard's headroom when the batch arrived.
+pub(crate) async fn admit_batch(shard: &Shard, batch: &WriteBatch) -> Result<(Reservation, Headroom)> {
+    let (node, headroom) = (&shard.node, get_headroom(shard));
     let byte_count = batch.payload.len()
         + batch.operations.len() * OPERATION_BYTES
         + batch.indexes.len() * INDEX_WRITES_BYTES;
-    if find_exceeded_limit(shard, HEAVIEST_INDEX_FRACTION).is_some() {
-        // The square root separates an index with a few percent of the writes from a nearly idle one.
-        let limit_fraction = 1.0 - (1.0 - HEAVIEST_INDEX_FRACTION) * compute_write_share(shard, batch).sqrt();
-        let max_delayed_bytes = node.config.max_uncommitted_bytes as f64 / 4.0 * limit_fraction;
-        let may_wait = (node.delayed_bytes.get_bytes() as f64) < max_delayed_bytes;
-        let _delayed = node.delayed_bytes.reserve_bytes(byte_count);
-        let deadline = node.get_time() + node.config.admission_timeout;
-        while let Some(cause) = find_exceeded_limit(shard, limit_fraction) {
-            if !shard.is_writable() {
-                return Err(create_not_owner_error(shard.id));
-            }
-            if !may_wait || node.get_time() >= deadline {
-                node.metrics.refused_batches.inc();
-                return Err(format_error!(Overloaded, "shard {} refuses writes: {cause}", shard.id));
-            }
-            node.environment.sleep(POLL_INTERVAL).await;
-        }
+    if headroom == Headroom::Low {
+        let threshold =
+            if batch.is_admitted { HARD_PRESSURE } else { compute_threshold(shard, &summarize_batch(batch)) };
+        wait_for_budget(shard, byte_count, threshold).await?;
     }
     node.metrics.admitted_batches.inc();
-    Ok(node.uncommitted_bytes.reserve_bytes(byte_count))
+    node.write_rates.lock().add_bytes(batch.tenant, batch.payload.len(), node.get_time());
+    Ok((node.uncommitted_bytes.reserve_bytes(byte_count), headroom))
 }

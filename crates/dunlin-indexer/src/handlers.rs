@@ -40,7 +40,8 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     });
     register_handler(node, server, |node, request: CheckAdmissionRequest| async move {
         node.park_request(&[request.shard], |&shard| shard, Shard::is_writable).await;
-        check_admission(&*node.get_shard(request.shard, Shard::is_writable)?)
+        let shard = node.get_shard(request.shard, Shard::is_writable)?;
+        check_admission(&shard, request.batch).await
     });
     register_handler(node, server, |node, request: GetRequest| async move {
         node.wait_for_shard(request.shard).await?.get_documents(&request.documents).await

@@ -17,7 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::IndexerConfig;
-use crate::accounting::{ByteCounter, WriteRate};
+use crate::accounting::{ByteCounter, WriteRates};
 use crate::clock::RetentionClock;
 use crate::metrics::Metrics;
 use crate::recovery::Recovery;
@@ -43,9 +43,11 @@ pub(crate) struct Node {
     pub shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
     pub uncommitted_bytes: ByteCounter,
     pub delayed_bytes: ByteCounter,
+    /// Of batches that have passed admission and are on their way.
+    pub expected_bytes: ByteCounter,
     pub checkpoint_bytes: ByteCounter,
     pub id_hash_bytes: ByteCounter,
-    pub write_rate: Mutex<WriteRate>,
+    pub write_rates: Mutex<WriteRates>,
     pub view_pacer: Mutex<ViewPacer>,
     /// For builds that no request waits for. They leave one pool thread to those that one does.
     pub build_permits: Semaphore,
@@ -93,9 +95,10 @@ impl Node {
             shards: RwLock::default(),
             uncommitted_bytes: ByteCounter::default(),
             delayed_bytes: ByteCounter::default(),
+            expected_bytes: ByteCounter::default(),
             checkpoint_bytes: ByteCounter::default(),
             id_hash_bytes: ByteCounter::default(),
-            write_rate: Mutex::default(),
+            write_rates: Mutex::default(),
             view_pacer: Mutex::default(),
             build_permits: Semaphore::new(environment.get_core_count().saturating_sub(1).max(1)),
             small_merge_permits: Semaphore::new(config.max_merge_bytes as usize / 4),

@@ -84,6 +84,8 @@ pub(crate) struct WriterState {
     /// No slot below this one holds a record that replay needs. It is never above `confirmed.slot`.
     pub truncated_slot: u64,
     pub upload_duration: UploadDuration,
+    /// The start of the oldest running upload above `confirmed`.
+    pub oldest_attempt_time: Option<MonotonicTime>,
     pub confirmed_bytes: RecentBytes,
     /// The start of the first successful probe after the last outage. Earlier uploads count as lost.
     pub outage_end_time: MonotonicTime,

@@ -22,11 +22,16 @@ const TIMEOUT_RATE: f64 = 100e3;
 pub(crate) async fn run_uploads(stream: &Stream) {
     let environment = &stream.environment;
     let mut attempts = FuturesUnordered::new();
-    let mut pending_attempts = Vec::new();
+    let mut pending_attempts = Vec::<PendingAttempt>::new();
     let mut last_start_time = MonotonicTime::default();
     loop {
         let now = environment.get_monotonic_time();
-        let interval = compute_upload_interval(&stream.config, &stream.state.lock(), &pending_attempts, now);
+        let interval = {
+            let mut state = stream.state.lock();
+            let oldest_attempt = pending_attempts.iter().find(|attempt| attempt.slot > state.confirmed.slot);
+            state.oldest_attempt_time = oldest_attempt.map(|attempt| attempt.start_time);
+            compute_upload_interval(&stream.config, &state, &pending_attempts, now)
+        };
         let start_time = interval.filter(|_| !stream.is_fenced()).map(|interval| last_start_time + interval);
         if start_time.is_some_and(|start_time| start_time <= now) {
             let prepared = stream.state.lock().prepare_upload(stream.id);

@@ -212,7 +212,10 @@ impl LogWriter {
 
     /// Whether recent uploads were slow enough that background transfers should yield to them.
     pub fn is_congested(&self) -> bool {
-        self.get_upload_duration().is_some_and(|duration| duration > CONGESTED_UPLOAD_DURATION)
+        let (start_time, now) =
+            (self.stream.state.lock().oldest_attempt_time, self.stream.environment.get_monotonic_time());
+        start_time.is_some_and(|start_time| now - start_time > 2 * CONGESTED_UPLOAD_DURATION)
+            || self.get_upload_duration().is_some_and(|duration| duration > CONGESTED_UPLOAD_DURATION)
     }
 
     /// The bytes of the records that were confirmed in about the last 3 s.

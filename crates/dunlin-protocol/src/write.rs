@@ -31,6 +31,11 @@ pub struct WriteBatch {
     pub shard: ShardId,
     /// Answer only once every later view includes the batch.
     pub wait_until_visible: bool,
+    /// The write has passed admission as a whole, and its other batches may be logged already. So this one is
+    /// delayed only at the owner's hard limits.
+    pub is_admitted: bool,
+    /// A hash of the API key's id.
+    pub tenant: Option<u64>,
     pub indexes: Vec<BatchIndex>,
     /// Applied in order.
     pub operations: Vec<Operation>,
@@ -97,7 +102,7 @@ pub enum WriteCondition {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BatchResponse {
-    Applied(BatchOutcome),
+    Applied(BatchOutcome, Headroom),
     /// Nothing was written: the shard lacks these versions of these indexes. Repeat with their metadata.
     NeedMetadata(Vec<IndexUuid>),
 }
@@ -198,10 +203,28 @@ pub struct RefreshRequest {
 
 declare_rpc!(102, RefreshRequest => ());
 
-/// Succeeds if the owner serves `shard` and would admit a batch now. It stands in for batches that wait.
+/// Whether a shard is far enough below its limits that writes need no [`CheckAdmissionRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Headroom {
+    Ample,
+    Low,
+}
+
+/// What admission needs to know of a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchSummary {
+    /// Of the uncompressed payload.
+    pub byte_count: usize,
+    pub operation_counts: Vec<(IndexUuid, u32)>,
+    pub tenant: Option<u64>,
+}
+
+/// Asks before any batch of a write is sent. It is delayed and refused as the batch would be, with `Overloaded`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckAdmissionRequest {
     pub shard: ShardId,
+    /// `None` asks only whether the owner serves `shard` and reaches the store, and otherwise gets `Unavailable`.
+    pub batch: Option<BatchSummary>,
 }
 
-declare_rpc!(109, CheckAdmissionRequest => ());
+declare_rpc!(109, CheckAdmissionRequest => Headroom);

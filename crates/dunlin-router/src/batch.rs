@@ -18,17 +18,12 @@ use dunlin_protocol::{
     WriteBatch,
 };
 
-use crate::shedding::find_majority;
-use crate::{ItemAction, Router, WriteItem};
+use crate::{BulkWrite, ItemAction, Router, WriteItem};
 
 /// After an owner first refused a batch. It doubles each time.
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(250);
 /// A refused batch is not repeated this close to its deadline, which would turn a refusal into an unknown outcome.
 const MIN_RETRY_TIME: Duration = Duration::from_secs(3);
-
-/// The owner's refusal of a larger batch sheds further writes. If the batch is a whole write it is not resent:
-/// the client's own retry duplicates nothing.
-const MIN_SHED_BYTES: usize = 64 << 10;
 
 /// Compressing this takes about 2 ms, less than waiting for a pool thread that builds a segment.
 const MAX_INLINE_COMPRESSION_BYTES: usize = 1 << 20;
@@ -88,12 +83,12 @@ impl Router {
         &self,
         shard: ShardId,
         plan: &BatchPlan,
-        items: &[WriteItem],
-        wait_until_visible: bool,
+        write: &BulkWrite,
+        is_admitted: bool,
         deadline: MonotonicTime,
     ) -> Result<BatchOutcome> {
         let pending = self.pending_batches.register_batch(shard);
-        let (operations, payload) = plan.encode_operations(items);
+        let (operations, payload) = plan.encode_operations(&write.items);
         let payload = match payload.len() <= MAX_INLINE_COMPRESSION_BYTES {
             true => BatchPayload::compress(payload),
             false => {
@@ -112,7 +107,9 @@ impl Router {
             id: BatchId { sender: self.membership.get_node_id(), number: pending.number },
             lowest_pending_number: pending.lowest_pending_number,
             shard,
-            wait_until_visible,
+            wait_until_visible: write.wait_until_visible,
+            is_admitted,
+            tenant: write.tenant,
             indexes: plan.indexes.iter().map(describe_index).collect(),
             operations,
             payload,
@@ -121,14 +118,7 @@ impl Router {
         let result = self
             .membership
             .run_at_shard_owner(shard, deadline, |owner| {
-                self.deliver_batch(
-                    owner,
-                    &batch,
-                    plan,
-                    plan.items.len() == items.len(),
-                    &is_in_doubt,
-                    deadline,
-                )
+                self.deliver_batch(owner, &batch, plan, &is_in_doubt, deadline)
             })
             .await;
         let outcome = result.map_err(|error| match is_in_doubt.load(Ordering::Relaxed) {
@@ -149,7 +139,7 @@ impl Router {
         owner: Arc<Member>,
         batch: &WriteBatch,
         plan: &BatchPlan,
-        is_whole_write: bool,
+
         is_in_doubt: &AtomicBool,
         deadline: MonotonicTime,
     ) -> Result<BatchOutcome> {
@@ -157,26 +147,24 @@ impl Router {
         let mut backoff = OVERLOAD_BACKOFF;
         loop {
             self.wait_for_gate(batch.shard, deadline).await?;
-            let timeout = deadline - self.environment.get_monotonic_time();
+            let send_time = self.environment.get_monotonic_time();
+            let timeout = deadline - send_time;
             let was_in_doubt = is_in_doubt.swap(true, Ordering::Relaxed);
             let result = self.membership.get_rpc_client().call(&owner.rpc_address, &*batch, timeout).await;
             let is_unanswered = result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown);
             is_in_doubt.store(was_in_doubt || is_unanswered, Ordering::Relaxed);
-            if result.as_ref().is_err_and(|error| error.kind.is_transient()) {
-                self.gates.close_gate(batch.shard, self.environment.get_monotonic_time());
+            if let Err(error) = &result {
+                self.record_failure(batch.shard, error);
             }
             match result {
-                Ok(BatchResponse::Applied(outcome)) => return Ok(outcome),
+                Ok(BatchResponse::Applied(outcome, headroom)) => {
+                    self.headroom.record_headroom(batch.shard, headroom, send_time);
+                    return Ok(outcome);
+                }
                 Ok(BatchResponse::NeedMetadata(uuids)) => attach_metadata(batch.to_mut(), plan, uuids)?,
                 Err(error) if error.kind == ErrorKind::Overloaded => {
-                    let (now, is_large) =
-                        (self.environment.get_monotonic_time(), batch.payload.len() >= MIN_SHED_BYTES);
-                    if is_large
-                        && let Some(index) = find_majority(plan.items.iter().map(|item| item.batch_index))
+                    if !batch.is_admitted || deadline - self.environment.get_monotonic_time() < MIN_RETRY_TIME
                     {
-                        self.refused_indexes.record_refusal(plan.indexes[index as usize].uuid, now);
-                    }
-                    if (is_large && is_whole_write) || deadline - now < MIN_RETRY_TIME {
                         return Err(error);
                     }
                     self.environment.sleep(self.environment.apply_jitter(backoff)).await;

@@ -55,8 +55,10 @@ impl Router {
         let now = self.environment.get_monotonic_time();
         let Some((gate, is_long_outage)) = self.gates.begin_wait(shard, now) else { return Ok(()) };
         let deadline = if is_long_outage { deadline.min(now + LONG_OUTAGE_TIMEOUT) } else { deadline };
-        let request = CheckAdmissionRequest { shard };
-        let check = gate.get_or_try_init(|| self.membership.call_shard_owner(shard, &request, deadline));
+        let request = CheckAdmissionRequest { shard, batch: None };
+        let check = gate.get_or_try_init(|| async {
+            self.membership.call_shard_owner(shard, &request, deadline).await.map(drop)
+        });
         match self.environment.run_until(deadline, Box::pin(check)).await {
             Some(result) => result.copied().map_err(|error| Error { kind: ErrorKind::Unavailable, ..error }),
             None => Err(format_error!(

@@ -17,6 +17,8 @@ pub struct BulkWrite {
     pub items: Vec<WriteItem>,
     /// Return only once every later search includes the items.
     pub wait_until_visible: bool,
+    /// A hash of the API key's id. Under overload, the tenants that write the most are refused first.
+    pub tenant: Option<u64>,
     /// Limits the indexes that the write creates.
     pub index_quota: Option<Arc<IndexQuota>>,
 }

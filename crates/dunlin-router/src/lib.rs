@@ -4,6 +4,7 @@
 //! transient error, or reports for each item an outcome that a retry would not change. No outcome rests on a cached
 //! catalog entry alone: the shard's owner checks the entry of an accepted item, and the catalog that of a refused one.
 
+mod admission;
 mod batch;
 mod gate;
 mod get;
@@ -11,7 +12,6 @@ mod item;
 mod pending;
 mod shard_choice;
 mod shards;
-mod shedding;
 mod write;
 
 use std::sync::Arc;
@@ -24,9 +24,9 @@ pub use item::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, Writte
 pub use shards::ShardReport;
 use tokio::sync::Semaphore;
 
+use crate::admission::HeadroomCache;
 use crate::gate::ShardGates;
 use crate::pending::PendingBatches;
-use crate::shedding::RefusedIndexes;
 
 #[derive(Clone)]
 pub struct Router {
@@ -35,7 +35,7 @@ pub struct Router {
     catalog: CatalogClient,
     pending_batches: Arc<PendingBatches>,
     gates: Arc<ShardGates>,
-    refused_indexes: Arc<RefusedIndexes>,
+    headroom: Arc<HeadroomCache>,
     /// Keeps large writes from queueing on the CPU pool, where the builds that searches wait for would follow them.
     validation_permits: Arc<Semaphore>,
 }
@@ -49,7 +49,7 @@ impl Router {
             catalog,
             pending_batches: Arc::default(),
             gates: Arc::default(),
-            refused_indexes: Arc::default(),
+            headroom: Arc::default(),
             validation_permits: Arc::new(Semaphore::new(environment.get_core_count())),
         }
     }

@@ -15,7 +15,6 @@ use futures::future::{join_all, try_join_all};
 
 use crate::batch::{BatchPlan, PlannedItem};
 use crate::shard_choice::choose_shard;
-use crate::shedding::find_majority;
 use crate::{BulkOutcome, BulkWrite, Router, TargetName, WriteItem, WrittenDocument};
 
 /// Larger writes are validated on the CPU pool, so that they do not delay the I/O thread by over about 0.3 ms.
@@ -43,6 +42,8 @@ struct WriteProgress<'a> {
     outcomes: Vec<Option<Result<WrittenDocument>>>,
     unrouted_items: Vec<UnroutedItem>,
     session: SessionToken,
+    /// Chooses among the shards of each index, identically for admission and for sending.
+    random_number: u64,
     may_have_written: bool,
 }
 
@@ -89,6 +90,7 @@ impl Router {
             outcomes: vec![None; write.items.len()],
             unrouted_items: (0..write.items.len()).map(|item_index| (item_index, arrival_time)).collect(),
             session: SessionToken::default(),
+            random_number: self.environment.generate_random_u64(),
             may_have_written: false,
         };
         match self.route_items(&mut progress).await {
@@ -108,13 +110,6 @@ impl Router {
     /// Gives each unrouted item its own timestamp, which depends on the mapping of its index, or an error.
     /// Returns the items that it refused.
     async fn validate_items(&self, progress: &mut WriteProgress<'_>) -> Result<Vec<UnroutedItem>> {
-        let find_index = || {
-            let target = find_majority(progress.write.items.iter().map(|item| item.target))?;
-            Some(progress.indexes[target].as_ref()?.uuid)
-        };
-        if self.refused_indexes.is_refused(self.environment.get_monotonic_time(), find_index) {
-            return Err(format_error!(Overloaded, "the index's shard is refusing writes"));
-        }
         let parse_format = |index: &Option<Arc<IndexMetadata>>| {
             DateFormat::parse(index.as_ref()?.mapping.get_timestamp_format()?).ok()
         };
@@ -196,22 +191,27 @@ impl Router {
 
     /// On success every item has an outcome. Only the first round reads the catalog cache.
     async fn route_items(&self, progress: &mut WriteProgress<'_>) -> Result<()> {
+        let (gate_deadline, mut is_admitted) = (progress.deadline - MIN_SEND_TIME, false);
         for round in 0..MAX_ROUTING_ROUNDS {
             let mut targets = progress.list_targets(&progress.unrouted_items);
             if round == 0 {
                 self.resolve_cached_targets(progress, &mut targets);
             }
             self.fetch_targets(progress, &targets).await?;
+            if round == 0 && !self.has_ample_headroom(progress) {
+                Box::pin(self.admit_write(progress, gate_deadline)).await?;
+                is_admitted = true;
+            }
             let refused_items = self.validate_items(progress).await?;
             if round == 0 && !refused_items.is_empty() {
                 Box::pin(self.confirm_refusals(progress, refused_items)).await?;
             }
             let plans = self.plan_batches(progress, round > 0);
-            let gate_deadline = progress.deadline - MIN_SEND_TIME;
+            is_admitted |= plans.len() > 1 || progress.may_have_written;
             try_join_all(plans.keys().map(|&shard| self.wait_for_gate(shard, gate_deadline))).await?;
-            let BulkWrite { items, wait_until_visible, .. } = &**progress.write;
+
             let sends = plans.iter().map(|(&shard, plan)| {
-                self.send_batch(shard, plan, items, *wait_until_visible, progress.deadline)
+                self.send_batch(shard, plan, progress.write, is_admitted, progress.deadline)
             });
             let results = join_all(sends).await;
             progress.may_have_written |= results.iter().any(|result| {
@@ -229,6 +229,19 @@ impl Router {
             Box::pin(self.wait_for_newer_entries(progress)).await?;
         }
         Err(format_error!(Unavailable, "an index changed {MAX_ROUTING_ROUNDS} times during the write"))
+    }
+
+    fn has_ample_headroom(&self, progress: &WriteProgress<'_>) -> bool {
+        let shards = progress.indexes.iter().flatten().flat_map(|index| index.shards.iter().copied());
+        self.headroom.is_ample(shards, self.environment.get_monotonic_time())
+    }
+
+    /// Asks the shards that the items will go to if they are valid.
+    async fn admit_write(&self, progress: &mut WriteProgress<'_>, deadline: MonotonicTime) -> Result<()> {
+        let items = progress.unrouted_items.clone();
+        let plans = self.plan_batches(progress, false);
+        progress.unrouted_items = items;
+        self.admit_batches(&plans, progress.write, deadline).await
     }
 
     /// Removes the cached ones from `targets`. A future for each of hundreds of targets would cost more than their lines.
@@ -285,7 +298,7 @@ impl Router {
             progress.indexes.len(),
             Default::default(),
         );
-        let (random_number, cluster) = (self.environment.generate_random_u64(), self.membership.get_state());
+        let (random_number, cluster) = (progress.random_number, self.membership.get_state());
         let draw_shard = |index: &Option<Arc<IndexMetadata>>| {
             choose_shard(&index.as_ref()?.shards, random_number, &cluster)
         };

@@ -172,5 +172,6 @@ fn create_deletions(response: &SearchResponse, wait_until_visible: bool) -> Resu
         items: response.rows.iter().map(create_item).collect::<Result<_>>()?,
         wait_until_visible,
         index_quota: None,
+        tenant: None,
     })
 }

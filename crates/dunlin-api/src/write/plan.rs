@@ -171,6 +171,11 @@ impl WritePlan {
         if !request.principal.is_cluster_admin() {
             self.refuse_unauthorized_items(request);
         }
+        self.write.tenant = request
+            .principal
+            .key_id
+            .as_ref()
+            .map(|id| std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), id));
         self.write.index_quota = request.principal.create_index_quota();
         let write = Arc::new(self.write);
         let outcome = router.write_documents(write.clone()).await?;

@@ -31,6 +31,8 @@ pub fn create_batch(shard: ShardId, number: u64) -> WriteBatch {
         wait_until_visible: false,
         indexes: Vec::new(),
         operations: Vec::new(),
+        is_admitted: false,
+        tenant: None,
         payload: dunlin_protocol::BatchPayload::compress(Vec::new()).unwrap(),
     }
 }

@@ -20,7 +20,7 @@ mod upload;
 mod view;
 mod write;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 pub(crate) use commit::{Committer, STANDALONE_SEGMENT_BYTES};
@@ -70,6 +70,8 @@ pub(crate) struct Shard {
     handover_offer: OnceLock<HandoverOffer>,
     /// The start of the last confirmed swap of the head.
     swap_time: Mutex<MonotonicTime>,
+    /// Written only under `state`. See [`Self::get_overdue_bytes`].
+    overdue_bytes: AtomicUsize,
     next_segment_number: AtomicU64,
     running_merge_count: AtomicU64,
     /// Fresh segments that a waiting view needs in the store, even if a merge has replaced them.
@@ -130,6 +132,7 @@ impl Shard {
             has_successor: AtomicBool::new(false),
             handover_offer: OnceLock::new(),
             swap_time: Mutex::new(swap_time),
+            overdue_bytes: AtomicUsize::new(0),
             next_segment_number: AtomicU64::new(1),
             running_merge_count: AtomicU64::new(0),
             pinned_uploads: Mutex::default(),

@@ -5,12 +5,13 @@
 //! the end of the previous owner's `ACKNOWLEDGEMENT_LEASE`, within which it vouches for every acknowledged write.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{IndexUuid, MonotonicTime, Result, SequenceNumber, format_error};
 use dunlin_log::{LogPayload, LogPosition};
-use dunlin_protocol::{Action, BatchOutcome, BatchResponse, IndexChange, WriteBatch};
+use dunlin_protocol::{Action, BatchOutcome, BatchResponse, Headroom, IndexChange, WriteBatch};
 
 use super::Shard;
 use crate::accounting::Reservation;
@@ -21,7 +22,7 @@ use crate::state::resolve::{Resolution, get_operation_id, resolve_batch, validat
 use crate::state::{ShardState, UncommittedRecord};
 
 enum LoggedBatch {
-    Applied(Arc<BatchOutcome>, LogPosition),
+    Applied(Arc<BatchOutcome>, LogPosition, Headroom),
     NeedMetadata(Vec<IndexUuid>),
 }
 
@@ -32,8 +33,8 @@ impl Shard {
         let logged_batch = self.node.environment.run_until(deadline, self.log_batch(&batch)).await;
         let timeout_error =
             || format_error!(Unavailable, "shard {} could not look up the ids in time", self.id);
-        let (outcome, position) = match logged_batch.ok_or_else(timeout_error)?? {
-            LoggedBatch::Applied(outcome, position) => (outcome, position),
+        let (outcome, position, headroom) = match logged_batch.ok_or_else(timeout_error)?? {
+            LoggedBatch::Applied(outcome, position, headroom) => (outcome, position, headroom),
             LoggedBatch::NeedMetadata(indexes) => return Ok(BatchResponse::NeedMetadata(indexes)),
         };
         let hot_indexes = self.list_hot_indexes(&batch);
@@ -44,11 +45,11 @@ impl Shard {
         if must_be_visible {
             self.reveal_record(outcome.last_sequence).await;
         }
-        Ok(BatchResponse::Applied(BatchOutcome { hot_indexes, ..Arc::unwrap_or_clone(outcome) }))
+        Ok(BatchResponse::Applied(BatchOutcome { hot_indexes, ..Arc::unwrap_or_clone(outcome) }, headroom))
     }
 
     async fn log_batch(self: &Arc<Self>, batch: &WriteBatch) -> Result<LoggedBatch> {
-        let reservation = admit_batch(self, batch).await?;
+        let (reservation, headroom) = admit_batch(self, batch).await?;
         if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
             self.wait_for_history().await?;
         }
@@ -77,10 +78,10 @@ impl Shard {
                             reservation,
                         )?;
                         self.node.metrics.operations.inc_by(batch.operations.len() as u64);
-                        return Ok(LoggedBatch::Applied(outcome, position));
+                        return Ok(LoggedBatch::Applied(outcome, position, headroom));
                     }
                     Resolution::Duplicate(outcome) => {
-                        return Ok(LoggedBatch::Applied(outcome, self.log.create_barrier()));
+                        return Ok(LoggedBatch::Applied(outcome, self.log.create_barrier(), headroom));
                     }
                     Resolution::NeedMetadata(indexes) => return Ok(LoggedBatch::NeedMetadata(indexes)),
                     Resolution::NeedReads => {}
@@ -107,12 +108,17 @@ impl Shard {
         let node = &self.node;
         let metadata = record.encode()?;
         reservation.add_bytes(metadata.len());
+        let overdue_bytes = if self.is_commit_overdue() {
+            self.overdue_bytes.load(Ordering::Relaxed) + reservation.get_bytes()
+        } else {
+            0
+        };
+        self.overdue_bytes.store(overdue_bytes.min(state.uncommitted_bytes), Ordering::Relaxed);
         let position = self.log.append(self.id, self.epoch, &metadata, compressed_payload);
         let uncommitted =
             UncommittedRecord { last_sequence: record.last_sequence, position: Some(position), reservation };
         let now = node.get_time();
         state.apply_record(record, payload, self.epoch, uncommitted, now);
-        node.write_rate.lock().add_bytes(payload.len(), now);
         if self.is_busy(state) || self.needs_early_commit(state) {
             self.request_commit();
         }
@@ -165,6 +171,19 @@ impl Shard {
         let sequence = self.write_metadata(|_, record| record.index_changes = changes.collect()).await?;
         self.reveal_record(sequence).await;
         Ok(())
+    }
+
+    fn is_commit_overdue(&self) -> bool {
+        self.node.get_time() - *self.swap_time.lock() > self.node.config.commit_interval * 3 / 2
+    }
+
+    /// The bytes that were logged since the shard's commit became overdue.
+    pub(crate) fn get_overdue_bytes(&self) -> usize {
+        if self.is_commit_overdue() {
+            self.overdue_bytes.load(Ordering::Relaxed).min(self.state.lock().uncommitted_bytes)
+        } else {
+            0
+        }
     }
 
     /// Only generated ids can move to other shards.

@@ -1,6 +1,7 @@
 //! Backpressure and store outages.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::ErrorKind;
@@ -73,7 +74,7 @@ async fn reports_only_hot_indexes_with_generated_ids() {
         let index = create_index(uuid, 1);
         let response = cluster.call_node(0, &cluster.create_batch(&index, &writes)).await.unwrap();
         assert!(
-            matches!(response, BatchResponse::Applied(outcome) if outcome.hot_indexes.contains(&index.uuid) == is_hot)
+            matches!(response, BatchResponse::Applied(outcome, _) if outcome.hot_indexes.contains(&index.uuid) == is_hot)
         );
     }
 }
@@ -113,4 +114,53 @@ async fn writes_and_views_continue_without_any_one_log_prefix() {
         cluster.assign_all_shards(1);
         cluster.assert_lines(&index, 100).await;
     }
+}
+
+/// Writes batches of 100 lines until one is refused, and returns that one.
+async fn write_until_refused(
+    cluster: &Cluster,
+    tenant: Option<u64>,
+    create_target: impl Fn(u64) -> Arc<IndexMetadata>,
+) -> WriteBatch {
+    for number in 0..1_000 {
+        let batch =
+            WriteBatch { tenant, ..cluster.create_batch(&create_target(number), &create_lines(0..100)) };
+        if let Err(error) = cluster.call_node(0, &batch).await {
+            assert_eq!(error.kind, ErrorKind::Overloaded);
+            return batch;
+        }
+    }
+    panic!("none of 1,000 batches was refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn shard_that_cannot_commit_leaves_budget_to_other_shards() {
+    let cluster = Cluster::start(6, 1, create_small_config()).await;
+    let node = cluster.get_node(0);
+    node.backend.set_rule(|_, key| key.contains("/00001/").then_some(Fault::Lose));
+    cluster.sleep_seconds(20.0).await;
+    write_until_refused(&cluster, None, |number| create_index(10 + number, 1)).await;
+    assert!(node.get_metric("uncommitted_bytes") < MAX_UNCOMMITTED_BYTES as u64 / 3);
+    for _ in 0..100 {
+        cluster
+            .call_node(0, &cluster.create_batch(&create_index(1, 0), &create_lines(0..100)))
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_heaviest_tenant_first_and_finishes_admitted_write() {
+    let config = IndexerConfig { commit_interval: Duration::from_secs(1_000), ..create_small_config() };
+    let cluster = Cluster::start(7, 1, config).await;
+    cluster.get_node(0).backend.set_rule(|_, key| key.starts_with("data-").then_some(Fault::Lose));
+    let refused = write_until_refused(&cluster, Some(1), |number| create_index(10 + number, 1)).await;
+    for (tenant, expected) in [(1, Err(ErrorKind::Overloaded)), (2, Ok(Headroom::Low))] {
+        let operation_counts = vec![(refused.indexes[0].uuid, 100)];
+        let batch =
+            Some(BatchSummary { byte_count: refused.payload.len(), operation_counts, tenant: Some(tenant) });
+        let result = cluster.call_node(0, &CheckAdmissionRequest { shard: refused.shard, batch }).await;
+        assert_eq!(result.map_err(|error| error.kind), expected);
+    }
+    cluster.call_node(0, &WriteBatch { is_admitted: true, ..refused }).await.unwrap();
 }

@@ -193,7 +193,10 @@ impl LoadRun {
             let (run, bulk) = (self.clone(), self.get_traffic(elapsed).draw_bulk(line_count));
             self.report.lock().plateau_line_count += line_count * usize::from(self.is_on_plateau(elapsed));
             self.spawn_request(elapsed, |window| &mut window.bulks, async move { run.send_bulk(bulk).await });
-            self.options.bulk_rate
+            let is_flooded = self.options.disturbance == Some(Disturbance::IngestFlood)
+                && self.is_on_plateau(elapsed)
+                && elapsed < self.timeline.plateau_start + FAULT_DURATION;
+            self.options.bulk_rate * if is_flooded { 10.0 } else { 1.0 }
         })
         .await
     }
@@ -265,8 +268,9 @@ impl LoadRun {
                     inject_fault(cluster, Fault::StoreStall, Duration::from_secs(1)).await;
                 }
             }
-            Some(Disturbance::NarrowStore) => {
-                store.faults.lock().inbound_bytes_per_second = Some(upload_rate / 2.0);
+            Some(disturbance @ (Disturbance::NarrowStore | Disturbance::IngestFlood)) => {
+                let divisor = if disturbance == Disturbance::NarrowStore { 2.0 } else { 1.0 };
+                store.faults.lock().inbound_bytes_per_second = Some(upload_rate / divisor);
                 executor.sleep(fault_duration).await;
                 store.faults.lock().inbound_bytes_per_second = None;
             }

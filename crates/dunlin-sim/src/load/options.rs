@@ -19,6 +19,8 @@ pub enum Disturbance {
     Stalls,
     /// For 30 s, the store takes half the bytes that were sent before.
     NarrowStore,
+    /// For 30 s, ten times the bulks arrive, and the store takes only the bytes that were sent before.
+    IngestFlood,
     /// An indexer is killed, and returns after 30 s.
     IndexerKilled,
     /// A searcher is paused for 30 s. No client connects to it.

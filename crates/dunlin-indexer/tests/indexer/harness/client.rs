@@ -118,6 +118,8 @@ impl Cluster {
                 metadata: Some(index.clone()),
             }],
             operations,
+            is_admitted: false,
+            tenant: None,
             payload: dunlin_protocol::BatchPayload::compress(payload).unwrap(),
         }
     }
@@ -125,7 +127,7 @@ impl Cluster {
     /// Repeats `batch` until an owner acknowledges it.
     pub async fn send_batch(&self, batch: &WriteBatch) -> Vec<OperationOutcome> {
         match self.call_owner(batch.shard, batch).await.unwrap() {
-            BatchResponse::Applied(outcome) => outcome.expand_outcomes(batch.operations.len()).collect(),
+            BatchResponse::Applied(outcome, _) => outcome.expand_outcomes(batch.operations.len()).collect(),
             response => panic!("unexpected response {response:?}"),
         }
     }

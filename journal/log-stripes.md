@@ -1,0 +1,35 @@
+# A slow log prefix
+
+## Problem
+
+A stream lived in one of four prefixes, with its seal marker. When that prefix answered after 20 s, a quarter of the indexers could neither confirm a write nor
+renew their ownership lease. Moving their shards did not help, since a successor must fence the same prefix.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| The indexer moves its shards to itself, with a new stream in another prefix | A later failover does not need the slow prefix. | It needs detection, a rate limit, and a commit of records whose slots are undecided, which the model forbids (`ReleaseWithUnconfirmedRecords`). Requests wait until every shard has committed. Not built. |
+| **Alternate slots between two prefixes** | Slots are cumulative, so half of them are enough. Nothing waits for detection. | A takeover needs both prefixes. |
+| Alternate between all four | Fewer slots are lost before detection. | Every takeover needs all four, and waits for the slowest of four seals and four listings. Not built. |
+
+The protocol's model is unchanged, by this argument. A skipped slot is an upload that never arrives. A stream counts as sealed once both markers exist, and a writer that sees
+one stops early, which it may always do. Listings were never atomic: they must show only the slot that truncation keeps, and that exists throughout. The seeded
+simulation runs the real code with both stripes.
+
+Probes alternate too. A stripe whose last successful probe is 500 ms older than the other's is skipped, which restores the full slot rate.
+
+## Result
+
+One run each of `dunlin-sim load --time-scale 0.35 --searchers 3 --surge-factor 1 --search-rate 20 --services 100 --line-rate 3000 --bulk-rate 30 --disturbance slow-log-prefix`:
+
+| During the fault | Failed bulks | Failed searches | Bulk p99 of 5 s windows | Shard moves |
+|---|--:|--:|--:|--:|
+| One prefix | about 55% | about 24% | | 15 |
+| Two prefixes | 0 | 0 | 321-363 ms, from the first window | 0 |
+
+## Costs
+
+- An indexer that dies while one of its prefixes is slow cannot be taken over until that prefix answers. That now applies to half of the indexers, not a quarter.
+- By arithmetic, a failover takes about 70 ms longer, for the slower of two seals and of two listings.
+- Only reads are probed. A prefix that refuses only writes is not skipped, and halves the slot rate.
