@@ -65,6 +65,13 @@ async fn moves_shard_under_load_without_fencing() {
 /// The owner has deleted its committed slots before it pauses.
 #[tokio::test(start_paused = true)]
 async fn paused_owner_acknowledges_and_reveals_nothing() {
+    check_paused_owner(ViewRequirement::Acknowledged).await;
+    check_paused_owner(ViewRequirement::Recent).await;
+}
+
+/// The old owner resumes as soon as a view with `requirement` would be wrong: after the successor's first
+/// acknowledgement, or for `Recent` after its first view.
+async fn check_paused_owner(requirement: ViewRequirement) {
     let (cluster, index) = (Cluster::start(2, 2, create_short_config()).await, create_index(1, 1));
     for number in 0..40 {
         cluster.write_documents(&index, &create_lines(number..number + 1)).await;
@@ -74,11 +81,14 @@ async fn paused_owner_acknowledges_and_reveals_nothing() {
     cluster.get_node(0).host.set_paused(true);
     let stale_batch = cluster.create_batch(&index, &[create_put("stale", "{}")]);
     let get = GetRequest { shard: ShardId(1), documents: vec![(index.uuid, "a".into())] };
-    let view_request = create_view_request(&index, ViewRequirement::Recent);
+    let view_request = create_view_request(&index, requirement);
     let take_over = async {
         cluster.set_member(0, false);
         cluster.assign_all_shards(1);
         cluster.write_documents(&index, &create_lines(40..41)).await;
+        if requirement == ViewRequirement::Recent {
+            cluster.get_view(&view_request).await;
+        }
         cluster.get_node(0).host.set_paused(false);
     };
     let (write, get, view, ()) = futures::join!(
