@@ -163,6 +163,10 @@ impl ByteCache {
         }
     }
 
+    pub fn get_memory_capacity(&self) -> u64 {
+        self.0.memory_capacity
+    }
+
     pub fn get_statistics(&self) -> CacheStatistics {
         self.0.metrics.get_statistics()
     }

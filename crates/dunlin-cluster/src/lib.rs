@@ -2,6 +2,7 @@
 //!
 //! A node starts an [`RpcServer`], then a [`Membership`]; a coordinator also starts a [`Coordinator`].
 
+mod assignment;
 mod coordinator;
 mod delay_meter;
 mod membership;
@@ -10,6 +11,7 @@ mod owner_calls;
 mod rpc;
 mod state;
 
+pub use assignment::*;
 pub use coordinator::{Coordinator, CoordinatorConfig};
 pub use membership::{Membership, MembershipConfig};
 pub use rpc::*;

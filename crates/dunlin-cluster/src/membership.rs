@@ -15,7 +15,9 @@ use tokio::sync::Notify;
 
 use crate::delay_meter::DelayMeter;
 use crate::messages::*;
-use crate::{Autoscaling, ClusterState, LoadReport, Member, MemberStatus, Role, RpcClient, RpcServer};
+use crate::{
+    Autoscaling, ClusterState, LoadReport, Member, MemberStatus, ReplicaReport, Role, RpcClient, RpcServer,
+};
 
 /// How long after its hold time a heartbeat may be answered, and leader contact is assumed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(800);
@@ -247,6 +249,24 @@ impl Membership {
         local.load = report;
         if has_released {
             self.link.heartbeat_outdated.notify_waiters();
+        }
+    }
+
+    pub async fn report_replicas(&self, report: ReplicaReport) {
+        self.send_assignment_report(AssignmentReportRequest::Replicas(self.link.node_id, report)).await;
+    }
+
+    /// Asks the leader to set [`crate::AssignmentTable::range_starts`], unless they equal `starts`.
+    pub async fn report_range_starts(&self, starts: &[String]) {
+        if *self.get_state().assignment.range_starts != *starts {
+            self.send_assignment_report(AssignmentReportRequest::RangeStarts(starts.to_vec())).await;
+        }
+    }
+
+    /// A failure is ignored, since reports are periodic and the heartbeats log a lost leader.
+    async fn send_assignment_report(&self, request: AssignmentReportRequest) {
+        if let Some(leader) = self.link.get_leader() {
+            let _ = self.link.client.call(&leader.address, &request, RESPONSE_TIMEOUT).await;
         }
     }
 

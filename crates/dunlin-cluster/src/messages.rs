@@ -14,8 +14,9 @@ use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{ETag, Store};
 use serde::{Deserialize, Serialize};
 
+use crate::assignment::AssignmentDelta;
 use crate::delay_meter::NodeDelays;
-use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, Role};
+use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, ReplicaReport, Role};
 
 const LEADER_RECORD_FORMAT: RecordFormat =
     RecordFormat { name: "leader record", magic: *b"DLCO", version: 1 };
@@ -84,6 +85,7 @@ pub(crate) struct StateUpdate {
     pub load_percents: Vec<(NodeId, u8)>,
     pub shard_count: u16,
     pub shard_owners: Vec<(ShardId, Option<NodeId>)>,
+    pub assignment: AssignmentDelta,
 }
 
 impl StateUpdate {
@@ -94,6 +96,7 @@ impl StateUpdate {
     pub fn compute_delta(old: &ClusterState, new: &ClusterState, stamp: StateStamp) -> Self {
         let mut update =
             Self { stamp, leader: new.leader, shard_count: new.shard_owners.len() as u16, ..Self::default() };
+        update.assignment = AssignmentDelta::compute_delta(&old.assignment, &new.assignment);
         let mut old_members = old.members.iter().peekable();
         for (id, member) in &new.members {
             while let Some((old_id, _)) = old_members.next_if(|(old_id, _)| *old_id < id) {
@@ -137,6 +140,7 @@ impl StateUpdate {
             };
         }
         state.leader = self.leader;
+        self.assignment.apply_to_table(&mut state.assignment);
         self.removed_members.into_iter().for_each(|id| state.replace_member(id, None));
         self.upserted_members.into_iter().for_each(|member| state.replace_member(member.id, Some(member)));
         for (id, load_percent) in self.load_percents {
@@ -187,7 +191,7 @@ pub(crate) enum HeartbeatResponse {
     SendSnapshot,
 }
 
-// These three fail with `NotOwner` at a coordinator that does not lead.
+// These fail with `NotOwner` at a coordinator that does not lead.
 declare_rpc!(1, HeartbeatRequest => HeartbeatResponse);
 
 #[derive(Serialize, Deserialize)]
@@ -199,6 +203,15 @@ declare_rpc!(2, LeaveRequest => ());
 pub(crate) struct AutoscalingRequest;
 
 declare_rpc!(3, AutoscalingRequest => Autoscaling);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AssignmentReportRequest {
+    Replicas(NodeId, ReplicaReport),
+    /// From the owner of the catalog.
+    RangeStarts(Vec<String>),
+}
+
+declare_rpc!(9, AssignmentReportRequest => ());
 
 /// From a new leader to every member that it knows, so that thousands of nodes need not poll the store.
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use dunlin_core::{NodeId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Address;
+use crate::{Address, AssignmentTable};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -98,13 +98,14 @@ pub struct Cell {
 pub struct ClusterState {
     /// Raised by every change that this node sees. It is 0 until the first, and means nothing on another node.
     pub version: u64,
-    /// The last `version` at which anything but a `load_percent` changed.
+    /// The last `version` at which anything but `assignment` or a `load_percent` changed.
     pub topology_version: u64,
     pub leader: Option<NodeId>,
     /// A node that is silent or has left is absent.
     pub members: BTreeMap<NodeId, Arc<Member>>,
     /// By shard number. The assigned owner may not be serving the shard yet.
     pub shard_owners: Vec<Option<NodeId>>,
+    pub assignment: Arc<AssignmentTable>,
     /// Older first.
     pub cells: Vec<Cell>,
 }

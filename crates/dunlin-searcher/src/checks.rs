@@ -28,6 +28,7 @@ use crate::peers::{AttemptError, Hedging, Peers};
 /// A node waits up to this long for its own turn at an owner. Past it, the check goes to the cell's relay.
 const MAX_DIRECT_INTERVAL: Duration = Duration::from_millis(13);
 const RELAY_INTERVAL: Duration = Duration::from_millis(2);
+const SEARCHERS_PER_RELAY: usize = 32;
 /// The requests that a lane may send at once after it was idle.
 const BURST_COUNT: u32 = 3;
 
@@ -103,7 +104,7 @@ impl CheckBatcher {
     ) -> CheckResult {
         let topology = self.peers.topology.get_topology();
         let requested_interval = self.requested_intervals.get(&owner.id).unwrap_or_default();
-        let direct_interval = requested_interval.min(self.owner_interval * topology.searcher_count as u32);
+        let direct_interval = requested_interval.min(self.owner_interval * topology.searchers.len() as u32);
         let needs_relay = direct_interval > MAX_DIRECT_INTERVAL && {
             let now = self.peers.environment.get_monotonic_time();
             let lanes = self.lanes.lock();
@@ -124,8 +125,8 @@ impl CheckBatcher {
         let owner = owner.ok_or_else(|| {
             format_error!(NotOwner, "indexer {} is not a member at the relay", request.owner)
         })?;
-        let interval =
-            self.owner_interval * self.peers.topology.get_topology().current.get_cell_count() as u32;
+        let interval = self.owner_interval
+            * self.peers.topology.get_topology().searchers.len().div_ceil(SEARCHERS_PER_RELAY) as u32;
         let checks = request
             .shards
             .iter()
@@ -214,10 +215,11 @@ impl CheckBatcher {
 
     async fn call_relay(self: &Arc<Self>, request: RelayRequest) -> Result<Vec<Result<ShardView>>> {
         let topology = self.peers.topology.get_topology();
-        let cell = topology
-            .get_local_cell()
-            .or_else(|| topology.current.rank_cells(request.owner.0).first().copied());
-        let ranked = cell.map(|cell| cell.rank_members(request.owner.0)).unwrap_or_default();
+        let position = topology.searchers.iter().position(|member| self.peers.is_local(member));
+        let group =
+            topology.searchers.chunks(SEARCHERS_PER_RELAY).nth(position.unwrap_or(0) / SEARCHERS_PER_RELAY);
+        let mut ranked: Vec<_> = group.into_iter().flatten().collect();
+        ranked.sort_unstable_by_key(|member| crate::units::mix_hashes(request.owner.0, member.id.0));
         let relays = self.peers.order_candidates(ranked, 1, Duration::ZERO);
         let attempt = async |relay: &Arc<Member>| match self.peers.is_local(relay) {
             true => Ok(self.relay_checks(&request).await?),

@@ -4,9 +4,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_catalog::{CatalogClient, ResolvedIndex};
-use dunlin_cluster::{Member, Membership};
+use dunlin_cluster::{Member, Membership, Role};
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{Environment, ErrorKind, HashSet, NodeId, Result, format_error};
+use dunlin_core::{Environment, ErrorKind, HashSet, MonotonicTime, NodeId, Result, format_error};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::SearchRequest;
 use futures::future::join_all;
@@ -22,16 +22,14 @@ use crate::peers::{AttemptError, Hedging, Peers};
 use crate::placement::compute_time_range;
 use crate::point_in_time::{PointInTimeId, create_missing_error, rank_holders, validate_keep_alive};
 use crate::reading::RECENT_SPAN;
-use crate::routing::{
-    ReplicaPreference, RootCounts, Spread, compute_routing_key, hash_search_shape, rank_roots,
-};
-use crate::topology::mix_hashes;
+use crate::routing::{hash_search_shape, select_root_unit};
+use crate::topology::{Ranking, ReplicaPreference};
 use crate::{
     IndexExpression, PointInTime, SearchCall, SearchIndex, SearchOptions, SearchResponse, SearchTarget,
     SearcherConfig,
 };
 
-/// Each resolution after the first follows a redirect or a concurrent change of an index.
+/// Each resolution after the first follows a concurrent change of an index.
 const MAX_RESOLUTION_COUNT: usize = 16;
 /// The searchers that are asked for a point in time whose first holders are gone.
 const MAX_SUCCESSOR_COUNT: usize = 64;
@@ -44,7 +42,6 @@ impl MemorySize for Vec<NodeId> {}
 pub struct SearchClient {
     peers: Arc<Peers>,
     catalog: CatalogClient,
-    root_counts: Arc<RootCounts>,
     /// The holders of points in time that were handed over.
     located_holders: Arc<BoundedCache<u64, Vec<NodeId>>>,
     /// Dangling on an indexer.
@@ -71,13 +68,7 @@ impl SearchClient {
         catalog: CatalogClient,
         local_node: Weak<SearcherNode>,
     ) -> Self {
-        Self {
-            peers,
-            catalog,
-            root_counts: Arc::new(RootCounts::new()),
-            located_holders: Arc::new(create_cache(1 << 20)),
-            local_node,
-        }
+        Self { peers, catalog, located_holders: Arc::new(create_cache(1 << 20)), local_node }
     }
 
     /// Dropping the future cancels the search. `Overloaded` is a 429; an incomplete search is `Unavailable`.
@@ -89,16 +80,16 @@ impl SearchClient {
             // Rare branches are boxed, since every search moves the whole future several times.
             return Box::pin(self.search_point_in_time(id, *keep_alive, request, options)).await;
         }
+        let start_time = self.peers.environment.get_monotonic_time();
         let mut indexes = self.resolve_target(&target).await?;
         let mut session = std::mem::take(&mut options.session);
-        for attempt_count in 0..MAX_RESOLUTION_COUNT {
+        for _ in 0..MAX_RESOLUTION_COUNT {
             // A connection's token may name every shard of the cluster.
             for shard in indexes.iter().flat_map(|index| &index.metadata.shards) {
                 options.session.advance_shard(*shard, session.get_sequence(*shard));
             }
-            match self.search_indexes(&indexes, &request, &options, attempt_count == 0).await? {
-                Resolved::Current(None) => {}
-                Resolved::Current(Some(response)) => {
+            match self.search_indexes(&indexes, &request, &options, start_time).await? {
+                Resolved::Current(response) => {
                     session.merge_token(&response.session);
                     return Ok(SearchResponse { session, ..response });
                 }
@@ -169,25 +160,16 @@ impl SearchClient {
         Ok(())
     }
 
-    /// Returns `None` after a redirect.
+    /// The timeout of `options` runs from `start_time`.
     async fn search_indexes(
         &self,
         indexes: &[SearchIndex],
         request: &Arc<SearchRequest>,
         options: &SearchOptions,
-        accepts_redirect: bool,
-    ) -> Result<Resolved<Option<SearchResponse>>> {
+        start_time: MonotonicTime,
+    ) -> Result<Resolved<SearchResponse>> {
         let environment = &self.peers.environment;
         let metadata = list_metadata(indexes);
-        let key = compute_routing_key(&metadata);
-        let now = environment.get_monotonic_time();
-        let (searcher_count, spread) = {
-            let topology = self.peers.topology.get_topology();
-            (
-                topology.searcher_count,
-                self.root_counts.get_spread(key, now).limit_to_layout(&topology.current),
-            )
-        };
         let request = match combine_filters(indexes) {
             None => request.clone(),
             filter => Arc::new(add_filter(SearchRequest::clone(request), filter)),
@@ -195,48 +177,46 @@ impl SearchClient {
         let is_recent = compute_time_range(&request, &metadata).start
             >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
         let random = environment.generate_random_u64();
-        let mut preference = ReplicaPreference { local_node: None, search_hash: random, random };
-        // An aggregation's response is small, so the hop to the root that has its results cached is cheap.
-        let shape_hash = (spread != Spread::SINGLE_ROOT && request.size == 0)
-            .then(|| mix_hashes(key, hash_search_shape(&request)));
-        match shape_hash.filter(|hash| !self.root_counts.is_search_popular(*hash, searcher_count, now)) {
-            Some(hash) => preference.search_hash = hash,
-            None => preference.local_node = Some(self.peers.membership.get_node_id()),
-        }
-        let call = RootRequest {
-            target: RootTarget::Indexes(metadata),
-            request,
-            options: options.clone(),
-            spread,
-            accepts_redirect,
+        let preference = match request.size {
+            // An aggregation's response is small, so the hop to the replica that has its results cached is cheap.
+            0 => ReplicaPreference { local_node: None, search_hash: hash_search_shape(&request), random },
+            _ => ReplicaPreference {
+                local_node: Some(self.peers.membership.get_node_id()),
+                search_hash: random,
+                random,
+            },
         };
-        let list_roots = || {
+        let attempt = async || {
             let topology = self.peers.topology.get_topology();
-            self.order_candidates(
-                rank_roots(&topology.current, key, spread, &preference),
-                spread.roots_per_cell,
-            )
+            let unit = select_root_unit(&topology, &metadata, &preference);
+            let Ranking { members, warm_count } = topology.rank_searchers(unit, &preference);
+            let roots = self.order_candidates(members, warm_count);
+            let call_root = |root| {
+                let timeout = options
+                    .timeout
+                    .map(|timeout| timeout.saturating_sub(environment.get_monotonic_time() - start_time));
+                let call = RootRequest {
+                    target: RootTarget::Indexes(metadata.clone()),
+                    request: request.clone(),
+                    options: SearchOptions { timeout, ..options.clone() },
+                    unit: Some(unit),
+                };
+                async move { self.call_root(root, &call).await }
+            };
+            let hedging = Hedging::IfPeerLags.enable_if(is_recent && !options.wait_for_writes);
+            self.peers.run_hedged(&roots, hedging, call_root).await
         };
-        let hedging = Hedging::IfPeerLags.enable_if(is_recent && !options.wait_for_writes);
-        let attempt =
-            async || self.peers.run_hedged(&list_roots(), hedging, |root| self.call_root(root, &call)).await;
         Ok(match self.retry_until_answered(attempt).await? {
-            Resolved::Current(RootResponse { response: None, spread }) => {
-                self.root_counts.replace_spread(key, spread, now);
-                Resolved::Current(None)
-            }
-            Resolved::Current(RootResponse { response: Some(mut response), spread }) => {
-                self.root_counts.update_spread(key, spread, now);
-                response.indexes = list_metadata(indexes);
-                Resolved::Current(Some(response))
+            Resolved::Current(RootResponse { response }) => {
+                Resolved::Current(SearchResponse { indexes: metadata, ..response })
             }
             Resolved::Stale(stale) => Resolved::Stale(stale),
         })
     }
 
-    fn order_candidates(&self, ranked: Vec<&Arc<Member>>, warm_count: u32) -> Vec<Arc<Member>> {
+    fn order_candidates(&self, ranked: Vec<&Arc<Member>>, warm_count: usize) -> Vec<Arc<Member>> {
         let local_queue_delay = self.local_node.upgrade().map(|node| node.scheduler.get_queue_delay());
-        self.peers.order_candidates(ranked, warm_count as usize, local_queue_delay.unwrap_or_default())
+        self.peers.order_candidates(ranked, warm_count, local_queue_delay.unwrap_or_default())
     }
 
     async fn call_root(
@@ -274,7 +254,7 @@ impl SearchClient {
     /// The searchers that may hold `id`: those that it names, and those to which they would hand it over.
     fn list_possible_holders(&self, id: &PointInTimeId) -> Vec<Arc<Member>> {
         let topology = self.peers.topology.get_topology();
-        let successors = rank_holders(&topology.current, id.number).into_iter().take(MAX_SUCCESSOR_COUNT);
+        let successors = rank_holders(&topology, id.number).into_iter().take(MAX_SUCCESSOR_COUNT);
         let successors = successors.filter(|member| !id.holders.contains(&member.id)).cloned();
         self.list_members(&id.holders).into_iter().chain(successors).collect()
     }
@@ -317,8 +297,7 @@ impl SearchClient {
         keep_alive.map(validate_keep_alive).transpose()?;
         let id = PointInTimeId::decode(id)?;
         let target = RootTarget::PointInTime { number: id.number, keep_alive };
-        let call =
-            RootRequest { target, request, options, spread: Spread::SINGLE_ROOT, accepts_redirect: false };
+        let call = RootRequest { target, request, options, unit: None };
         let attempt = async || {
             let call_holder = |holder| self.call_root(holder, &call);
             let mut holders =
@@ -333,8 +312,8 @@ impl SearchClient {
             self.peers.run_hedged(&holders, Hedging::Never, |holder| self.call_root(holder, &call)).await
         };
         match self.retry_until_answered(attempt).await? {
-            Resolved::Current(RootResponse { response: Some(response), .. }) => Ok(response),
-            _ => Err(format_error!(Internal, "a point in time reported stale indexes or a redirect")),
+            Resolved::Current(RootResponse { response }) => Ok(response),
+            _ => Err(format_error!(Internal, "a point in time reported stale indexes")),
         }
     }
 
@@ -358,8 +337,8 @@ impl SearchClient {
                 keep_alive,
             };
             let attempt = async || {
-                let holders = self
-                    .order_candidates(rank_holders(&self.peers.topology.get_topology().current, number), 1);
+                let holders =
+                    self.order_candidates(rank_holders(&self.peers.topology.get_topology(), number), 1);
                 self.peers
                     .run_hedged(&holders, Hedging::Never, |holder| self.peers.call_peer(holder, &request))
                     .await
@@ -395,7 +374,7 @@ impl SearchClient {
     /// Returns the number of points in time that were open.
     pub async fn close_all_points_in_time(&self) -> Result<u64> {
         let state = self.peers.membership.get_state();
-        let searchers: Vec<_> = state.cells.iter().flat_map(|cell| &cell.members).cloned().collect();
+        let searchers: Vec<_> = state.list_members(Role::Searcher).cloned().collect();
         Ok(self.change_points_in_time(&searchers, ChangePointInTimeRequest::CloseAll).await)
     }
 

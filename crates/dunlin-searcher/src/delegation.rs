@@ -68,7 +68,7 @@ impl SearcherNode {
                 // A draining parent will soon be gone.
                 let is_due = max_bytes > 0 && (cost >= byte_count || !parent.is_ready());
                 if is_due {
-                    ticket.add_loaded_bytes(loader.load_in_background(job.list_missing_reads()));
+                    loader.load_in_background(job.list_missing_reads());
                     max_bytes = max_bytes.saturating_sub(byte_count);
                 }
                 self.delegation_costs.insert(segment, if is_due { 0 } else { cost });

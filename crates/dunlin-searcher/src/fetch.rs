@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::delegation::DelegatedJobs;
 use crate::isolation::SearchClass;
 use crate::leaf::is_segment_failure;
+use crate::load_meter::RequestCost;
 use crate::messages::{FetchRequest, FetchResponse, FetchTask, RequestHeader};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
@@ -129,7 +130,15 @@ impl SearcherNode {
         let (node, class) = (self.clone(), request.header.class);
         let response = async move {
             let ticket = node.scheduler.admit_leaf_request(request.header.tenant)?.with_class(class);
-            node.fetch_local_rows(InlineSlot::new(&ticket), &request).await
+            let units = request.tasks.iter().map(|task| task.segment.placement.unit);
+            let units = node.load_meter.record_arrivals(request.header.origin, units);
+            let response = node.fetch_local_rows(InlineSlot::new(&ticket), &request).await;
+            let hit_count = request.tasks.iter().map(|task| task.rows.len()).sum();
+            node.load_meter.record_cost(
+                &units,
+                RequestCost { cpu_time: ticket.get_used_time(), sent_call_count: 0, hit_count },
+            );
+            response
         };
         match class {
             SearchClass::Ordinary => response.await,

@@ -29,13 +29,14 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::bounded_cache::{BoundedCache, MemorySize};
 use crate::delegation::DelegatedJobs;
 use crate::isolation::SearchClass;
+use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, LeafResponse, RequestHeader, SegmentTask};
 use crate::node::SearcherNode;
 use crate::read_path::{RequestContext, RoundPlan, SegmentOperation, Splitting};
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
 use crate::routing::compute_routing_key;
 use crate::scheduler::{InlineSlot, Lane, Phase, Ticket};
-use crate::topology::mix_hashes;
+use crate::units::mix_hashes;
 
 /// A segment that is expected to take longer runs on the CPU pool, where it cannot delay I/O.
 const MAX_INLINE_DURATION: Duration = Duration::from_millis(4);
@@ -530,12 +531,18 @@ impl SearcherNode {
     ) -> Result<LeafResponse> {
         let LeafRequest { header, request, indexes, tasks, allows_failures } = request;
         let ticket = &self.scheduler.admit_leaf_request(header.tenant)?.with_class(class);
+        let units =
+            self.load_meter.record_arrivals(header.origin, tasks.iter().map(|task| task.placement.unit));
         let serve = |context| async move {
             let mut slot = InlineSlot::new(ticket);
             slot.acquire().await;
             let execution = Execution::new(self, ticket, context, request, indexes, tasks, *allows_failures)?;
             execution.run_tasks(&(0..tasks.len()).collect::<Vec<_>>(), &mut slot).await?;
             slot.release();
+            self.load_meter.record_cost(
+                &units,
+                RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() },
+            );
             Ok(LeafResponse { cpu_time: ticket.get_used_time(), ..execution.into_response() })
         };
         self.run_with_context(header, serve).await

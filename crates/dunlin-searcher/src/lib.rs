@@ -3,7 +3,8 @@
 //! A [`SearchClient`] picks a root (`routing`). The root gets a view of each shard from its owner (`views`,
 //! `checks`), places the segments (`placement`), runs them (`leaf`) and fetches the winning rows (`fetch`).
 //! Both use `read_path`: missing bytes come through the fill tree (`reading`, `fill`), or the work goes to them
-//! (`delegation`). A searcher owns nothing: every cache and every routing decision affects speed only.
+//! (`delegation`). A searcher serves the `units` that the coordinator assigns to it (`replicas`, `topology`), but
+//! owns nothing: every cache and every routing decision affects speed only.
 
 mod api;
 mod bounded_cache;
@@ -18,6 +19,7 @@ mod filters;
 mod isolation;
 mod leaf;
 mod leases;
+mod load_meter;
 mod messages;
 mod metrics;
 mod node;
@@ -28,14 +30,18 @@ mod point_in_time;
 mod prefetch;
 mod read_path;
 mod reading;
+mod replicas;
 mod root;
 mod routing;
 mod scheduler;
 mod topology;
+mod units;
 mod views;
+mod working_set;
 
 pub use api::*;
 pub use client::SearchClient;
 pub use config::SearcherConfig;
 pub use node::Searcher;
 pub use point_in_time::MAX_KEEP_ALIVE;
+pub use units::compute_shard_unit;

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_cluster::Member;
-use dunlin_core::{Error, NodeId, Result, SessionToken, TimeRange};
+use dunlin_cluster::{Member, UnitKey};
+use dunlin_core::{ChunkRange, Error, NodeId, Result, SessionToken, TimeRange};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, ShardView, ShardViewRequest, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use serde::{Deserialize, Serialize};
 
 use crate::checks::CheckClass;
-use crate::fill::ChunkRead;
+use crate::fill::{ChunkRead, SegmentSource};
 use crate::isolation::SearchClass;
 use crate::point_in_time::{PinnedSnapshot, PointInTimeId};
-use crate::routing::Spread;
+use crate::units::SegmentPlacement;
 use crate::{HitContent, HitRow, SearchOptions, SearchResponse};
 
 /// The timeout of a search that sets none or a longer one.
@@ -45,9 +45,8 @@ pub(crate) struct RootRequest {
     pub target: RootTarget,
     pub request: Arc<SearchRequest>,
     pub options: SearchOptions,
-    /// The roots over which the sender spreads searches of these indexes.
-    pub spread: Spread,
-    pub accepts_redirect: bool,
+    /// The unit whose segments the receiver searches itself. `None` for a point in time.
+    pub unit: Option<UnitKey>,
 }
 
 /// An index whose catalog entry is older than a view says.
@@ -67,11 +66,9 @@ pub(crate) enum Resolved<T> {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RootResponse {
-    /// `None` for a redirect. `indexes` is filled only for a point in time.
+    /// `indexes` is filled only for a point in time.
     #[serde(with = "crate::compression")]
-    pub response: Option<SearchResponse>,
-    /// The roots that the load on these indexes calls for.
-    pub spread: Spread,
+    pub response: SearchResponse,
 }
 
 declare_rpc!(302, RootRequest => Reply<Resolved<RootResponse>>);
@@ -82,10 +79,7 @@ pub(crate) struct SegmentTask {
     /// An index into the search's indexes.
     pub index: u32,
     pub entry: Arc<SegmentEntry>,
-    /// Ranks the cells: the routing key of the search if the segment runs on its root, or else that of its index.
-    pub cell_key: u64,
-    /// Ranks the nodes of a cell: the key of the segment's partition, or `cell_key`.
-    pub home_key: u64,
+    pub placement: SegmentPlacement,
     /// Whether the root has better hits than any in the segment.
     pub skips_hits: bool,
     /// The part of the segment to search, if a delegating node has chosen it.
@@ -174,6 +168,15 @@ pub(crate) struct FillRequest {
 
 // One result for each chunk, in order.
 declare_rpc!(305, FillRequest => Reply<Vec<Result<Bytes>>>);
+
+/// From a new replica: asks which chunks of `unit` searches have recently read, up to `max_bytes`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WorkingSetRequest {
+    pub unit: UnitKey,
+    pub max_bytes: u64,
+}
+
+declare_rpc!(320, WorkingSetRequest => Reply<Vec<(SegmentSource, Vec<ChunkRange>)>>);
 
 /// View checks that a relay sends on to `owner`, with those of the rest of its cell.
 #[derive(Serialize, Deserialize)]

@@ -19,6 +19,7 @@ pub(crate) struct SearchMetrics {
     pub searches: Counter,
     pub refusals: Counter,
     pub restarts: Counter,
+    pub loaded_replicas: Counter,
     pub delegations: Counter,
     pub executed_segments: Counter,
     pub result_cache_hits: Counter,
@@ -43,6 +44,10 @@ impl SearchMetrics {
         Self {
             searches: add_counter("searches", "Searches admitted with this node as their root"),
             refusals: add_counter("search_refusals", "Searches refused because the node was overloaded"),
+            loaded_replicas: add_counter(
+                "search_loaded_replicas",
+                "New replicas that were loaded before they served",
+            ),
             restarts: add_counter("search_restarts", "Searches restarted because a segment was gone"),
             delegations: add_counter(
                 "search_delegations",

@@ -16,12 +16,13 @@ use crate::bounded_cache::{BoundedCache, create_cache};
 use crate::fill::ChunkLoader;
 use crate::isolation::Isolation;
 use crate::leaf::ResultCache;
+use crate::load_meter::LoadMeter;
 use crate::messages::*;
 use crate::metrics::SearchMetrics;
 use crate::peers::{AttemptError, Peers};
 use crate::point_in_time::PointsInTime;
 use crate::reading::{SegmentJob, SegmentReads};
-use crate::routing::LoadEstimator;
+use crate::replicas::LocalReplicas;
 use crate::scheduler::Scheduler;
 use crate::views::ViewCache;
 use crate::{SearchClient, SearcherConfig, SearcherStatus};
@@ -50,7 +51,7 @@ pub(crate) struct SearcherNode {
     pub prefetch_counts: BoundedCache<SegmentId, u32>,
     /// What the delegations of each segment have cost since its last load, in bytes.
     pub delegation_costs: BoundedCache<SegmentId, u64>,
-    pub load_estimator: LoadEstimator,
+    pub load_meter: LoadMeter,
     pub points_in_time: PointsInTime,
     pub metrics: SearchMetrics,
 }
@@ -111,6 +112,9 @@ impl SearcherNode {
             node.reads.prefetch_segment(&SegmentJob::new(0, &request.segment, wall_time)).await;
             Ok(())
         });
+        self.register_handler(server, |node, request: WorkingSetRequest| async move {
+            Ok(node.reads.working_set.list_chunks(request.unit, request.max_bytes))
+        });
         self.register_handler(server, |node, request: RelayRequest| async move {
             node.views.checker.batcher.relay_checks(&request).await
         });
@@ -159,8 +163,6 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
     loop {
         node.environment.sleep(REPORT_INTERVAL).await;
         node.remove_expired_points_in_time();
-        // An idle node, too, notices when a peer begins to drain.
-        node.peers.topology.get_topology();
         node.views
             .take_replaced_segments()
             .into_iter()
@@ -183,7 +185,7 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
 pub struct Searcher {
     node: Arc<SearcherNode>,
     client: SearchClient,
-    _periodic_work: TaskGuard,
+    _tasks: [TaskGuard; 2],
 }
 
 impl Searcher {
@@ -212,7 +214,7 @@ impl Searcher {
             seen_searches: create_cache(4 << 20),
             prefetch_counts: create_cache(1 << 20),
             delegation_costs: create_cache(1 << 20),
-            load_estimator: LoadEstimator::new(environment.get_core_count()),
+            load_meter: LoadMeter::default(),
             points_in_time: PointsInTime::default(),
             metrics: SearchMetrics::new(environment),
             peers: peers.clone(),
@@ -220,7 +222,11 @@ impl Searcher {
         });
         node.register_handlers(server);
         let client = SearchClient::create_for_node(peers, catalog, Arc::downgrade(&node));
-        Self { _periodic_work: environment.spawn_guarded_task(run_periodic_work(node.clone())), node, client }
+        let _tasks = [
+            environment.spawn_guarded_task(run_periodic_work(node.clone())),
+            environment.spawn_guarded_task(LocalReplicas::run_tasks(node.clone())),
+        ];
+        Self { _tasks, node, client }
     }
 
     pub fn get_client(&self) -> SearchClient {
@@ -231,7 +237,7 @@ impl Searcher {
         self.node.get_status()
     }
 
-    /// Sets the member's status to `Draining` and returns once searches have stopped arriving and have
+    /// Sets the member's status to `Draining` and returns once its replicas are replaced and its searches have
     /// finished, or after 15 s. A search that is cut off later is repeated by its client on another searcher.
     pub async fn drain(&self) {
         let SearcherNode { environment, scheduler, peers, .. } = &*self.node;
@@ -245,7 +251,12 @@ impl Searcher {
             if queue.admitted_count > 0 || queue.admission_count != admission_count {
                 (quiet_since, admission_count) = (now, queue.admission_count);
             }
-            if now - quiet_since >= DRAIN_QUIET_PERIOD || now - start_time >= DRAIN_TIMEOUT {
+            let has_replicas = (peers.membership.get_state().assignment.units.values())
+                .any(|replicas| replicas.iter().any(|replica| replica.node == self.node.local_member.id));
+            if now - quiet_since >= DRAIN_QUIET_PERIOD
+                && !(has_replicas && peers.membership.has_leader_contact())
+                || now - start_time >= DRAIN_TIMEOUT
+            {
                 return self.node.hand_over_points_in_time().await;
             }
             environment.sleep(DRAIN_QUIET_PERIOD / 10).await;

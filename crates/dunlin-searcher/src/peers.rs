@@ -26,9 +26,7 @@ use crate::topology::TopologyTracker;
 const DELAY_HALF_LIFE: Duration = Duration::from_millis(500);
 /// The weight of one response in a peer's delay.
 const DELAY_SAMPLE_WEIGHT: f64 = 0.25;
-/// Work leaves its first choice, and the caches there, only to save this much waiting.
-const COLD_CHOICE_MARGIN: Duration = Duration::from_millis(25);
-/// The same if the second choice has the bytes too, and lacks only cached results.
+/// Work leaves its first replica, and the results cached there, only to save this much waiting.
 const WARM_CHOICE_MARGIN: Duration = Duration::from_millis(2);
 const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A probe that is answered within this time shows a slow peer or network, not a failure.
@@ -153,7 +151,7 @@ impl Peers {
         let help = "Requests sent to a second searcher because the first was silent or slow";
         Arc::new(Self {
             environment: environment.clone(),
-            topology: TopologyTracker::new(environment.clone(), membership.clone(), config.clone()),
+            topology: TopologyTracker::new(membership.clone()),
             membership,
             probe_delay: config.probe_delay,
             state: Mutex::new(State { hedge_credit: MAX_HEDGE_CREDIT, ..State::default() }),
@@ -215,14 +213,11 @@ impl Peers {
             true => local_queue_delay,
             false => state.peers.get(&member.id).map_or(Duration::ZERO, |peer| peer.get_delay(now)),
         };
-        if let [first, second, ..] = &candidates[..] {
-            let second_delay = match warm_count > 1 + suspects.len() {
-                true => get_delay(second) + WARM_CHOICE_MARGIN,
-                false => get_delay(second) * 2 + COLD_CHOICE_MARGIN,
-            };
-            if get_delay(first) > second_delay {
-                candidates.swap(0, 1);
-            }
+        if let [first, second, ..] = &candidates[..]
+            && warm_count > 1 + suspects.len()
+            && get_delay(first) > get_delay(second) + WARM_CHOICE_MARGIN
+        {
+            candidates.swap(0, 1);
         }
         candidates.extend(suspects.into_iter().take(MAX_ATTEMPT_COUNT - candidates.len()));
         candidates

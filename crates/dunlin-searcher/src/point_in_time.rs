@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use dunlin_cluster::Member;
+use dunlin_cluster::{Member, MemberStatus, Role};
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{Error, HashMap, MonotonicTime, NodeId, Result, TaskGuard, Timestamp, format_error};
@@ -20,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::filters::add_filter;
 use crate::messages::{ChangePointInTimeRequest, OpenPointInTimeRequest, OpenPointInTimeResponse, Resolved};
 use crate::node::SearcherNode;
-use crate::topology::{GENERATION_GAP, Layout, mix_hashes};
+use crate::topology::Topology;
+use crate::units::mix_hashes;
 use crate::views::{Snapshot, SnapshotRequest};
 
 pub const MAX_KEEP_ALIVE: Duration = Duration::from_secs(86_400);
@@ -28,6 +29,8 @@ pub const MAX_KEEP_ALIVE: Duration = Duration::from_secs(86_400);
 const MAX_POINT_IN_TIME_COUNT: usize = 2_000;
 /// Per holder, over all its points in time: about 200 MB if they share no entry.
 const MAX_PINNED_SEGMENT_COUNT: usize = 1_000_000;
+/// Searchers that joined within this time of one another count as equally old.
+const GENERATION_GAP: Duration = Duration::from_secs(20);
 const ID_FORMAT: RecordFormat = RecordFormat { name: "point in time id", magic: *b"DLPT", version: 1 };
 
 #[derive(Serialize, Deserialize)]
@@ -94,8 +97,12 @@ pub(crate) fn validate_keep_alive(keep_alive: Duration) -> Result<()> {
 
 /// The searchers in the order in which they should hold point in time `number`. Scale-in stops the newest
 /// searchers first, so the oldest come first, and draining ones last.
-pub(crate) fn rank_holders(layout: &Layout, number: u64) -> Vec<&Arc<Member>> {
-    let mut members: Vec<_> = layout.list_members().collect();
+pub(crate) fn rank_holders(topology: &Topology, number: u64) -> Vec<&Arc<Member>> {
+    let mut members: Vec<_> = topology
+        .state
+        .list_members(Role::Searcher)
+        .filter(|member| member.status != MemberStatus::Joining)
+        .collect();
     let oldest_time = members.iter().map(|member| member.join_time).min().unwrap_or(0);
     let get_generation =
         |member: &Member| member.join_time.abs_diff(oldest_time) / GENERATION_GAP.as_nanos() as u64;
@@ -136,7 +143,7 @@ impl SearcherNode {
         let topology = self.peers.topology.get_topology();
         let is_usable =
             |member: &&Arc<Member>| !self.peers.is_local(member) && !self.peers.is_suspect(member.id);
-        let replica = rank_holders(&topology.current, number).into_iter().find(is_usable);
+        let replica = rank_holders(&topology, number).into_iter().find(is_usable);
         let holders: Vec<_> =
             [&self.local_member].into_iter().chain(replica).map(|member| member.id).collect();
         let (shard_count, mut session) = (snapshot.parts.len() as u32, session.clone());
@@ -237,7 +244,7 @@ impl SearcherNode {
     pub(crate) async fn hand_over_points_in_time(&self) {
         let (now, topology) = (self.environment.get_monotonic_time(), self.peers.topology.get_topology());
         let create_change = |(&number, held): (&u64, &HeldPointInTime)| {
-            let mut members = rank_holders(&topology.current, number);
+            let mut members = rank_holders(&topology, number);
             members.retain(|member| !self.peers.is_local(member) && !self.peers.is_suspect(member.id));
             members.sort_by_key(|member| (!member.is_ready(), !held.holders.contains(&member.id)));
             members.truncate(2);

@@ -3,6 +3,7 @@
 //! Invariant: a loaded chunk stays pinned until its segment's job ends, so a job makes progress however
 //! small the cache is.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use crate::bounded_cache::{BoundedCache, MemorySize, create_cache};
 use crate::fill::{ChunkLoader, ChunkRead, SegmentSource, split_reads};
 use crate::messages::SegmentTask;
 use crate::scheduler::{Phase, Ticket};
+use crate::working_set::WorkingSet;
 
 /// A search that reaches no further back than this is expected not to wait for the store.
 pub(crate) const RECENT_SPAN: Timestamp = 65 * 60 * 1_000_000_000;
@@ -59,13 +61,8 @@ impl SegmentJob {
         let SegmentEntry { summary, location, .. } = &*task.entry;
         let is_recent = *location == SegmentLocation::Fresh
             || summary.time_range.end >= wall_time.saturating_sub(RECENT_SPAN);
-        let source = SegmentSource {
-            segment: summary.id,
-            location: *location,
-            cell_key: task.cell_key,
-            home_key: task.home_key,
-            is_recent,
-        };
+        let source =
+            SegmentSource { segment: summary.id, location: *location, placement: task.placement, is_recent };
         let (pinned, missing) = Default::default();
         Self {
             task_index,
@@ -86,7 +83,7 @@ impl SegmentJob {
 
     /// See `Placement::place_fetches`.
     pub(crate) fn is_fetched_elsewhere(&self) -> bool {
-        self.source.is_recent && self.source.home_key != self.source.cell_key
+        self.source.placement.is_fetched_elsewhere
     }
 
     pub(crate) fn count_missing_bytes(&self) -> u64 {
@@ -114,19 +111,23 @@ struct CachedChunks<'a> {
     cache: &'a ByteCache,
     /// Keeps what the cache returned alive during the read.
     borrowed: Arena<Bytes>,
+    read_ranges: RefCell<Vec<ChunkRange>>,
 }
 
 impl ChunkSource for CachedChunks<'_> {
     fn get_chunk(&self, range: ChunkRange) -> Option<&[u8]> {
-        match self.pinned.get(&range) {
-            Some(bytes) => Some(bytes),
-            None => Some(self.borrowed.alloc(self.cache.get_from_memory(self.segment, range)?)),
-        }
+        let bytes = match self.pinned.get(&range) {
+            Some(bytes) => bytes,
+            None => self.borrowed.alloc(self.cache.get_from_memory(self.segment, range)?),
+        };
+        self.read_ranges.borrow_mut().push(range);
+        Some(bytes)
     }
 }
 
 pub(crate) struct SegmentReads {
     pub loader: Arc<ChunkLoader>,
+    pub working_set: WorkingSet,
     readers: BoundedCache<SegmentId, Arc<SegmentReader>>,
     /// For older segments, which wait for the store, and for large and small rounds of recent ones.
     pinned_kib: [Semaphore; 3],
@@ -140,6 +141,7 @@ impl SegmentReads {
     pub(crate) fn new(loader: Arc<ChunkLoader>, config: &SearcherConfig, core_count: usize) -> Arc<Self> {
         Arc::new(Self {
             loader,
+            working_set: WorkingSet::default(),
             readers: create_cache(config.reader_cache_bytes),
             pinned_kib: [(); 3].map(|()| Semaphore::new(PINNED_KIB_PER_CORE * core_count)),
             prefetched: create_cache(8 << 20),
@@ -161,10 +163,13 @@ impl SegmentReads {
         let result = match self.open_reader(job)? {
             Some(reader) => {
                 let (segment, cache) = (job.source.segment, &self.loader.cache);
-                read(
-                    &reader,
-                    &CachedChunks { segment, pinned: &job.pinned, cache, borrowed: Arena::with_capacity(16) },
-                )
+                let (borrowed, read_ranges) =
+                    (Arena::with_capacity(16), RefCell::new(Vec::with_capacity(16)));
+                let mut chunks = CachedChunks { segment, pinned: &job.pinned, cache, borrowed, read_ranges };
+                chunks.read_ranges.get_mut().push(job.entry.summary.footer);
+                let result = read(&reader, &chunks);
+                self.working_set.record_reads(job.source, chunks.read_ranges.get_mut());
+                result
             }
             None => {
                 Err(ReadError::NeedChunks([list_first_chunks(), vec![job.entry.summary.footer]].concat()))
@@ -197,6 +202,7 @@ impl SegmentReads {
     /// Frees the caches' room for `segment`. Eviction alone would drop rarely searched live segments first.
     pub(crate) fn remove_segment(&self, segment: SegmentId) {
         self.readers.remove(&segment);
+        self.working_set.remove_segment(segment);
         self.loader.cache.remove_segment(segment);
     }
 
@@ -234,7 +240,6 @@ impl SegmentReads {
             byte_count += jobs[job_count].count_missing_bytes();
             job_count += 1;
         }
-        ticket.add_loaded_bytes(byte_count);
         ticket
             .measure_phase(
                 Phase::Load,

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_cluster::UnitKey;
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{
     Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, TimeRange, format_error,
@@ -21,14 +22,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::isolation::SearchClass;
 use crate::leaf::{Execution, is_segment_failure};
+use crate::load_meter::RequestCost;
 use crate::messages::{MAX_SEARCH_DURATION, Resolved, RootRequest, RootResponse, RootTarget, SegmentTask};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::{Placement, TaskGroup, compute_time_range};
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
-use crate::routing::{SearchCost, Spread, compute_routing_key};
+use crate::routing::compute_routing_key;
 use crate::scheduler::{InlineSlot, Phase, Ticket};
+use crate::units::compute_shard_unit;
 use crate::views::{Snapshot, SnapshotRequest};
 use crate::{SearchOptions, SearchResponse, ShardFailure};
 
@@ -48,7 +51,7 @@ struct RootSearch<'a> {
     indexes: &'a [Arc<IndexMetadata>],
     request: &'a Arc<SearchRequest>,
     options: &'a SearchOptions,
-    spread: Spread,
+    unit: Option<UnitKey>,
     time_range: TimeRange,
     deadline: MonotonicTime,
 }
@@ -59,7 +62,7 @@ struct Outcome {
     /// By index and shard.
     failures: BTreeMap<(u32, ShardId), Error>,
     timed_out: bool,
-    cost: SearchCost,
+    leaf_count: u32,
 }
 
 /// Names the cause of a search that cannot be complete.
@@ -101,13 +104,16 @@ impl SearcherNode {
                 (&pinned.indexes, &pinned_request, Some(&pinned.snapshot))
             }
         };
-        let key = compute_routing_key(indexes);
         let (options, start_time) = (&call.options, self.environment.get_monotonic_time());
-        let topology = self.peers.topology.get_topology();
-        let redirect = self.load_estimator.record_arrival(key, call.spread, start_time, &topology.current);
-        if let Some(spread) = redirect.filter(|_| call.accepts_redirect) {
-            return Ok(Resolved::Current(RootResponse { response: None, spread }));
-        }
+        let metered_unit = call.unit.map(|unit| {
+            // A small index is metered apart from its range, which it leaves if it is searched often.
+            let own_unit = match &indexes[..] {
+                [index] if index.shards.len() == 1 => compute_shard_unit(index.uuid, index.shards[0]),
+                _ => unit,
+            };
+            self.load_meter.record_arrival(own_unit, (own_unit != unit).then_some(unit));
+            own_unit
+        });
         let ticket = self
             .scheduler
             .admit_search(tenant)
@@ -124,7 +130,7 @@ impl SearcherNode {
             indexes,
             request,
             options,
-            spread: call.spread,
+            unit: call.unit,
             time_range,
             deadline,
         };
@@ -141,7 +147,7 @@ impl SearcherNode {
             search.request = &resolved_request;
             search.time_range = compute_time_range(search.request, indexes);
         }
-        let (mut response, cost) = match search.run_search(snapshot).await? {
+        let (mut response, sent_call_count) = match search.run_search(snapshot).await? {
             Resolved::Current(searched) => searched,
             Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
         };
@@ -150,23 +156,16 @@ impl SearcherNode {
         if snapshot.is_some() {
             response.indexes = indexes.clone();
         }
-        let cost = SearchCost {
-            root_cpu_time: search.ticket.get_used_time(),
-            loaded_bytes: search.ticket.get_loaded_bytes(),
-            queue_delay: self.scheduler.get_queue_delay(),
-            ..cost
-        };
-        let spread = self.load_estimator.record_cost(key, cost, now, &topology.current);
-        Ok(Resolved::Current(RootResponse { response: Some(response), spread }))
+        let cost =
+            RequestCost { cpu_time: ticket.get_used_time(), sent_call_count, hit_count: response.rows.len() };
+        self.load_meter.record_cost(metered_unit.as_slice(), cost);
+        Ok(Resolved::Current(RootResponse { response }))
     }
 }
 
 impl RootSearch<'_> {
     /// Searches `snapshot`, or the current views if it is `None`.
-    async fn run_search(
-        &self,
-        snapshot: Option<&Snapshot>,
-    ) -> Result<Resolved<(SearchResponse, SearchCost)>> {
+    async fn run_search(&self, snapshot: Option<&Snapshot>) -> Result<Resolved<(SearchResponse, u32)>> {
         let searched = match snapshot {
             Some(snapshot) => self.search_snapshot(snapshot, false).await.map(Resolved::Current),
             None => self.search_current_views().await,
@@ -208,8 +207,8 @@ impl RootSearch<'_> {
         }
     }
 
-    /// Returns the response and what its leaves cost.
-    async fn search_current_views(&self) -> Result<Resolved<(SearchResponse, SearchCost)>> {
+    /// Returns the response and the number of its leaf requests.
+    async fn search_current_views(&self) -> Result<Resolved<(SearchResponse, u32)>> {
         let environment = &self.node.environment;
         let start_time = environment.get_monotonic_time();
         let mut restart_count = 0;
@@ -258,11 +257,7 @@ impl RootSearch<'_> {
     }
 
     /// With `may_restart`, fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
-    async fn search_snapshot(
-        &self,
-        snapshot: &Snapshot,
-        may_restart: bool,
-    ) -> Result<(SearchResponse, SearchCost)> {
+    async fn search_snapshot(&self, snapshot: &Snapshot, may_restart: bool) -> Result<(SearchResponse, u32)> {
         let mut view_failures = BTreeMap::new();
         for part in &snapshot.parts {
             let Some(error) = &part.failure else { continue };
@@ -289,7 +284,7 @@ impl RootSearch<'_> {
         snapshot: &Snapshot,
         view_failures: BTreeMap<(u32, ShardId), Error>,
         may_restart: bool,
-    ) -> Result<(SearchResponse, SearchCost)> {
+    ) -> Result<(SearchResponse, u32)> {
         let needs_restart = |index: u32, shard: ShardId, error: &Error| {
             may_restart
                 && error.kind == ErrorKind::SegmentUnavailable
@@ -299,10 +294,15 @@ impl RootSearch<'_> {
         loop {
             let mut slot = InlineSlot::new(self.ticket);
             slot.acquire().await;
-            let placement =
-                Placement::new(self.node, self.indexes, snapshot, self.request, self.time_range, |id| {
-                    excluded.contains_key(&id)
-                });
+            let placement = Placement::new(
+                self.node,
+                self.unit,
+                self.indexes,
+                snapshot,
+                self.request,
+                self.time_range,
+                |id| excluded.contains_key(&id),
+            );
             let mut outcome = Outcome { failures: view_failures.clone(), ..Outcome::default() };
             for (segment, (index, error)) in &excluded {
                 outcome.failures.insert((*index, segment.shard), error.clone());
@@ -311,19 +311,15 @@ impl RootSearch<'_> {
             if request.needs_statistics() {
                 let statistics_request = Arc::new(request.create_statistics_request());
                 let statistics = self
-                    .run_pass(&placement, None, &statistics_request, &mut slot, &mut outcome, &needs_restart)
+                    .run_pass(&placement, &statistics_request, &mut slot, &mut outcome, &needs_restart)
                     .await?
                     .statistics;
                 Arc::make_mut(&mut request).statistics = Some(statistics);
             }
-            let announced = placement.place_announced(snapshot, self.time_range);
-            let mut result = self
-                .run_pass(&placement, announced, &request, &mut slot, &mut outcome, &needs_restart)
-                .await?;
+            let mut result =
+                self.run_pass(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
             if let Some(request) = request.create_mixed_request(&result).map(Arc::new) {
-                result = self
-                    .run_pass(&placement, None, &request, &mut slot, &mut outcome, &needs_restart)
-                    .await?;
+                result = self.run_pass(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
             }
             let (mut rows, excluded_count) = (Vec::new(), excluded.len());
             let fetch =
@@ -369,9 +365,7 @@ impl RootSearch<'_> {
                 timed_out: outcome.timed_out,
                 session,
             };
-            let recent_size =
-                placement.is_recent.then_some([placement.row_count, placement.tasks.len() as u64]);
-            return Ok((response, SearchCost { recent_size, ..outcome.cost }));
+            return Ok((response, outcome.leaf_count));
         }
     }
 
@@ -379,7 +373,6 @@ impl RootSearch<'_> {
     async fn run_pass(
         &self,
         placement: &Placement<'_>,
-        announced: Option<Placement<'_>>,
         request: &Arc<SearchRequest>,
         slot: &mut InlineSlot<'_>,
         outcome: &mut Outcome,
@@ -396,12 +389,10 @@ impl RootSearch<'_> {
             &placement.tasks,
             allows_failures,
         )?;
-        if let Some(announced) = announced {
-            prefetch_announced_segments(&execution, &announced, self.spread);
-        }
+        prefetch_announced_segments(&execution, placement);
         let (local_tasks, groups) =
             placement.group_tasks(0..placement.tasks.len(), execution.get_search_hash());
-        outcome.cost.leaf_count += groups.len() as u32;
+        outcome.leaf_count += groups.len() as u32;
         let run_tasks = async {
             if groups.is_empty() {
                 return execution.run_tasks(&local_tasks, slot).await;
@@ -418,7 +409,6 @@ impl RootSearch<'_> {
             }
         }
         let response = execution.into_response();
-        outcome.cost.leaf_cpu_time += response.cpu_time;
         for (task_index, error) in response.failures {
             let SegmentTask { index, entry, .. } = &placement.tasks[task_index as usize];
             if needs_restart(*index, entry.summary.id.shard, &error) {

@@ -129,7 +129,6 @@ pub(crate) struct Ticket {
     arrival_time: MonotonicTime,
     /// Nanoseconds by `Phase`.
     phase_times: [AtomicU64; 6],
-    loaded_bytes: AtomicU64,
 }
 
 /// The right to use one core. The time for which it is held is charged to its ticket.
@@ -293,7 +292,6 @@ impl Scheduler {
             class: SearchClass::Ordinary,
             arrival_time: now,
             phase_times: Default::default(),
-            loaded_bytes: AtomicU64::new(0),
         })
     }
 
@@ -351,15 +349,6 @@ impl Ticket {
 
     pub(crate) fn get_phase_time(&self, phase: Phase) -> Duration {
         Duration::from_nanos(self.phase_times[phase as usize].load(Ordering::Relaxed))
-    }
-
-    pub(crate) fn add_loaded_bytes(&self, byte_count: u64) {
-        self.loaded_bytes.fetch_add(byte_count, Ordering::Relaxed);
-    }
-
-    /// The chunk bytes that were not in memory.
-    pub(crate) fn get_loaded_bytes(&self) -> u64 {
-        self.loaded_bytes.load(Ordering::Relaxed)
     }
 
     fn add_phase_time(&self, phase: Phase, duration: Duration) {

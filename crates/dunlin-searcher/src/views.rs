@@ -33,7 +33,7 @@ use crate::leases::{LeaseTable, ReadLease, ViewKey};
 use crate::messages::{Resolved, StaleIndex};
 use crate::parking::ShardChecker;
 use crate::peers::Peers;
-use crate::topology::hash_index;
+use crate::units::hash_index;
 
 const MINUTE: Timestamp = 60_000_000_000;
 /// A view reaches back by the first of these that covers its search, so ranges that move share one view.

@@ -111,7 +111,7 @@ impl Settings {
             min_distributed_segment_rows: random.choose_value([1, 20]),
             partition_rows: 40,
             min_leased_check_rate: random.choose_value([0.0, 0.0, standard.searcher.min_leased_check_rate]),
-            max_local_write_rate: random.choose_value([0, standard.searcher.max_local_write_rate]),
+            max_unit_rows_per_core: random.choose_value([0, standard.searcher.max_unit_rows_per_core]),
             delegation_cost_bytes: random.choose_value([1, 2 << 10, standard.searcher.delegation_cost_bytes]),
             ..standard.searcher
         };

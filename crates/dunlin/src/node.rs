@@ -85,9 +85,6 @@ pub struct NodeArguments {
     /// The cluster grows to this many shards for each indexer, and never shrinks. Coordinators use it.
     #[arg(long, env = "DUNLIN_SHARDS_PER_INDEXER", default_value_t = CoordinatorConfig::default().shards_per_indexer as u16, value_parser = clap::value_parser!(u16).range(1..))]
     shards_per_indexer: u16,
-    /// Treat all searchers as one cell.
-    #[arg(long, env = "DUNLIN_SINGLE_RING", help_heading = "Experiments")]
-    single_ring: bool,
 }
 
 #[derive(Args, Debug)]
@@ -254,7 +251,6 @@ fn create_node_config(
         },
         searcher: SearcherConfig {
             result_cache_bytes: convert_to_bytes(arguments.result_cache_mb),
-            use_single_ring: arguments.single_ring,
             ..SearcherConfig::default()
         },
     })

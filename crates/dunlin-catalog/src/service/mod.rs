@@ -3,6 +3,7 @@
 mod definition_changes;
 mod definitions;
 mod index_changes;
+mod name_ranges;
 mod ownership;
 mod placement;
 mod quota;
@@ -108,6 +109,7 @@ impl CatalogService {
                 biased;
                 Err(error) = ownership.write_batches() => tracing::error!(%error, "the catalog accepts no more changes"),
                 () = ownership.deliver_changes() => {}
+                () = ownership.report_name_ranges() => {}
             }
         });
         *self.attachment.lock() = Some(Attachment { ownership, _task: task });

@@ -17,12 +17,14 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use super::CatalogShard;
+use super::name_ranges::list_range_starts;
 use super::state::CatalogState;
 use super::transaction::{Transaction, WorkingState};
 use crate::messages::*;
 use crate::records::{ENTRY_FORMAT, EntryKey, IndexRecord, build_metadata};
 
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
+const NAME_RANGE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_QUEUED_CHANGE_COUNT: usize = 100_000;
 const MAX_DELIVERY_INDEX_COUNT: usize = 256;
 const MAX_CONCURRENT_DELIVERY_COUNT: usize = 32;
@@ -84,6 +86,21 @@ impl Ownership {
             format_error!(Unavailable, "cannot confirm ownership of the catalog: {error}")
         })?;
         read(&self.durable_state.read())
+    }
+
+    /// Keeps the name ranges of the assignment table current. Never returns.
+    pub async fn report_name_ranges(&self) {
+        let (mut change_count, mut starts) = (None, Vec::new());
+        loop {
+            self.environment.sleep(NAME_RANGE_INTERVAL).await;
+            {
+                let state = self.durable_state.read();
+                if change_count.replace(state.index_change_count) != Some(state.index_change_count) {
+                    starts = list_range_starts(&state.indexes.keys().collect::<Vec<_>>());
+                }
+            }
+            self.membership.report_range_starts(&starts).await;
+        }
     }
 
     /// `is_done` is evaluated now and after every durable batch.

@@ -17,6 +17,7 @@ use super::ejection::{HealthSample, OutlierDetector};
 use super::history::StateHistory;
 use super::moves::PlannedMoves;
 use super::placement::{IndexerLoad, ShardPlacer, choose_cell, compute_shard_count};
+use super::replicas::ReplicaPlanner;
 use super::silence::IndexerSilence;
 use crate::delay_meter::NodeDelays;
 use crate::messages::*;
@@ -136,6 +137,7 @@ pub(super) struct Leader {
     indexer_silence: IndexerSilence,
     placer: ShardPlacer,
     planned_moves: PlannedMoves,
+    replica_planner: ReplicaPlanner,
     indexer_outliers: OutlierDetector,
     searcher_outliers: OutlierDetector,
     searcher_scaler: TierScaler,
@@ -185,6 +187,7 @@ impl Leader {
             indexer_silence: IndexerSilence::default(),
             placer: ShardPlacer::default(),
             planned_moves: PlannedMoves::default(),
+            replica_planner: ReplicaPlanner::default(),
             indexer_outliers: OutlierDetector::default(),
             searcher_outliers: OutlierDetector::default(),
             searcher_scaler: TierScaler::new(config.scale_in_delay),
@@ -302,6 +305,18 @@ impl Leader {
         indexers.all(|tracker| now - tracker.heartbeat_time < ASSIGNMENT_LIFETIME)
     }
 
+    pub fn handle_assignment_report(&mut self, request: AssignmentReportRequest) {
+        match request {
+            AssignmentReportRequest::Replicas(id, report) => {
+                self.replica_planner.record_report(id, report, self.tick_time)
+            }
+            AssignmentReportRequest::RangeStarts(starts) => {
+                Arc::make_mut(&mut self.state.assignment).range_starts = starts.into();
+                self.has_unpublished_changes = true;
+            }
+        }
+    }
+
     pub fn handle_leave(&mut self, id: NodeId) {
         self.departure_times.insert(id, self.tick_time);
     }
@@ -355,6 +370,8 @@ impl Leader {
                 outcome.has_new_successors = self.place_shards(now, is_sample_due, outcome.needs_shards);
             }
             self.count_active_shards(now);
+            self.has_unpublished_changes |=
+                self.replica_planner.update_table(&mut self.state.assignment, &self.state.members, now);
             outcome.is_published = self.publish_changes(now);
             // A successor must not stop expecting a shard before it learns of the assignment.
             if self.state.shard_owners == self.history.get_state().shard_owners {

@@ -9,6 +9,7 @@ mod history;
 mod leader;
 mod moves;
 mod placement;
+mod replicas;
 mod silence;
 
 use std::sync::Arc;
@@ -111,6 +112,10 @@ impl Coordinator {
         let state = shared.clone();
         server.register_handler(move |AutoscalingRequest| {
             std::future::ready(state.with_leader(|leader| leader.get_autoscaling()))
+        });
+        let state = shared.clone();
+        server.register_handler(move |report| {
+            std::future::ready(state.with_leader(|leader| leader.handle_assignment_report(report)))
         });
         Self { task: environment.spawn_guarded_task(shared.clone().run_elections()), shared }
     }

@@ -28,6 +28,7 @@ use self::sources::list_sources;
 use self::tree::FillTree;
 use crate::node::receive_result;
 use crate::peers::Peers;
+use crate::units::SegmentPlacement;
 
 /// The level of a load that has no parent.
 const TOP_LEVEL: u32 = 0;
@@ -37,9 +38,7 @@ const TOP_LEVEL: u32 = 0;
 pub(crate) struct SegmentSource {
     pub segment: SegmentId,
     pub location: SegmentLocation,
-    /// As in [`SegmentTask`](crate::messages::SegmentTask).
-    pub cell_key: u64,
-    pub home_key: u64,
+    pub placement: SegmentPlacement,
     /// Whether it has rows of about the last hour.
     pub is_recent: bool,
 }

@@ -1,18 +1,20 @@
 //! The shape of the fill tree.
 //!
-//! The nodes of a cell, in the order in which a key ranks them, form a tree with `FAN_IN` children per
-//! node. The homes of the cells, in the order in which the index ranks those, form another on top.
+//! The serving replicas of a unit form a tree with `FAN_IN` children per node, whose top reads the origin. The
+//! loading replicas form another below that top. Each segment orders the replicas differently, so all of them send
+//! equally much.
 
 use std::sync::Arc;
 
-use dunlin_cluster::Member;
+use dunlin_cluster::{Member, UnitKey};
+use dunlin_core::SegmentId;
 
 use super::SegmentSource;
 use crate::peers::Peers;
-use crate::topology::{Cell, Topology};
+use crate::topology::Topology;
+use crate::units::{hash_segment, mix_hashes};
 
-/// A parent sends each byte of a hot index this many times, which must fit in one node's bandwidth.
-const FAN_IN: usize = 3;
+const FAN_IN: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct TreePosition {
@@ -21,18 +23,11 @@ pub(crate) struct TreePosition {
     pub parent: Arc<Member>,
 }
 
-/// The keys that rank the cells and the nodes within a cell.
-type TreeKeys = (u64, u64);
-
 pub(crate) struct FillTree<'a> {
     peers: &'a Peers,
-    topology: Arc<Topology>,
-    /// Consecutive reads mostly have the same keys.
-    last_position: Option<(TreeKeys, Option<TreePosition>)>,
-}
-
-fn get_keys(source: &SegmentSource) -> TreeKeys {
-    (source.cell_key, source.home_key)
+    topology: Topology,
+    /// Consecutive reads are mostly of the same segment.
+    last_position: Option<((UnitKey, SegmentId), Option<TreePosition>)>,
 }
 
 impl<'a> FillTree<'a> {
@@ -40,40 +35,30 @@ impl<'a> FillTree<'a> {
         Self { peers, topology: peers.topology.get_topology(), last_position: None }
     }
 
-    /// Returns `None` at the top of the tree.
+    /// Returns `None` at the top of the tree, and on a node that is no replica: that gets work only when the
+    /// replicas do not answer.
     pub(crate) fn find_position(&mut self, source: &SegmentSource) -> Option<TreePosition> {
-        let keys = get_keys(source);
-        if self.last_position.as_ref().is_none_or(|(last_keys, _)| *last_keys != keys) {
-            self.last_position = Some((keys, self.compute_position(keys)));
+        let key = (source.placement.unit, source.segment);
+        if self.last_position.as_ref().is_none_or(|(last_key, _)| *last_key != key) {
+            self.last_position = Some((key, self.compute_position(key)));
         }
         self.last_position.as_ref()?.1.clone()
     }
 
-    fn rank_responsive_members<'b>(&self, cell: &'b Cell, node_key: u64) -> Vec<&'b Arc<Member>> {
-        let mut ranked = cell.rank_members(node_key);
-        ranked.retain(|member| !self.peers.is_suspect(member.id));
-        ranked
-    }
-
-    fn compute_position(&self, (cell_key, node_key): TreeKeys) -> Option<TreePosition> {
-        let cells = self.topology.current.rank_cells(cell_key);
-        let local_node = self.peers.membership.get_node_id();
-        let local_cell = self.topology.get_local_cell();
-        let Some(cell_rank) =
-            cells.iter().position(|cell| local_cell.is_some_and(|local| std::ptr::eq(local, *cell)))
-        else {
-            // A joining or draining node is a leaf under the top.
-            let parent = *self.rank_responsive_members(cells.first()?, node_key).first()?;
-            return Some(TreePosition { level: u32::MAX - 1, parent: parent.clone() });
+    fn compute_position(&self, (unit, segment): (UnitKey, SegmentId)) -> Option<TreePosition> {
+        let replicas =
+            [self.topology.list_serving_replicas(unit), self.topology.list_loading_replicas(unit).collect()];
+        let [serving, loading] = replicas.map(|mut members| {
+            members.retain(|member| !self.peers.is_suspect(member.id));
+            members.sort_unstable_by_key(|member| mix_hashes(hash_segment(segment), member.id.0));
+            members
+        });
+        let level = serving.iter().chain(&loading).position(|member| self.peers.is_local(member))?;
+        let parent = match level.checked_sub(serving.len()) {
+            None => serving[level.checked_sub(1)? / FAN_IN],
+            Some(0) => serving.first()?,
+            Some(rank) => loading[(rank - 1) / FAN_IN],
         };
-        let members = self.rank_responsive_members(cells[cell_rank], node_key);
-        let node_rank = members.iter().position(|member| member.id == local_node)?;
-        let parent = match node_rank.checked_sub(1) {
-            Some(previous_rank) => members[previous_rank / FAN_IN],
-            None => {
-                *self.rank_responsive_members(cells[cell_rank.checked_sub(1)? / FAN_IN], node_key).first()?
-            }
-        };
-        Some(TreePosition { level: (cell_rank << 16 | node_rank) as u32, parent: parent.clone() })
+        Some(TreePosition { level: level as u32, parent: parent.clone() })
     }
 }

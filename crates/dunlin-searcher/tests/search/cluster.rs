@@ -1,6 +1,6 @@
 //! The test cluster, its data and the oracle for its one search.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,6 @@ use crate::owner::{OwnerState, register_owner};
 
 pub const HIT_COUNT: usize = 20;
 const MILLISECOND: Timestamp = 1_000_000;
-const CELL_SIZE: u64 = 8;
 
 pub struct TestNode {
     pub member: Member,
@@ -45,6 +44,8 @@ pub struct TestCluster {
     pub store: Store,
     pub owner: Arc<Mutex<OwnerState>>,
     pub config: SearcherConfig,
+    /// Initially, each index is a range of its own and no unit has replicas.
+    pub assignment: AssignmentTable,
     pub cache_bytes: u64,
     pub store_latency: LatencyProfile,
     /// The first owns every shard. The second is an indexer that runs `client`. The rest are `searchers`.
@@ -145,7 +146,13 @@ impl TestCluster {
         }
         let membership = nodes[1].membership.clone();
         let catalog = CatalogClient::new(&environment, membership.clone());
+        let range_starts: BTreeSet<_> =
+            (0..100).map(|number| create_index(number, &[]).name.clone()).collect();
         let mut cluster = Self {
+            assignment: AssignmentTable {
+                range_starts: range_starts.into_iter().collect(),
+                ..AssignmentTable::default()
+            },
             client: SearchClient::new(&environment, membership, catalog, config.clone()),
             store: Store::new(environment.clone(), Arc::new(backend.clone())),
             next_timestamp: environment.get_wall_time() - 600_000 * MILLISECOND,
@@ -172,7 +179,6 @@ impl TestCluster {
             // A second seeded clock would start again at the seeded date.
             let environment = self.environment.clone();
             let mut node = start_node(&environment, &self.network, number, Role::Searcher).await;
-            node.member.cell = Some(CellId((self.searchers.len() as u64 / CELL_SIZE) as u32));
             node.member.join_time = self.environment.get_wall_time();
             let backend = self.backend.with_latency(environment.clone(), self.store_latency);
             let cache = ByteCache::new(
@@ -203,8 +209,35 @@ impl TestCluster {
 
     pub fn publish_state(&self, owner: NodeId) {
         let members = self.nodes.iter().map(|node| (node.member.id, Arc::new(node.member.clone()))).collect();
-        let state = ClusterState { members, shard_owners: vec![Some(owner); 4], ..ClusterState::default() };
+        let state = ClusterState {
+            members,
+            assignment: Arc::new(self.assignment.clone()),
+            shard_owners: vec![Some(owner); 4],
+            ..ClusterState::default()
+        };
         self.nodes.iter().for_each(|node| node.membership.replace_state(state.clone()));
+    }
+
+    /// Gives the first shard of `index` a replica on each of the searchers in `states`, which are by index.
+    pub fn assign_replicas(
+        &mut self,
+        index: &IndexMetadata,
+        states: impl IntoIterator<Item = (usize, ReplicaState)>,
+    ) {
+        let create_replica = |(searcher_index, state)| Replica {
+            node: self.get_searcher_node(searcher_index).member.id,
+            state,
+        };
+        let replicas = states.into_iter().map(create_replica).collect();
+        self.assignment.units.insert(compute_shard_unit(index.uuid, index.shards[0]), replicas);
+        self.publish_state(NodeId(0));
+    }
+
+    pub fn assign_to_all_searchers(&mut self, index: &IndexMetadata) {
+        self.assign_replicas(
+            index,
+            (0..self.searchers.len()).map(|searcher_index| (searcher_index, ReplicaState::Serving)),
+        );
     }
 
     pub async fn add_segment(
@@ -358,6 +391,7 @@ pub fn get_object_key(segment: SegmentId) -> String {
 pub fn create_distributed_config() -> SearcherConfig {
     SearcherConfig {
         max_local_rows_per_core: 2_000,
+        max_unit_rows_per_core: 2_000,
         min_distributed_segment_rows: 1_000,
         partition_rows: 1,
         ..SearcherConfig::default()

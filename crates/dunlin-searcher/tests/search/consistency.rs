@@ -203,6 +203,7 @@ async fn reports_a_deleted_index() {
 async fn stops_at_the_newest_segments_when_no_total_is_needed() {
     let mut cluster = TestCluster::start(4, create_distributed_config()).await;
     let index = create_index(1, &[1]);
+    cluster.assign_replicas(&index, [(0, dunlin_cluster::ReplicaState::Serving)]);
     for _ in 0..6 {
         cluster.add_segment(&index, 1, 1_000, Residence::StoreOnly).await;
     }

@@ -7,13 +7,13 @@ use dunlin_protocol::IndexMetadata;
 use dunlin_searcher::SearcherConfig;
 
 use crate::cluster::*;
-use crate::surge::{make_index_hot, search_from_all};
+use crate::surge::search_from_all;
 
 /// Three searchers serve one index, which has a new segment that none of them has loaded.
 async fn start_with_new_segment(delegation_cost_bytes: u64) -> (TestCluster, Arc<IndexMetadata>, SegmentId) {
     let config = SearcherConfig { delegation_cost_bytes, result_cache_bytes: 0, ..SearcherConfig::default() };
     let (mut cluster, index) = (TestCluster::start(3, config).await, create_index(1, &[1]));
-    make_index_hot(&cluster, &index).await;
+    cluster.assign_to_all_searchers(&index);
     let segment = cluster.add_segment(&index, 1, 1_000, Residence::OwnerAndStore).await;
     (cluster, index, segment)
 }

@@ -120,11 +120,7 @@ async fn dropping_a_search_frees_its_root() {
 
 #[tokio::test(start_paused = true)]
 async fn draining_searcher_finishes_its_searches_and_gets_no_more() {
-    let mut cluster = TestCluster::start(
-        3,
-        SearcherConfig { cool_down_duration: Duration::ZERO, ..SearcherConfig::default() },
-    )
-    .await;
+    let mut cluster = TestCluster::start(3, SearcherConfig::default()).await;
     let indexes: Vec<_> = (0..20).map(|number| create_index(number, &[1])).collect();
     for index in &indexes {
         cluster.add_segment(index, 1, 20, Residence::StoreOnly).await;
@@ -144,15 +140,20 @@ async fn draining_searcher_finishes_its_searches_and_gets_no_more() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn drain_under_load_outlasts_the_cool_down_and_its_last_searches() {
+async fn drain_under_load_outlasts_its_replicas_and_its_last_searches() {
     let mut cluster = TestCluster::start(3, SearcherConfig::default()).await;
     let indexes: Vec<_> = (0..60).map(|number| create_index(number, &[1])).collect();
     for index in &indexes {
         cluster.add_segment(index, 1, 20, Residence::Fresh).await;
     }
     cluster.get_searcher_node(0).member.status = MemberStatus::Draining;
-    cluster.publish_state(NodeId(0));
+    cluster.assign_replicas(&indexes[0], [(0, dunlin_cluster::ReplicaState::Draining)]);
+    cluster.assignment.units.clear();
     cluster.owner.lock().view_delay = Duration::from_secs(1);
+    let remove_replica = async {
+        cluster.sleep_millis(10_000).await;
+        cluster.publish_state(NodeId(0));
+    };
     let search_repeatedly = async {
         for _ in 0..20 {
             join_all(indexes.iter().map(async |index| cluster.assert_search(&[index]).await)).await;
@@ -162,7 +163,7 @@ async fn drain_under_load_outlasts_the_cool_down_and_its_last_searches() {
         let (_, duration) = cluster.measure(cluster.searchers[0].drain()).await;
         (duration, cluster.searchers[0].get_status())
     };
-    let ((), (duration, status)) = futures::join!(search_repeatedly, drain);
+    let ((), (), (duration, status)) = futures::join!(remove_replica, search_repeatedly, drain);
     assert!((10..=15).contains(&duration.as_secs()), "{duration:?}");
     assert_eq!(
         (status.admitted_count, status.search_count),

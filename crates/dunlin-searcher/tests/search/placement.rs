@@ -9,11 +9,13 @@ fn count_nonzero(values: Vec<u64>) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn small_indexes_of_a_wildcard_run_on_its_root() {
-    for (max_local_rows_per_core, expected_node_count) in [(300_000, 1), (500, 6)] {
+async fn small_indexes_of_a_range_run_on_one_searcher() {
+    for (max_local_rows_per_core, expected_node_count) in [(300_000, 1), (200, 6)] {
         let mut cluster =
             TestCluster::start(6, SearcherConfig { max_local_rows_per_core, ..SearcherConfig::default() })
                 .await;
+        cluster.assignment.range_starts = Default::default();
+        cluster.publish_state(dunlin_core::NodeId(0));
         let indexes: Vec<_> = (0..40).map(|number| create_index(number, &[1])).collect();
         for index in &indexes {
             cluster.add_segment(index, 1, 100, Residence::Fresh).await;
@@ -24,24 +26,6 @@ async fn small_indexes_of_a_wildcard_run_on_its_root() {
             expected_node_count
         );
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn newest_segments_of_a_write_heavy_index_leave_its_root() {
-    let mut root_segment_counts = Vec::new();
-    for max_local_write_rate in [1_000, 1] {
-        let mut cluster =
-            TestCluster::start(8, SearcherConfig { max_local_write_rate, ..SearcherConfig::default() }).await;
-        let index = create_index(1, &[0, 1, 2, 3]);
-        cluster.next_timestamp = cluster.environment.get_wall_time() - 2_000_000_000;
-        for shard in 0..4 {
-            cluster.add_segment(&index, shard, 100, Residence::Fresh).await;
-        }
-        cluster.assert_search(&[&index]).await;
-        root_segment_counts
-            .push(cluster.sum_statuses(|status| status.search_count * status.executed_segment_count));
-    }
-    assert!(root_segment_counts[0] == 4 && root_segment_counts[1] < 4, "{root_segment_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]

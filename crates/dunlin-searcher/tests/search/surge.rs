@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_cluster::MemberStatus;
-use dunlin_core::{NodeId, ShardId};
+use dunlin_cluster::ReplicaState;
+use dunlin_core::ShardId;
 use dunlin_protocol::IndexMetadata;
 use dunlin_searcher::SearcherConfig;
 use futures::future::join_all;
@@ -17,27 +17,13 @@ pub async fn search_from_all(cluster: &TestCluster, index: &Arc<IndexMetadata>, 
     join_all(clients.map(async |client| cluster.assert_search_from(&client, &[index]).await)).await;
 }
 
-/// Searches until every searcher is a root of `index`.
-pub async fn make_index_hot(cluster: &TestCluster, index: &Arc<IndexMetadata>) {
-    // On the paused clock a search has only its fixed cost, so it takes about 10,000 a second to fill three cells.
-    for _ in 0..200 {
-        search_from_all(cluster, index, 40).await;
-        cluster.sleep_millis(80).await;
-        if cluster.list_statuses(|status| status.search_count).iter().all(|count| *count >= 80) {
-            return;
-        }
-    }
-    panic!("the index did not spread: {:?}", cluster.list_statuses(|status| status.search_count));
-}
-
 #[tokio::test(start_paused = true)]
 async fn origin_serves_each_hot_byte_once() {
     let mut origin_bytes = Vec::new();
-    for use_single_ring in [false, true] {
-        let mut cluster =
-            TestCluster::start(24, SearcherConfig { use_single_ring, ..SearcherConfig::default() }).await;
+    for searcher_count in [1, 24] {
+        let mut cluster = TestCluster::start(searcher_count, SearcherConfig::default()).await;
         let index = create_index(1, &[1]);
-        make_index_hot(&cluster, &index).await;
+        cluster.assign_to_all_searchers(&index);
         cluster.sleep_millis(1_000).await;
         cluster.add_segment(&index, 1, 500, Residence::StoreOnly).await;
         let fresh = cluster.add_segment(&index, 1, 50, Residence::Fresh).await;
@@ -55,28 +41,20 @@ async fn origin_serves_each_hot_byte_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn draining_searcher_gives_up_its_indexes_gradually() {
-    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
-    let indexes: Vec<_> = (0..60).map(|number| create_index(number, &[1])).collect();
-    for index in &indexes {
-        cluster.add_segment(index, 1, 100, Residence::StoreOnly).await;
-        cluster.assert_search(&[index]).await;
-    }
-    cluster.get_searcher_node(0).member.status = MemberStatus::Draining;
-    cluster.publish_state(NodeId(0));
-    let mut search_counts = vec![cluster.list_statuses(|status| status.search_count)[0]];
-    for _ in 0..3 {
-        for index in &indexes {
-            cluster.assert_search(&[index]).await;
-        }
-        search_counts.push(cluster.list_statuses(|status| status.search_count)[0]);
-        cluster.sleep_millis(6_500).await;
-    }
-    let added_counts: Vec<_> = search_counts.windows(2).map(|pair| pair[1] - pair[0]).collect();
-    assert!(
-        added_counts[0] > added_counts[1] && added_counts[1] > 0 && added_counts[2] == 0,
-        "{added_counts:?}"
-    );
+async fn new_replica_loads_from_its_sibling_before_it_serves() {
+    let (mut cluster, index) =
+        (TestCluster::start(2, SearcherConfig::default()).await, create_index(1, &[1]));
+    cluster.assign_replicas(&index, [(0, ReplicaState::Serving)]);
+    cluster.add_segment(&index, 1, 5_000, Residence::StoreOnly).await;
+    cluster.assert_search(&[&index]).await;
+    cluster.assign_replicas(&index, [(0, ReplicaState::Draining), (1, ReplicaState::Loading)]);
+    search_from_all(&cluster, &index, 2).await;
+    cluster.sleep_millis(200).await;
+    assert_eq!(cluster.list_statuses(|status| status.search_count), [5, 0]);
+    cluster.assign_replicas(&index, [(1, ReplicaState::Serving)]);
+    cluster.assert_search(&[&index]).await;
+    let status = cluster.searchers[1].get_status();
+    assert_eq!((status.search_count, status.bytes_from_store), (1, 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -86,7 +64,7 @@ async fn owner_sees_a_bounded_rate_of_checks() {
     let mut cluster = TestCluster::start(24, config).await;
     let index = create_index(1, &[1]);
     cluster.add_segment(&index, 1, 10, Residence::Fresh).await;
-    make_index_hot(&cluster, &index).await;
+    cluster.assign_to_all_searchers(&index);
     cluster.owner.lock().view_requests.clear();
     cluster.owner.lock().request_interval = Duration::from_secs(1);
     let search_after_delay = async |delay| {
@@ -101,21 +79,15 @@ async fn owner_sees_a_bounded_rate_of_checks() {
 
 #[tokio::test(start_paused = true)]
 async fn searchers_that_disagree_about_the_tree_do_not_deadlock() {
-    let mut cluster = TestCluster::start(16, create_distributed_config()).await;
+    let mut cluster = TestCluster::start(16, SearcherConfig::default()).await;
     let index = create_index(1, &[1]);
-    make_index_hot(&cluster, &index).await;
-    // Each searcher gets a state in which the cells differ and another node is draining.
+    cluster.assign_to_all_searchers(&index);
+    // Each searcher gets a state in which it is loading, and so is below the others.
     let mut states = Vec::new();
     for searcher_index in 0..16 {
-        for (number, node) in cluster.nodes[2..].iter_mut().enumerate() {
-            node.member.cell = Some(dunlin_cluster::CellId(((number + searcher_index) / 4 % 4) as u32));
-            node.member.status = if number == (searcher_index + 5) % 16 {
-                MemberStatus::Draining
-            } else {
-                MemberStatus::Ready
-            };
-        }
-        cluster.publish_state(NodeId(0));
+        let get_state =
+            |number| if number == searcher_index { ReplicaState::Loading } else { ReplicaState::Serving };
+        cluster.assign_replicas(&index, (0..16).map(|number| (number, get_state(number))));
         states.push(cluster.nodes[0].membership.get_state());
     }
     for (node, state) in cluster.nodes[2..].iter().zip(states) {
@@ -133,6 +105,7 @@ async fn announced_segment_is_loaded_before_it_is_searched() {
     for (config, row_count) in [(SearcherConfig::default(), 500), (create_distributed_config(), 3_000)] {
         let mut cluster = TestCluster::start(4, config).await;
         let index = create_index(1, &[1]);
+        cluster.assign_replicas(&index, [(0, ReplicaState::Serving)]);
         let mut segments = Vec::new();
         for _ in 0..3 {
             segments.push(cluster.add_segment(&index, 1, row_count, Residence::Fresh).await);

@@ -1,0 +1,95 @@
+//! The assignment table, which names the searchers that cache and search each unit of data.
+//!
+//! Invariant: the table is advice. Any searcher can answer for any unit from an empty cache, so a stale or missing
+//! entry costs cache misses, never a right answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dunlin_core::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// Identifies a set of segments that are placed together. Only searchers know which segments those are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UnitKey(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaState {
+    /// Loads the chunks that searches recently read on another replica, and gets no searches yet.
+    Loading,
+    Serving,
+    /// Serves until no replica of the unit is `Loading`.
+    Draining,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub node: NodeId,
+    pub state: ReplicaState,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct AssignmentTable {
+    /// The units that were searched recently. No list is empty.
+    pub units: BTreeMap<UnitKey, Arc<[Replica]>>,
+    /// Ascending. The small indexes from one of these names up to the next form one unit.
+    pub range_starts: Arc<[String]>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AssignmentDelta {
+    /// An empty list removes the unit.
+    units: Vec<(UnitKey, Arc<[Replica]>)>,
+    range_starts: Option<Arc<[String]>>,
+}
+
+impl AssignmentDelta {
+    pub fn compute_delta(old: &Arc<AssignmentTable>, new: &Arc<AssignmentTable>) -> Self {
+        if Arc::ptr_eq(old, new) {
+            return Self::default();
+        }
+        let changed = new.units.iter().filter(|(key, replicas)| old.units.get(key) != Some(replicas));
+        let removed = old.units.keys().filter(|key| !new.units.contains_key(key));
+        Self {
+            units: (changed.map(|(key, replicas)| (*key, replicas.clone())))
+                .chain(removed.map(|key| (*key, Arc::default())))
+                .collect(),
+            range_starts: (old.range_starts != new.range_starts).then(|| new.range_starts.clone()),
+        }
+    }
+
+    pub fn apply_to_table(self, table: &mut Arc<AssignmentTable>) {
+        if let Some(range_starts) = self.range_starts {
+            Arc::make_mut(table).range_starts = range_starts;
+        }
+        for (key, replicas) in self.units {
+            match replicas.is_empty() {
+                true => Arc::make_mut(table).units.remove(&key),
+                false => Arc::make_mut(table).units.insert(key, replicas),
+            };
+        }
+    }
+}
+
+/// What one unit has cost one searcher since its previous report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UnitLoad {
+    /// Counted on arrival, so a saturated searcher reports the demand and not its capacity.
+    pub requests_per_second: f32,
+    /// `requests_per_second` times the mean CPU seconds of a request. Waiting is not included.
+    pub busy_cores: f32,
+    /// The size of the chunks that searches have read recently.
+    pub working_set_bytes: u64,
+}
+
+/// From a searcher to the leader, about once a second while it has any unit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub loads: Vec<(UnitKey, UnitLoad)>,
+    /// The sender's `Loading` replicas that are ready to serve.
+    pub loaded_units: Vec<UnitKey>,
+    /// The capacity of the sender's chunk cache.
+    pub cache_bytes: u64,
+    /// Whether a unit's load has risen so much that the leader should plan at once.
+    pub is_urgent: bool,
+}

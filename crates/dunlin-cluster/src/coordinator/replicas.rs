@@ -1,0 +1,272 @@
+//! Plans the assignment table from the searchers' reports. There is no I/O here. See `journal/assigned-replicas.md`.
+//!
+//! Invariants: a unit enters the table on the searcher that already serves it, so a join moves nothing. A replica
+//! count follows the request rate and the CPU cost, never a delay. A replica moves only if its searcher drains, is
+//! ejected or is overloaded, and it serves until its replacement does.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::{MonotonicTime, NodeId};
+
+use self::capacity::{Capacity, Demand};
+use crate::{AssignmentTable, Member, Replica, ReplicaReport, ReplicaState, UnitKey, UnitLoad};
+
+mod capacity;
+#[cfg(test)]
+mod tests;
+
+const PLAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The minimum time between plans after an urgent report or a change of members.
+const URGENT_PLAN_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// The time constant of a unit's smoothed load.
+const LOAD_WINDOW: Duration = Duration::from_secs(5);
+/// A load that is this many times both the smoothed load and what the replicas are meant for is not smoothed.
+const SURGE_FACTOR: f32 = 2.0;
+/// From this many requests a second a unit has two replicas, so that a hedge has a warm target.
+const MIN_REPLICATED_RATE: f32 = 20.0;
+/// Replicas are dropped once this many times the load has needed fewer for `SHRINK_DELAY`.
+const SHRINK_MARGIN: f32 = 1.5;
+const SHRINK_DELAY: Duration = Duration::from_secs(10);
+/// A `Loading` replica serves after this time even if it has not reported that it is loaded.
+const LOADING_TIMEOUT: Duration = Duration::from_secs(8);
+/// The same while the unit needs over `SATURATED_SHARE` of each serving searcher: a queue is worse than cache misses.
+const SATURATED_LOADING_TIMEOUT: Duration = Duration::from_millis(300);
+const SATURATED_SHARE: f32 = 0.7;
+/// A unit without a request for this long leaves the table.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Further units are placed by rendezvous hashing alone.
+const MAX_UNIT_COUNT: usize = 50_000;
+
+struct UnitHistory {
+    /// Smoothed, over all replicas. `working_set_bytes` is that of the largest one.
+    load: UnitLoad,
+    request_time: MonotonicTime,
+    /// When the unit last had no replica to spare.
+    fully_used_time: MonotonicTime,
+    /// When its current `Loading` replicas were first added.
+    loading_time: MonotonicTime,
+}
+
+impl UnitHistory {
+    fn new(now: MonotonicTime) -> Self {
+        Self { load: UnitLoad::default(), request_time: now, fully_used_time: now, loading_time: now }
+    }
+
+    fn compute_demand(&self, replica_count: usize) -> Demand {
+        let busy_cores = self.load.busy_cores / replica_count.max(1) as f32;
+        Demand { busy_cores, bytes: self.load.working_set_bytes as f32 }
+    }
+
+    /// The replica count for `load_factor` times the unit's load.
+    fn compute_replica_count(&self, capacity: &Capacity, load_factor: f32) -> usize {
+        let count = (self.load.busy_cores * load_factor / capacity.get_cores_per_replica()).ceil() as usize;
+        count.max(1 + usize::from(self.load.requests_per_second * load_factor >= MIN_REPLICATED_RATE))
+    }
+}
+
+fn count_replicas(replicas: &[Replica], state: ReplicaState) -> usize {
+    replicas.iter().filter(|replica| replica.state == state).count()
+}
+
+/// The nodes of the replicas that are not `Draining`.
+fn list_remaining_nodes(replicas: &[Replica]) -> impl Iterator<Item = NodeId> + Clone {
+    replicas.iter().filter(|replica| replica.state != ReplicaState::Draining).map(|replica| replica.node)
+}
+
+/// Adds `sign` times the unit's demand to the searchers of `replicas`.
+fn charge_replicas(capacity: &mut Capacity, history: &UnitHistory, replicas: &[Replica], sign: f32) {
+    let demand = history.compute_demand(list_remaining_nodes(replicas).count());
+    list_remaining_nodes(replicas).for_each(|node| capacity.add_demand(node, demand, sign));
+}
+
+#[derive(Default)]
+pub(super) struct ReplicaPlanner {
+    reports: BTreeMap<NodeId, (ReplicaReport, MonotonicTime)>,
+    histories: BTreeMap<UnitKey, UnitHistory>,
+    plan_time: MonotonicTime,
+    rebalance_time: MonotonicTime,
+    is_plan_urgent: bool,
+}
+
+impl ReplicaPlanner {
+    pub fn record_report(&mut self, node: NodeId, report: ReplicaReport, now: MonotonicTime) {
+        self.is_plan_urgent |= report.is_urgent || !report.loaded_units.is_empty();
+        self.reports.insert(node, (report, now));
+    }
+
+    /// Updates `table` if a plan is due, and returns whether it has changed.
+    pub fn update_table(
+        &mut self,
+        table: &mut Arc<AssignmentTable>,
+        members: &BTreeMap<NodeId, Arc<Member>>,
+        now: MonotonicTime,
+    ) -> bool {
+        let elapsed = now - self.plan_time;
+        if elapsed < if self.is_plan_urgent { URGENT_PLAN_INTERVAL } else { PLAN_INTERVAL } {
+            return false;
+        }
+        (self.plan_time, self.is_plan_urgent) = (now, false);
+        self.reports.retain(|node, (_, time)| members.contains_key(node) && now - *time < REPORT_LIFETIME);
+        let cache_bytes = self.reports.values().map(|(report, _)| report.cache_bytes).min();
+        let busy_cores = self.histories.values().map(|history| history.load.busy_cores).sum();
+        let mut capacity = Capacity::new(members, busy_cores, cache_bytes.unwrap_or(u64::MAX));
+        let mut units = table.units.clone();
+        self.update_histories(&mut units, &capacity, elapsed, now);
+        units
+            .iter()
+            .for_each(|(key, replicas)| charge_replicas(&mut capacity, &self.histories[key], replicas, 1.0));
+        capacity.update_memory_limit();
+        // The largest units choose their searchers first.
+        let mut ordered: Vec<_> = units.iter_mut().zip(self.histories.values_mut()).collect();
+        ordered.sort_by(|first, second| second.1.load.busy_cores.total_cmp(&first.1.load.busy_cores));
+        let may_rebalance = now - self.rebalance_time >= PLAN_INTERVAL;
+        if may_rebalance {
+            self.rebalance_time = now;
+        }
+        for ((key, listed), history) in ordered {
+            charge_replicas(&mut capacity, history, listed, -1.0);
+            let mut replicas = listed.to_vec();
+            replicas.retain(|replica| members.contains_key(&replica.node));
+            if count_replicas(&replicas, ReplicaState::Loading) == 0 {
+                history.loading_time = now;
+            }
+            resize_unit(&mut replicas, history, &capacity, now);
+            if may_rebalance {
+                move_overloaded_replica(&mut replicas, history, &mut capacity);
+            }
+            let is_loaded =
+                |node| self.reports.get(&node).is_some_and(|(report, _)| report.loaded_units.contains(key));
+            advance_states(&mut replicas, history, &capacity, is_loaded, now);
+            charge_replicas(&mut capacity, history, &replicas, 1.0);
+            if replicas[..] != listed[..] {
+                *listed = replicas.into();
+            }
+        }
+        units.retain(|_, replicas| !replicas.is_empty());
+        let has_changed = units != table.units;
+        if has_changed {
+            *table = Arc::new(AssignmentTable { units, range_starts: table.range_starts.clone() });
+        }
+        has_changed
+    }
+
+    /// Adds newly reported units to `units` and removes idle ones. Afterwards `histories` has the same keys.
+    fn update_histories(
+        &mut self,
+        units: &mut BTreeMap<UnitKey, Arc<[Replica]>>,
+        capacity: &Capacity,
+        elapsed: Duration,
+        now: MonotonicTime,
+    ) {
+        // The sum of each unit's reports, and the highest rate among them with its searcher.
+        let mut totals = BTreeMap::<UnitKey, (UnitLoad, f32, NodeId)>::new();
+        for (node, (report, _)) in &self.reports {
+            for (key, load) in &report.loads {
+                let (total, max_rate, busiest_node) =
+                    totals.entry(*key).or_insert((UnitLoad::default(), 0.0, *node));
+                total.requests_per_second += load.requests_per_second;
+                total.busy_cores += load.busy_cores;
+                total.working_set_bytes = total.working_set_bytes.max(load.working_set_bytes);
+                if load.requests_per_second > *max_rate {
+                    (*max_rate, *busiest_node) = (load.requests_per_second, *node);
+                }
+            }
+        }
+        for (key, &(_, max_rate, node)) in &totals {
+            if max_rate > 0.0 && units.len() < MAX_UNIT_COUNT {
+                units.entry(*key).or_insert_with(|| [Replica { node, state: ReplicaState::Serving }].into());
+            }
+        }
+        let weight = 1.0 - (-elapsed.min(PLAN_INTERVAL).div_duration_f32(LOAD_WINDOW)).exp();
+        units.retain(|key, replicas| {
+            let history = self.histories.entry(*key).or_insert_with(|| UnitHistory::new(now));
+            let (sample, load) =
+                (totals.get(key).map(|total| total.0).unwrap_or_default(), &mut history.load);
+            let planned_cores = capacity.get_cores_per_replica() * replicas.len() as f32;
+            let is_surge = sample.busy_cores > SURGE_FACTOR * load.busy_cores.max(planned_cores);
+            let weight = if is_surge { 1.0 } else { weight };
+            load.busy_cores += (sample.busy_cores - load.busy_cores) * weight;
+            load.requests_per_second += (sample.requests_per_second - load.requests_per_second) * weight;
+            load.working_set_bytes = sample.working_set_bytes;
+            if sample.requests_per_second > 0.0 {
+                history.request_time = now;
+            }
+            now - history.request_time < IDLE_TIMEOUT
+        });
+        self.histories.retain(|key, _| units.contains_key(key));
+    }
+}
+
+/// Retires the replicas of unavailable searchers, and adds or drops replicas until their count fits the load.
+fn resize_unit(
+    replicas: &mut Vec<Replica>,
+    history: &mut UnitHistory,
+    capacity: &Capacity,
+    now: MonotonicTime,
+) {
+    let previous_count = list_remaining_nodes(replicas).count();
+    replicas.retain(|replica| replica.state != ReplicaState::Loading || capacity.is_available(replica.node));
+    for replica in replicas.iter_mut().filter(|replica| !capacity.is_available(replica.node)) {
+        replica.state = ReplicaState::Draining;
+    }
+    let count = list_remaining_nodes(replicas).count();
+    let [min_count, max_count] =
+        [1.0, SHRINK_MARGIN].map(|factor| history.compute_replica_count(capacity, factor));
+    for replica_index in count..min_count {
+        let is_replacement = replica_index < previous_count;
+        let Some(node) =
+            capacity.choose_searcher(replicas, history.compute_demand(min_count), is_replacement)
+        else {
+            break;
+        };
+        replicas.push(Replica { node, state: ReplicaState::Loading });
+    }
+    if count <= max_count || count_replicas(replicas, ReplicaState::Loading) > 0 {
+        history.fully_used_time = now;
+    } else if now - history.fully_used_time >= SHRINK_DELAY {
+        // Scale-in stops the newest searchers first.
+        replicas.sort_by_key(|replica| {
+            (replica.state == ReplicaState::Draining, capacity.get_join_number(replica.node))
+        });
+        replicas.truncate(max_count);
+    }
+}
+
+/// Starts to move one replica whose searcher is overloaded, if another has room. `capacity` excludes this unit.
+fn move_overloaded_replica(replicas: &mut Vec<Replica>, history: &UnitHistory, capacity: &mut Capacity) {
+    if count_replicas(replicas, ReplicaState::Serving) < replicas.len() {
+        return;
+    }
+    let demand = history.compute_demand(replicas.len());
+    for index in 0..replicas.len() {
+        if let Some(node) = capacity.plan_move(replicas[index].node, replicas, demand) {
+            replicas[index].state = ReplicaState::Draining;
+            return replicas.push(Replica { node, state: ReplicaState::Loading });
+        }
+    }
+}
+
+/// Lets `Loading` replicas serve when they are due, and then removes the `Draining` ones.
+fn advance_states(
+    replicas: &mut Vec<Replica>,
+    history: &UnitHistory,
+    capacity: &Capacity,
+    is_loaded: impl Fn(NodeId) -> bool,
+    now: MonotonicTime,
+) {
+    let serving_count = replicas.len() - count_replicas(replicas, ReplicaState::Loading);
+    let is_saturated =
+        history.compute_demand(serving_count).busy_cores > SATURATED_SHARE * capacity.get_mean_core_count();
+    let timeout = if is_saturated { SATURATED_LOADING_TIMEOUT } else { LOADING_TIMEOUT };
+    for replica in replicas.iter_mut().filter(|replica| replica.state == ReplicaState::Loading) {
+        if serving_count == 0 || now - history.loading_time >= timeout || is_loaded(replica.node) {
+            replica.state = ReplicaState::Serving;
+        }
+    }
+    if count_replicas(replicas, ReplicaState::Loading) == 0 {
+        replicas.retain(|replica| replica.state == ReplicaState::Serving);
+    }
+}

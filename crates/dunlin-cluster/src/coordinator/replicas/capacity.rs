@@ -1,0 +1,158 @@
+//! Sums the load that the assignment table puts on each searcher, and chooses searchers for replicas.
+//!
+//! A searcher's pressure is its CPU load or its working set as a multiple of the limit, whichever is higher. The
+//! limits rise with the tier's mean, so an overload of the whole tier moves nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dunlin_core::NodeId;
+
+use crate::{Member, Replica, Role};
+
+/// A unit gets a replica for each such share of a searcher that it uses, or for half of the tier's mean utilization.
+const MIN_SHARE_PER_REPLICA: f32 = 0.15;
+/// The lowest limits, as shares of a searcher's cores and of its cache.
+const MIN_CPU_LIMIT: f32 = 0.2;
+const MIN_MEMORY_LIMIT: f32 = 0.7;
+/// The limits are at least this many times the tier's mean.
+const IMBALANCE_FACTOR: f32 = 1.3;
+/// A move must lower the higher pressure of its two searchers by this share.
+const MIN_MOVE_GAIN: f32 = 0.02;
+/// The target of a move must end below this share of the source's pressure, so that noise does not move it back.
+const MAX_TARGET_PRESSURE_RATIO: f32 = 0.8;
+/// The replicas that may start to leave one searcher in one plan. Each makes that searcher send its working set.
+const MAX_MOVE_COUNT: u32 = 1;
+/// Scale-in stops the newest searchers first, so for a replacement they count as having this much more pressure.
+const NEWEST_SEARCHER_PENALTY: f32 = 1.0;
+/// Nanoseconds. Searchers that all joined within a shorter time get only a part of that penalty.
+const MIN_JOIN_SPAN: u64 = 30_000_000_000;
+
+/// What one replica needs of its searcher.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    pub busy_cores: f32,
+    pub bytes: f32,
+}
+
+struct SearcherLoad {
+    core_count: f32,
+    join_number: u64,
+    /// From 0 for the oldest searcher to `NEWEST_SEARCHER_PENALTY`.
+    penalty: f32,
+    demand: Demand,
+    replica_count: f32,
+    move_count: u32,
+}
+
+pub(super) struct Capacity {
+    /// The searchers that may get replicas.
+    searchers: BTreeMap<NodeId, SearcherLoad>,
+    mean_core_count: f32,
+    mean_utilization: f32,
+    memory_limit_bytes: f32,
+}
+
+impl Capacity {
+    /// `busy_cores` is the load of all units, and `cache_bytes` the capacity of one searcher.
+    pub fn new(members: &BTreeMap<NodeId, Arc<Member>>, busy_cores: f32, cache_bytes: u64) -> Self {
+        let available = members
+            .values()
+            .filter(|member| member.role == Role::Searcher && member.is_ready() && !member.is_ejected);
+        let join_times = available.clone().map(|member| member.join_time);
+        let first_join_time = join_times.clone().min().unwrap_or(0);
+        let join_span = join_times.max().unwrap_or(0).abs_diff(first_join_time).max(MIN_JOIN_SPAN);
+        let create_load = |member: &Member| SearcherLoad {
+            core_count: f32::from(member.core_count.max(1)),
+            join_number: member.join_number,
+            penalty: NEWEST_SEARCHER_PENALTY * member.join_time.abs_diff(first_join_time) as f32
+                / join_span as f32,
+            demand: Demand::default(),
+            replica_count: 0.0,
+            move_count: 0,
+        };
+        let searchers: BTreeMap<_, _> = available.map(|member| (member.id, create_load(member))).collect();
+        let core_count = searchers.values().map(|searcher| searcher.core_count).sum::<f32>().max(1.0);
+        Self {
+            mean_core_count: core_count / searchers.len().max(1) as f32,
+            mean_utilization: busy_cores / core_count,
+            memory_limit_bytes: MIN_MEMORY_LIMIT * cache_bytes.max(1) as f32,
+            searchers,
+        }
+    }
+
+    /// Call it once the demand of every replica has been added.
+    pub fn update_memory_limit(&mut self) {
+        let total_bytes: f32 = self.searchers.values().map(|searcher| searcher.demand.bytes).sum();
+        let mean_bytes = total_bytes / self.searchers.len().max(1) as f32;
+        self.memory_limit_bytes = self.memory_limit_bytes.max(IMBALANCE_FACTOR * mean_bytes);
+    }
+
+    pub fn get_mean_core_count(&self) -> f32 {
+        self.mean_core_count
+    }
+
+    pub fn get_cores_per_replica(&self) -> f32 {
+        MIN_SHARE_PER_REPLICA.max(self.mean_utilization / 2.0) * self.mean_core_count
+    }
+
+    pub fn is_available(&self, node: NodeId) -> bool {
+        self.searchers.contains_key(&node)
+    }
+
+    pub fn get_join_number(&self, node: NodeId) -> u64 {
+        self.searchers.get(&node).map_or(u64::MAX, |searcher| searcher.join_number)
+    }
+
+    /// `sign` is 1 to add a replica to `node`, and -1 to remove it.
+    pub fn add_demand(&mut self, node: NodeId, demand: Demand, sign: f32) {
+        if let Some(searcher) = self.searchers.get_mut(&node) {
+            searcher.demand.busy_cores += sign * demand.busy_cores;
+            searcher.demand.bytes += sign * demand.bytes;
+            searcher.replica_count += sign;
+        }
+    }
+
+    fn compute_pressure(&self, searcher: &SearcherLoad, added: Demand) -> f32 {
+        let cpu_limit = MIN_CPU_LIMIT.max(IMBALANCE_FACTOR * self.mean_utilization) * searcher.core_count;
+        ((searcher.demand.busy_cores + added.busy_cores) / cpu_limit)
+            .max((searcher.demand.bytes + added.bytes) / self.memory_limit_bytes)
+    }
+
+    /// The searcher outside `replicas` that has the lowest pressure with `demand` added.
+    pub fn choose_searcher(
+        &self,
+        replicas: &[Replica],
+        demand: Demand,
+        prefers_oldest: bool,
+    ) -> Option<NodeId> {
+        let mut best = None;
+        for (node, searcher) in &self.searchers {
+            let score =
+                self.compute_pressure(searcher, demand) + if prefers_oldest { searcher.penalty } else { 0.0 };
+            if best.is_none_or(|(best_score, _)| score < best_score)
+                && replicas.iter().all(|replica| replica.node != *node)
+            {
+                best = Some((score, *node));
+            }
+        }
+        best.map(|(_, node)| node)
+    }
+
+    /// Returns the searcher that should take over a replica with `demand` from `source`, whose sum excludes it.
+    pub fn plan_move(&mut self, source: NodeId, replicas: &[Replica], demand: Demand) -> Option<NodeId> {
+        let searcher = self.searchers.get(&source).filter(|searcher| searcher.move_count < MAX_MOVE_COUNT)?;
+        let pressure = self.compute_pressure(searcher, demand);
+        let gain = 1.0 - self.compute_pressure(searcher, Demand::default()) / pressure;
+        // A searcher with very many small replicas has none that gains `MIN_MOVE_GAIN`.
+        if pressure <= 1.0 || gain < MIN_MOVE_GAIN.min(0.5 / searcher.replica_count) {
+            return None;
+        }
+        let target = self.choose_searcher(replicas, demand, false)?;
+        if self.compute_pressure(&self.searchers[&target], demand) > MAX_TARGET_PRESSURE_RATIO * pressure {
+            return None;
+        }
+        self.searchers.get_mut(&source)?.move_count += 1;
+        Some(target)
+    }
+}

@@ -1,0 +1,131 @@
+//! Which unit each segment belongs to. Everything here is a pure function of its arguments.
+//!
+//! | Unit | Segments |
+//! |---|---|
+//! | Range | Those of the small, rarely searched indexes in one range of names |
+//! | Shard | Those of any other index on one shard |
+//! | Slot | Large segments that are older than an hour or do not fit in their shard unit, by hash of their period |
+//!
+//! Fetches read every column, several times the bytes of searches. So that the replicas of a large shard unit do not
+//! each cache those, the fetches from its large segments go to slots too.
+
+use std::sync::Arc;
+
+use dunlin_cluster::{AssignmentTable, UnitKey};
+use dunlin_core::{IndexUuid, SegmentId, SegmentSummary, ShardId, Timestamp};
+use dunlin_protocol::{IndexMetadata, SegmentEntry};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::SearcherConfig;
+
+/// Bounds the entries that slots take in the assignment table.
+const SLOT_COUNT: u64 = 2_048;
+/// An index leaves its range above this share of `max_local_rows_per_core`.
+const RANGE_ROW_DIVISOR: u64 = 3;
+/// The periods that group fetches have this share of `partition_rows`.
+const FETCH_ROW_DIVISOR: u64 = 4;
+
+/// The finalizer of SplitMix64, over two inputs.
+pub(crate) fn mix_hashes(first: u64, second: u64) -> u64 {
+    let mut hash = first ^ second.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    hash ^ (hash >> 31)
+}
+
+pub(crate) fn hash_index(index: IndexUuid) -> u64 {
+    mix_hashes(index.0, 0)
+}
+
+pub(crate) fn hash_segment(segment: SegmentId) -> u64 {
+    mix_hashes(segment.number, u64::from(segment.shard.0) << 32 | u64::from(segment.epoch.0))
+}
+
+/// The key of `index` on `shard` in the assignment table.
+pub fn compute_shard_unit(index: IndexUuid, shard: ShardId) -> UnitKey {
+    UnitKey(mix_hashes(hash_index(index), shard.0.into()))
+}
+
+/// The slot that a segment shares with its neighbours in time, one to two times `period_rows` rows in all.
+///
+/// It depends on the segment alone, so no segment changes slots as its index grows.
+fn compute_slot(index: IndexUuid, summary: &SegmentSummary, period_rows: u64) -> UnitKey {
+    let SegmentSummary { id, time_range, row_count, .. } = summary;
+    let row_interval = time_range.end.abs_diff(time_range.start) / u64::from(*row_count).max(1);
+    let length_bits = row_interval.saturating_mul(period_rows).max(1).ilog2().min(61) + 1;
+    let period = mix_hashes((time_range.end >> length_bits) as u64, length_bits.into());
+    UnitKey(mix_hashes(mix_hashes(compute_shard_unit(index, id.shard).0, period) % SLOT_COUNT, SLOT_COUNT))
+}
+
+/// The unit of `index` on `shard`, as far as it is known without a view. A large index that is not in `table` yet
+/// gets its range here. Its root then sends its segments to its shard unit, which thereby enters the table.
+pub(crate) fn find_unit(table: &AssignmentTable, index: &IndexMetadata, shard: ShardId) -> UnitKey {
+    let shard_unit = compute_shard_unit(index.uuid, shard);
+    if index.shards.len() > 1 || table.units.contains_key(&shard_unit) {
+        return shard_unit;
+    }
+    let earlier_starts =
+        &table.range_starts[..table.range_starts.partition_point(|start| *start <= index.name)];
+    UnitKey(xxh3_64(earlier_starts.last().map_or(&[], String::as_bytes)))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SegmentPlacement {
+    pub unit: UnitKey,
+    /// Whether the rows of its hits are fetched from [`compute_fetch_placement`].
+    pub is_fetched_elsewhere: bool,
+}
+
+pub(crate) fn compute_fetch_placement(
+    config: &SearcherConfig,
+    index: IndexUuid,
+    summary: &SegmentSummary,
+) -> SegmentPlacement {
+    let unit = compute_slot(index, summary, config.partition_rows / FETCH_ROW_DIVISOR);
+    SegmentPlacement { unit, is_fetched_elsewhere: false }
+}
+
+pub(crate) struct PlacementRules<'a> {
+    pub table: &'a AssignmentTable,
+    pub config: &'a SearcherConfig,
+    pub core_count: u64,
+    /// A segment that ends earlier is old.
+    pub recent_start: Timestamp,
+}
+
+impl PlacementRules<'_> {
+    /// Returns the function that places the segments of `index` on `shard`. `segments` are its view, descending by
+    /// the end of their time range. The result is the same for all views that reach back to `recent_start`.
+    pub(crate) fn create_placer(
+        &self,
+        index: &IndexMetadata,
+        shard: ShardId,
+        segments: &[Arc<SegmentEntry>],
+    ) -> impl Fn(&SegmentSummary) -> SegmentPlacement {
+        let (config, uuid) = (self.config, index.uuid);
+        let (mut row_count, mut unit_start) = (0, self.recent_start);
+        for entry in segments.iter().take_while(|entry| entry.summary.time_range.end >= self.recent_start) {
+            row_count += u64::from(entry.summary.row_count);
+            if row_count > config.max_unit_rows_per_core.saturating_mul(self.core_count) {
+                unit_start = entry.summary.time_range.end.saturating_add(1);
+                break;
+            }
+        }
+        let max_local_rows = config.max_local_rows_per_core.saturating_mul(self.core_count);
+        let unit = match row_count > max_local_rows / RANGE_ROW_DIVISOR {
+            true => compute_shard_unit(uuid, shard),
+            false => find_unit(self.table, index, shard),
+        };
+        move |summary| {
+            let is_large = summary.row_count >= config.min_distributed_segment_rows;
+            if is_large && summary.time_range.end < unit_start {
+                return SegmentPlacement {
+                    unit: compute_slot(uuid, summary, config.partition_rows),
+                    is_fetched_elsewhere: false,
+                };
+            }
+            SegmentPlacement { unit, is_fetched_elsewhere: is_large && row_count > max_local_rows }
+        }
+    }
+}

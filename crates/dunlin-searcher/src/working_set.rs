@@ -1,0 +1,106 @@
+//! The chunks that searches on this node have read recently. A new replica loads those of its unit before it serves.
+//!
+//! Invariant: at most `MAX_CHUNK_COUNT` chunks, and those of one more read, are tracked.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use dunlin_cluster::UnitKey;
+use dunlin_core::{ChunkRange, HashMap, MonotonicTime, SegmentId};
+use parking_lot::Mutex;
+
+use crate::fill::SegmentSource;
+
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A chunk is forgotten after this many intervals without a read.
+const MAX_IDLE_INTERVAL_COUNT: u8 = 9;
+const MAX_CHUNK_COUNT: usize = 500_000;
+
+#[derive(Default)]
+struct ChunkUse {
+    read_count: u16,
+    idle_interval_count: u8,
+}
+
+struct SegmentUse {
+    /// Of the latest read.
+    source: SegmentSource,
+    chunks: HashMap<ChunkRange, ChunkUse>,
+    byte_count: u64,
+}
+
+#[derive(Default)]
+struct State {
+    segments: HashMap<SegmentId, SegmentUse>,
+    chunk_count: usize,
+    expiry_time: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(crate) struct WorkingSet(Mutex<State>);
+
+impl WorkingSet {
+    pub(crate) fn record_reads(&self, source: SegmentSource, chunks: &[ChunkRange]) {
+        let State { segments, chunk_count, .. } = &mut *self.0.lock();
+        if *chunk_count >= MAX_CHUNK_COUNT {
+            return;
+        }
+        let create_segment = || SegmentUse { source, chunks: HashMap::default(), byte_count: 0 };
+        let segment = segments.entry(source.segment).or_insert_with(create_segment);
+        segment.source = source;
+        for range in chunks {
+            let chunk = segment.chunks.entry(*range).or_insert_with(|| {
+                *chunk_count += 1;
+                segment.byte_count += u64::from(range.length);
+                ChunkUse::default()
+            });
+            *chunk = ChunkUse { read_count: chunk.read_count.saturating_add(1), idle_interval_count: 0 };
+        }
+    }
+
+    pub(crate) fn remove_segment(&self, segment: SegmentId) {
+        let state = &mut *self.0.lock();
+        state.chunk_count -= state.segments.remove(&segment).map_or(0, |segment| segment.chunks.len());
+    }
+
+    /// Forgets idle chunks if that is due, and returns the bytes of each unit.
+    pub(crate) fn measure_units(&self, now: MonotonicTime) -> HashMap<UnitKey, u64> {
+        let state = &mut *self.0.lock();
+        if now - state.expiry_time >= EXPIRY_INTERVAL {
+            state.expiry_time = now;
+            state.segments.retain(|_, segment| {
+                segment.chunks.retain(|_, chunk| {
+                    chunk.read_count /= 2;
+                    chunk.idle_interval_count += 1;
+                    chunk.idle_interval_count <= MAX_IDLE_INTERVAL_COUNT
+                });
+                segment.byte_count = segment.chunks.keys().map(|range| u64::from(range.length)).sum();
+                !segment.chunks.is_empty()
+            });
+            state.chunk_count = state.segments.values().map(|segment| segment.chunks.len()).sum();
+        }
+        let mut units = HashMap::default();
+        for segment in state.segments.values() {
+            *units.entry(segment.source.placement.unit).or_default() += segment.byte_count;
+        }
+        units
+    }
+
+    /// The most often read chunks of `unit`, up to `max_bytes`, by segment and in offset order.
+    pub(crate) fn list_chunks(&self, unit: UnitKey, max_bytes: u64) -> Vec<(SegmentSource, Vec<ChunkRange>)> {
+        let state = self.0.lock();
+        let mut chunks = Vec::new();
+        for segment in state.segments.values().filter(|segment| segment.source.placement.unit == unit) {
+            chunks.extend(segment.chunks.iter().map(|(range, chunk)| (&segment.source, *range, chunk)));
+        }
+        chunks.sort_by_key(|(_, _, chunk)| (Reverse(chunk.read_count), chunk.idle_interval_count));
+        let mut byte_count = 0;
+        chunks.retain(|(_, range, _)| {
+            byte_count += u64::from(range.length);
+            byte_count <= max_bytes
+        });
+        chunks.sort_unstable_by_key(|(source, range, _)| (Reverse(source.segment), range.offset));
+        let segments = chunks.chunk_by(|first, second| first.0.segment == second.0.segment);
+        segments.map(|chunks| (*chunks[0].0, chunks.iter().map(|(_, range, _)| *range).collect())).collect()
+    }
+}
