@@ -201,7 +201,7 @@ async function refreshCluster(previous, signal) {
     Node: (node) => node.node ?? "",
     Role: (node) => node.role ?? "",
     State: createStateBadge,
-    Cell: createNumberColumn("cell"),
+    Replicas: createNumberColumn("replicas"),
     Shards: createNumberColumn("shards"),
     CPU: createNumberColumn("cpu", (percent) => `${percent}%`),
     "Searches/s": createRateColumn("searches"),

@@ -36,6 +36,12 @@ pub struct AssignmentTable {
     pub range_starts: Arc<[String]>,
 }
 
+impl AssignmentTable {
+    pub fn count_replicas(&self, node: NodeId) -> usize {
+        self.units.values().filter(|replicas| replicas.iter().any(|replica| replica.node == node)).count()
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AssignmentDelta {
     /// An empty list removes the unit.

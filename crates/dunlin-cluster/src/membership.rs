@@ -140,7 +140,7 @@ impl Membership {
         Self { link: Arc::new(link), tasks: Arc::default() }
     }
 
-    /// Installs `state` in a static membership, deriving its `version`, `topology_version` and `cells`.
+    /// Installs `state` in a static membership, deriving its `version` and `topology_version`.
     pub fn replace_state(&self, state: ClusterState) {
         self.link.apply_updates(vec![StateUpdate::create_snapshot(&state, StateStamp::default())]);
     }
@@ -329,8 +329,6 @@ impl Link {
             let (mut local, mut state) = (self.local.lock(), self.state.write());
             local.stamp = last_update.stamp;
             updates.into_iter().for_each(|update| update.apply_to_state(Arc::make_mut(&mut state)));
-            local.member.cell =
-                state.get_member(self.node_id).and_then(|member| member.cell).or(local.member.cell);
         }
         self.state_changed.notify_waiters();
     }

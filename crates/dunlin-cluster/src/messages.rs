@@ -141,12 +141,10 @@ impl StateUpdate {
         }
         state.leader = self.leader;
         self.assignment.apply_to_table(&mut state.assignment);
-        self.removed_members.into_iter().for_each(|id| state.replace_member(id, None));
-        self.upserted_members.into_iter().for_each(|member| state.replace_member(member.id, Some(member)));
+        self.removed_members.into_iter().for_each(|id| drop(state.members.remove(&id)));
+        self.upserted_members.into_iter().for_each(|member| drop(state.members.insert(member.id, member)));
         for (id, load_percent) in self.load_percents {
-            let member =
-                state.get_member(id).map(|member| Arc::new(Member { load_percent, ..Member::clone(member) }));
-            state.replace_member(id, member);
+            state.members.entry(id).and_modify(|member| Arc::make_mut(member).load_percent = load_percent);
         }
         state.shard_owners.resize(usize::from(self.shard_count), None);
         for (shard, owner) in self.shard_owners {
@@ -159,7 +157,7 @@ impl StateUpdate {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HeartbeatRequest {
-    /// The sender as it sees itself. `cell` is the last one that it had; the leader sets the other derived fields.
+    /// The sender as it sees itself. The leader sets the derived fields.
     pub member: Member,
     pub cpu_utilization: f32,
     pub delays: NodeDelays,

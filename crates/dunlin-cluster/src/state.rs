@@ -1,4 +1,4 @@
-//! What every node knows of the cluster: its members, the shard assignment and the searcher cells.
+//! What every node knows of the cluster: its members, the shard assignment and the assignment of replicas.
 //!
 //! Invariant: the state is advice. It may be stale, and two nodes may hold states of different leaders;
 //! no promise depends on it.
@@ -21,16 +21,12 @@ pub enum Role {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum MemberStatus {
-    /// Gets no shards and no cell yet.
+    /// Gets no shards and no replicas yet.
     Joining,
     Ready,
     /// Still answers, but should get no new work. An indexer's shards are assigned to others.
     Draining,
 }
-
-/// A lower id is an older cell.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct CellId(pub u32);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -43,10 +39,8 @@ pub struct Member {
     pub core_count: u16,
     /// Ascending in the order in which members joined.
     pub join_number: u64,
-    /// The leader's wall time when the member joined or, for a searcher, got its cell.
+    /// The leader's wall time when the member joined.
     pub join_time: Timestamp,
-    /// Set for a searcher once it has been `Ready`, and kept while it drains.
-    pub cell: Option<CellId>,
     /// CPU utilization, a few seconds old and accurate to about 15 points.
     pub load_percent: u8,
     /// Set for an indexer that cannot reach the store while other indexers can.
@@ -58,7 +52,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// A ready member with one core and no cell.
+    /// A ready member with one core.
     pub fn new(id: NodeId, role: Role, rpc_address: Address) -> Self {
         Self {
             id,
@@ -69,7 +63,6 @@ impl Member {
             core_count: 1,
             join_number: 0,
             join_time: 0,
-            cell: None,
             load_percent: 0,
             is_isolated_from_store: false,
             is_ejected: false,
@@ -87,13 +80,6 @@ impl Member {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Cell {
-    pub id: CellId,
-    /// In join order, never empty. Includes draining searchers.
-    pub members: Vec<Arc<Member>>,
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct ClusterState {
     /// Raised by every change that this node sees. It is 0 until the first, and means nothing on another node.
@@ -106,8 +92,6 @@ pub struct ClusterState {
     /// By shard number. The assigned owner may not be serving the shard yet.
     pub shard_owners: Vec<Option<NodeId>>,
     pub assignment: Arc<AssignmentTable>,
-    /// Older first.
-    pub cells: Vec<Cell>,
 }
 
 impl ClusterState {
@@ -138,42 +122,6 @@ impl ClusterState {
             .zip(&self.shard_owners)
             .filter(move |(_, owner)| **owner == Some(id))
             .map(|(shard, _)| ShardId(shard))
-    }
-
-    /// Derives `cells` from `members`.
-    pub fn rebuild_cells(&mut self) {
-        self.cells.clear();
-        for (id, member) in std::mem::take(&mut self.members) {
-            self.replace_member(id, Some(member));
-        }
-    }
-
-    /// Sets or removes a member, and updates only its cell.
-    pub(crate) fn replace_member(&mut self, id: NodeId, member: Option<Arc<Member>>) {
-        let find_cell = |cells: &[Cell], id| cells.binary_search_by_key(&id, |cell| cell.id);
-        let previous = match &member {
-            Some(member) => self.members.insert(id, member.clone()),
-            None => self.members.remove(&id),
-        };
-        if let Some(previous) = previous
-            && let Some(Ok(index)) = previous.cell.map(|cell| find_cell(&self.cells, cell))
-        {
-            self.cells[index].members.retain(|listed| !Arc::ptr_eq(listed, &previous));
-            if self.cells[index].members.is_empty() {
-                self.cells.remove(index);
-            }
-        }
-        if let Some(member) = member
-            && let Some(id) = member.cell
-        {
-            let index = find_cell(&self.cells, id).unwrap_or_else(|index| {
-                self.cells.insert(index, Cell { id, members: Vec::new() });
-                index
-            });
-            let members = &mut self.cells[index].members;
-            members
-                .insert(members.partition_point(|listed| listed.join_number <= member.join_number), member);
-        }
     }
 }
 

@@ -251,8 +251,8 @@ impl Searcher {
             if queue.admitted_count > 0 || queue.admission_count != admission_count {
                 (quiet_since, admission_count) = (now, queue.admission_count);
             }
-            let has_replicas = (peers.membership.get_state().assignment.units.values())
-                .any(|replicas| replicas.iter().any(|replica| replica.node == self.node.local_member.id));
+            let has_replicas =
+                peers.membership.get_state().assignment.count_replicas(self.node.local_member.id) > 0;
             if now - quiet_since >= DRAIN_QUIET_PERIOD
                 && !(has_replicas && peers.membership.has_leader_contact())
                 || now - start_time >= DRAIN_TIMEOUT

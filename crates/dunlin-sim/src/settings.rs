@@ -137,7 +137,6 @@ impl Settings {
                 disk_bytes: random.choose_value([0, 256 << 10, 64 << 20]),
             },
             coordinator: CoordinatorConfig {
-                cell_size: random.draw_index(2..5),
                 shards_per_indexer: random.draw_index(1..4),
                 ..standard.coordinator
             },

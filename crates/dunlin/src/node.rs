@@ -79,9 +79,6 @@ pub struct NodeArguments {
     /// A searcher's cache of per-segment results. 0 turns it off.
     #[arg(long, env = "DUNLIN_RESULT_CACHE_MB", default_value_t = (SearcherConfig::default().result_cache_bytes >> 20) as u32)]
     result_cache_mb: u32,
-    /// Searchers per cell. Coordinators use it.
-    #[arg(long, env = "DUNLIN_CELL_SIZE", default_value_t = CoordinatorConfig::default().cell_size as u16, value_parser = clap::value_parser!(u16).range(1..))]
-    cell_size: u16,
     /// The cluster grows to this many shards for each indexer, and never shrinks. Coordinators use it.
     #[arg(long, env = "DUNLIN_SHARDS_PER_INDEXER", default_value_t = CoordinatorConfig::default().shards_per_indexer as u16, value_parser = clap::value_parser!(u16).range(1..))]
     shards_per_indexer: u16,
@@ -241,7 +238,6 @@ fn create_node_config(
             disk_bytes: convert_to_bytes(arguments.disk_cache_mb),
         },
         coordinator: CoordinatorConfig {
-            cell_size: arguments.cell_size.into(),
             shards_per_indexer: arguments.shards_per_indexer.into(),
             ..CoordinatorConfig::default()
         },

@@ -4,7 +4,8 @@ use anyhow::Result;
 
 use crate::client::{ClusterArguments, ClusterClient};
 
-const NODES_QUERY: &str = "v&h=node,role,state,cpu,shards,cell,searches,cache.memory,cache.disk,store.read";
+const NODES_QUERY: &str =
+    "v&h=node,role,state,cpu,shards,replicas,searches,cache.memory,cache.disk,store.read";
 
 pub async fn print_status(arguments: &ClusterArguments) -> Result<()> {
     let client = ClusterClient::new(arguments)?;

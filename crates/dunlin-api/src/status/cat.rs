@@ -18,7 +18,7 @@ use crate::transport::{Reply, Request};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-const NODE_COLUMNS: [&str; 6] = ["node", "role", "state", "cpu", "shards", "cell"];
+const NODE_COLUMNS: [&str; 6] = ["node", "role", "state", "cpu", "shards", "replicas"];
 /// The other columns of `_cat/nodes`, each with the metric that it shows.
 const NODE_METRICS: [(&str, &str); 14] = [
     ("searches", "dunlin_searches_total"),
@@ -59,7 +59,7 @@ pub(crate) async fn serve_nodes(request: &Request<'_>) -> Result<Reply> {
             format_cell(member.load_percent),
             format_cell(state.list_assigned_shards(member.id).count())
                 .filter(|_| member.role == Role::Indexer),
-            member.cell.and_then(|cell| format_cell(cell.0)),
+            format_cell(state.assignment.count_replicas(member.id)).filter(|_| member.role == Role::Searcher),
         ];
         let mut metric_cells = NODE_METRICS.iter().zip(totals).map(|(&(_, name), total)| {
             total.and_then(|total| match name.contains("_bytes") {

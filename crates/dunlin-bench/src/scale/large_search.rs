@@ -1,4 +1,4 @@
-//! Searches of one index of a billion lines, on one cell.
+//! Searches of one index of a billion lines.
 //!
 //! The lines are short, so that the bucket needs about 6 bytes for each. Their values are a function of the line
 //! number, and the loader counts them, so every answer is checked exactly.

@@ -7,22 +7,32 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_cluster::{ClusterState, Member, RpcServer};
+use dunlin_cluster::{ClusterState, Member, Role, RpcServer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{CatalogClient, READ_TIMEOUT};
 use crate::messages::CachedIndexRequest;
 
-/// The oldest cells have warm caches, and stay when the tier shrinks.
-const PEER_CELL_COUNT: usize = 4;
+/// The oldest searchers have warm caches, and stay when the tier shrinks.
+const MAX_PEER_COUNT: usize = 128;
+/// Shard 0 can answer up to this many searchers itself.
+const MAX_DIRECT_SEARCHER_COUNT: usize = 32;
 /// After this long, shard 0 is asked instead.
 const PEER_TIMEOUT: Duration = Duration::from_millis(25);
 
-/// `None` while there is at most one cell, since shard 0 can then answer every node itself.
 fn choose_peer<'a>(cluster: &'a ClusterState, name: &str) -> Option<&'a Arc<Member>> {
-    let cells = cluster.cells.iter().take(PEER_CELL_COUNT).filter(|_| cluster.cells.len() > 1);
-    let members = cells.flat_map(|cell| &cell.members).filter(|member| member.is_ready());
-    members.max_by_key(|member| xxh3_64_with_seed(name.as_bytes(), member.id.0))
+    let mut members: Vec<_> = cluster.list_members(Role::Searcher).collect();
+    if members.len() <= MAX_DIRECT_SEARCHER_COUNT {
+        return None;
+    }
+    members.retain(|member| member.is_ready() && !member.is_ejected);
+    if members.len() > MAX_PEER_COUNT {
+        members.select_nth_unstable_by_key(MAX_PEER_COUNT, |member| member.join_number);
+    }
+    members
+        .into_iter()
+        .take(MAX_PEER_COUNT)
+        .max_by_key(|member| xxh3_64_with_seed(name.as_bytes(), member.id.0))
 }
 
 impl CatalogClient {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_catalog::*;
-use dunlin_cluster::{CellId, ClusterState, Member, Membership, MemoryNetwork, Role, RpcServer};
+use dunlin_cluster::{ClusterState, Member, MemberStatus, Membership, MemoryNetwork, Role, RpcServer};
 use dunlin_core::{Environment, NodeId, Result, ShardId, format_error};
 use dunlin_protocol::{ChangeIndexesRequest, IndexChange};
 use parking_lot::Mutex;
@@ -113,19 +113,23 @@ impl Fixture {
         CatalogClient::new(&self.environment, self.nodes[2].1.clone())
     }
 
-    /// Makes nodes 0 and 1 the searchers of two cells too, each with a client that serves peers.
+    /// Makes nodes 0 and 1 the only ready searchers of a large tier too, each with a client that serves peers.
     pub fn start_peers(&self) -> Vec<CatalogClient> {
         let mut state = ClusterState::clone(&self.nodes[0].1.get_state());
         let mut clients = Vec::new();
         for (number, (server, membership, _)) in (0..).zip(&self.nodes[..2]) {
-            let id = NodeId(100 + u64::from(number));
+            let id = NodeId(100 + number);
             let member = Member::new(id, Role::Searcher, server.get_address().clone());
-            state.members.insert(id, Arc::new(Member { cell: Some(CellId(number)), ..member }));
+            state.members.insert(id, Arc::new(member));
             let client = CatalogClient::new(&self.environment, membership.clone());
             client.serve_peers(server);
             clients.push(client);
         }
-        state.rebuild_cells();
+        for id in (102..140).map(NodeId) {
+            let member =
+                Member { id, status: MemberStatus::Joining, ..Member::clone(&state.members[&NodeId(100)]) };
+            state.members.insert(id, Arc::new(member));
+        }
         self.nodes.iter().for_each(|(_, membership, _)| membership.replace_state(state.clone()));
         clients
     }

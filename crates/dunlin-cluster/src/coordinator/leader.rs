@@ -16,12 +16,12 @@ use super::autoscaling::{NodeSample, TierScaler};
 use super::ejection::{HealthSample, OutlierDetector};
 use super::history::StateHistory;
 use super::moves::PlannedMoves;
-use super::placement::{IndexerLoad, ShardPlacer, choose_cell, compute_shard_count};
+use super::placement::{IndexerLoad, ShardPlacer, compute_shard_count};
 use super::replicas::ReplicaPlanner;
 use super::silence::IndexerSilence;
 use crate::delay_meter::NodeDelays;
 use crate::messages::*;
-use crate::{Address, Autoscaling, CellId, ClusterState, LoadReport, Member, MemberStatus, Role};
+use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, MemberStatus, Role};
 
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer gap between ticks means that the leader was paused or starved.
@@ -124,7 +124,7 @@ pub(super) struct Leader {
     config: CoordinatorConfig,
     node_id: NodeId,
     term: u64,
-    /// The next state to publish. Its `cells` are not maintained.
+    /// The next state to publish.
     state: ClusterState,
     history: StateHistory,
     has_unpublished_changes: bool,
@@ -217,7 +217,7 @@ impl Leader {
             return;
         }
         self.history = StateHistory::new(snapshot);
-        self.state = ClusterState { cells: Vec::new(), ..self.history.get_state().clone() };
+        self.state = self.history.get_state().clone();
         for member in self.state.members.values() {
             self.trackers.entry(member.id).or_insert_with(|| {
                 self.announcement_targets.push(member.rpc_address.clone());
@@ -463,14 +463,10 @@ impl Leader {
             return;
         }
         let mut ids_by_address = HashMap::default();
-        let mut cell_sizes = BTreeMap::<CellId, usize>::new();
         let mut join_number = 0;
         for member in self.state.members.values() {
             ids_by_address.insert(member.rpc_address.clone(), member.id);
             join_number = member.join_number.max(join_number);
-            if let Some(cell) = member.cell {
-                *cell_sizes.entry(cell).or_default() += usize::from(member.status != MemberStatus::Draining);
-            }
         }
         for id in std::mem::take(&mut self.changed_nodes) {
             let Some(reported) = self.trackers.get(&id).map(|tracker| tracker.member.clone()) else {
@@ -479,22 +475,12 @@ impl Leader {
             if let Some(old_id) =
                 ids_by_address.insert(reported.rpc_address.clone(), id).filter(|old_id| *old_id != id)
             {
-                let old_member =
-                    self.state.get_member(old_id).filter(|member| member.status != MemberStatus::Draining);
-                if let Some(size) = old_member.and_then(|member| cell_sizes.get_mut(&member.cell?)) {
-                    *size = size.saturating_sub(1);
-                }
                 self.remove_member(old_id, "another process took its address");
             }
             let listed = self.state.get_member(id);
-            let mut member = listed
-                .map_or_else(|| Member { cell: None, ..reported.clone() }, |member| Member::clone(member));
+            let mut member = listed.map_or_else(|| reported.clone(), |member| Member::clone(member));
             member.status = reported.status;
-            let needs_cell = member.role == Role::Searcher && member.is_ready() && member.cell.is_none();
-            if needs_cell {
-                member.cell = Some(choose_cell(&mut cell_sizes, reported.cell, self.config.cell_size));
-            }
-            if needs_cell || listed.is_none() {
+            if listed.is_none() {
                 join_number += 1;
                 (member.join_number, member.join_time) = (join_number, wall_time);
             }

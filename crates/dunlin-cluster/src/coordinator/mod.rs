@@ -29,8 +29,6 @@ const RESIGN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
-    /// The number of searchers in a full cell.
-    pub cell_size: usize,
     pub shards_per_indexer: usize,
     /// The desired searcher count falls only after the load has been low for this long; the indexer count
     /// after 5 times as long.
@@ -39,7 +37,7 @@ pub struct CoordinatorConfig {
 
 impl Default for CoordinatorConfig {
     fn default() -> Self {
-        Self { cell_size: 32, shards_per_indexer: 8, scale_in_delay: Duration::from_secs(120) }
+        Self { shards_per_indexer: 8, scale_in_delay: Duration::from_secs(120) }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Which indexer owns a shard, and which cell a searcher joins.
+//! Which indexer owns a shard.
 //!
 //! A move makes a shard's requests wait for a commit and a claim, so balancing is reluctant: it starts only for
 //! an indexer that is nearly empty or short of CPU, and every move strictly narrows a gap.
@@ -11,7 +11,7 @@ use dunlin_core::{MonotonicTime, NodeId, ShardId};
 
 use super::CoordinatorConfig;
 use super::ejection::Symptom;
-use crate::{CellId, Member, ShardLoad};
+use crate::{Member, ShardLoad};
 
 /// The share of a new one-second sample in a smoothed rate.
 const SMOOTHING_FACTOR: f64 = 0.1;
@@ -43,20 +43,6 @@ const HEAVY_SHED_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(super) fn compute_shard_count(indexer_count: usize, config: &CoordinatorConfig) -> u16 {
     indexer_count.saturating_mul(config.shards_per_indexer).clamp(1, MAX_SHARD_COUNT) as u16
-}
-
-/// Picks `previous_cell` if it has room, or else the oldest cell with room, or else a new one, and counts the
-/// searcher in `cell_sizes`. So replacements repair their cells, and growth leaves full cells undisturbed.
-pub(super) fn choose_cell(
-    cell_sizes: &mut BTreeMap<CellId, usize>,
-    previous_cell: Option<CellId>,
-    cell_size: usize,
-) -> CellId {
-    let has_room = |cell: &CellId| cell_sizes.get(cell).is_none_or(|size| *size < cell_size);
-    let new_cell = CellId(cell_sizes.last_key_value().map_or(0, |(cell, _)| cell.0.saturating_add(1)));
-    let cell = previous_cell.into_iter().chain(cell_sizes.keys().copied()).find(has_room).unwrap_or(new_cell);
-    *cell_sizes.entry(cell).or_default() += 1;
-    cell
 }
 
 pub(super) struct IndexerLoad<'a> {

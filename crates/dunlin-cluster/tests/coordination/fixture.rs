@@ -33,7 +33,7 @@ impl TestCluster {
             environment: Environment::create_seeded(0),
             network: MemoryNetwork::new(),
             backend: MemoryBackend::new(),
-            config: CoordinatorConfig { cell_size: 4, ..CoordinatorConfig::default() },
+            config: CoordinatorConfig::default(),
             node_count: 0,
         }
     }
@@ -100,11 +100,11 @@ impl TestNode {
         self.coordinator.as_ref().is_some_and(Coordinator::is_leader)
     }
 
-    /// The shard assignment and the members of each cell.
-    pub fn get_layout(&self) -> (Vec<Option<NodeId>>, Vec<Vec<NodeId>>) {
+    /// The shard assignment and the searchers.
+    pub fn get_layout(&self) -> (Vec<Option<NodeId>>, Vec<NodeId>) {
         let state = self.membership.get_state();
-        let cells = state.cells.iter().map(|cell| cell.members.iter().map(|member| member.id).collect());
-        (state.shard_owners.clone(), cells.collect())
+        let searchers = state.list_members(Role::Searcher).map(|member| member.id);
+        (state.shard_owners.clone(), searchers.collect())
     }
 
     pub fn count_shards(&self, indexers: &[TestNode]) -> Vec<usize> {

@@ -1,4 +1,4 @@
-//! Elections, failure detection, shard assignment and cells, in virtual time on a store with cloud latency.
+//! Elections, failure detection and shard assignment, in virtual time on a store with cloud latency.
 
 mod fixture;
 
@@ -263,36 +263,30 @@ async fn skewed_load_is_balanced_only_off_busy_indexer_and_then_stays() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_searchers_leave_full_cells_unchanged_and_replacement_fills_vacancy() {
+async fn new_searchers_join_and_a_replacement_removes_its_predecessor() {
     let (mut cluster, mut nodes) = start_cluster().await;
-    let old_cells = nodes.indexers[0].get_layout().1;
     let new_searchers = cluster.start_nodes(Role::Searcher, 39).await;
     cluster.advance_time(2.0).await;
-    let cells = new_searchers[38].get_layout().1;
-    assert_eq!(cells.iter().map(Vec::len).collect::<Vec<_>>(), [vec![4; 11], vec![1]].concat());
-    assert_eq!((&cells[0], &cells[1][..2]), (&old_cells[0], &old_cells[1][..]));
-    assert_eq!(cells, nodes.indexers[0].get_layout().1);
+    assert_eq!(new_searchers[38].get_layout().1.len(), 45);
+    assert_eq!(new_searchers[38].get_layout(), nodes.indexers[0].get_layout());
 
-    let victim = nodes.searchers.iter().position(|node| node.id == cells[0][0]).unwrap();
-    let address = nodes.searchers.remove(victim).server.get_address().to_string();
+    let address = nodes.searchers.remove(0).server.get_address().to_string();
     let replacement = cluster.start_node_at(Role::Searcher, &address).await;
     cluster.advance_time(1.5).await;
-    assert_eq!(replacement.get_layout().1[0], [&cells[0][1..], &[replacement.id]].concat());
+    let searchers = replacement.get_layout().1;
+    assert!(searchers.len() == 45 && searchers.contains(&replacement.id));
     let scaling = replacement.membership.get_autoscaling().await.unwrap();
     assert_eq!((scaling.searchers.desired_count, scaling.indexers.desired_count), (45, 3));
 }
 
 #[tokio::test(start_paused = true)]
-async fn mass_silence_of_searchers_is_tolerated_for_longer_and_they_return_to_their_cells() {
+async fn mass_silence_of_searchers_is_tolerated_for_longer_and_they_return() {
     let (mut cluster, nodes) = start_cluster().await;
     let searchers = cluster.start_nodes(Role::Searcher, 30).await;
     cluster.advance_time(3.0).await;
     let count_members = || nodes.indexers[0].membership.get_state().members.len();
-    let list_cells = || {
-        let state = nodes.indexers[0].membership.get_state();
-        searchers.iter().map(|node| state.get_member(node.id).unwrap().cell).collect::<Vec<_>>()
-    };
-    let expected_cells = list_cells();
+    let list_searchers = || nodes.indexers[0].get_layout().1;
+    let expected_searchers = list_searchers();
     for (silent_count, seconds, expected_count) in [(2, 3.0, 40), (30, 8.0, 42), (30, 12.0, 12)] {
         searchers[..silent_count]
             .iter()
@@ -301,7 +295,7 @@ async fn mass_silence_of_searchers_is_tolerated_for_longer_and_they_return_to_th
         assert_eq!(count_members(), expected_count);
         cluster.network.restore_links();
         cluster.advance_time(3.0).await;
-        assert_eq!(list_cells(), expected_cells);
+        assert_eq!(list_searchers(), expected_searchers);
     }
 }
 
