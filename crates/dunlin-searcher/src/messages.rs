@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_cluster::{Member, UnitKey};
-use dunlin_core::{ChunkRange, Error, NodeId, Result, SessionToken, TimeRange};
+use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId, TimeRange};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, ShardView, ShardViewRequest, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use serde::{Deserialize, Serialize};
@@ -132,6 +132,27 @@ pub(crate) struct LeafResponse {
 }
 
 declare_rpc!(303, LeafRequest => Reply<LeafResponse>);
+
+/// Asks for a search of `index` on `shard`, on a view that the receiver takes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShardSearchRequest {
+    pub header: RequestHeader,
+    pub request: Arc<SearchRequest>,
+    pub index: Arc<IndexMetadata>,
+    pub shard: ShardId,
+    pub minimum_sequence: SequenceNumber,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShardSearchResponse {
+    pub result: PartialResult,
+    /// Of the view.
+    pub sequence: SequenceNumber,
+    /// The segments that hold the hits of `result`.
+    pub hit_segments: Vec<SegmentTask>,
+}
+
+declare_rpc!(321, ShardSearchRequest => Reply<ShardSearchResponse>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FetchTask {

@@ -112,6 +112,9 @@ impl SearcherNode {
             node.reads.prefetch_segment(&SegmentJob::new(0, &request.segment, wall_time)).await;
             Ok(())
         });
+        self.register_handler(server, |node, request: ShardSearchRequest| async move {
+            node.serve_shard_search(&request).await
+        });
         self.register_handler(server, |node, request: WorkingSetRequest| async move {
             Ok(node.reads.working_set.list_chunks(request.unit, request.max_bytes))
         });

@@ -98,6 +98,47 @@ impl<'a> Placement<'a> {
         Self { node, topology, root_unit, indexes, tasks, announced, is_recent }
     }
 
+    /// For a search whose views other nodes take.
+    pub(crate) fn create_empty(
+        node: &'a SearcherNode,
+        root_unit: Option<UnitKey>,
+        indexes: &'a [Arc<IndexMetadata>],
+        time_range: TimeRange,
+    ) -> Self {
+        let topology = node.peers.topology.get_topology();
+        Self {
+            node,
+            topology,
+            root_unit,
+            indexes,
+            tasks: Vec::new(),
+            announced: Vec::new(),
+            is_recent: time_range.start >= node.environment.get_wall_time().saturating_sub(RECENT_SPAN),
+        }
+    }
+
+    pub(crate) fn create_preference(&self, search_hash: Option<u64>) -> ReplicaPreference {
+        let random = self.node.environment.generate_random_u64();
+        ReplicaPreference {
+            local_node: Some(self.node.local_member.id),
+            search_hash: search_hash.unwrap_or(random),
+            random,
+        }
+    }
+
+    /// Returns a group for `unit` that has no task yet.
+    pub(crate) fn create_group(&self, unit: UnitKey, preference: &ReplicaPreference) -> TaskGroup {
+        let (node, peers) = (self.node, &self.node.peers);
+        let Ranking { members, warm_count } = self.topology.rank_searchers(unit, preference);
+        let mut candidates = peers.order_candidates(members, warm_count, node.scheduler.get_queue_delay());
+        if !candidates.iter().any(|member| peers.is_local(member)) {
+            candidates.push(node.local_member.clone());
+        }
+        let hedging =
+            if warm_count > 1 { Hedging::IfLate } else { Hedging::IfPeerLags }.enable_if(self.is_recent);
+        TaskGroup { candidates, hedging, task_indexes: Vec::new() }
+    }
+
     /// Returns `task` as it is placed for fetches.
     pub(crate) fn place_fetch(&self, task: &SegmentTask) -> SegmentTask {
         let mut task = task.clone();
@@ -136,26 +177,14 @@ impl<'a> Placement<'a> {
         if units.is_empty() {
             return (local_tasks, Vec::new());
         }
-        let random = node.environment.generate_random_u64();
-        let preference = ReplicaPreference {
-            local_node: Some(node.local_member.id),
-            search_hash: search_hash.unwrap_or(random),
-            random,
-        };
+        let preference = self.create_preference(search_hash);
         let (mut groups, mut groups_by_node) = (Vec::new(), BTreeMap::new());
-        let local_queue_delay = node.scheduler.get_queue_delay();
         for (unit, task_indexes) in units {
-            let Ranking { members, warm_count } = self.topology.rank_searchers(unit, &preference);
-            let mut candidates = peers.order_candidates(members, warm_count, local_queue_delay);
-            if !candidates.iter().any(|member| peers.is_local(member)) {
-                candidates.push(node.local_member.clone());
-            }
-            let hedging =
-                if warm_count > 1 { Hedging::IfLate } else { Hedging::IfPeerLags }.enable_if(self.is_recent);
+            let TaskGroup { candidates, hedging, .. } = self.create_group(unit, &preference);
             if peers.is_local(&candidates[0]) {
                 node.load_meter.record_arrival(unit, None);
                 local_tasks.extend(task_indexes);
-            } else if warm_count > 1 {
+            } else if hedging == Hedging::IfLate {
                 // Two units on one node would have different second choices.
                 groups.push(TaskGroup { candidates, hedging, task_indexes });
             } else {

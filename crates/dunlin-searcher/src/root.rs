@@ -4,6 +4,8 @@
 //! on a new one. A response that may lack anything has a failure or `timed_out`, and is returned only to a
 //! caller that allows partial results.
 
+mod by_shard;
+
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
@@ -211,6 +213,13 @@ impl RootSearch<'_> {
     async fn search_current_views(&self) -> Result<Resolved<(SearchResponse, u32)>> {
         let environment = &self.node.environment;
         let start_time = environment.get_monotonic_time();
+        if self.can_search_by_shard()
+            && let Some(searched) = Box::pin(self.search_by_shard()).await?
+        {
+            return Ok(Resolved::Current(searched));
+        }
+        let view_timeout =
+            VIEW_TIMEOUT - (environment.get_monotonic_time() - start_time).min(by_shard::SHARD_VIEW_TIMEOUT);
         let mut restart_count = 0;
         loop {
             let now = environment.get_monotonic_time();
@@ -226,11 +235,9 @@ impl RootSearch<'_> {
                 may_use_lease: restart_count == 0,
                 allows_unconfirmed_views: self.options.allow_partial_results,
                 // The shards that do answer need time too.
-                timeout: (self.deadline - now).mul_f64(if self.options.allow_partial_results {
-                    0.75
-                } else {
-                    1.0
-                }),
+                timeout: (self.deadline - now)
+                    .mul_f64(if self.options.allow_partial_results { 0.75 } else { 1.0 })
+                    .min(view_timeout),
             };
             let snapshot =
                 match self.ticket.measure_phase(Phase::View, self.node.views.acquire_snapshot(request)).await

@@ -22,7 +22,10 @@ pub(super) fn list_range_starts(names: &[&String]) -> Vec<String> {
             &scores[index.saturating_sub(NEIGHBOUR_COUNT)..scores.len().min(index + NEIGHBOUR_COUNT + 1)];
         neighbours.iter().all(|score| scores[*index] <= *score)
     };
-    (1..names.len()).filter(is_start).map(|index| names[index].clone()).collect()
+    (1..names.len().saturating_sub(NEIGHBOUR_COUNT))
+        .filter(is_start)
+        .map(|index| names[index].clone())
+        .collect()
 }
 
 #[cfg(test)]

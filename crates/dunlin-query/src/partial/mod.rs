@@ -91,6 +91,11 @@ pub(crate) fn create_memory_error() -> Error {
 }
 
 impl PartialResult {
+    /// Excludes the hits of aggregations.
+    pub fn get_hits(&self) -> &[Hit] {
+        &self.hits.hits
+    }
+
     /// Adds `other`, a result of the same `request` on other segments.
     pub fn merge(&mut self, other: &Self, request: &SearchRequest) -> Result<()> {
         self.total += other.total;

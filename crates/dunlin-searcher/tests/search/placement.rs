@@ -53,3 +53,22 @@ async fn root_reuses_the_results_of_its_leaves_until_a_delete() {
         cluster.assert_search(&[&index]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn each_shard_of_an_index_is_searched_on_a_view_of_its_replica() {
+    let (mut cluster, index) =
+        (TestCluster::start(4, SearcherConfig::default()).await, create_index(1, &[0, 1, 2, 3]));
+    for shard in 0..4 {
+        cluster.assign_replicas(
+            &create_index(1, &[shard]),
+            [(shard.into(), dunlin_cluster::ReplicaState::Serving)],
+        );
+        let segment = cluster.add_segment(&index, shard, 40, Residence::Fresh).await;
+        cluster.delete_error(&index, segment);
+    }
+    cluster.assert_search(&[&index]).await;
+    assert_eq!(cluster.list_statuses(|status| status.executed_segment_count), [1; 4]);
+    let shard_counts: Vec<_> =
+        cluster.owner.lock().view_requests.iter().map(|request| request.shards.len()).collect();
+    assert_eq!(shard_counts, [1; 4]);
+}

@@ -102,7 +102,9 @@ async fn searchers_that_disagree_about_the_tree_do_not_deadlock() {
 
 #[tokio::test(start_paused = true)]
 async fn announced_segment_is_loaded_before_it_is_searched() {
-    for (config, row_count) in [(SearcherConfig::default(), 500), (create_distributed_config(), 3_000)] {
+    let large_unit_config =
+        SearcherConfig { max_unit_rows_per_core: u64::MAX, ..create_distributed_config() };
+    for (config, row_count) in [(SearcherConfig::default(), 500), (large_unit_config, 3_000)] {
         let mut cluster = TestCluster::start(4, config).await;
         let index = create_index(1, &[1]);
         cluster.assign_replicas(&index, [(0, ReplicaState::Serving)]);

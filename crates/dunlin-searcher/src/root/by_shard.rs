@@ -1,0 +1,205 @@
+//! Searches one index with several shards without sending segment lists. One replica of each shard
+//! takes that shard's view, so a root's work and its read leases do not grow with the index.
+//!
+//! Invariants: each shard's result and its fetched rows come from one view. This path returns only complete
+//! responses. After any failure the root takes all views itself, which handles partial results and stale indexes.
+
+use std::slice;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::{ErrorKind, HashSet, Result, ShardId, format_error};
+use dunlin_protocol::{IndexMetadata, ViewRequirement};
+use dunlin_query::{Aggregation, AggregationKind, RequestKind};
+use futures::future::try_join_all;
+
+use super::{RootSearch, run_distributed};
+use crate::SearchResponse;
+use crate::isolation::SearchClass;
+use crate::leaf::Execution;
+use crate::load_meter::RequestCost;
+use crate::messages::{Resolved, ShardSearchRequest, ShardSearchResponse};
+use crate::node::SearcherNode;
+use crate::peers::AttemptError;
+use crate::placement::{Placement, compute_time_range};
+use crate::prefetch::prefetch_announced_segments;
+use crate::read_path::RequestContext;
+use crate::scheduler::{InlineSlot, Phase, Ticket};
+use crate::units::compute_shard_unit;
+use crate::views::SnapshotRequest;
+
+/// A longer wait for a view is left to the root, so that it does not look like a slow replica.
+pub(super) const SHARD_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn has_top_hits(aggregations: &[Aggregation]) -> bool {
+    aggregations.iter().any(|aggregation| {
+        matches!(aggregation.kind, AggregationKind::TopHits { .. }) || has_top_hits(&aggregation.children)
+    })
+}
+
+impl RootSearch<'_> {
+    pub(super) fn can_search_by_shard(&self) -> bool {
+        matches!(self.indexes, [index] if index.shards.len() > 1)
+            && self.ticket.class == SearchClass::Ordinary
+            && self.request.kind == RequestKind::Search
+            && !(self.options.wait_for_writes
+                || self.request.needs_statistics()
+                || has_top_hits(&self.request.aggregations))
+    }
+
+    /// Returns `None` if the search must run on the root's own views. A partial result needs those, so a
+    /// search that allows one spends only half of its time here.
+    pub(super) async fn search_by_shard(&self) -> Result<Option<(SearchResponse, u32)>> {
+        let environment = &self.node.environment;
+        let timeout = (self.deadline - environment.get_monotonic_time())
+            / (1 + u32::from(self.options.allow_partial_results));
+        match environment.run_with_timeout(timeout, self.merge_shard_results()).await {
+            Some(Ok(Some(response))) => {
+                // Most shards of a search for hits are called again for the rows.
+                let call_count = (response.shard_count - 1) * (1 + u32::from(!response.rows.is_empty()));
+                Ok(Some((response, call_count)))
+            }
+            Some(Err(error)) if error.kind == ErrorKind::Overloaded => Err(error),
+            _ => {
+                self.node.metrics.restarts.inc();
+                Ok(None)
+            }
+        }
+    }
+
+    /// Returns `None` if the search needs a second pass over the same views.
+    async fn merge_shard_results(&self) -> Result<Option<SearchResponse>> {
+        let RootSearch { node, ticket, indexes, request, options, deadline, .. } = *self;
+        let merged = Execution::new(
+            node,
+            ticket,
+            RequestContext::create_for_root(deadline),
+            request,
+            indexes,
+            &[],
+            false,
+        )?;
+        let mut placement = Placement::create_empty(node, self.unit, indexes, self.time_range);
+        let (header, preference) =
+            (node.create_header(ticket, deadline), placement.create_preference(merged.get_search_hash()));
+        let search_shard = async |shard: ShardId| {
+            let unit = compute_shard_unit(indexes[0].uuid, shard);
+            let mut call = ShardSearchRequest {
+                header: header.clone(),
+                request: request.clone(),
+                index: indexes[0].clone(),
+                shard,
+                minimum_sequence: options.session.get_sequence(shard),
+            };
+            let response = if Some(unit) == self.unit {
+                // Lets the other requests be sent before this one occupies the thread.
+                tokio::task::yield_now().await;
+                Box::pin(node.search_shard(&call, ticket)).await?
+            } else {
+                let group = placement.create_group(unit, &preference);
+                call.header.add_candidates(&group.candidates);
+                let attempt = |member| node.call_or_serve(member, &call, node.serve_shard_search(&call));
+                node.peers
+                    .run_hedged(&group.candidates, group.hedging, attempt)
+                    .await
+                    .map_err(AttemptError::into_error)?
+            };
+            merged.merge_result(&response.result, Duration::ZERO)?;
+            Result::<_>::Ok((shard, response.sequence, response.hit_segments))
+        };
+        let shards = try_join_all(indexes[0].shards.iter().map(|shard| search_shard(*shard)));
+        let mut session = options.session.clone();
+        for (shard, sequence, hit_segments) in ticket.measure_phase(Phase::Leaves, shards).await? {
+            session.advance_shard(shard, sequence);
+            placement.tasks.extend(hit_segments);
+        }
+        let mut slot = InlineSlot::new(ticket);
+        slot.acquire().await;
+        let result = merged.into_response().result.finalize(request)?;
+        if request.create_mixed_request(&result).is_some() {
+            return Ok(None);
+        }
+        let (fetch, mut rows) =
+            (node.fetch_hit_rows(slot, deadline, &placement, &result, options.hit_content), Vec::new());
+        for (_, fetched) in ticket.measure_phase(Phase::Fetch, fetch).await? {
+            rows.extend(fetched?);
+        }
+        let shard_count = indexes[0].shards.len() as u32;
+        Ok(Some(SearchResponse {
+            result,
+            indexes: Vec::new(),
+            rows,
+            shard_count,
+            failures: Vec::new(),
+            timed_out: false,
+            session,
+        }))
+    }
+}
+
+impl SearcherNode {
+    pub(crate) async fn serve_shard_search(&self, call: &ShardSearchRequest) -> Result<ShardSearchResponse> {
+        let unit = compute_shard_unit(call.index.uuid, call.shard);
+        self.load_meter.record_arrival(unit, None);
+        let ticket = self.scheduler.admit_leaf_request(call.header.tenant)?;
+        let response = Box::pin(self.search_shard(call, &ticket)).await;
+        self.load_meter
+            .record_cost(&[unit], RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() });
+        // The root finds the same error on its own views, and handles it there.
+        response.map_err(|error| format_error!(Unavailable, "cannot search shard {}: {error}", call.shard))
+    }
+
+    async fn search_shard(&self, call: &ShardSearchRequest, ticket: &Ticket) -> Result<ShardSearchResponse> {
+        let ShardSearchRequest { header, request, index, shard, minimum_sequence } = call;
+        let (indexes, mut session) = (slice::from_ref(index), dunlin_core::SessionToken::default());
+        let time_range = compute_time_range(request, indexes);
+        session.advance_shard(*shard, *minimum_sequence);
+        let snapshot_request = SnapshotRequest {
+            indexes: &[Arc::new(IndexMetadata { shards: vec![*shard], ..IndexMetadata::clone(index) })],
+            start_time: time_range.start,
+            session: &session,
+            requirement: ViewRequirement::Recent,
+            may_use_lease: true,
+            allows_unconfirmed_views: false,
+            timeout: SHARD_VIEW_TIMEOUT,
+        };
+        let snapshot =
+            match ticket.measure_phase(Phase::View, self.views.acquire_snapshot(snapshot_request)).await {
+                Resolved::Current(snapshot) if snapshot.parts.iter().all(|part| part.failure.is_none()) => {
+                    snapshot
+                }
+                _ => {
+                    return Err(format_error!(
+                        Unavailable,
+                        "shard {shard} has no view of version {}",
+                        index.version
+                    ));
+                }
+            };
+        let serve = |context| async move {
+            let (mut slot, unit) = (InlineSlot::new(ticket), compute_shard_unit(index.uuid, *shard));
+            slot.acquire().await;
+            let placement =
+                Placement::new(self, Some(unit), indexes, &snapshot, request, time_range, |_| false);
+            let execution = Execution::new(self, ticket, context, request, indexes, &placement.tasks, false)?;
+            prefetch_announced_segments(&execution, &placement);
+            let (local_tasks, groups) =
+                placement.group_tasks(0..placement.tasks.len(), execution.get_search_hash());
+            tokio::select! {
+                biased;
+                result = run_distributed(&execution, &local_tasks, &groups, &mut slot) => result?,
+                never = async { Box::pin(self.views.renew_leases(&snapshot)).await } => match never {},
+            }
+            let result = execution.into_response().result;
+            let hit_ids: HashSet<_> = result.get_hits().iter().map(|hit| hit.segment).collect();
+            let mut hit_segments = placement.tasks;
+            hit_segments.retain(|task| hit_ids.contains(&task.entry.summary.id));
+            Ok(ShardSearchResponse {
+                result,
+                sequence: snapshot.sequences.get_sequence(*shard),
+                hit_segments,
+            })
+        };
+        self.run_with_context(header, serve).await
+    }
+}
