@@ -48,9 +48,29 @@ The first group was made together. In simulated time with little data, it took t
 
 The shorter lease has a cost. Views need a probe that started within 1 s, so a store that takes over 0.8 s stops searches, where 1.3 s did before. A starved
 machine showed it: searches failed with "cannot reach the object store" during a drain. Letting a view wait for a probe of its own, as a get does, would
-turn that into a delay. It is not built.
+turn that into a delay. That was built later.
 
 A second indexer that fails within 8 s of the first gets 3 s of silence, so its shards wait about 5 s.
+
+## Two leases
+
+With a 1 s lease, a 1 s stall of the whole store stopped every search: in `dunlin-sim load --disturbance stalls` one 5 s window had a p99 of 1,135 ms.
+[Read leases](read-leases.md) also need an ownership lease that reaches the next advance. But every further second of lease is 1.1 s of failover.
+
+The lease is therefore split. `OWNERSHIP_LEASE` covers views, which may lag by 5 s anyway, and the head records it. `ACKNOWLEDGEMENT_LEASE` stays at 1 s, and covers the claim that a
+view has every acknowledged write (`_refresh`, `wait_for_writes`, points in time). A successor acknowledges writes after the short one, so their backlog drains, and the
+replay and its builds run, while the long one expires. Writes that wait for visibility or need the catalog wait for the long one.
+
+| Ownership lease | Slowest search, median and worst of 20 `owner-killed` seeds | Slowest bulk | Wait for views during stalls |
+|---|---|---|---|
+| 1 s | 1.91, 2.40 s | 2.12, 2.83 s | 24 s in sum |
+| 2 s | 3.28, 3.54 s | 2.10, 3.91 s | 11 s, as without stalls |
+| **1.8 s** | 2.96, 3.20 s | 2.32, 3.68 s | At most 46 ms for one search |
+
+All are in simulated time. The first row had fewer searches, which makes its slowest one look about 0.3 s better. 1.8 s is the stall, the probe interval and two latencies of 300 ms.
+
+The wait does not overlap detection. That needs a marker, written on suspicion, that ends the long lease but not the stream. It would gain 0.6 s. But a false suspicion would
+then shorten the lease for good, since deleting the marker would break a successor that counted from it, and every probe would read two keys.
 
 ## A wrong start
 

@@ -21,7 +21,8 @@ pub const MAX_BUCKETS: usize = 65_536;
 pub const MAX_SHARD_COUNT: usize = 1 << 11;
 
 /// An owner serves views for this long after a probe that found no seal marker was started.
-pub const OWNERSHIP_LEASE: Duration = Duration::from_secs(2);
+/// It covers a 1 s stall of the store, the probe interval, and the latency of a probe before and after.
+pub const OWNERSHIP_LEASE: Duration = Duration::from_millis(1_800);
 /// No successor acknowledges a write for this long after such a probe was started. Heads do not record it, so
 /// it must be the same in every release.
 pub const ACKNOWLEDGEMENT_LEASE: Duration = Duration::from_secs(1);

@@ -118,6 +118,27 @@ async fn successor_waits_for_the_lease_of_an_isolated_owner() {
     }
 }
 
+/// A successor acknowledges writes while the old owner's ownership lease still runs.
+#[tokio::test(start_paused = true)]
+async fn isolated_owner_serves_no_view_that_must_include_a_write_of_its_successor() {
+    for (seed, requirement) in
+        (0..20).zip([ViewRequirement::Acknowledged, ViewRequirement::Recent].repeat(10))
+    {
+        let (cluster, index) = (Cluster::start(seed, 2, create_short_config()).await, create_index(1, 1));
+        cluster.write_documents(&index, &create_lines(0..1)).await;
+        cluster.get_node(1).backend.replace_bucket(cluster.bucket.clone());
+        cluster.get_node(0).backend.set_rule(|_, _| Some(Fault::Lose));
+        cluster.freeze_cluster_state(0);
+        cluster.set_member(0, false);
+        cluster.assign_all_shards(1);
+        let mut batch = cluster.create_batch(&index, &create_lines(1..2));
+        batch.wait_until_visible = requirement == ViewRequirement::Recent;
+        cluster.send_batch(&batch).await;
+        let view = cluster.get_node_view(0, &create_view_request(&index, requirement)).await;
+        assert!(view.is_err(), "{requirement:?}: {view:?}");
+    }
+}
+
 /// The successor cannot reach the owner, whose release times out and takes effect at any point of the takeover.
 #[tokio::test(start_paused = true)]
 async fn late_release_loses_nothing() {
