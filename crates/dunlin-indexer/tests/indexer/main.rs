@@ -9,6 +9,7 @@ mod history;
 mod overload;
 mod planned_moves;
 mod random_faults;
+mod read_leases;
 mod slow_prefixes;
 mod streaming_merges;
 mod views;
