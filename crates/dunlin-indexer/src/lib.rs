@@ -28,7 +28,6 @@ mod state;
 mod stream_sweep;
 mod takeover;
 mod verify;
-mod view_pacing;
 mod warming;
 
 use std::sync::Arc;

@@ -24,7 +24,6 @@ use crate::recovery::Recovery;
 use crate::segment_storage::SegmentStorage;
 use crate::shard::Shard;
 use crate::shard::id_hashes::MAX_READ_ID_COUNT;
-use crate::view_pacing::ViewPacer;
 
 const PARKING_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(400);
@@ -48,7 +47,6 @@ pub(crate) struct Node {
     pub checkpoint_bytes: ByteCounter,
     pub id_hash_bytes: ByteCounter,
     pub write_rates: Mutex<WriteRates>,
-    pub view_pacer: Mutex<ViewPacer>,
     /// For builds that no request waits for. They leave one pool thread to those that one does.
     pub build_permits: Semaphore,
     /// One permit per byte of input. Small merges have their own, so that they never wait for a large one.
@@ -99,7 +97,6 @@ impl Node {
             checkpoint_bytes: ByteCounter::default(),
             id_hash_bytes: ByteCounter::default(),
             write_rates: Mutex::default(),
-            view_pacer: Mutex::default(),
             build_permits: Semaphore::new(environment.get_core_count().saturating_sub(1).max(1)),
             small_merge_permits: Semaphore::new(config.max_merge_bytes as usize / 4),
             large_merge_permits: Semaphore::new(config.max_merge_bytes as usize),

@@ -54,9 +54,6 @@ pub struct ViewRequest {
     pub shards: Vec<ShardViewRequest>,
 }
 
-/// The rate of [`ViewRequest`]s that one owner is meant to receive at most, from all searchers together.
-pub const VIEW_REQUESTS_PER_SECOND: u32 = 2_500;
-
 /// The longest time that an owner takes to answer a check with [`ViewRequirement::Unconfirmed`].
 pub const UNCONFIRMED_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -64,8 +61,6 @@ pub const UNCONFIRMED_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct ViewResponse {
     /// In the order of the request.
     pub views: Vec<Result<ShardView, Error>>,
-    /// The time that each node should leave between its requests to this owner.
-    pub request_interval: Duration,
 }
 
 declare_rpc!(120, ViewRequest => ViewResponse);

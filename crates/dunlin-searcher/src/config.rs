@@ -32,8 +32,6 @@ pub struct SearcherConfig {
     /// A short request is hedged after at least this time, or its peer is probed if that has sent nothing. If the probe has no answer
     /// after twice this time, its requests are hedged and it is avoided until it answers.
     pub probe_delay: Duration,
-    /// The view check RPCs per second that all searchers together send to an owner that asks for pacing.
-    pub owner_checks_per_second: u32,
     /// A searcher holds a read lease on a shard while that saves this many view check RPCs per second.
     pub min_leased_check_rate: f64,
     /// The indexers' view lease. Long searches and points in time renew it after a fifth of this time.
@@ -57,7 +55,6 @@ impl Default for SearcherConfig {
             max_admitted_searches: 16_384,
             max_queue_delay: Duration::from_secs(1),
             probe_delay: Duration::from_millis(40),
-            owner_checks_per_second: dunlin_protocol::VIEW_REQUESTS_PER_SECOND,
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
             delegation_cost_bytes: 128 << 10,

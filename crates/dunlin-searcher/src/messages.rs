@@ -6,11 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_cluster::{Member, UnitKey};
 use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId, TimeRange};
-use dunlin_protocol::{IndexMetadata, SegmentEntry, ShardView, ShardViewRequest, declare_rpc};
+use dunlin_protocol::{IndexMetadata, SegmentEntry, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use serde::{Deserialize, Serialize};
 
-use crate::checks::CheckClass;
 use crate::fill::{ChunkRead, SegmentSource};
 use crate::isolation::SearchClass;
 use crate::point_in_time::{PinnedSnapshot, PointInTimeId};
@@ -198,16 +197,6 @@ pub(crate) struct WorkingSetRequest {
 }
 
 declare_rpc!(320, WorkingSetRequest => Reply<Vec<(SegmentSource, Vec<ChunkRange>)>>);
-
-/// View checks that a relay sends on to `owner`, with those of the rest of its cell.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct RelayRequest {
-    pub owner: NodeId,
-    pub class: CheckClass,
-    pub shards: Vec<ShardViewRequest>,
-}
-
-declare_rpc!(306, RelayRequest => Reply<Vec<Result<ShardView>>>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct OpenPointInTimeRequest {

@@ -118,9 +118,6 @@ impl SearcherNode {
         self.register_handler(server, |node, request: WorkingSetRequest| async move {
             Ok(node.reads.working_set.list_chunks(request.unit, request.max_bytes))
         });
-        self.register_handler(server, |node, request: RelayRequest| async move {
-            node.views.checker.batcher.relay_checks(&request).await
-        });
         self.register_handler(server, |node, request: OpenPointInTimeRequest| async move {
             node.open_point_in_time(&request).await
         });

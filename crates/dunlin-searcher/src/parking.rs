@@ -15,7 +15,6 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
 
-use crate::SearcherConfig;
 use crate::checks::{CheckBatcher, CheckClass, CheckResult};
 use crate::peers::Peers;
 
@@ -42,8 +41,8 @@ pub(crate) struct ShardChecker {
 }
 
 impl ShardChecker {
-    pub(crate) fn new(peers: Arc<Peers>, config: &SearcherConfig) -> Arc<Self> {
-        Arc::new(Self { batcher: CheckBatcher::new(peers.clone(), config), peers, outages: Mutex::default() })
+    pub(crate) fn new(peers: Arc<Peers>) -> Arc<Self> {
+        Arc::new(Self { batcher: CheckBatcher::new(peers.clone()), peers, outages: Mutex::default() })
     }
 
     /// Gets a view from the shard's owner, waiting for one for at most `timeout` and `VIEW_TIMEOUT`.

@@ -155,7 +155,7 @@ async fn run_lease_renewals(cache: Weak<ViewCache>, shard: ShardId, signal: Arc<
 impl ViewCache {
     pub(crate) fn new(peers: Arc<Peers>, config: &SearcherConfig) -> Arc<Self> {
         Arc::new(Self {
-            checker: ShardChecker::new(peers.clone(), config),
+            checker: ShardChecker::new(peers.clone()),
             leases: LeaseTable::new(config.min_leased_check_rate),
             leased_view_count: peers.environment.register_metric(
                 "leased_views",

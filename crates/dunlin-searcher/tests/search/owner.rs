@@ -31,7 +31,9 @@ pub struct OwnerState {
     pub cached_segments: BTreeMap<SegmentId, Bytes>,
     /// The time between computing a view and sending it.
     pub view_delay: Duration,
-    pub request_interval: Duration,
+    /// No lease is invalidated, so a test that sets this changes no shard afterwards.
+    pub grants_read_leases: bool,
+    pub lease_request_count: usize,
     pub view_requests: Vec<ViewRequest>,
     pub full_view_count: usize,
     pub served_bytes: usize,
@@ -96,12 +98,28 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
         let mut state = state.lock();
         let views: Vec<_> = request.shards.iter().map(|shard| state.create_shard_view(shard)).collect();
         state.view_requests.push(request);
-        let request_interval = state.request_interval;
         let delay = (!state.view_delay.is_zero()).then(|| environment.sleep(state.view_delay));
         async move {
             futures::future::OptionFuture::from(delay).await;
-            Ok(dunlin_protocol::ViewResponse { views, request_interval })
+            Ok(dunlin_protocol::ViewResponse { views })
         }
+    });
+    let state = shared_state.clone();
+    server.register_handler(move |request: ReadLeaseRequest| {
+        let mut state = state.lock();
+        state.lease_request_count += 1;
+        let view = match state.grants_read_leases {
+            true => state.create_shard_view(&request.view),
+            false => Err(format_error!(Unavailable, "grants_read_leases is false")),
+        };
+        let [duration, renewal_delay] = [1_000, 200].map(Duration::from_millis);
+        std::future::ready(view.map(|view| ReadLeaseResponse {
+            view,
+            epoch: Epoch(1),
+            duration,
+            event_number: 0,
+            renewal_delay,
+        }))
     });
     let state = shared_state.clone();
     server.register_handler(move |request: ReadChunksRequest| {

@@ -59,21 +59,20 @@ async fn new_replica_loads_from_its_sibling_before_it_serves() {
 
 #[tokio::test(start_paused = true)]
 async fn owner_sees_a_bounded_rate_of_checks() {
-    // At 1,000 checks a second, 24 searchers are too many to each ask the owner.
-    let config = SearcherConfig { owner_checks_per_second: 1_000, ..SearcherConfig::default() };
-    let mut cluster = TestCluster::start(24, config).await;
+    let mut cluster = TestCluster::start(24, SearcherConfig::default()).await;
     let index = create_index(1, &[1]);
     cluster.add_segment(&index, 1, 10, Residence::Fresh).await;
     cluster.assign_to_all_searchers(&index);
     cluster.owner.lock().view_requests.clear();
-    cluster.owner.lock().request_interval = Duration::from_secs(1);
+    cluster.owner.lock().grants_read_leases = true;
     let search_after_delay = async |delay| {
         cluster.sleep_millis(delay).await;
         cluster.measure(search_from_all(&cluster, &index, 1)).await.1
     };
     let durations = join_all((0..500).map(search_after_delay)).await;
     assert!(durations.into_iter().all(|duration| duration <= Duration::from_millis(30)));
-    let request_count = cluster.owner.lock().view_requests.len();
+    let owner = cluster.owner.lock();
+    let request_count = owner.view_requests.len() + owner.lease_request_count;
     assert!(request_count <= 1_200, "{request_count} checks for 12,000 searches in 0.5 s");
 }
 
