@@ -23,3 +23,18 @@ Virtual time, `cargo test -p dunlin-store -- --nocapture`: 1,000 puts over 10 s.
 Under one shared read limit, the budget alone lowers the throttled reads from 660 to 277 a second (`store-shared-limit.md`).
 
 It did nothing for the simulation's narrow store: 2,420 bulks failed against 2,432, with 1,445 hedges against 1,567.
+
+## Hedges on a narrow store
+
+Two sources of hedges remained. Head swaps were exempt, and every upload that was pending for 3 s counted as lost, so it used the floor every 3 s. Now hedges of heads have a budget (their retries stay exempt),
+and each hedge triples the age at which the request may use the floor again. Our first guess, that nearly all those hedges were of heads, was wrong.
+
+The command of `slow-prefixes.md` with `--disturbance narrow-store`, after the log's own changes:
+
+| Version | Hedges, seeds 0 and 1 | Written MB | Failed bulks |
+|---|--:|--:|--:|
+| Budgets for data only | 1,276; 1,289 | 36.5; 39.1 | 1,533; 1,469 |
+| With a budget for hedges of heads (seed 0) | 934 | 34.8 | 1,516 |
+| And the growing age | 605; 593 | 31.3; 31.8 | 1,338; 1,223 |
+
+Bulks still fail until about 20 s after the store has recovered.

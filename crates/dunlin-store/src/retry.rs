@@ -11,7 +11,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use crate::budget::ReadBudget;
 use crate::latency::LatencyTracker;
-use crate::layout::{DATA_PREFIX_COUNT, parse_data_prefix};
+use crate::layout::{DATA_PREFIX_COUNT, HEADS_PREFIX, parse_data_prefix};
 use crate::retry_budget::RetryBudget;
 use crate::{BackendError, BackendResult};
 
@@ -35,6 +35,7 @@ const MAX_SMALL_TRANSFER_BYTES: u64 = 256 << 10;
 pub(crate) struct Retrier {
     pub(crate) environment: Environment,
     retry_budgets: [RetryBudget; DATA_PREFIX_COUNT as usize],
+    head_hedge_budget: RetryBudget,
     hedges: Counter,
     retries: Counter,
 }
@@ -42,8 +43,10 @@ pub(crate) struct Retrier {
 pub(crate) struct RetryPlan<'a> {
     pub(crate) latency: &'a LatencyTracker,
     pub(crate) budget: Option<&'a ReadBudget>,
-    /// `None` outside the data prefixes: fencing, replay and swaps are exempt.
+    /// `None` for the log, the coordinator's record and reads of heads.
     retry_budget: Option<&'a RetryBudget>,
+    /// Whether only hedges are charged to `retry_budget`.
+    has_exempt_retries: bool,
     /// The size of the body in either direction, if known.
     pub(crate) byte_count: u64,
     pub(crate) is_duplicated: bool,
@@ -61,7 +64,13 @@ impl Retrier {
         let register_counter = |name, help| environment.register_metric(name, help, Counter::default());
         let hedges = register_counter("store_hedges", "Store requests repeated while another was pending");
         let retries = register_counter("store_retries", "Store requests repeated after a failure");
-        Self { environment, retry_budgets: Default::default(), hedges, retries }
+        Self {
+            environment,
+            retry_budgets: Default::default(),
+            head_hedge_budget: RetryBudget::default(),
+            hedges,
+            retries,
+        }
     }
 
     pub(crate) fn create_plan<'a>(
@@ -77,11 +86,23 @@ impl Retrier {
             latency,
             budget: None,
             retry_budget,
+            has_exempt_retries: false,
             byte_count,
             is_duplicated: false,
             max_throttled_count: u32::MAX,
             deadline,
         }
+    }
+
+    /// A failed swap is always repeated. Hedges of a head are budgeted, since its body competes with the log.
+    pub(crate) fn create_swap_plan<'a>(
+        &'a self,
+        key: &str,
+        latency: &'a LatencyTracker,
+        byte_count: u64,
+    ) -> RetryPlan<'a> {
+        let retry_budget = key.starts_with(HEADS_PREFIX).then_some(&self.head_hedge_budget);
+        RetryPlan { retry_budget, has_exempt_retries: true, ..self.create_plan(key, latency, byte_count) }
     }
 
     /// At `plan.deadline`, extended by any pause of this node, returns the last retryable error.
@@ -117,9 +138,10 @@ impl Retrier {
             // Two stalls at once are rare. If both copies are slow, the likelier cause would slow a third too.
             hedge_delay = (hedge_delay * 4).min(attempt_timeout);
         }
+        let first_attempt_time = now;
         let mut next_attempt_time = now + hedge_delay;
         // After this, the likelier cause of a missing response is a lost connection.
-        let lost_connection_time = now + attempt_timeout;
+        let mut lost_connection_time = now + attempt_timeout;
         let mut deadline = plan.deadline;
         loop {
             let wake_time = next_attempt_time.min(deadline);
@@ -160,9 +182,14 @@ impl Retrier {
                 None if now >= deadline => return Err(last_error.unwrap_or_else(create_timeout_error)),
                 None => {
                     let is_retry = attempts.is_empty();
-                    if !(is_retry || (attempts.len() < MAX_CONCURRENT_ATTEMPTS && !is_throttled(now)))
-                        || !charge_repeat(is_retry || now >= lost_connection_time, now)
-                    {
+                    let is_allowed = if is_retry {
+                        plan.has_exempt_retries || charge_repeat(true, now)
+                    } else {
+                        attempts.len() < MAX_CONCURRENT_ATTEMPTS
+                            && !is_throttled(now)
+                            && charge_repeat(now >= lost_connection_time, now)
+                    };
+                    if !is_allowed {
                         next_attempt_time = now + environment.apply_jitter(hedge_delay.min(MAX_BACKOFF));
                         continue;
                     }
@@ -170,6 +197,8 @@ impl Retrier {
                         self.retries.inc();
                     } else {
                         self.hedges.inc();
+                        // Each unanswered hedge makes a lack of bandwidth the likelier cause.
+                        lost_connection_time = lost_connection_time.max(now + (now - first_attempt_time) * 2);
                         hedge_delay = (hedge_delay * 2).min(attempt_timeout);
                     }
                     attempts.push(start_attempt(now, now + attempt_timeout));

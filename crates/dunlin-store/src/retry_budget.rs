@@ -1,4 +1,4 @@
-//! Limits the retries and hedges that this node sends to one data prefix. See `journal/store-retry-budget.md`.
+//! Limits the retries and hedges that this node sends to one destination. See `journal/store-retry-budget.md`.
 //!
 //! Invariant: apart from a bounded burst, they are at most a tenth of the first attempts, in requests and in
 //! bytes. Beyond that, one a second replaces a failed or lost attempt.

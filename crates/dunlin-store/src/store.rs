@@ -307,7 +307,7 @@ impl Store {
                 _ => Ok(SwapOutcome::Conflict(current)),
             }
         };
-        let plan = retrier.create_plan(key, write_latency, count_bytes(&body));
+        let plan = retrier.create_swap_plan(key, write_latency, count_bytes(&body));
         retrier.run_request(&plan, send_swap).await.map_err(|error| convert_write_error(error, key))
     }
 
