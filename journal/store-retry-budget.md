@@ -37,4 +37,4 @@ The command of `slow-prefixes.md` with `--disturbance narrow-store`, after the l
 | With a budget for hedges of heads (seed 0) | 934 | 34.8 | 1,516 |
 | And the growing age | 605; 593 | 31.3; 31.8 | 1,338; 1,223 |
 
-Bulks still fail until about 20 s after the store has recovered.
+Bulks still failed until about 20 s after the store had recovered. `upload-priorities.md` continues from there.

@@ -27,6 +27,7 @@ mod shard;
 mod state;
 mod stream_sweep;
 mod takeover;
+mod upload_priority;
 mod verify;
 mod warming;
 

@@ -24,6 +24,7 @@ use crate::recovery::Recovery;
 use crate::segment_storage::SegmentStorage;
 use crate::shard::Shard;
 use crate::shard::id_hashes::MAX_READ_ID_COUNT;
+use crate::upload_priority::UploadLimiter;
 
 const PARKING_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(400);
@@ -55,6 +56,7 @@ pub(crate) struct Node {
     /// One permit per id hash that is being read.
     pub id_read_permits: Semaphore,
     pub warming_permits: Semaphore,
+    pub upload_limiter: UploadLimiter,
     pub recovery: Recovery,
     /// The shards whose history could not be loaded. They are claimed only with their whole manifest.
     pub damaged_histories: Mutex<BTreeSet<ShardId>>,
@@ -102,6 +104,7 @@ impl Node {
             large_merge_permits: Semaphore::new(config.max_merge_bytes as usize),
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),
             warming_permits: Semaphore::new(config.max_merge_bytes as usize / 2),
+            upload_limiter: UploadLimiter::new(environment),
             recovery: Recovery::default(),
             damaged_histories: Mutex::default(),
             config,

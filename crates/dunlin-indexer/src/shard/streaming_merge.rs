@@ -84,6 +84,7 @@ impl<'a> SplitUpload<'a> {
     async fn upload_part(&mut self) -> Result<()> {
         let (node, byte_count) = (&self.shard.node, self.count_pending_bytes());
         let key = layout::format_part_key(&format_object_key(self.shard.id, self.object), self.part_count);
+        node.upload_limiter.wait_before_merge_part(&self.shard.log).await;
         let request = node.store.put_object(&key, std::mem::take(&mut self.pieces));
         node.store.run_unless_slow(&key, request).await?;
         node.metrics.uploaded_bytes.inc_by(byte_count);

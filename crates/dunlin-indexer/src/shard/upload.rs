@@ -47,6 +47,7 @@ impl Shard {
 
     async fn upload_object(&self, object: ObjectId, body: Vec<Bytes>) -> Result<()> {
         let (node, byte_count) = (&self.node, body.iter().map(|part| part.len() as u64).sum());
+        let _permit = node.upload_limiter.acquire_commit_permit(&self.log).await;
         node.store.put_renamable_object(&format_object_key(self.id, object), body).await?;
         node.metrics.uploaded_bytes.inc_by(byte_count);
         Ok(())
