@@ -129,3 +129,75 @@ impl PlacementRules<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use dunlin_core::{ChunkRange, Epoch, TimeRange};
+    use dunlin_protocol::SegmentLocation;
+
+    use super::*;
+
+    const MINUTE: Timestamp = 60_000_000_000;
+
+    fn create_index(name: &str) -> IndexMetadata {
+        IndexMetadata {
+            uuid: IndexUuid(xxh3_64(name.as_bytes())),
+            name: name.to_owned(),
+            version: 1,
+            shards: vec![ShardId(1)],
+            home_shard_count: 1,
+            mapping: Arc::default(),
+            retention_seconds: None,
+            id_window_seconds: None,
+            creation_time: 0,
+        }
+    }
+
+    /// Places one segment of `row_count` rows for each of the `minute_count` minutes before time 0, newest first.
+    fn place_segments(minute_count: i64, row_count: u32) -> Vec<SegmentPlacement> {
+        let create_entry = |minute: i64| {
+            let summary = SegmentSummary {
+                id: SegmentId { shard: ShardId(1), epoch: Epoch(1), number: minute as u64 },
+                row_count,
+                time_range: TimeRange { start: -(minute + 1) * MINUTE, end: -minute * MINUTE },
+                byte_count: 0,
+                min_sequence: Default::default(),
+                max_sequence: Default::default(),
+                footer: ChunkRange { offset: 0, length: 0 },
+                client_id_count: 0,
+                filter_chunk_length: 0,
+                filter_chunk_count: 0,
+            };
+            Arc::new(SegmentEntry { summary, location: SegmentLocation::Fresh, deletes: None })
+        };
+        let segments: Vec<_> = (0..minute_count).map(create_entry).collect();
+        let (table, config, index) =
+            (&AssignmentTable::default(), &SearcherConfig::default(), create_index("logs"));
+        let rules = PlacementRules { table, config, core_count: 1, recent_start: -59 * MINUTE };
+        let place_segment = rules.create_placer(&index, ShardId(1), &segments);
+        segments.iter().map(|entry| place_segment(&entry.summary)).collect()
+    }
+
+    #[test]
+    fn small_indexes_share_the_unit_of_their_name_range() {
+        let table = AssignmentTable { range_starts: ["b".to_owned()].into(), ..AssignmentTable::default() };
+        let units = ["a", "az", "b", "c"].map(|name| find_unit(&table, &create_index(name), ShardId(1)));
+        assert!(units[0] == units[1] && units[1] != units[2] && units[2] == units[3]);
+    }
+
+    #[test]
+    fn shard_unit_holds_the_newest_rows_of_a_large_index_whatever_the_length_of_the_view() {
+        let shard_unit = compute_shard_unit(create_index("logs").uuid, ShardId(1));
+        for (row_count, expected_count, is_fetched_elsewhere) in
+            [(1_000, 0, false), (4_000, 200, false), (50_000, 60, true), (1_000_000, 8, true)]
+        {
+            let placements = place_segments(200, row_count);
+            assert_eq!(
+                placements.iter().filter(|placement| placement.unit == shard_unit).count(),
+                expected_count
+            );
+            assert_eq!(placements[0].is_fetched_elsewhere, is_fetched_elsewhere);
+            assert_eq!(placements[..60], place_segments(60, row_count));
+        }
+    }
+}

@@ -44,3 +44,12 @@ fn only_shards_of_slow_indexers_move_and_each_moves_once() {
     assert_eq!((moves.len(), shards.len(), sources.len()), (24, 24, 3), "{report}");
     assert!(moves.iter().all(|shard_move| !sources.contains(&shard_move.new_machine)), "{report}");
 }
+
+#[test]
+fn hot_services_get_replicas_and_no_search_fails_until_the_end_of_scale_in() {
+    let report = run_checked_load(
+        "--indexers 2 --searchers 3 --services 7 --search-rate 80 --line-rate 100 --bulk-rate 10 --time-scale 0.06",
+    );
+    assert!(report.error_counts.is_empty(), "{report}");
+    assert!(report.plateau_counts["Searcher search_loaded_replicas_total"] > 0.0, "{report}");
+}

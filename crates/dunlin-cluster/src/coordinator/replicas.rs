@@ -142,6 +142,11 @@ impl ReplicaPlanner {
             advance_states(&mut replicas, history, &capacity, is_loaded, now);
             charge_replicas(&mut capacity, history, &replicas, 1.0);
             if replicas[..] != listed[..] {
+                let [old_count, new_count] =
+                    [&listed[..], &replicas[..]].map(|replicas| list_remaining_nodes(replicas).count());
+                if old_count != new_count && old_count.max(new_count) > 2 {
+                    tracing::info!(unit = key.0, old_count, new_count, load = ?history.load, "changed a replica count");
+                }
                 *listed = replicas.into();
             }
         }
