@@ -6,7 +6,9 @@ use std::time::Duration;
 use dunlin_catalog::{CatalogClient, ResolvedIndex};
 use dunlin_cluster::{Member, Membership, Role};
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{Environment, ErrorKind, HashSet, MonotonicTime, NodeId, Result, format_error};
+use dunlin_core::{
+    Environment, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, format_error,
+};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::SearchRequest;
 use futures::future::join_all;
@@ -42,6 +44,8 @@ impl MemorySize for Vec<NodeId> {}
 pub struct SearchClient {
     peers: Arc<Peers>,
     catalog: CatalogClient,
+    /// The highest version that shards have reported for each recently changed index.
+    logged_versions: Arc<BoundedCache<IndexUuid, u64>>,
     /// The holders of points in time that were handed over.
     located_holders: Arc<BoundedCache<u64, Vec<NodeId>>>,
     /// Dangling on an indexer.
@@ -68,7 +72,13 @@ impl SearchClient {
         catalog: CatalogClient,
         local_node: Weak<SearcherNode>,
     ) -> Self {
-        Self { peers, catalog, located_holders: Arc::new(create_cache(1 << 20)), local_node }
+        Self {
+            peers,
+            catalog,
+            logged_versions: Arc::new(create_cache(1 << 18)),
+            located_holders: Arc::new(create_cache(1 << 20)),
+            local_node,
+        }
     }
 
     /// Dropping the future cancels the search. `Overloaded` is a 429; an incomplete search is `Unavailable`.
@@ -83,19 +93,23 @@ impl SearchClient {
         let start_time = self.peers.environment.get_monotonic_time();
         let mut indexes = self.resolve_target(&target).await?;
         let mut session = std::mem::take(&mut options.session);
+        let (mut stale, mut pending_versions) = (self.list_known_stale_indexes(&indexes), HashMap::default());
         for _ in 0..MAX_RESOLUTION_COUNT {
+            if !stale.is_empty() {
+                let outdated =
+                    Box::pin(self.take_pending_versions(&indexes, stale, &mut pending_versions)).await?;
+                Box::pin(self.refresh_indexes(&target, &mut indexes, &outdated)).await?;
+            }
             // A connection's token may name every shard of the cluster.
             for shard in indexes.iter().flat_map(|index| &index.metadata.shards) {
                 options.session.advance_shard(*shard, session.get_sequence(*shard));
             }
-            match self.search_indexes(&indexes, &request, &options, start_time).await? {
+            match self.search_indexes(&indexes, &pending_versions, &request, &options, start_time).await? {
                 Resolved::Current(response) => {
                     session.merge_token(&response.session);
                     return Ok(SearchResponse { session, ..response });
                 }
-                Resolved::Stale(stale) => {
-                    Box::pin(self.refresh_indexes(&target, &mut indexes, &stale)).await?
-                }
+                Resolved::Stale(stale_indexes) => stale = stale_indexes,
             }
         }
         Err(format_error!(Unavailable, "the indexes changed {MAX_RESOLUTION_COUNT} times during the search"))
@@ -122,6 +136,39 @@ impl SearchClient {
             })
         };
         self.catalog.resolve_expression(text, *options).await?.iter().map(create_index).collect()
+    }
+
+    /// Spares a search of one index the attempt that would reveal a change which another search has already seen.
+    fn list_known_stale_indexes(&self, indexes: &[SearchIndex]) -> Vec<StaleIndex> {
+        let [SearchIndex { metadata, .. }] = indexes else { return Vec::new() };
+        let version = self.logged_versions.get(&metadata.uuid).filter(|version| *version > metadata.version);
+        version.map(|version| StaleIndex { index: 0, current_version: Some(version) }).into_iter().collect()
+    }
+
+    /// Moves to `pending_versions` those of `stale` whose new version is not current yet, and returns the others.
+    ///
+    /// No write that ended before this search began can have used a pending version, so the search need not wait
+    /// the two log writes that make it current. The catalog must confirm this for each search.
+    async fn take_pending_versions(
+        &self,
+        indexes: &[SearchIndex],
+        stale: Vec<StaleIndex>,
+        pending_versions: &mut HashMap<IndexUuid, u64>,
+    ) -> Result<Vec<StaleIndex>> {
+        let mut outdated = Vec::new();
+        for entry in stale {
+            if let (Some(SearchIndex { metadata, .. }), Some(version)) =
+                (indexes.get(entry.index as usize), entry.current_version)
+            {
+                self.logged_versions.insert(metadata.uuid, version);
+                if self.catalog.is_version_pending(metadata, version).await? {
+                    pending_versions.insert(metadata.uuid, version);
+                    continue;
+                }
+            }
+            outdated.push(entry);
+        }
+        Ok(outdated)
     }
 
     /// Brings the `stale` ones of `indexes` up to date, or resolves `target` again if one was deleted.
@@ -164,12 +211,21 @@ impl SearchClient {
     async fn search_indexes(
         &self,
         indexes: &[SearchIndex],
+        pending_versions: &HashMap<IndexUuid, u64>,
         request: &Arc<SearchRequest>,
         options: &SearchOptions,
         start_time: MonotonicTime,
     ) -> Result<Resolved<SearchResponse>> {
         let environment = &self.peers.environment;
-        let metadata = list_metadata(indexes);
+        // The root accepts views of up to the version that it is sent.
+        let mut metadata = list_metadata(indexes);
+        for index in &mut metadata {
+            if let Some(version) =
+                pending_versions.get(&index.uuid).filter(|version| **version > index.version)
+            {
+                Arc::make_mut(index).version = *version;
+            }
+        }
         let request = match combine_filters(indexes) {
             None => request.clone(),
             filter => Arc::new(add_filter(SearchRequest::clone(request), filter)),
@@ -208,7 +264,7 @@ impl SearchClient {
         };
         Ok(match self.retry_until_answered(attempt).await? {
             Resolved::Current(RootResponse { response }) => {
-                Resolved::Current(SearchResponse { indexes: metadata, ..response })
+                Resolved::Current(SearchResponse { indexes: list_metadata(indexes), ..response })
             }
             Resolved::Stale(stale) => Resolved::Stale(stale),
         })

@@ -184,6 +184,19 @@ impl CatalogClient {
         self.run_with_timeout(READ_TIMEOUT, refresh).await
     }
 
+    /// Whether `index` was still the current version at some time during this call, although a shard has logged
+    /// `logged_version`. No node can have resolved a later version before that time.
+    pub async fn is_version_pending(&self, index: &IndexMetadata, logged_version: u64) -> Result<bool> {
+        let is_same =
+            |metadata: &IndexMetadata| (metadata.uuid, metadata.version) == (index.uuid, index.version);
+        Ok(logged_version > index.version
+            && self.get_cached_index(&index.name).is_none_or(|target| is_same(&target.metadata))
+            && match self.run_with_timeout(READ_TIMEOUT, self.fetch_index(&index.name)).await {
+                Err(error) if error.kind == ErrorKind::IndexNotFound => false,
+                result => is_same(&*result?),
+            })
+    }
+
     /// Drops `index` from the cache, after a shard reported it deleted or outdated.
     pub fn invalidate_index(&self, index: &IndexMetadata) {
         self.0.cache.lock().remove_index(index);
