@@ -9,6 +9,10 @@ pub const MAX_QUERY_BODY_BYTES: usize = 16 << 20;
 pub const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 /// Objects and arrays inside one another in a document.
 pub const MAX_DOCUMENT_DEPTH: usize = 128;
+/// The distinct field paths of one document, and their total length. A build cannot divide a document, so these
+/// bound its memory.
+pub const MAX_DOCUMENT_FIELD_COUNT: usize = 1 << 18;
+pub const MAX_DOCUMENT_PATH_BYTES: usize = 32 << 20;
 pub const MAX_DOCUMENT_ID_BYTES: usize = 512;
 pub const MAX_INDEX_NAME_BYTES: usize = 255;
 /// `from + size` of one search.

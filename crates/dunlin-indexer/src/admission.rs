@@ -25,6 +25,10 @@ const AMPLE_HEADROOM_PRESSURE: f64 = 0.5;
 /// The threshold of an index with all of the node's writes.
 const HEAVIEST_WRITER_PRESSURE: f64 = 0.7;
 const HARD_PRESSURE: f64 = 1.25;
+/// A router's check cannot foresee a batch's new columns. A batch with more waits until they fit, even if it is admitted.
+const MAX_UNCHECKED_COLUMN_BYTES: usize = 16 << 20;
+/// The most that one batch's columns add, so that it delays the next such batch but no light index.
+const MAX_COLUMN_PRESSURE: f64 = 0.35;
 /// The log's budget is what it has recently confirmed, which bounds the wait for it at any bandwidth. It is at least
 /// this fraction of `max_unconfirmed_bytes`.
 const MIN_LOG_BUDGET_DIVISOR: usize = 16;
@@ -140,16 +144,22 @@ fn summarize_batch(batch: &WriteBatch) -> BatchSummary {
 
 /// Also returns the shard's headroom when the batch arrived.
 pub(crate) async fn admit_batch(shard: &Shard, batch: &WriteBatch) -> Result<(Reservation, Headroom)> {
-    let (node, headroom) = (&shard.node, get_headroom(shard));
+    let (node, budget) = (&shard.node, shard.node.config.max_uncommitted_bytes as f64);
+    let column_bytes = node.field_sampler.estimate_column_bytes(&node.environment, batch).await?;
+    let column_bytes = column_bytes.min((budget * MAX_COLUMN_PRESSURE) as usize);
+    let headroom = get_headroom(shard);
     let byte_count = batch.payload.len()
         + batch.operations.len() * OPERATION_BYTES
         + batch.indexes.len() * INDEX_WRITES_BYTES;
-    if headroom == Headroom::Low {
+    if column_bytes > MAX_UNCHECKED_COLUMN_BYTES {
+        let threshold = HEAVIEST_WRITER_PRESSURE - column_bytes as f64 / budget;
+        wait_for_budget(shard, byte_count, threshold).await?;
+    } else if headroom == Headroom::Low {
         let threshold =
             if batch.is_admitted { HARD_PRESSURE } else { compute_threshold(shard, &summarize_batch(batch)) };
         wait_for_budget(shard, byte_count, threshold).await?;
     }
     node.metrics.admitted_batches.inc();
     node.write_rates.lock().add_bytes(batch.tenant, batch.payload.len(), node.get_time());
-    Ok((node.uncommitted_bytes.reserve_bytes(byte_count), headroom))
+    Ok((node.uncommitted_bytes.reserve_bytes(byte_count + column_bytes), headroom))
 }

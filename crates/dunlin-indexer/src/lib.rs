@@ -14,6 +14,7 @@ mod assignment;
 mod catalog;
 mod clock;
 mod config;
+mod field_sampler;
 mod format;
 mod generated_history;
 mod handlers;

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use dunlin_core::{SegmentId, Timestamp};
+use dunlin_segment::GroupLimits;
 
 use crate::format::entry::{ArrivalClass, Segment};
 
@@ -28,6 +29,9 @@ const RECENT_PERIOD: i64 = 3_600 * SECOND;
 const REFRESH_INPUT_COUNT: u64 = 16;
 /// A recent merge output of this many rows is not merged again while its run grows.
 const FINAL_RECENT_ROWS: u64 = 32_768;
+/// The footers of a merge's inputs total at most this. A merge's memory follows its columns and their paths, and a
+/// column takes at least 10 bytes of a footer.
+const MAX_FOOTER_BYTES: u64 = 3 << 19;
 
 pub(crate) struct MergeContext {
     pub retention_seconds: Option<u64>,
@@ -44,6 +48,15 @@ impl MergeContext {
     /// The largest output of a merge that includes `segment`.
     fn get_max_bytes(&self, segment: &Segment) -> u64 {
         if self.is_recent(segment) { self.max_bytes.min(MAX_RECENT_BYTES) } else { self.max_bytes }
+    }
+
+    /// The part of [`Self::get_max_bytes`] that `segment` takes: its size, or more if it has very many columns.
+    fn compute_input_bytes(&self, segment: &Segment) -> u64 {
+        let summary = &segment.entry.summary;
+        // The only chunk of a small segment also holds its sections.
+        let section_bytes = if summary.footer.offset == 0 { GroupLimits::default().chunk_bytes } else { 0 };
+        let footer_bytes = u64::from(summary.footer.length).saturating_sub(section_bytes as u64);
+        summary.byte_count.max(footer_bytes.saturating_mul(self.get_max_bytes(segment)) / MAX_FOOTER_BYTES)
     }
 }
 
@@ -79,7 +92,7 @@ pub(crate) fn plan_merges<'a>(
         let summary = &segment.entry.summary;
         if u64::from(segment.get_deleted_count()) * 3 > u64::from(summary.row_count) {
             merges.push(vec![summary.id]);
-        } else if summary.byte_count < context.get_max_bytes(segment) / 2 {
+        } else if context.compute_input_bytes(segment) < context.get_max_bytes(segment) / 2 {
             // Windows far in the future double in length, so that arbitrary timestamps fall into a few.
             let window = match segment.retention_start.saturating_sub(context.now) {
                 distance if distance > MAX_WINDOW_SECONDS as i64 * SECOND => {
@@ -138,7 +151,7 @@ fn find_longest_run(
 ) -> usize {
     let (mut total_bytes, mut total_rows, mut largest_rows, mut run_length) = (0, 0, 0, 1);
     for (input_count, segment) in (1..=MAX_INPUT_COUNT).zip(segments) {
-        total_bytes += segment.entry.summary.byte_count;
+        total_bytes += context.compute_input_bytes(segment);
         let max_bytes = context.get_max_bytes(segment);
         if total_bytes > max_bytes {
             break;
@@ -273,6 +286,20 @@ mod tests {
         assert_eq!(simulation.segments.len(), 10);
         simulation.run_merges(true, 40 * SECOND + QUIET_PERIOD);
         assert_eq!(simulation.segments.len(), 1);
+    }
+
+    #[test]
+    fn bounds_the_footer_bytes_of_a_merge() {
+        let mut simulation = Simulation::default();
+        (0..30).for_each(|second| simulation.add_segment(10_000, second * SECOND));
+        for segment in &mut simulation.segments {
+            let footer = ChunkRange { offset: 1, length: MAX_FOOTER_BYTES as u32 / 3 };
+            Arc::make_mut(&mut segment.entry).summary.footer = footer;
+        }
+        let now = 3 * 86_400 * SECOND;
+        let context = MergeContext { retention_seconds: None, is_searched: false, max_bytes: 128 << 20, now };
+        let merges = plan_merges(simulation.segments.iter().map(|segment| (segment, true)), &context);
+        assert_eq!(merges.iter().map(Vec::len).collect::<Vec<_>>(), [3; 10]);
     }
 
     #[test]

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, Semaphore};
 use crate::IndexerConfig;
 use crate::accounting::{ByteCounter, WriteRates};
 use crate::clock::RetentionClock;
+use crate::field_sampler::FieldSampler;
 use crate::metrics::Metrics;
 use crate::recovery::Recovery;
 use crate::segment_storage::SegmentStorage;
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     pub id_read_permits: Semaphore,
     pub warming_permits: Semaphore,
     pub upload_limiter: UploadLimiter,
+    pub field_sampler: Arc<FieldSampler>,
     pub recovery: Recovery,
     /// The shards whose history could not be loaded. They are claimed only with their whole manifest.
     pub damaged_histories: Mutex<BTreeSet<ShardId>>,
@@ -105,6 +107,7 @@ impl Node {
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),
             warming_permits: Semaphore::new(config.max_merge_bytes as usize / 2),
             upload_limiter: UploadLimiter::new(environment),
+            field_sampler: Arc::default(),
             recovery: Recovery::default(),
             damaged_histories: Mutex::default(),
             config,

@@ -16,12 +16,14 @@ pub use self::merge::{MergeInput, MergeRowMap, MergedSegment, merge_segments, me
 pub use self::merge_stream::{MergeStep, StreamingMerge};
 use self::shredder::Shredder;
 use self::writer::SegmentWriter;
-use crate::SegmentReader;
 use crate::footer::MAX_GROUP_ROWS;
 use crate::kernels::prefetch_elements;
+use crate::{SegmentReader, hash_client_id};
 
 /// In rows. Sources were written long before they are parsed, so they are rarely in the CPU cache.
 const PREFETCH_DISTANCE: usize = 2;
+/// [`build_segments`] ends a segment with the row at which its fields take this much memory: about 75,000 columns.
+const MAX_FIELD_MEMORY_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct InputRow<'a> {
@@ -120,26 +122,76 @@ pub fn build_segment_with_limits(
     limits: GroupLimits,
 ) -> Result<BuiltSegment> {
     let order = sort_rows(&rows);
-    order.iter().take(PREFETCH_DISTANCE).for_each(|&index| prefetch_elements(rows[index].source));
-    let source_bytes = rows.iter().map(|row| row.source.len() as u64).sum();
-    let mut writer = SegmentWriter::new(id, limits, source_bytes, source_bytes as usize / 5);
-    let mut splitter = GroupSplitter::new(limits, rows.len() as u64, source_bytes);
-    let mut remaining = &order[..];
-    while !remaining.is_empty() {
-        let last =
-            remaining.iter().position(|&index| splitter.add_rows(1, rows[index].source.len() as u64).1);
-        let (group_order, rest) = remaining.split_at(last.map_or(remaining.len(), |last| last + 1));
-        let mut shredder = Shredder::new(GroupBuilder::new(group_order.len()));
-        for (position, &index) in group_order.iter().enumerate() {
-            if let Some(&later_index) = group_order.get(position + PREFETCH_DISTANCE) {
-                prefetch_elements(rows[later_index].source);
-            }
-            shredder.add_row(&rows[index])?;
-        }
-        writer.add_group(shredder.into_group().encode(mapping, writer.has_filter()))?;
-        remaining = rest;
+    PendingRows::new(&rows, &order).build_next_segment(id, mapping, limits, usize::MAX)
+}
+
+/// As [`build_segment`], in memory that does not grow with the number of distinct fields: rows with too many are
+/// divided by time into several segments. Returns each with the [`hash_client_id`] of its client ids.
+pub fn build_segments(
+    mut allocate_id: impl FnMut() -> SegmentId,
+    mapping: &Mapping,
+    rows: &[InputRow<'_>],
+) -> Result<Vec<(BuiltSegment, Vec<u64>)>> {
+    let order = sort_rows(rows);
+    let (mut pending, mut segments) = (PendingRows::new(rows, &order), Vec::with_capacity(1));
+    while !pending.order.is_empty() {
+        let (order, limits) = (pending.order, GroupLimits::default());
+        let built = pending.build_next_segment(allocate_id(), mapping, limits, MAX_FIELD_MEMORY_BYTES)?;
+        let client_ids = order.iter().filter_map(|&index| rows[index].client_id);
+        let hashes = client_ids.take(built.summary.client_id_count as usize).map(hash_client_id).collect();
+        segments.push((built, hashes));
     }
-    writer.finish()
+    Ok(segments)
+}
+
+/// The rows that are in no segment yet.
+struct PendingRows<'a> {
+    rows: &'a [InputRow<'a>],
+    /// Indexes in `rows`, in stored order, and the total length of their sources.
+    order: &'a [usize],
+    source_bytes: u64,
+}
+
+impl<'a> PendingRows<'a> {
+    fn new(rows: &'a [InputRow<'a>], order: &'a [usize]) -> Self {
+        Self { rows, order, source_bytes: rows.iter().map(|row| row.source.len() as u64).sum() }
+    }
+
+    /// Takes rows until their fields need `max_field_bytes` of memory.
+    fn build_next_segment(
+        &mut self,
+        id: SegmentId,
+        mapping: &Mapping,
+        limits: GroupLimits,
+        mut max_field_bytes: usize,
+    ) -> Result<BuiltSegment> {
+        let Self { rows, order, source_bytes } = *self;
+        order.iter().take(PREFETCH_DISTANCE).for_each(|&index| prefetch_elements(rows[index].source));
+        let expected_bytes = source_bytes.min(limits.max_source_bytes) as usize / 5;
+        let mut writer = SegmentWriter::new(id, limits, source_bytes, expected_bytes);
+        let mut splitter = GroupSplitter::new(limits, order.len() as u64, source_bytes);
+        while !self.order.is_empty() && max_field_bytes > 0 {
+            let last =
+                self.order.iter().position(|&index| splitter.add_rows(1, rows[index].source.len() as u64).1);
+            let group_order = &self.order[..last.map_or(self.order.len(), |last| last + 1)];
+            let mut shredder = Shredder::new(GroupBuilder::new(group_order.len()));
+            for (position, &index) in group_order.iter().enumerate() {
+                if let Some(&later_index) = group_order.get(position + PREFETCH_DISTANCE) {
+                    prefetch_elements(rows[later_index].source);
+                }
+                shredder.add_row(&rows[index])?;
+                if shredder.estimate_field_memory() >= max_field_bytes {
+                    break;
+                }
+            }
+            max_field_bytes = max_field_bytes.saturating_sub(shredder.estimate_field_memory());
+            let group = shredder.into_group();
+            self.order = &self.order[group.headers.len()..];
+            self.source_bytes -= group.source_bytes;
+            writer.add_group(group.encode(mapping, writer.has_filter()))?;
+        }
+        writer.finish()
+    }
 }
 
 /// The indexes of `rows` in the order of (timestamp, sequence).

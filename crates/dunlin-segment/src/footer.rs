@@ -16,6 +16,9 @@ const MAGIC: [u8; 4] = *b"DLSG";
 const FORMAT_VERSION: u16 = 2;
 /// A flag in a column's type code.
 const HAS_ONLY_DATES: u32 = 8;
+/// A path omits the prefix that it shares with the preceding path, but stores at least one byte in this many. The
+/// footer's length therefore bounds its decoded size.
+const MAX_PATH_EXPANSION: usize = 32;
 
 /// Rows within a group are numbered with 16 bits.
 pub(crate) const MAX_GROUP_ROWS: u32 = 1 << 16;
@@ -144,10 +147,17 @@ impl Footer {
         write_varint(output, self.chunks.len() as u64);
         self.chunks.iter().for_each(|chunk| write_varint(output, chunk.length.into()));
         write_varint(output, self.paths.len() as u64);
-        output.extend_from_slice(self.paths.as_bytes());
         write_varint(output, self.columns.len() as u64);
+        let mut previous_path: &[u8] = &[];
         for column in &self.columns {
-            write_varint(output, column.path.len() as u64);
+            let path = self.get_path(column).as_bytes();
+            let common_length =
+                path.iter().zip(previous_path).take_while(|(left, right)| left == right).count();
+            let prefix_length = common_length.min(path.len() - path.len() / MAX_PATH_EXPANSION);
+            write_varint(output, prefix_length as u64);
+            write_varint(output, (path.len() - prefix_length) as u64);
+            output.extend_from_slice(&path[prefix_length..]);
+            previous_path = path;
             output
                 .push(column.value_type as u8 | if column.has_only_dates { HAS_ONLY_DATES as u8 } else { 0 });
         }
@@ -211,25 +221,7 @@ impl Footer {
             footer.chunks.push(ChunkRange { offset, length });
             offset += u64::from(length);
         }
-        let path_bytes = read_count(reader)?;
-        footer.paths = str::from_utf8(reader.0.split_off(..path_bytes).unwrap_or_default())
-            .map_err(|_| report_malformed("field path"))?
-            .to_owned();
-        let (column_count, mut path_start) = (read_count(reader)?, 0);
-        footer.columns.reserve_exact(column_count);
-        for _ in 0..column_count {
-            let path = path_start..path_start + reader.read_u32()? as usize;
-            let type_code = reader.read_u32()?;
-            let value_type = *ValueType::ALL
-                .get((type_code & !HAS_ONLY_DATES) as usize)
-                .ok_or_else(|| report_malformed("value type"))?;
-            path_start = path.end;
-            footer.columns.push(ColumnName {
-                path,
-                value_type,
-                has_only_dates: type_code & HAS_ONLY_DATES != 0,
-            });
-        }
+        footer.decode_columns(reader, version)?;
         let group_count = read_count(reader)?;
         footer.groups.reserve_exact(group_count);
         footer.column_locations.reserve_exact(read_count(reader)?);
@@ -251,6 +243,39 @@ impl Footer {
             ));
         }
         Ok(footer)
+    }
+
+    /// Format version 1 stores all paths whole, before the columns.
+    fn decode_columns(&mut self, reader: &mut VarintReader<'_>, version: u16) -> Result<()> {
+        let create_error = || report_malformed("field path");
+        let path_bytes = reader.read_u32()? as usize;
+        let mut paths = Vec::with_capacity(path_bytes.min(reader.0.len() * MAX_PATH_EXPANSION));
+        if version == 1 {
+            paths.extend_from_slice(reader.0.split_off(..path_bytes).ok_or_else(create_error)?);
+        }
+        let (column_count, mut path) = (read_count(reader)?, 0..0);
+        self.columns.reserve_exact(column_count);
+        for _ in 0..column_count {
+            if version == 1 {
+                path = path.end..path.end + reader.read_u32()? as usize;
+            } else {
+                let (prefix_length, suffix_length) = (reader.read_u32()? as usize, read_count(reader)?);
+                if prefix_length > path.len().min((suffix_length + 1) * MAX_PATH_EXPANSION) {
+                    return Err(create_error());
+                }
+                paths.extend_from_within(path.start..path.start + prefix_length);
+                paths.extend_from_slice(reader.0.split_off(..suffix_length).unwrap_or_default());
+                path = path.end..paths.len();
+            }
+            let type_code = reader.read_u32()?;
+            let value_type = *ValueType::ALL
+                .get((type_code & !HAS_ONLY_DATES) as usize)
+                .ok_or_else(|| report_malformed("value type"))?;
+            let has_only_dates = type_code & HAS_ONLY_DATES != 0;
+            self.columns.push(ColumnName { path: path.clone(), value_type, has_only_dates });
+        }
+        self.paths = String::from_utf8(paths).map_err(|_| create_error())?;
+        Ok(())
     }
 
     fn decode_group(&mut self, reader: &mut VarintReader<'_>) -> Result<()> {

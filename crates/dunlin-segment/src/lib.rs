@@ -28,13 +28,14 @@ pub use analyzer::{append_lowercase, tokenize};
 pub use bitmap::Bitmap;
 pub use build::{
     BuiltSegment, GroupLimits, InputRow, MergeInput, MergeRowMap, MergeStep, MergedSegment, StreamingMerge,
-    build_segment, build_segment_with_limits, merge_segments, merge_segments_with_limits,
+    build_segment, build_segment_with_limits, build_segments, merge_segments, merge_segments_with_limits,
 };
 pub use chunk::{ChunkSource, MemoizedChunks, MissingChunks, ReadError, ReadResult, verify_chunk};
 pub use column::{
     ClassFrequency, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn, TokenMatcher,
     ValueIndex, ValueType,
 };
+pub use document::field_paths::visit_field_paths;
 pub use document::number_text::parse_large_integer_part;
 pub use document::string_text::{scan_string, unescape_string};
 pub use document::{parse_timestamp, starts_like_date, validate_document, validate_document_with_format};

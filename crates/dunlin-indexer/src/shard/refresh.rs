@@ -14,7 +14,7 @@ use dunlin_core::{
     CpuPriority, HashSet, IndexUuid, Mapping, MonotonicTime, Result, SegmentId, SequenceNumber, Timestamp,
 };
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
-use dunlin_segment::{BuiltSegment, InputRow, build_segment, hash_client_id};
+use dunlin_segment::{BuiltSegment, InputRow, build_segments};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedMutexGuard, SemaphorePermit};
 
@@ -108,14 +108,16 @@ impl BuildJob {
                 });
             }
         }
-        let build_class = |(arrival_class, (rows, retention_start)): (_, (Vec<InputRow<'_>>, _))| {
-            let hashes: Vec<u64> = rows.iter().filter_map(|row| row.client_id).map(hash_client_id).collect();
-            let id_hashes =
-                (!hashes.is_empty()).then(|| Arc::new(IdHashes::new(hashes, &self.id_hash_bytes)));
-            let built = build_segment(self.shard.allocate_segment_id(), &self.mapping, rows)?;
-            Ok(NewSegment { built, arrival_class, retention_start, id_hashes })
-        };
-        classes.into_iter().map(build_class).collect()
+        let mut segments = Vec::with_capacity(classes.len());
+        for (arrival_class, (rows, retention_start)) in classes {
+            for (built, hashes) in build_segments(|| self.shard.allocate_segment_id(), &self.mapping, &rows)?
+            {
+                let id_hashes =
+                    (!hashes.is_empty()).then(|| Arc::new(IdHashes::new(hashes, &self.id_hash_bytes)));
+                segments.push(NewSegment { built, arrival_class, retention_start, id_hashes });
+            }
+        }
+        Ok(segments)
     }
 }
 

@@ -80,6 +80,12 @@ impl GroupBuilder {
         id
     }
 
+    /// In bytes. A path is copied into the writer's keys and into the footer, and buffers grow by doubling.
+    #[inline]
+    pub fn estimate_field_memory(&self) -> usize {
+        self.columns.len() * 448 + self.path_columns.len() * 64 + self.paths.strings.bytes.len() * 4
+    }
+
     pub fn get_path(&self, path: u32) -> &[u8] {
         self.paths.strings.get(path)
     }

@@ -101,6 +101,12 @@ impl Shredder {
         self.group
     }
 
+    /// The peak bytes that the distinct fields so far need until the segment is finished.
+    #[inline]
+    pub fn estimate_field_memory(&self) -> usize {
+        self.group.estimate_field_memory() + self.gaps.len() * 192 + self.containers.len() * 64
+    }
+
     /// Rows must be added in their stored order.
     pub fn add_row(&mut self, input: &InputRow<'_>) -> Result<()> {
         let row = self.group.headers.len() as u16;

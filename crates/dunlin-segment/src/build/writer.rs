@@ -18,6 +18,10 @@ use crate::interner::Interner;
 
 const GROUPS_PER_STRIPE: usize = 4;
 const MAX_COPIED_BYTES: usize = 1 << 20;
+/// With more columns or path bytes, a footer is a chunk of its own, so that its length in the summary bounds the
+/// memory of a merge.
+const MAX_SINGLE_CHUNK_COLUMNS: usize = 2_048;
+const MAX_SINGLE_CHUNK_PATH_BYTES: usize = 256 << 10;
 
 pub(super) struct SegmentWriter {
     summary: SegmentSummary,
@@ -253,8 +257,10 @@ impl SegmentWriter {
 
     pub fn finish(mut self) -> Result<BuiltSegment> {
         let stripe_bytes: usize = self.stripe.iter().map(|group| group.bytes.len()).sum();
+        let is_wide = self.footer.column_locations.len() > MAX_SINGLE_CHUNK_COLUMNS
+            || self.column_keys.strings.bytes.len() > MAX_SINGLE_CHUNK_PATH_BYTES;
         self.write_stripe(
-            self.has_filter || !self.footer.chunks.is_empty() || stripe_bytes > self.chunk_bytes,
+            is_wide || self.has_filter || !self.footer.chunks.is_empty() || stripe_bytes > self.chunk_bytes,
         )?;
         if self.has_filter {
             self.write_filter()?;

@@ -2,11 +2,14 @@
 
 use std::borrow::Cow;
 
-use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_DEPTH};
-use dunlin_core::{Error, Result, Timestamp, format_error};
+use dunlin_core::limits::{
+    MAX_DOCUMENT_BYTES, MAX_DOCUMENT_DEPTH, MAX_DOCUMENT_FIELD_COUNT, MAX_DOCUMENT_PATH_BYTES,
+};
+use dunlin_core::{Error, HashSet, Result, Timestamp, format_error};
 use dunlin_date::{DateFormat, TimeZone, parse_log_timestamp};
 
 use super::TIMESTAMP_FIELD;
+use super::field_paths::visit_field_paths;
 use super::number_text::scan_number;
 use super::string_text::{scan_string, unescape_string};
 use super::timestamp_text::{parse_epoch_number, parse_timestamp, parse_timestamp_bytes};
@@ -58,7 +61,29 @@ pub fn validate_document_with_format(
             validator.path_bytes
         ));
     }
+    // A field takes at least 2 bytes of source.
+    if source.len() > 2 * MAX_DOCUMENT_FIELD_COUNT {
+        check_distinct_fields(source)?;
+    }
     parse_timestamp_value(validator.timestamp_value, timestamp_format)
+}
+
+#[cold]
+fn check_distinct_fields(source: &[u8]) -> Result<()> {
+    let (mut hashes, mut path_bytes) = (HashSet::default(), 0);
+    visit_field_paths(source, |hash, length| {
+        if hashes.len() <= MAX_DOCUMENT_FIELD_COUNT && hashes.insert(hash) {
+            path_bytes += length;
+        }
+    });
+    if hashes.len() > MAX_DOCUMENT_FIELD_COUNT || path_bytes > MAX_DOCUMENT_PATH_BYTES {
+        return Err(format_error!(
+            LimitExceeded,
+            "document exceeds the limit of {MAX_DOCUMENT_FIELD_COUNT} distinct fields, or of \
+             {MAX_DOCUMENT_PATH_BYTES} bytes for their paths; divide it into several documents"
+        ));
+    }
+    Ok(())
 }
 
 /// Each `check_` method takes the position after the opening byte and returns the one after the closing byte.

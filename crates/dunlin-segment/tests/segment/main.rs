@@ -8,3 +8,4 @@ mod oracle;
 mod reads;
 mod round_trip;
 mod validation;
+mod wide_documents;
