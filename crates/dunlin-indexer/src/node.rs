@@ -58,6 +58,9 @@ pub(crate) struct Node {
     pub id_read_permits: Semaphore,
     pub warming_permits: Semaphore,
     pub upload_limiter: UploadLimiter,
+    /// By a hash of the index. A batch holds one from its first merge outside the shard's lock until it is logged, so
+    /// that concurrent updates of a large document do not void each other's merges.
+    pub update_locks: [tokio::sync::Mutex<()>; 256],
     pub field_sampler: Arc<FieldSampler>,
     pub recovery: Recovery,
     /// The shards whose history could not be loaded. They are claimed only with their whole manifest.
@@ -107,6 +110,7 @@ impl Node {
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),
             warming_permits: Semaphore::new(config.max_merge_bytes as usize / 2),
             upload_limiter: UploadLimiter::new(environment),
+            update_locks: std::array::from_fn(|_| Default::default()),
             field_sampler: Arc::default(),
             recovery: Recovery::default(),
             damaged_histories: Mutex::default(),

@@ -49,7 +49,13 @@ pub(crate) struct IndexWrites {
     /// The id and version of each document that ends up deleted.
     pub tombstones: Vec<(Range<u32>, u64)>,
     /// The results of updates. Ranges address them as if they followed the payload.
+    #[serde(serialize_with = "serialize_bytes")]
     pub updated_sources: Vec<u8>,
+}
+
+/// Has the encoding of a `Vec<u8>`, which serde would write byte by byte.
+fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +65,7 @@ pub(crate) struct Row {
     pub timestamp: Timestamp,
     /// Empty for a generated id.
     pub id: Range<u32>,
+    /// Empty for the result of an update that the same record supersedes.
     pub source: Range<u32>,
 }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use dunlin_core::limits::WRITE_TIMEOUT;
-use dunlin_core::{IndexUuid, MonotonicTime, Result, SequenceNumber, format_error};
+use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber, format_error};
 use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{Action, BatchOutcome, BatchResponse, Headroom, IndexChange, WriteBatch};
 
@@ -19,7 +19,11 @@ use crate::admission::admit_batch;
 use crate::format::record::Record;
 use crate::state::lookup::Lookups;
 use crate::state::resolve::{Resolution, get_operation_id, resolve_batch, validate_batch};
+use crate::state::update::UpdateMerger;
 use crate::state::{ShardState, UncommittedRecord};
+
+/// Larger merges of updates run on the background pool, where they delay no build.
+const MAX_FOREGROUND_MERGE_BYTES: usize = 16 << 20;
 
 enum LoggedBatch {
     Applied(Arc<BatchOutcome>, LogPosition, Headroom),
@@ -49,23 +53,26 @@ impl Shard {
     }
 
     async fn log_batch(self: &Arc<Self>, batch: &WriteBatch) -> Result<LoggedBatch> {
-        let (reservation, headroom) = admit_batch(self, batch).await?;
+        let (mut reservation, headroom) = admit_batch(self, batch).await?;
         if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
             self.wait_for_history().await?;
         }
         let compressed_payload = LogPayload::from_compressed(batch.payload.get_compressed_bytes().clone());
-        let has_update =
-            batch.operations.iter().any(|operation| matches!(operation.action, Action::Update { .. }));
-        let mut lookups = Lookups::new(has_update);
+        let first_update =
+            batch.operations.iter().find(|operation| matches!(operation.action, Action::Update { .. }));
+        let updated_index = first_update.map(|operation| batch.indexes[operation.index as usize].uuid);
+        let mut lookups = Lookups::new(updated_index.is_some());
         lookups.windows = self.list_id_windows(batch);
+        let (mut merger, mut update_guard, mut update_memory) = (UpdateMerger::default(), None, None);
         loop {
-            {
+            let needs_reads = {
                 let mut state = self.lock_writable_state()?;
                 let arrival_time = self.node.clock.get_arrival_time();
                 match resolve_batch(
                     &state,
                     batch,
                     &mut lookups,
+                    &mut merger,
                     arrival_time,
                     self.node.config.get_max_id_count(),
                 )? {
@@ -84,8 +91,29 @@ impl Shard {
                         return Ok(LoggedBatch::Applied(outcome, self.log.create_barrier(), headroom));
                     }
                     Resolution::NeedMetadata(indexes) => return Ok(LoggedBatch::NeedMetadata(indexes)),
-                    Resolution::NeedReads => {}
+                    Resolution::NeedReads => true,
+                    Resolution::NeedMerges => false,
                 }
+            };
+            if !needs_reads && let Some(uuid) = updated_index {
+                let node = &self.node;
+                if update_guard.is_none() {
+                    update_guard =
+                        Some(node.update_locks[uuid.0 as usize % node.update_locks.len()].lock().await);
+                    // The preceding holders may have logged far more than the bytes that they were admitted with.
+                    drop(reservation);
+                    (reservation, _) = admit_batch(self, batch).await?;
+                    continue;
+                }
+                let priority = match merger.count_pending_bytes() {
+                    ..=MAX_FOREGROUND_MERGE_BYTES => CpuPriority::Foreground,
+                    _ => CpuPriority::Background,
+                };
+                let memory = update_memory
+                    .unwrap_or_else(|| node.environment.get_memory_budget().create_reservation(uuid.0));
+                let job = move || merger.merge_pending_updates(&memory).map(|()| (merger, Some(memory)));
+                (merger, update_memory) = node.environment.run_on_cpu_pool(priority, job).await??;
+                continue;
             }
             let operations = batch.operations.iter().filter(|operation| !operation.id.is_empty());
             let documents: Vec<_> = operations

@@ -55,6 +55,17 @@ impl BufferedWrites {
     pub(crate) fn get_bytes(&self, range: &std::ops::Range<u32>) -> &[u8] {
         self.get_writes().get_bytes(&self.applied.payload, range)
     }
+
+    /// As [`Self::get_bytes`]. The result keeps the whole record in memory.
+    pub(crate) fn share_bytes(&self, range: &std::ops::Range<u32>) -> Bytes {
+        struct Owner(BufferedWrites, std::ops::Range<u32>);
+        impl AsRef<[u8]> for Owner {
+            fn as_ref(&self) -> &[u8] {
+                self.0.get_bytes(&self.1)
+            }
+        }
+        Bytes::from_owner(Owner(self.clone(), range.clone()))
+    }
 }
 
 /// Loads the rows of `records`, and both ends of their sources, into the CPU cache. The misses overlap, which they

@@ -191,12 +191,12 @@ impl Lookups {
                     .then_some((record, row))?
             }
         };
-        let source = if self.needs_sources { record.get_bytes(&row.source) } else { &[] };
+        let source = if self.needs_sources { record.share_bytes(&row.source) } else { Bytes::new() };
         Some(FoundRow {
             address: RowAddress { timestamp: row.timestamp, sequence: row.sequence, location: None },
             epoch: record.applied.epoch,
             version: row.version,
-            source: Bytes::copy_from_slice(source),
+            source,
             older_rows: Vec::new(),
         })
     }

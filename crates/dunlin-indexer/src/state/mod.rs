@@ -11,7 +11,7 @@ pub(crate) mod index;
 pub(crate) mod lookup;
 pub(crate) mod objects;
 pub(crate) mod resolve;
-mod update;
+pub(crate) mod update;
 pub(crate) mod views;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

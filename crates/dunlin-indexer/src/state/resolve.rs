@@ -1,5 +1,5 @@
 //! Turns a write batch into a log record: decides each operation's outcome, version and sequence number.
-//! It changes no state, so an attempt that lacks a segment read is simply discarded.
+//! It changes no state, so an attempt that lacks a segment read or a merge is simply discarded.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,15 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_core::limits::MAX_BODY_BYTES;
 use dunlin_core::{Error, HashMap, IndexUuid, Result, SequenceNumber, Timestamp, format_error};
-use dunlin_date::DateFormat;
 use dunlin_protocol::{
     Action, BatchOutcome, Operation, OperationOutcome, WriteBatch, WriteCondition, WriteEffect, WriteReceipt,
 };
-use dunlin_segment::validate_document_with_format;
 
 use super::ShardState;
 use super::lookup::{FoundRow, Lookups};
-use super::update::merge_documents;
+use super::update::{Update, UpdateMerger, create_update_limit_error, read_timestamp};
 use crate::format::record::{BatchRecord, IndexWrites, Record, Row, RowAddress, convert_range};
 
 pub(crate) enum Resolution {
@@ -25,6 +23,13 @@ pub(crate) enum Resolution {
     NeedMetadata(Vec<IndexUuid>),
     /// See [`Lookups::take_missing_reads`].
     NeedReads,
+    /// See [`UpdateMerger::merge_pending_updates`].
+    NeedMerges,
+}
+
+enum Source {
+    Payload(Range<u32>),
+    Updated(Bytes),
 }
 
 #[derive(Clone)]
@@ -72,6 +77,7 @@ pub(crate) fn resolve_batch(
     state: &ShardState,
     batch: &WriteBatch,
     lookups: &mut Lookups,
+    merger: &mut UpdateMerger,
     arrival_time: Timestamp,
     max_id_count: u64,
 ) -> Result<Resolution> {
@@ -102,10 +108,14 @@ pub(crate) fn resolve_batch(
     if !outdated_indexes.is_empty() {
         return Ok(Resolution::NeedMetadata(outdated_indexes));
     }
-    let mut resolver = Resolver { remapped_indexes, ..Resolver::new(state, batch, lookups, &record) };
+    merger.start_attempt();
+    let mut resolver = Resolver { remapped_indexes, ..Resolver::new(state, batch, lookups, merger, &record) };
     let exceptions = resolver.resolve_operations(max_id_count)?;
     if !resolver.lookups.is_attempt_complete() {
         return Ok(Resolution::NeedReads);
+    }
+    if resolver.merger.count_pending_bytes() > 0 {
+        return Ok(Resolution::NeedMerges);
     }
     record.last_sequence = record.first_sequence.max(SequenceNumber(resolver.next_sequence - 1));
     record.writes = resolver.finish_writes();
@@ -122,6 +132,7 @@ struct Resolver<'a> {
     state: &'a ShardState,
     batch: &'a WriteBatch,
     lookups: &'a mut Lookups,
+    merger: &'a mut UpdateMerger,
     arrival_time: Timestamp,
     next_sequence: u64,
     /// In the order of the batch's indexes.
@@ -134,7 +145,13 @@ struct Resolver<'a> {
 }
 
 impl<'a> Resolver<'a> {
-    fn new(state: &'a ShardState, batch: &'a WriteBatch, lookups: &'a mut Lookups, record: &Record) -> Self {
+    fn new(
+        state: &'a ShardState,
+        batch: &'a WriteBatch,
+        lookups: &'a mut Lookups,
+        merger: &'a mut UpdateMerger,
+        record: &Record,
+    ) -> Self {
         let mut row_counts = vec![0; batch.indexes.len()];
         let mut id_count = 0;
         for operation in &batch.operations {
@@ -150,6 +167,7 @@ impl<'a> Resolver<'a> {
             state,
             batch,
             lookups,
+            merger,
             arrival_time: record.arrival_time,
             next_sequence: record.first_sequence.0,
             writes: writes.collect(),
@@ -184,7 +202,7 @@ impl<'a> Resolver<'a> {
             } else {
                 let id = get_operation_id(self.batch, operation);
                 let document = self.find_document(operation.index, uuid, id)?;
-                self.resolve_operation(operation, id, document)
+                self.resolve_operation(operation_index, operation, id, document)
             };
             if !matches!(outcome, Ok(WriteReceipt { effect: WriteEffect::Created, version: 1, .. })) {
                 exceptions.push((operation_index, outcome));
@@ -204,11 +222,16 @@ impl<'a> Resolver<'a> {
             return Ok(Document::Absent(Some(version)));
         }
         let Some(index) = self.state.indexes.get(&uuid) else { return Ok(Document::Absent(None)) };
-        Ok(self.lookups.find_document(index, id)?.map_or(Document::Absent(None), Document::Live))
+        let Some(mut row) = self.lookups.find_document(index, id)? else { return Ok(Document::Absent(None)) };
+        if self.lookups.needs_sources {
+            self.merger.intern_source(row.address.sequence, &mut row.source);
+        }
+        Ok(Document::Live(row))
     }
 
     fn resolve_operation(
         &mut self,
+        operation_index: u32,
         operation: &Operation,
         id: &'a str,
         document: Document,
@@ -223,26 +246,36 @@ impl<'a> Resolver<'a> {
         }
         let version = decide_version(operation, stored_row, stored_version)
             .map_err(|cause| format_error!(VersionConflict, "[{id}]: version conflict, {cause}"))?;
+        let WriteBatch { indexes, payload, .. } = self.batch;
+        let timestamp_format = &indexes[operation.index as usize].timestamp_format;
         let content = match (&operation.action, stored_row) {
             (Action::Delete, _) => None,
+            (Action::Update { .. }, Some(_)) if self.updated_bytes > MAX_BODY_BYTES => {
+                return Err(create_update_limit_error());
+            }
             (Action::Update { detect_noop, .. }, Some(row)) => {
-                match merge_documents(&row.source, &self.batch.payload[convert_range(&operation.source)])? {
-                    None if *detect_noop => {
-                        let (version, sequence, epoch) = (row.version, row.address.sequence, row.epoch);
-                        return Ok(WriteReceipt { effect: WriteEffect::Noop, version, sequence, epoch });
-                    }
-                    merged => {
-                        let source = merged.as_deref().unwrap_or(&row.source);
-                        Some(self.store_updated_source(operation.index, source, row.address.timestamp)?)
-                    }
+                let merged = self.merger.merge_or_defer(Update {
+                    operation_index,
+                    stored: row.source.clone(),
+                    partial: payload.slice(convert_range(&operation.source)),
+                    timestamp_format: timestamp_format.clone(),
+                })?;
+                if merged.is_none() && *detect_noop {
+                    let (version, sequence, epoch) = (row.version, row.address.sequence, row.epoch);
+                    return Ok(WriteReceipt { effect: WriteEffect::Noop, version, sequence, epoch });
                 }
+                let (source, timestamp) = merged.unwrap_or_else(|| (row.source.clone(), None));
+                self.updated_bytes += source.len();
+                if self.updated_bytes > MAX_BODY_BYTES {
+                    return Err(create_update_limit_error());
+                }
+                Some((Source::Updated(source), timestamp.unwrap_or(row.address.timestamp)))
             }
             (Action::Update { upsert: Some(upsert), .. }, None) => {
-                let timestamp =
-                    self.read_timestamp(operation.index, &self.batch.payload[convert_range(upsert)])?;
-                Some((upsert.clone(), timestamp.unwrap_or(self.arrival_time)))
+                let timestamp = read_timestamp(&payload[convert_range(upsert)], timestamp_format.as_deref())?;
+                Some((Source::Payload(upsert.clone()), timestamp.unwrap_or(self.arrival_time)))
             }
-            _ => Some((operation.source.clone(), operation.timestamp)),
+            _ => Some((Source::Payload(operation.source.clone()), operation.timestamp)),
         };
         let effect = match (content.is_some(), stored_row.is_some()) {
             (true, true) => WriteEffect::Updated,
@@ -266,55 +299,27 @@ impl<'a> Resolver<'a> {
         Ok(receipt)
     }
 
-    /// Also validates `source`.
-    fn read_timestamp(&self, batch_index: u32, source: &[u8]) -> Result<Option<Timestamp>> {
-        let format = self.batch.indexes[batch_index as usize].timestamp_format.as_deref();
-        validate_document_with_format(source, format.map(DateFormat::parse).transpose()?.as_ref())
-    }
-
-    /// Returns the range and the timestamp of `source`.
-    fn store_updated_source(
-        &mut self,
-        batch_index: u32,
-        source: &[u8],
-        stored_timestamp: Timestamp,
-    ) -> Result<(Range<u32>, Timestamp)> {
-        let timestamp = self.read_timestamp(batch_index, source)?.unwrap_or(stored_timestamp);
-        if self.updated_bytes + source.len() > MAX_BODY_BYTES {
-            return Err(format_error!(
-                LimitExceeded,
-                "the updated documents of one request exceed {MAX_BODY_BYTES} bytes"
-            ));
-        }
-        self.updated_bytes += source.len();
-        let updated_sources = &mut self.writes[batch_index as usize].updated_sources;
-        let start = self.batch.payload.len() + updated_sources.len();
-        updated_sources.extend_from_slice(source);
-        Ok((start as u32..(start + source.len()) as u32, timestamp))
-    }
-
     fn record_write(
         &mut self,
         operation: &Operation,
         id: &'a str,
         WriteReceipt { version, sequence, epoch, .. }: WriteReceipt,
-        content: Option<(Range<u32>, Timestamp)>,
+        content: Option<(Source, Timestamp)>,
     ) {
         let writes = &mut self.writes[operation.index as usize];
         let document = match content {
             None => Document::Absent(Some(version)),
             Some((source, timestamp)) => {
-                let needs_source = self.lookups.needs_sources && !id.is_empty();
-                let source_bytes =
-                    if needs_source { writes.get_bytes(&self.batch.payload, &source) } else { &[] };
-                let address = RowAddress { timestamp, sequence, location: None };
-                let row = FoundRow {
-                    address,
-                    epoch,
-                    version,
-                    source: Bytes::copy_from_slice(source_bytes),
-                    older_rows: Vec::new(),
+                let (source_bytes, source) = match source {
+                    Source::Payload(range) if self.lookups.needs_sources => {
+                        (self.batch.payload.slice(convert_range(&range)), range)
+                    }
+                    Source::Payload(range) => (Bytes::new(), range),
+                    // `finish_writes` stores it, unless a later operation of the batch supersedes the row.
+                    Source::Updated(bytes) => (bytes, 0..0),
                 };
+                let address = RowAddress { timestamp, sequence, location: None };
+                let row = FoundRow { address, epoch, version, source: source_bytes, older_rows: Vec::new() };
                 writes.rows.push(Row { sequence, version, timestamp, id: operation.id.clone(), source });
                 Document::Live(row)
             }
@@ -326,8 +331,19 @@ impl<'a> Resolver<'a> {
 
     fn finish_writes(mut self) -> Vec<IndexWrites> {
         for ((batch_index, _), (document, id)) in self.written_documents {
-            if let Document::Absent(Some(version)) = document {
-                self.writes[batch_index as usize].tombstones.push((id, version));
+            let IndexWrites { rows, tombstones, updated_sources, .. } =
+                &mut self.writes[batch_index as usize];
+            match document {
+                Document::Absent(Some(version)) => tombstones.push((id, version)),
+                Document::Live(FoundRow { address, source, .. }) if !source.is_empty() => {
+                    let position = rows.partition_point(|row| row.sequence < address.sequence);
+                    if rows[position].source.is_empty() {
+                        let start = self.batch.payload.len() + updated_sources.len();
+                        updated_sources.extend_from_slice(&source);
+                        rows[position].source = start as u32..(start + source.len()) as u32;
+                    }
+                }
+                _ => {}
             }
         }
         self.writes.retain(|writes| !writes.rows.is_empty() || !writes.tombstones.is_empty());

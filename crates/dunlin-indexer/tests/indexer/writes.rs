@@ -239,3 +239,37 @@ async fn finds_ids_with_no_memory_for_hashes() {
     cluster.sleep_seconds(2.0).await;
     assert_eq!(cluster.get_node(0).get_metric("id_hash_bytes"), 0);
 }
+
+fn format_large_source(members: &str) -> String {
+    format!(r#"{{"text":"{}"{members}}}"#, "x".repeat(1 << 20))
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_updates_of_a_large_document_and_logs_only_the_last() {
+    let (cluster, index) = (Cluster::start(12, 1, IndexerConfig::default()).await, create_index(1, 1));
+    cluster.write_document(&index, create_put("a", &format_large_source(""))).await.unwrap();
+    let updates: Vec<_> = (1..=50_000).map(|n| create_update("a", &format!(r#"{{"n":{n}}}"#))).collect();
+    for (n, outcome) in (1..).zip(cluster.write_documents(&index, &updates).await) {
+        let expected = if n < 100 { Ok((Updated, n + 1)) } else { Err(ErrorKind::LimitExceeded) };
+        assert_eq!(summarize_outcome(outcome), expected);
+    }
+    let metrics = cluster.get_node(0).environment.encode_metrics().unwrap();
+    let log_bytes = metrics.lines().find_map(|line| line.strip_prefix("dunlin_log_appended_bytes_total "));
+    assert!(log_bytes.unwrap().parse::<u64>().unwrap() < 10 << 20);
+    let expected = (100, format_large_source(r#","n":99"#));
+    assert!(cluster.get_document(&index, "a").await.unwrap() == expected);
+    assert!(cluster.list_documents(&index).await.into_values().eq([expected]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_updates_of_a_large_document_lose_no_field() {
+    let (cluster, index) = (Cluster::start(13, 1, create_short_config()).await, create_index(1, 1));
+    cluster.write_document(&index, create_put("a", &format_large_source(""))).await.unwrap();
+    let add_fields = async |client: u32| {
+        let updates = [0, 1].map(|field| create_update("a", &format!(r#"{{"{client}-{field}":true}}"#)));
+        cluster.write_documents(&index, &updates).await
+    };
+    futures::future::join_all((0..8).map(add_fields)).await;
+    let (version, source) = cluster.list_documents(&index).await.remove("a").unwrap();
+    assert_eq!((version, source.matches("true").count()), (17, 16));
+}

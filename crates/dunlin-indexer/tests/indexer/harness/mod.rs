@@ -26,7 +26,7 @@ pub struct TestNode {
     pub host: TestHost,
     pub backend: FaultBackend,
     pub indexer: Indexer,
-    environment: Environment,
+    pub environment: Environment,
     member: Arc<Member>,
     pub membership: Membership,
     server: RpcServer,
