@@ -8,3 +8,11 @@ pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_NAMESPACE_BYTES: usize = 128;
 /// Patterns with a wildcard in one index expression. Each may scan every name.
 pub const MAX_WILDCARD_COUNT: usize = 1_024;
+/// The memory of all distinct mappings and of all indexes' settings and aliases, apart from the first KiB of each.
+/// Any node may have to hold every mapping.
+pub const MAX_TOTAL_DEFINITION_BYTES: usize = 384 << 20;
+/// A request that adds more than `LARGE_DEFINITION_BYTES` has this limit instead, which leaves room for small ones.
+pub const MAX_TOTAL_LARGE_DEFINITION_BYTES: usize = 256 << 20;
+pub const LARGE_DEFINITION_BYTES: usize = 4 << 20;
+/// The same total for the indexes that one API key can write.
+pub const MAX_KEY_DEFINITION_BYTES: usize = 64 << 20;

@@ -66,6 +66,7 @@ pub(crate) struct MutationRequest {
     /// Drawn by the caller, and the same in every repeat.
     pub id: u64,
     pub mutation: Mutation,
+    pub quota: Option<Arc<IndexQuota>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,7 +75,6 @@ pub(crate) enum Mutation {
         name: String,
         definition: IndexDefinition,
         is_data_stream: bool,
-        quota: Option<Arc<IndexQuota>>,
     },
     DeleteIndexes(Vec<IndexUuid>),
     UpdateMapping {

@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::codec::{RecordFormat, encode_message};
+use dunlin_core::codec::{RecordFormat, encode_message, measure_message};
 use dunlin_core::{IndexUuid, Mapping, Result, ShardId, Timestamp, format_error};
 use dunlin_protocol::IndexMetadata;
 use serde::{Deserialize, Serialize};
@@ -72,11 +72,21 @@ pub(crate) struct SchemaKey(u128);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Schema {
+    #[serde(deserialize_with = "Mapping::deserialize_interned")]
     pub mapping: Arc<Mapping>,
     pub mapping_sources: Vec<Bytes>,
 }
 
+/// Lets an ordinary index be created at any total. `MAX_INDEX_COUNT` bounds these bytes.
+const UNCOUNTED_DEFINITION_BYTES: usize = 1 << 10;
+
 impl Schema {
+    /// Its part of `MAX_TOTAL_DEFINITION_BYTES`.
+    pub fn count_definition_bytes(&self) -> usize {
+        let source_bytes: usize = self.mapping_sources.iter().map(Bytes::len).sum();
+        (self.mapping.estimate_memory_bytes() + source_bytes).saturating_sub(UNCOUNTED_DEFINITION_BYTES)
+    }
+
     pub fn compute_key(&self) -> Result<SchemaKey> {
         let hash = Sha256::digest(encode_definition("mapping", self)?);
         Ok(SchemaKey(hash[..16].iter().fold(0, |key, &byte| key << 8 | u128::from(byte))))
@@ -131,6 +141,12 @@ pub(crate) struct IndexRecord {
 }
 
 impl IndexRecord {
+    /// Its part of `MAX_TOTAL_DEFINITION_BYTES`, without its schemas.
+    pub fn count_definition_bytes(&self) -> usize {
+        let byte_count = measure_message(&(&self.settings, &self.aliases)).unwrap_or_default();
+        byte_count.saturating_sub(UNCOUNTED_DEFINITION_BYTES)
+    }
+
     pub fn get_latest_version(&self) -> &IndexVersion {
         self.pending.as_deref().unwrap_or(&self.current)
     }

@@ -9,6 +9,7 @@ mod error;
 mod ids;
 pub mod limits;
 mod mapping;
+mod mapping_memory;
 mod memory_budget;
 mod path_rules;
 mod segment_summary;

@@ -176,6 +176,6 @@ async fn apply_actions(request: &Request<'_>, requested_actions: Vec<RequestedAc
             return Err(format_error!(NotFound, "aliases [{patterns}] missing"));
         }
     }
-    request.get_catalog()?.update_aliases(actions).await?;
+    request.get_catalog_with_quota()?.update_aliases(actions).await?;
     Ok(Reply::from_json(json!({"acknowledged": true, "errors": false})))
 }

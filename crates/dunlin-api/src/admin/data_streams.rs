@@ -68,6 +68,6 @@ pub(crate) async fn serve_lifecycle_update(request: &Request<'_>) -> Result<Repl
         ..IndexSettings::default()
     };
     let streams = select_data_streams(request, request.describe_indexes().await?)?;
-    request.get_catalog()?.update_settings(list_uuids(&streams), settings).await?;
+    request.get_catalog_with_quota()?.update_settings(list_uuids(&streams), settings).await?;
     Ok(Reply::create_acknowledgement())
 }

@@ -32,7 +32,7 @@ pub(super) fn list_uuids(indexes: &[IndexDescription]) -> Vec<IndexUuid> {
 /// The name of an index or data stream that the caller may create, and a catalog client that applies its quota.
 pub(super) fn authorize_creation(request: &Request<'_>) -> Result<(String, dunlin_catalog::CatalogClient)> {
     let name = request.authorize_name(request.get_expression())?;
-    Ok((name, request.get_catalog()?.with_quota(request.principal.create_index_quota())))
+    Ok((name, request.get_catalog_with_quota()?))
 }
 
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
@@ -131,7 +131,7 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
             }
         }
     }
-    request.get_catalog()?.update_mapping(list_uuids(&indexes), mapping, source.into()).await?;
+    request.get_catalog_with_quota()?.update_mapping(list_uuids(&indexes), mapping, source.into()).await?;
     Ok(Reply::create_acknowledgement())
 }
 

@@ -202,6 +202,9 @@ pub(crate) async fn serve_update(request: &Request<'_>) -> Result<Reply> {
     if settings == IndexSettings::default() {
         return Err(create_validation_error("no settings to update"));
     }
-    request.get_catalog()?.update_settings(list_uuids(&request.describe_indexes().await?), settings).await?;
+    request
+        .get_catalog_with_quota()?
+        .update_settings(list_uuids(&request.describe_indexes().await?), settings)
+        .await?;
     Ok(Reply::create_acknowledgement())
 }

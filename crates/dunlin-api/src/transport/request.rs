@@ -65,6 +65,11 @@ impl Request<'_> {
         Ok(&self.api.get_clients()?.catalog)
     }
 
+    /// A client whose changes count against the limits of the caller's API key.
+    pub fn get_catalog_with_quota(&self) -> Result<CatalogClient> {
+        Ok(self.get_catalog()?.with_quota(self.principal.create_index_quota()))
+    }
+
     pub fn get_wall_time(&self) -> Timestamp {
         self.api.environment.get_wall_time()
     }

@@ -17,7 +17,8 @@ const MUTATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl CatalogClient {
     pub(super) async fn send_mutation(&self, mutation: Mutation) -> Result<()> {
-        let request = MutationRequest { id: self.0.environment.generate_random_u64(), mutation };
+        let request =
+            MutationRequest { id: self.0.environment.generate_random_u64(), mutation, quota: self.1.clone() };
         let deadline = self.0.environment.get_monotonic_time() + MUTATION_TIMEOUT;
         Box::pin(self.0.membership.call_shard_owner(ShardId::CATALOG, &request, deadline)).await
     }
@@ -72,14 +73,8 @@ impl CatalogClient {
         definition: IndexDefinition,
         is_data_stream: bool,
     ) -> Result<Arc<IndexMetadata>> {
-        let quota = self.1.clone();
-        self.send_mutation(Mutation::CreateIndex {
-            name: name.to_owned(),
-            definition,
-            is_data_stream,
-            quota,
-        })
-        .await?;
+        self.send_mutation(Mutation::CreateIndex { name: name.to_owned(), definition, is_data_stream })
+            .await?;
         let metadata = self.run_with_timeout(READ_TIMEOUT, self.fetch_index(name)).await;
         metadata.map_err(|error| {
             format_error!(OutcomeUnknown, "index [{name}] was created, but cannot be read back: {error}")

@@ -4,7 +4,6 @@
 //! without a check; it only lets that check be answered with "unchanged".
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::sync::{Arc, Weak};
 
 use dunlin_core::{HashMap, HashSet, IndexUuid, Mapping, Result, format_error};
@@ -13,6 +12,7 @@ use foldhash::fast::FixedState;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{UnitWeighter, Weighter};
 
+use crate::limits::MAX_TOTAL_DEFINITION_BYTES;
 use crate::messages::{FoundIndex, Lookup, ResultTag};
 use crate::records::{SchemaKey, build_metadata};
 use crate::{AutoCreate, ResolvedIndex, WriteTarget};
@@ -48,8 +48,9 @@ pub(super) struct CatalogCache {
     expressions: Cache<Lookup, Resolution, ExpressionWeighter, FixedState>,
     /// The indexes that were removed from `indexes` as outdated.
     outdated_indexes: Cache<IndexUuid, (), UnitWeighter, FixedState>,
-    /// By a hash of the content. Lets all the indexes of one template share one mapping.
-    mappings: HashMap<u64, Weak<Mapping>>,
+    /// By address, the mappings that entries may hold, with their memory. `mapping_bytes` is the total.
+    mappings: HashMap<usize, (Weak<Mapping>, usize)>,
+    mapping_bytes: usize,
 }
 
 fn hash_name(name: &str) -> u64 {
@@ -74,6 +75,7 @@ impl CatalogCache {
                 DefaultLifecycle::default(),
             ),
             mappings: HashMap::default(),
+            mapping_bytes: 0,
         }
     }
 
@@ -123,25 +125,40 @@ impl CatalogCache {
         self.expressions.insert(lookup, resolution);
     }
 
-    /// Replaces `mapping` by an equal one that is already in use, if there is one.
-    pub fn intern_mapping(&mut self, mapping: &mut Arc<Mapping>) {
-        let key = FixedState::default().hash_one(&mapping);
-        if let Some(shared) =
-            self.mappings.get(&key).and_then(Weak::upgrade).filter(|shared| shared == mapping)
-        {
-            *mapping = shared;
+    /// Counts the memory of an interned mapping that is about to be cached.
+    fn track_mapping(&mut self, mapping: &Arc<Mapping>) {
+        if self.mappings.contains_key(&Arc::as_ptr(mapping).addr()) {
             return;
         }
-        if self.mappings.len() == self.mappings.capacity() {
-            self.mappings.retain(|_, mapping| mapping.strong_count() > 0);
+        if self.mappings.len() == self.mappings.capacity() || self.mapping_bytes > MAX_TOTAL_DEFINITION_BYTES
+        {
+            self.mappings.retain(|_, (mapping, _)| mapping.strong_count() > 0);
+            self.mapping_bytes = self.mappings.values().map(|(_, byte_count)| byte_count).sum();
         }
-        self.mappings.insert(key, Arc::downgrade(mapping));
+        if self.mapping_bytes > MAX_TOTAL_DEFINITION_BYTES {
+            self.evict_large_mappings();
+        }
+        let byte_count = mapping.estimate_memory_bytes();
+        self.mapping_bytes += byte_count;
+        self.mappings.insert(Arc::as_ptr(mapping).addr(), (Arc::downgrade(mapping), byte_count));
+    }
+
+    /// Removes the entries with a mapping of at least the mean size. Stale entries hold mappings that the catalog no
+    /// longer counts.
+    fn evict_large_mappings(&mut self) {
+        let mean_bytes = self.mapping_bytes / self.mappings.len();
+        self.mappings.retain(|_, (_, byte_count)| *byte_count < mean_bytes);
+        self.mapping_bytes = self.mappings.values().map(|(_, byte_count)| byte_count).sum();
+        let is_kept =
+            |metadata: &IndexMetadata| self.mappings.contains_key(&Arc::as_ptr(&metadata.mapping).addr());
+        self.indexes.retain(|_, cached| is_kept(&cached.metadata));
+        self.expressions.retain(|_, cached| cached.indexes.iter().all(|index| is_kept(&index.metadata)));
     }
 
     /// Does nothing if the name is cached, or if the index was found outdated before.
-    pub fn insert_peer_index(&mut self, mut metadata: Arc<IndexMetadata>, is_data_stream: bool) {
+    pub fn insert_peer_index(&mut self, metadata: Arc<IndexMetadata>, is_data_stream: bool) {
         if self.outdated_indexes.get(&metadata.uuid).is_none() && self.get_index(&metadata.name).is_none() {
-            self.intern_mapping(&mut Arc::make_mut(&mut metadata).mapping);
+            self.track_mapping(&metadata.mapping);
             self.indexes
                 .insert(hash_name(&metadata.name), WriteTarget { metadata, is_alias: false, is_data_stream });
         }
@@ -163,6 +180,7 @@ impl CatalogCache {
         let mapping = mappings.get(&version.schema);
         let mapping = mapping
             .ok_or_else(|| format_error!(Internal, "the catalog sent no mapping for [{}]", identity.name))?;
+        self.track_mapping(mapping);
         let is_data_stream = identity.is_data_stream;
         let metadata = build_metadata(identity, version, mapping.clone());
         self.indexes.insert(

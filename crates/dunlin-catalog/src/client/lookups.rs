@@ -102,8 +102,8 @@ impl CatalogClient {
             results: batch.iter().map(|_| Err(error.clone())).collect(),
             ..Default::default()
         });
+        mappings.values_mut().for_each(|mapping| *mapping = mapping.clone().intern_mapping());
         let mut cache = self.0.cache.lock();
-        mappings.values_mut().for_each(|mapping| cache.intern_mapping(mapping));
         for (((lookup, waiters), known), result) in batch.into_iter().zip(known_resolutions).zip(results) {
             let resolution = result.and_then(|LookupResult { tag, indexes }| match (indexes, known) {
                 (Some(indexes), _) => {

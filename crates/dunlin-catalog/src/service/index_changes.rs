@@ -36,7 +36,8 @@ impl Transaction<'_> {
             &IndexDefinition::default(),
             (auto_create == AutoCreate::DataStream).then_some(true),
             quota,
-        )
+        )?;
+        self.check_definition_bytes(quota)
     }
 
     fn check_name_is_free(&self, name: &str) -> Result<()> {
@@ -192,6 +193,7 @@ impl Transaction<'_> {
             };
             record.change_version(|version| version.schema = new_key);
             self.put_record(record);
+            self.check_definition_bytes(None)?;
         }
         Ok(())
     }
@@ -233,7 +235,7 @@ impl Transaction<'_> {
             (version.retention_seconds, version.id_window_seconds) = (retention_seconds, id_window_seconds)
         });
         self.put_record(record);
-        Ok(())
+        self.check_definition_bytes(None)
     }
 
     /// Completes the deletion of an index, or makes `logged_version` current. Its shards have logged that.

@@ -179,11 +179,14 @@ impl Ownership {
         .await
     }
 
-    pub async fn handle_mutation(&self, MutationRequest { id, mutation }: MutationRequest) -> Result<()> {
+    pub async fn handle_mutation(
+        &self,
+        MutationRequest { id, mutation, quota }: MutationRequest,
+    ) -> Result<()> {
         // Keeps changes from queueing while the store is down.
         self.read_state(|_| Ok(())).await?;
         let apply_request = |transaction: &mut Transaction| {
-            transaction.apply_request(id, &mutation)?;
+            transaction.apply_request(id, &mutation, quota.as_ref())?;
             Ok(list_awaited_versions(transaction.get_state(), &mutation))
         };
         let change = |working: &mut WorkingState| {

@@ -1,4 +1,4 @@
-//! Checks an API key's `max_indexes`.
+//! Checks an API key's `max_indexes`, and the limits on the memory of mappings, settings and aliases.
 //!
 //! Invariant: one change of an index record adds at most one index to any count. An earlier count therefore gives
 //! an upper bound, and the names are scanned again only when that bound reaches the limit.
@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use dunlin_core::{HashMap, Result, format_error};
 
+use super::resolve::IndexMatch;
 use super::state::CatalogState;
+use crate::limits::*;
 use crate::{IndexQuota, ResolveOptions};
 
 const MAX_CACHED_QUOTA_COUNT: usize = 1_024;
@@ -35,12 +37,7 @@ impl QuotaChecker {
             Some(usage) if usage.index_count + (change_count - usage.change_count) < limit => true,
             Some(usage) if usage.change_count == change_count => false,
             _ => {
-                let options = ResolveOptions {
-                    ignore_unavailable: true,
-                    expand_hidden: true,
-                    ..ResolveOptions::default()
-                };
-                let index_count = state.resolve_expression(&quota.expression, options)?.len() as u64;
+                let index_count = list_quota_indexes(state, quota)?.len() as u64;
                 if self.0.len() >= MAX_CACHED_QUOTA_COUNT {
                     self.0.clear();
                 }
@@ -56,4 +53,41 @@ impl QuotaChecker {
             )
         })
     }
+}
+
+fn list_quota_indexes<'a>(state: &'a CatalogState, quota: &IndexQuota) -> Result<Vec<IndexMatch<'a>>> {
+    let options =
+        ResolveOptions { ignore_unavailable: true, expand_hidden: true, ..ResolveOptions::default() };
+    state.resolve_expression(&quota.expression, options)
+}
+
+/// Fails with `LimitExceeded` if `state.definition_bytes` has grown from `initial_bytes` to above a limit.
+pub(super) fn check_definition_bytes(
+    state: &CatalogState,
+    initial_bytes: usize,
+    quota: Option<&Arc<IndexQuota>>,
+) -> Result<()> {
+    let check_limit = |owner: &str, byte_count: usize, limit: usize| {
+        (byte_count <= limit).then_some(()).ok_or_else(|| {
+            format_error!(
+                LimitExceeded,
+                "the mappings, settings and aliases of {owner} would take {} MiB of memory, above the limit of {} MiB; \
+                 delete indexes, declare fewer fields, or give indexes equal mappings, which count once",
+                byte_count.div_ceil(1 << 20),
+                limit >> 20
+            )
+        })
+    };
+    let limit = match state.definition_bytes.saturating_sub(initial_bytes) {
+        0 => return Ok(()),
+        1..=LARGE_DEFINITION_BYTES => MAX_TOTAL_DEFINITION_BYTES,
+        _ => MAX_TOTAL_LARGE_DEFINITION_BYTES,
+    };
+    check_limit("the cluster", state.definition_bytes, limit)?;
+    let Some(quota) = quota.filter(|_| state.definition_bytes > MAX_KEY_DEFINITION_BYTES) else {
+        return Ok(());
+    };
+    let indexes = list_quota_indexes(state, quota)?;
+    let byte_count = state.count_definition_bytes(indexes.iter().map(|&(record, _)| &**record));
+    check_limit(&format!("API key [{}]", quota.key_name), byte_count, MAX_KEY_DEFINITION_BYTES)
 }

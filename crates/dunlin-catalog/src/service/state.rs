@@ -18,7 +18,8 @@ pub(super) struct CatalogState {
     pub templates: BTreeMap<(TemplateKind, String), Arc<Template>>,
     pub policies: BTreeMap<String, Arc<LifecyclePolicy>>,
     pub resources: BTreeMap<(String, String), Bytes>,
-    schemas: HashMap<SchemaKey, Arc<Schema>>,
+    /// With `Schema::count_definition_bytes`.
+    schemas: HashMap<SchemaKey, (Arc<Schema>, usize)>,
     requests: HashMap<u64, CompletedRequest>,
 
     /// The names of each alias's indexes. Never an empty set.
@@ -28,6 +29,8 @@ pub(super) struct CatalogState {
     pub completed_request_ids: HashSet<u64>,
     pub last_request_number: u64,
     pub index_change_count: u64,
+    /// Of all schemas and index records.
+    pub definition_bytes: usize,
     records_by_uuid: HashMap<IndexUuid, Arc<IndexRecord>>,
     /// Pairs of an alias and an index that has `is_write_index` set for it.
     write_aliases: BTreeSet<(String, IndexUuid)>,
@@ -76,8 +79,13 @@ impl CatalogState {
                 previous.map(Entry::Index)
             }
             EntryKey::Schema(key) => {
-                let previous = self.schemas.remove(&key);
-                self.schemas.extend(extract_payload!(Schema, entry).map(|schema| (key, schema)));
+                let (previous, previous_bytes) = self.schemas.remove(&key).unzip();
+                self.definition_bytes -= previous_bytes.unwrap_or(0);
+                if let Some(schema) = extract_payload!(Schema, entry) {
+                    let byte_count = schema.count_definition_bytes();
+                    self.definition_bytes += byte_count;
+                    self.schemas.insert(key, (schema, byte_count));
+                }
                 previous.map(Entry::Schema)
             }
             EntryKey::Template(kind, name) => {
@@ -116,6 +124,7 @@ impl CatalogState {
         if record.is_deleting || record.pending.is_some() {
             self.unsettled_indexes.insert(record.identity.uuid);
         }
+        self.definition_bytes += record.count_definition_bytes();
         self.adjust_counts(&record, 1);
         self.records_by_uuid.insert(record.identity.uuid, record);
     }
@@ -132,6 +141,7 @@ impl CatalogState {
             }
         }
         self.unsettled_indexes.remove(&record.identity.uuid);
+        self.definition_bytes -= record.count_definition_bytes();
         self.adjust_counts(record, -1);
         self.records_by_uuid.remove(&record.identity.uuid);
     }
@@ -178,7 +188,18 @@ impl CatalogState {
     pub fn get_schema(&self, key: SchemaKey) -> Result<&Arc<Schema>> {
         self.schemas
             .get(&key)
+            .map(|(schema, _)| schema)
             .ok_or_else(|| format_error!(Corrupt, "the catalog lacks the entry {}", EntryKey::Schema(key)))
+    }
+
+    /// The part of `definition_bytes` that `records` use. A schema counts once.
+    pub fn count_definition_bytes<'a>(
+        &self,
+        records: impl Iterator<Item = &'a IndexRecord> + Clone,
+    ) -> usize {
+        let keys: HashSet<_> = records.clone().map(|record| record.get_latest_version().schema).collect();
+        let schema_sizes = keys.iter().filter_map(|key| Some(self.schemas.get(key)?.1));
+        schema_sizes.chain(records.map(IndexRecord::count_definition_bytes)).sum()
     }
 
     pub fn has_schema(&self, key: SchemaKey) -> bool {

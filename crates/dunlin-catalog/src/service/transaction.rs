@@ -9,11 +9,11 @@ use dunlin_cluster::ClusterState;
 use dunlin_core::{Environment, HashMap, IndexUuid, MonotonicTime, Result, format_error};
 
 use super::placement::IndexPlacer;
-use super::quota::QuotaChecker;
+use super::quota::{QuotaChecker, check_definition_bytes};
 use super::state::CatalogState;
-use crate::TemplateKind;
 use crate::messages::Mutation;
 use crate::records::*;
+use crate::{IndexQuota, TemplateKind};
 
 /// The number of completed requests whose repeats are recognized.
 const REQUEST_RING_LENGTH: u64 = 8_192;
@@ -38,6 +38,7 @@ pub(super) struct Transaction<'a> {
     pub cluster: &'a ClusterState,
     /// Each change's key, new value and previous value.
     pub changes: Vec<(EntryKey, Option<Entry>, Option<Entry>)>,
+    initial_definition_bytes: usize,
 }
 
 impl WorkingState {
@@ -51,7 +52,14 @@ impl WorkingState {
         cluster: &ClusterState,
         action: impl FnOnce(&mut Transaction) -> Result<T>,
     ) -> Result<T> {
-        let mut transaction = Transaction { working: self, environment, cluster, changes: Vec::new() };
+        let initial_definition_bytes = self.state.definition_bytes;
+        let mut transaction = Transaction {
+            working: self,
+            environment,
+            cluster,
+            changes: Vec::new(),
+            initial_definition_bytes,
+        };
         let result = action(&mut transaction);
         transaction.remove_unused_schemas();
         let changes = transaction.changes;
@@ -87,8 +95,15 @@ impl Transaction<'_> {
 
     pub fn put_schema(&mut self, key: SchemaKey, schema: Arc<Schema>) {
         if !self.get_state().has_schema(key) {
+            let Schema { mapping, mapping_sources } = Arc::unwrap_or_clone(schema);
+            let schema = Arc::new(Schema { mapping: mapping.intern_mapping(), mapping_sources });
             self.set_entry(EntryKey::Schema(key), Some(Entry::Schema(schema)));
         }
+    }
+
+    /// A change of many indexes also calls it after each, so that it stops before it has allocated for all.
+    pub fn check_definition_bytes(&self, quota: Option<&Arc<IndexQuota>>) -> Result<()> {
+        check_definition_bytes(self.get_state(), self.initial_definition_bytes, quota)
     }
 
     fn remove_unused_schemas(&mut self) {
@@ -118,11 +133,17 @@ impl Transaction<'_> {
     }
 
     /// Applies `mutation`, unless the request `id` was applied before.
-    pub fn apply_request(&mut self, id: u64, mutation: &Mutation) -> Result<()> {
+    pub fn apply_request(
+        &mut self,
+        id: u64,
+        mutation: &Mutation,
+        quota: Option<&Arc<IndexQuota>>,
+    ) -> Result<()> {
         if self.get_state().completed_request_ids.contains(&id) {
             return Ok(());
         }
-        self.apply_mutation(mutation)?;
+        self.apply_mutation(mutation, quota)?;
+        self.check_definition_bytes(quota)?;
         if !self.changes.is_empty() {
             let number = self.get_state().last_request_number + 1;
             self.set_entry(
@@ -133,10 +154,10 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn apply_mutation(&mut self, mutation: &Mutation) -> Result<()> {
+    fn apply_mutation(&mut self, mutation: &Mutation, quota: Option<&Arc<IndexQuota>>) -> Result<()> {
         match mutation {
-            Mutation::CreateIndex { name, definition, is_data_stream, quota } => {
-                self.create_index(name, definition, Some(*is_data_stream), quota.as_ref())
+            Mutation::CreateIndex { name, definition, is_data_stream } => {
+                self.create_index(name, definition, Some(*is_data_stream), quota)
             }
             Mutation::DeleteIndexes(indexes) => {
                 for record in indexes.iter().filter_map(|uuid| self.copy_record(*uuid)).collect::<Vec<_>>() {

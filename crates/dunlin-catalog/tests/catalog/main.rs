@@ -516,3 +516,36 @@ async fn peer_answers_uncached_name_until_its_entry_is_found_outdated() {
     drop(peers);
     assert_eq!(resolve_name(&fixture.create_client()).await, recreated);
 }
+
+#[tokio::test(start_paused = true)]
+async fn limits_the_memory_of_the_distinct_mappings_of_one_key() {
+    let fixture = Fixture::start().await;
+    let create_client = |expression: &str| {
+        let quota = IndexQuota { key_name: "key".into(), expression: expression.into(), max_index_count: 99 };
+        fixture.create_client().with_quota(Some(Arc::new(quota)))
+    };
+    let create_definition = |prefix: &str| {
+        let fields =
+            (0..100_000).map(|number| (format!("{prefix}{number}"), FieldMapping::new(FieldType::Long)));
+        IndexDefinition {
+            mapping: Mapping { fields: fields.collect(), rules: Vec::new() },
+            ..Default::default()
+        }
+    };
+    let (client, other_client) = (create_client("a-*"), create_client("b-*"));
+    let first = client.create_index("a-1", create_definition("x")).await.unwrap();
+    let second = client.create_index("a-2", create_definition("y")).await.unwrap();
+    let equal = create_client("a-*").create_index("a-3", create_definition("x")).await.unwrap();
+    assert!(Arc::ptr_eq(&first.mapping, &equal.mapping));
+    fixture.move_catalog();
+
+    let refusal = Some(ErrorKind::LimitExceeded);
+    assert_eq!(get_error_kind(client.create_index("a-4", create_definition("z")).await), refusal);
+    let empty = client.create_index("a-4", Default::default()).await.unwrap();
+    let update_mapping =
+        || client.update_mapping(vec![empty.uuid], create_definition("z").mapping, Bytes::new());
+    assert_eq!(get_error_kind(update_mapping().await), refusal);
+    other_client.create_index("b-1", create_definition("w")).await.unwrap();
+    client.delete_indexes(vec![second.uuid]).await.unwrap();
+    update_mapping().await.unwrap();
+}

@@ -70,6 +70,7 @@ pub(crate) struct IndexSettings {
     pub version: u64,
     pub retention_seconds: Option<u64>,
     pub id_window_seconds: Option<u32>,
+    #[serde(deserialize_with = "Mapping::deserialize_interned")]
     pub mapping: Arc<Mapping>,
 }
 

@@ -2,7 +2,6 @@
 //! plus the changes that the head lists.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::{HashSet, IndexUuid, Result};
@@ -38,19 +37,7 @@ impl Manifest {
             }
             manifest.entries.extend(value.map(|value| (key, value)));
         }
-        manifest.share_mappings();
         Ok(manifest)
-    }
-
-    /// Indexes of one template have equal mappings, which are kept in memory once.
-    fn share_mappings(&mut self) {
-        let mut mappings = HashSet::default();
-        for value in self.entries.values_mut() {
-            if let Value::Index(Some(settings)) = value {
-                mappings.insert(Arc::clone(&settings.mapping));
-                settings.mapping = mappings.get(&settings.mapping).unwrap_or(&settings.mapping).clone();
-            }
-        }
     }
 
     pub(crate) fn list_entries(&self) -> impl Iterator<Item = (&Key, &Value)> {

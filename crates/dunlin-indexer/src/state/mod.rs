@@ -20,9 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{
-    Epoch, HashMap, HashSet, IndexUuid, Mapping, MonotonicTime, NodeId, SegmentId, SequenceNumber,
-};
+use dunlin_core::{Epoch, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, SegmentId, SequenceNumber};
 use dunlin_log::LogPosition;
 use dunlin_protocol::{ObjectId, SegmentEntry};
 use parking_lot::Mutex;
@@ -92,7 +90,6 @@ pub(crate) struct ShardState {
     invisible_expiries: VecDeque<(SequenceNumber, IndexUuid, SegmentId)>,
     /// Replayed expiries of segments that were not in memory, since they are history or were already removed.
     unmatched_expiries: HashSet<SegmentId>,
-    mappings: HashSet<Arc<Mapping>>,
     /// With the time of the sender's last batch.
     pub senders: HashMap<NodeId, (SenderState, MonotonicTime)>,
     pub tombstones: HashMap<IndexUuid, Tombstones>,
@@ -130,7 +127,6 @@ impl ShardState {
             invisible_deletions: Vec::new(),
             invisible_expiries: VecDeque::new(),
             unmatched_expiries: HashSet::default(),
-            mappings: HashSet::default(),
             senders: HashMap::default(),
             tombstones: HashMap::default(),
             catalog: BTreeMap::new(),
@@ -307,14 +303,12 @@ impl ShardState {
             return;
         }
         self.changed_keys.insert(Key::Index(uuid));
-        let Some(mut settings) = settings else {
+        let Some(settings) = settings else {
             self.deleted_indexes.insert(uuid);
             self.changed_keys.insert(Key::DeferredDeletes(uuid));
             self.invisible_deletions.push((sequence, uuid));
             return;
         };
-        self.mappings.insert(settings.mapping.clone());
-        settings.mapping = self.mappings.get(&settings.mapping).unwrap_or(&settings.mapping).clone();
         let index = self.indexes.entry(uuid).or_insert_with(|| Box::new(Index::new(uuid, settings.clone())));
         if settings.version > index.settings.version {
             index.settings = settings;
@@ -418,7 +412,6 @@ impl ShardState {
         if self.is_catalog_loaded {
             self.catalog.retain(|key, _| self.changed_keys.contains(&Key::Catalog(key.clone())));
         }
-        self.mappings.retain(|mapping| Arc::strong_count(mapping) > 1);
         self.views.lock().forget_old_searches(now);
     }
 }
