@@ -223,14 +223,13 @@ impl Membership {
         self.link.local.lock().load.is_store_unreachable
     }
 
-    /// [`Member::is_ejected`] of this node. It expires after `EJECTION_LIFETIME` without a leader.
-    pub fn is_ejected(&self) -> bool {
-        let is_ejected =
-            self.link.state.read().get_member(self.link.node_id).is_some_and(|member| member.is_ejected);
-        is_ejected && {
-            let contact_end = self.link.local.lock().assignment_period.end;
-            self.link.environment.get_monotonic_time() < contact_end + EJECTION_LIFETIME
-        }
+    /// [`Member::is_slow`] of this node. It expires after `EJECTION_LIFETIME` without a leader.
+    pub fn is_slow(&self) -> bool {
+        let is_slow =
+            self.link.state.read().get_member(self.link.node_id).is_some_and(|member| member.is_slow);
+        is_slow
+            && self.link.environment.get_monotonic_time()
+                < self.link.local.lock().assignment_period.end + EJECTION_LIFETIME
     }
 
     pub fn set_status(&self, status: MemberStatus) {

@@ -47,6 +47,8 @@ pub struct Member {
     pub is_isolated_from_store: bool,
     /// Set for an indexer or searcher that is much slower than its tier. It still answers, but should get no work.
     pub is_ejected: bool,
+    /// Set for an ejected member that was an outlier within the last 20 s. It should get no client requests.
+    pub is_slow: bool,
     /// The number of its recent ejections. Each doubles the time until it returns.
     pub ejection_count: u8,
 }
@@ -66,6 +68,7 @@ impl Member {
             load_percent: 0,
             is_isolated_from_store: false,
             is_ejected: false,
+            is_slow: false,
             ejection_count: 0,
         }
     }

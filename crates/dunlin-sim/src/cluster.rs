@@ -56,7 +56,7 @@ pub struct RunningNode {
 impl RunningNode {
     /// The answer of `/_ready`.
     pub fn is_ready(&self) -> bool {
-        self.clients.is_some() && !self.membership.as_ref().is_some_and(Membership::is_ejected)
+        self.clients.is_some() && !self.membership.as_ref().is_some_and(Membership::is_slow)
     }
 }
 

@@ -14,7 +14,7 @@ pub(crate) async fn serve_readiness(request: &Request<'_>) -> Result<Reply> {
     if !request.api.is_ready.load(Ordering::Relaxed) {
         return Err(format_error!(Unavailable, "the node is starting or draining"));
     }
-    if request.api.membership.is_ejected() {
+    if request.api.membership.is_slow() {
         return Err(format_error!(
             Unavailable,
             "the node is ejected, since it is much slower than the others"

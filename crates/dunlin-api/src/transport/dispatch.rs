@@ -60,7 +60,7 @@ impl Api {
         }
         self.metrics.response_bytes.inc_by(reply.body.len() as u64);
         let closes_connection = !self.is_ready.load(Ordering::Relaxed)
-            || self.membership.is_ejected()
+            || self.membership.is_slow()
             || Instant::now() >= connection_expiry_time;
         let mut response = reply.into_response(closes_connection);
         // The web page has its own sign-in form, which a challenge would cover with the browser's.

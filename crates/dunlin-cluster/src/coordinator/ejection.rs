@@ -21,6 +21,9 @@ const MAX_REMAINING_UTILIZATION: f32 = 0.9;
 const CONFIRMATION_SAMPLE_COUNT: u32 = 5;
 /// An ejected member returns once it has been normal for this long. Each relapse doubles it.
 const FIRST_RETURN_DELAY: Duration = Duration::from_secs(30);
+/// It is ready for clients again after this long, however often it has relapsed: that moves no data, and a node that
+/// is not ready blocks rolling updates.
+const READINESS_DELAY: Duration = Duration::from_secs(20);
 const MAX_DOUBLING_COUNT: u8 = 6;
 /// After each such period without an outlying sample, one relapse is forgotten.
 const RELAPSE_RETENTION: Duration = Duration::from_secs(600);
@@ -130,13 +133,13 @@ impl OutlierDetector {
             });
             record.symptom = cause.filter(|_| !is_tier_slow).map(|(signal, ..)| signal.symptom);
             record.outlier_bits = record.outlier_bits << 1 | u8::from(record.symptom.is_some());
-            // A slow tier hides whether an ejected member has recovered.
-            if cause.is_some() || is_tier_slow {
+            if cause.is_some() {
                 record.reset_time = now;
             } else if !is_ejected && now - record.reset_time >= RELAPSE_RETENTION {
                 (ejection_count, record.reset_time) = (ejection_count.saturating_sub(1), now);
             }
             let has_recovered = now - record.reset_time >= compute_return_delay(ejection_count);
+            let was_slow = sample.member.is_slow && now - record.reset_time < READINESS_DELAY;
             self.records.insert(id, record);
             let address = &sample.member.rpc_address;
             if is_ejected && (has_recovered || ejected_count > max_ejected_count) {
@@ -154,9 +157,10 @@ impl OutlierDetector {
                 (is_ejected, ejected_count) = (true, ejected_count + 1);
                 ejection_count = ejection_count.saturating_add(1).min(MAX_DOUBLING_COUNT + 1);
             }
-            if (is_ejected, ejection_count) != (sample.member.is_ejected, sample.member.ejection_count) {
-                *sample.member =
-                    Arc::new(Member { is_ejected, ejection_count, ..Member::clone(sample.member) });
+            let is_slow = is_ejected && (was_slow || self.get_symptom(id).is_some());
+            let old = &**sample.member;
+            if (is_ejected, is_slow, ejection_count) != (old.is_ejected, old.is_slow, old.ejection_count) {
+                *sample.member = Arc::new(Member { is_ejected, is_slow, ejection_count, ..old.clone() });
                 has_changes = true;
             }
         }
@@ -223,7 +227,10 @@ mod tests {
             assert_eq!([tier.run_samples(4, 1), tier.run_samples(1, 1), tier.run_samples(500, 1)], [0, 1, 1]);
             assert_eq!([tier.run_samples(return_delay - 1, 0), tier.run_samples(1, 0)], [1, 0]);
         }
-        tier.run_samples(1_800, 0);
+        tier.run_samples(5, 1);
+        assert!(tier.run_samples(19, 0) == 1 && tier.members[0].is_slow);
+        assert!(tier.run_samples(1, 0) == 1 && !tier.members[0].is_slow);
+        tier.run_samples(2_400, 0);
         assert_eq!(tier.members[0].ejection_count, 0);
     }
 
