@@ -75,7 +75,11 @@ impl IndexPlacer {
                 *recent_counts.entry(shard).or_default() += 1;
             }
         }
-        let all_shards = (0..cluster.get_shard_count().max(1) as u16).map(ShardId);
+        // A tenant's backlog on the catalog's shard could block the deletion of its index or the revocation of its key.
+        let cluster_shard_count = cluster.get_shard_count().max(1) as u16;
+        let all_shards = (0..cluster_shard_count)
+            .map(ShardId)
+            .filter(|&shard| shard != ShardId::CATALOG || cluster_shard_count == 1);
         let mut candidates: Vec<_> = all_shards.filter(|shard| !shards.contains(shard)).collect();
         while shards.len() < shard_count {
             let best = candidates.iter().enumerate().min_by_key(|(_, shard)| {
@@ -139,6 +143,14 @@ mod tests {
 
     fn count_distinct(values: impl Iterator<Item = u16>) -> usize {
         values.collect::<dunlin_core::HashSet<_>>().len()
+    }
+
+    #[test]
+    fn catalog_shard_gets_no_index_unless_it_is_the_only_shard() {
+        let (mut placer, mut cluster) = (IndexPlacer::default(), create_cluster(&[0]));
+        assert_eq!(place_index(&mut placer, &cluster, 8), (1..8).map(ShardId).collect::<Vec<_>>());
+        cluster.shard_owners.truncate(1);
+        assert_eq!(place_index(&mut placer, &cluster, 2), [ShardId::CATALOG]);
     }
 
     #[test]
