@@ -142,6 +142,8 @@ pub struct LoadReport {
     pub queue_pressure: f32,
     /// The fraction of recent requests that were refused as `Overloaded`.
     pub refused_fraction: f32,
+    /// Searchers: 1 minus the ratio of recent answers to recent requests. Queueing and timeouts raise it too.
+    pub unanswered_fraction: f32,
     /// Indexers: the mean duration of recent log uploads, if there were any.
     pub log_upload_duration: Option<Duration>,
 }

@@ -220,6 +220,7 @@ impl Supervisor {
             queue_pressure: node.uncommitted_bytes.get_bytes() as f32
                 / node.config.max_uncommitted_bytes as f32,
             refused_fraction: self.refused_fraction,
+            unanswered_fraction: 0.0,
             log_upload_duration: self.log.get_upload_duration(),
         });
     }

@@ -17,6 +17,7 @@ const SLOW_LOG_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct SearchMetrics {
     pub searches: Counter,
+    pub answered_searches: Counter,
     pub refusals: Counter,
     pub restarts: Counter,
     pub loaded_replicas: Counter,
@@ -42,6 +43,10 @@ impl SearchMetrics {
             (Phase::Fetch, "search_fetch_seconds", "Time that roots took to fetch the rows of hits"),
         ];
         Self {
+            answered_searches: add_counter(
+                "answered_searches",
+                "Searches answered with this node as their root",
+            ),
             searches: add_counter("searches", "Searches admitted with this node as their root"),
             refusals: add_counter("search_refusals", "Searches refused because the node was overloaded"),
             loaded_replicas: add_counter(
@@ -76,6 +81,7 @@ impl SearchMetrics {
         duration: Duration,
         now: MonotonicTime,
     ) {
+        self.answered_searches.inc();
         for (phase, counter) in &self.phase_seconds {
             counter.inc_by(ticket.get_phase_time(*phase).as_secs_f64());
         }

@@ -160,6 +160,7 @@ pub(crate) async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) ->
 /// Reports the load, expires points in time and drops replaced segments.
 async fn run_periodic_work(node: Arc<SearcherNode>) {
     let mut previous = SearcherStatus::default();
+    let mut answered_total = 0;
     loop {
         node.environment.sleep(REPORT_INTERVAL).await;
         node.remove_expired_points_in_time();
@@ -170,7 +171,11 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
         let status = node.get_status();
         let refused_count = status.refused_count - previous.refused_count;
         let offered_count = refused_count + status.search_count - previous.search_count;
+        let answered_count = node.metrics.answered_searches.get() - answered_total;
+        answered_total += answered_count;
         node.peers.membership.report_load(LoadReport {
+            unanswered_fraction: offered_count.saturating_sub(answered_count) as f32
+                / offered_count.max(1) as f32,
             queue_pressure: status.queue_delay.div_duration_f32(TOLERABLE_QUEUE_DELAY),
             refused_fraction: refused_count as f32 / offered_count.max(1) as f32,
             ..LoadReport::default()

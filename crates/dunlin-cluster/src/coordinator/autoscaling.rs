@@ -1,8 +1,8 @@
 //! The desired size of a tier: quick to grow, slow to shrink.
 //!
 //! Every second gives a recommendation, and the desired count is the highest one within the scale-in delay.
-//! Invariant: a recommendation derives from the nodes that exist, never from an earlier recommendation, so the
-//! signal does not compound while new nodes are starting.
+//! Invariant: only load raises the signal. Growth derives from the nodes that exist, so it does not compound while
+//! new nodes are starting, and the extra nodes of a rolling update are not kept.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,6 +24,8 @@ const SATURATED_GROWTH: (f32, f32) = (2.0, 8.0);
 const MIN_NODE_COUNT: u32 = 2;
 /// Growth needs this many consecutive samples, so that one spike starts no nodes.
 const CONFIRMATION_SAMPLE_COUNT: usize = 3;
+/// A new leader adopts the current count during this many samples, while members reconnect.
+const ADOPTION_SAMPLE_COUNT: usize = 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct NodeSample {
@@ -31,11 +33,13 @@ pub(super) struct NodeSample {
     pub cpu_utilization: f32,
     pub queue_pressure: f32,
     pub refused_fraction: f32,
+    pub unanswered_fraction: f32,
 }
 
 pub(super) struct TierScaler {
     scale_in_delay: Duration,
     recent_counts: VecDeque<u32>,
+    sample_count: usize,
     /// The recommendations within the delay that no later one has reached, so highest and oldest first.
     peaks: VecDeque<(MonotonicTime, u32)>,
     scaling: TierScaling,
@@ -46,6 +50,7 @@ impl TierScaler {
         Self {
             scale_in_delay,
             recent_counts: VecDeque::new(),
+            sample_count: 0,
             peaks: VecDeque::new(),
             scaling: TierScaling::default(),
         }
@@ -58,7 +63,11 @@ impl TierScaler {
     pub fn add_sample(&mut self, nodes: impl Iterator<Item = NodeSample>, now: MonotonicTime) {
         let nodes: Vec<_> = nodes.collect();
         let current_count = nodes.iter().filter(|node| node.status != MemberStatus::Draining).count() as u32;
-        let (count, cpu_utilization, reason) = recommend_count(&nodes, current_count);
+        self.sample_count += 1;
+        let is_adopting = self.sample_count <= ADOPTION_SAMPLE_COUNT;
+        let base_count =
+            if is_adopting { current_count } else { current_count.min(self.scaling.desired_count) };
+        let (count, cpu_utilization, reason) = recommend_count(&nodes, base_count);
         if self.recent_counts.len() == CONFIRMATION_SAMPLE_COUNT {
             self.recent_counts.pop_front();
         }
@@ -66,9 +75,7 @@ impl TierScaler {
         let is_confirmable = self.recent_counts.len() == CONFIRMATION_SAMPLE_COUNT;
         let confirmed_count =
             self.recent_counts.iter().copied().min().filter(|_| is_confirmable).unwrap_or(0);
-        // Nodes that were just added, by whomever, are kept for the delay. This also covers a new leader.
-        let kept_count =
-            if current_count > self.scaling.current_count { current_count } else { count.min(current_count) };
+        let kept_count = if is_adopting { current_count } else { count.min(base_count) };
         let peak = confirmed_count.max(kept_count).max(MIN_NODE_COUNT);
         self.peaks.retain(|&(time, count)| count > peak && now - time < self.scale_in_delay);
         self.peaks.push_back((now, peak));
@@ -77,10 +84,8 @@ impl TierScaler {
         if desired_count == MIN_NODE_COUNT && count < MIN_NODE_COUNT {
             reasons.push(format!("a tier needs at least {MIN_NODE_COUNT} nodes"));
         } else if desired_count > count {
-            reasons.push(format!(
-                "{desired_count} nodes were needed or added within the last {:?}",
-                self.scale_in_delay
-            ));
+            reasons
+                .push(format!("{desired_count} nodes were needed within the last {:?}", self.scale_in_delay));
         } else if desired_count < count {
             reasons.push(format!("growth waits for {CONFIRMATION_SAMPLE_COUNT} consecutive samples"));
         }
@@ -88,8 +93,9 @@ impl TierScaler {
     }
 }
 
-/// Returns the count that this sample calls for, the mean CPU utilization and the reason.
-fn recommend_count(nodes: &[NodeSample], current_count: u32) -> (u32, f32, String) {
+/// Returns the count that this sample calls for, the mean CPU utilization and the reason. `base_count` is the
+/// current count without the nodes that the signal did not ask for.
+fn recommend_count(nodes: &[NodeSample], base_count: u32) -> (u32, f32, String) {
     let ready_count = nodes.iter().filter(|node| node.status == MemberStatus::Ready).count().max(1) as f32;
     // The load of draining nodes counts, since the ready ones will inherit it.
     let compute_mean = |get_value: fn(&NodeSample) -> f32| {
@@ -101,6 +107,7 @@ fn recommend_count(nodes: &[NodeSample], current_count: u32) -> (u32, f32, Strin
     let queue_pressure = compute_mean(|node| node.queue_pressure.min(2.0));
     let refused_fraction = compute_mean(|node| node.refused_fraction);
     let cpu_count = (ready_count * utilization / TARGET_UTILIZATION).ceil() as u32;
+    let min_count = (ready_count * utilization / SCALE_OUT_UTILIZATION).ceil() as u32;
     let cpu_reason = format!(
         "CPU utilization is {:.0}%, against a target of {:.0}%",
         100.0 * utilization,
@@ -109,22 +116,23 @@ fn recommend_count(nodes: &[NodeSample], current_count: u32) -> (u32, f32, Strin
     let is_saturated = queue_pressure >= 1.0 || refused_fraction > SATURATED_REFUSED_FRACTION;
     // Queues on idle nodes are waiting for the store or for one hot shard, which more nodes would not help.
     let (count, reason) = if is_saturated && utilization >= SCALE_IN_UTILIZATION {
-        let growth = utilization / TARGET_UTILIZATION / (1.0 - refused_fraction).max(0.01);
+        let unanswered_fraction = compute_mean(|node| node.unanswered_fraction).max(refused_fraction);
+        let growth = utilization / TARGET_UTILIZATION / (1.0 - unanswered_fraction).max(0.01);
         let count = (ready_count * growth.clamp(SATURATED_GROWTH.0, SATURATED_GROWTH.1)).ceil() as u32;
-        let refused_percent = 100.0 * refused_fraction;
+        let unanswered_percent = 100.0 * unanswered_fraction;
         (
             count,
             format!(
-                "{cpu_reason}; queues are at {queue_pressure:.1} times their limit and {refused_percent:.0}% of requests are refused"
+                "{cpu_reason}; queues are at {queue_pressure:.1} times their limit and {unanswered_percent:.0}% of requests are refused or unanswered"
             ),
         )
     } else if utilization > SCALE_OUT_UTILIZATION {
         (cpu_count, cpu_reason)
     } else if utilization < SCALE_IN_UTILIZATION && !is_saturated {
         // At most half of the nodes, and their caches, go in one step.
-        (cpu_count.max(current_count.div_ceil(2)), cpu_reason)
+        (cpu_count.clamp(base_count.div_ceil(2), base_count).max(min_count), cpu_reason)
     } else {
-        (current_count, cpu_reason)
+        (base_count.max(min_count), cpu_reason)
     };
     (count, utilization.min(1.0), reason)
 }
@@ -152,6 +160,7 @@ mod tests {
                 status: MemberStatus::Ready,
                 cpu_utilization,
                 queue_pressure: 0.0,
+                unanswered_fraction: 0.0,
                 refused_fraction,
             };
             for _ in 0..sample_count {
@@ -160,6 +169,31 @@ mod tests {
             }
             self.0.get_scaling().desired_count
         }
+    }
+
+    #[test]
+    fn extra_nodes_of_rolling_update_do_not_raise_the_signal() {
+        for total_utilization in [0.0, 4.0, 5.2, 5.5] {
+            let mut fixture = Fixture::new();
+            for node_count in [8, 10, 12, 8] {
+                assert_eq!(fixture.run_load(20, node_count, total_utilization / node_count as f32, 0.0), 8);
+            }
+        }
+    }
+
+    /// 7.5 times a load of 60% is 4.5 times the capacity.
+    #[test]
+    fn overload_without_refusals_asks_for_whole_increase_at_once() {
+        let Fixture(mut scaler, now) = Fixture::new();
+        let node = NodeSample {
+            status: MemberStatus::Ready,
+            cpu_utilization: 1.0,
+            queue_pressure: 20.0,
+            refused_fraction: 0.0,
+            unanswered_fraction: 1.0 - 1.0 / 4.5,
+        };
+        (0..3).for_each(|_| scaler.add_sample(std::iter::repeat_n(node, 200), now));
+        assert!(scaler.get_scaling().desired_count.abs_diff(1_500) <= 1, "{:?}", scaler.get_scaling());
     }
 
     #[test]

@@ -18,6 +18,7 @@ use super::history::StateHistory;
 use super::moves::PlannedMoves;
 use super::placement::{IndexerLoad, ShardPlacer, compute_shard_count};
 use super::replicas::ReplicaPlanner;
+use super::shard_count::ShardCountPolicy;
 use super::silence::IndexerSilence;
 use crate::delay_meter::NodeDelays;
 use crate::messages::*;
@@ -143,6 +144,7 @@ pub(super) struct Leader {
     searcher_scaler: TierScaler,
     indexer_scaler: TierScaler,
     persisted_shard_count: u16,
+    shard_count_policy: ShardCountPolicy,
     /// `None` until every shard is active or `RECONNECTION_GRACE` has passed since `election_time`.
     active_shard_count: Option<usize>,
     election_time: MonotonicTime,
@@ -193,6 +195,7 @@ impl Leader {
             searcher_scaler: TierScaler::new(config.scale_in_delay),
             indexer_scaler: TierScaler::new(5 * config.scale_in_delay),
             persisted_shard_count: record.shard_count,
+            shard_count_policy: ShardCountPolicy::new(record.shard_count),
             active_shard_count: None,
             election_time: now,
             recovery_deadline: Some(if term == 1 { now } else { now + RECOVERY_TIMEOUT }),
@@ -327,8 +330,17 @@ impl Leader {
     }
 
     pub fn get_desired_shard_count(&self) -> u16 {
-        let indexer_count = self.state.list_members(Role::Indexer).filter(|member| member.is_ready()).count();
-        compute_shard_count(indexer_count, &self.config).max(self.persisted_shard_count)
+        self.shard_count_policy.get_desired_count()
+    }
+
+    fn update_shard_count(&mut self, now: MonotonicTime) {
+        if self.state.shard_owners.iter().all(Option::is_none) {
+            self.shard_count_policy.expect_arrivals(now);
+        }
+        let count_indexers =
+            |status| self.state.list_members(Role::Indexer).filter(|member| member.status == status).count();
+        let shard_count = compute_shard_count(count_indexers(MemberStatus::Ready), &self.config);
+        self.shard_count_policy.add_sample(shard_count, count_indexers(MemberStatus::Draining) > 0, now);
     }
 
     pub fn get_member_count(&self) -> usize {
@@ -365,6 +377,7 @@ impl Leader {
                 self.update_ejections(now);
             }
             self.is_assignment_current = is_record_fresh || self.has_contact_with_all_indexers(now);
+            self.update_shard_count(now);
             outcome.needs_shards = self.get_desired_shard_count() > self.persisted_shard_count;
             if is_record_fresh {
                 outcome.has_new_successors = self.place_shards(now, is_sample_due, outcome.needs_shards);
@@ -582,6 +595,7 @@ impl Leader {
                 // More nodes do not help while the store is down.
                 queue_pressure: if load.is_store_unreachable { 0.0 } else { load.queue_pressure },
                 refused_fraction: if load.is_store_unreachable { 0.0 } else { load.refused_fraction },
+                unanswered_fraction: load.unanswered_fraction,
             });
             scaler.add_sample(samples, now);
         }

@@ -10,6 +10,7 @@ mod leader;
 mod moves;
 mod placement;
 mod replicas;
+mod shard_count;
 mod silence;
 
 use std::sync::Arc;

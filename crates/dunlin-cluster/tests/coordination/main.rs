@@ -337,3 +337,24 @@ async fn owner_call_abandons_silent_owner_and_reports_whether_outcome_is_known()
     isolate_owner();
     assert_eq!(call().await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
 }
+
+#[tokio::test(start_paused = true)]
+async fn rolling_update_adds_no_shards_but_lasting_indexer_does() {
+    let (mut cluster, mut nodes) = start_cluster().await;
+    cluster.advance_time(30.0).await;
+    let membership = &nodes.searchers[0].membership;
+    nodes.indexers.push(cluster.start_node(Role::Indexer).await);
+    // At least 4 indexers are ready throughout, for longer than growth takes to be confirmed.
+    for _ in 0..3 {
+        nodes.indexers.push(cluster.start_node(Role::Indexer).await);
+        cluster.advance_time(120.0).await;
+        let old_indexer = nodes.indexers.remove(0);
+        old_indexer.membership.set_status(MemberStatus::Draining);
+        cluster.advance_time(2.0).await;
+        old_indexer.membership.leave().await;
+        assert_eq!(membership.get_state().get_shard_count(), 24);
+        assert_eq!(membership.get_autoscaling().await.unwrap().indexers.desired_count, 3);
+    }
+    cluster.advance_time(310.0).await;
+    assert_eq!(membership.get_state().get_shard_count(), 32);
+}
