@@ -115,12 +115,17 @@ impl Router {
             payload,
         };
         let is_in_doubt = AtomicBool::new(false);
+        let start_time = self.environment.get_monotonic_time();
         let result = self
             .membership
             .run_at_shard_owner(shard, deadline, |owner| {
                 self.deliver_batch(owner, &batch, plan, &is_in_doubt, deadline)
             })
             .await;
+        let now = self.environment.get_monotonic_time();
+        if !write.wait_until_visible {
+            self.slow_shards.record_batch(shard, result.is_ok().then(|| now - start_time), now);
+        }
         let outcome = result.map_err(|error| match is_in_doubt.load(Ordering::Relaxed) {
             true => Error { kind: ErrorKind::OutcomeUnknown, ..error },
             false if error.kind.is_transient() => Error { kind: ErrorKind::Overloaded, ..error },

@@ -27,6 +27,7 @@ use tokio::sync::Semaphore;
 use crate::admission::HeadroomCache;
 use crate::gate::ShardGates;
 use crate::pending::PendingBatches;
+use crate::shard_choice::SlowShards;
 
 #[derive(Clone)]
 pub struct Router {
@@ -36,6 +37,7 @@ pub struct Router {
     pending_batches: Arc<PendingBatches>,
     gates: Arc<ShardGates>,
     headroom: Arc<HeadroomCache>,
+    slow_shards: Arc<SlowShards>,
     /// Keeps large writes from queueing on the CPU pool, where the builds that searches wait for would follow them.
     validation_permits: Arc<Semaphore>,
 }
@@ -50,6 +52,7 @@ impl Router {
             pending_batches: Arc::default(),
             gates: Arc::default(),
             headroom: Arc::default(),
+            slow_shards: Arc::default(),
             validation_permits: Arc::new(Semaphore::new(environment.get_core_count())),
         }
     }

@@ -1,20 +1,58 @@
 //! Chooses one of an index's shards for documents with generated ids.
 
+use std::time::Duration;
+
 use dunlin_cluster::ClusterState;
-use dunlin_core::ShardId;
+use dunlin_core::{HashMap, HashSet, MonotonicTime, ShardId};
+use parking_lot::Mutex;
 
 /// From this CPU load on, an indexer's requests queue noticeably.
 const BUSY_LOAD_PERCENT: u8 = 70;
 /// The accuracy of a reported load.
 const MIN_LOAD_DIFFERENCE_PERCENT: u8 = 15;
 
-/// A random shard, or a second random one if the first one's owner is busy and the second one's has less load.
-/// That relieves an indexer without a shard move, and at most doubles another shard's share.
+/// A shard is avoided for `AVOIDANCE_PERIOD` after a batch took longer than this, or failed.
+const SLOW_BATCH_DURATION: Duration = Duration::from_millis(600);
+/// About the time that the coordinator takes to eject a slow owner.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
+
+/// Until when this node avoids each shard.
+#[derive(Default)]
+pub(crate) struct SlowShards(Mutex<HashMap<ShardId, MonotonicTime>>);
+
+impl SlowShards {
+    /// `duration` is `None` for a batch that failed.
+    pub fn record_batch(&self, shard: ShardId, duration: Option<Duration>, now: MonotonicTime) {
+        if duration.is_none_or(|duration| duration > SLOW_BATCH_DURATION) {
+            self.0.lock().insert(shard, now + AVOIDANCE_PERIOD);
+        }
+    }
+
+    pub fn list_shards(&self, now: MonotonicTime) -> HashSet<ShardId> {
+        let mut end_times = self.0.lock();
+        end_times.retain(|_, end_time| *end_time > now);
+        end_times.keys().copied().collect()
+    }
+}
+
+/// Leaves out `slow_shards` if they are at most half of `shards`. Otherwise the rest would be overloaded.
 pub(crate) fn choose_shard(
     shards: &[ShardId],
+    slow_shards: &HashSet<ShardId>,
     random_number: u64,
     cluster: &ClusterState,
 ) -> Option<ShardId> {
+    let slow_count = shards.iter().filter(|shard| slow_shards.contains(shard)).count();
+    if slow_count == 0 || 2 * slow_count > shards.len() {
+        return draw_shard(shards, random_number, cluster);
+    }
+    let other_shards: Vec<_> = shards.iter().copied().filter(|shard| !slow_shards.contains(shard)).collect();
+    draw_shard(&other_shards, random_number, cluster)
+}
+
+/// A random shard, or a second random one if the first one's owner is busy and the second one's has less load.
+/// That relieves an indexer without a shard move, and at most doubles another shard's share.
+fn draw_shard(shards: &[ShardId], random_number: u64, cluster: &ClusterState) -> Option<ShardId> {
     if shards.len() <= 1 {
         return shards.first().copied();
     }
@@ -38,6 +76,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn avoids_slow_minority_of_shards_for_a_period() {
+        let (slow_shards, now) = (SlowShards::default(), MonotonicTime::default());
+        let list_choices = |time| {
+            let (shards, slow_shards) = ([0, 1, 2].map(ShardId), slow_shards.list_shards(time));
+            [0, 1, 2]
+                .map(|draw| choose_shard(&shards, &slow_shards, draw, &ClusterState::default()).unwrap().0)
+        };
+        slow_shards.record_batch(ShardId(0), Some(Duration::from_secs(1)), now);
+        slow_shards.record_batch(ShardId(1), Some(Duration::from_millis(300)), now);
+        assert_eq!(list_choices(now), [1, 2, 1]);
+        assert_eq!(list_choices(now + AVOIDANCE_PERIOD), [0, 1, 2]);
+        [0, 1].into_iter().for_each(|shard| slow_shards.record_batch(ShardId(shard), None, now));
+        assert_eq!(list_choices(now), [0, 1, 2]);
+    }
+
+    #[test]
     fn avoids_only_busy_owner_with_less_loaded_alternative() {
         for (load_percents, expected_counts) in
             [([60, 10, 10], [3, 3, 3]), ([90, 80, 80], [3, 3, 3]), ([90, 40, 40], [1, 4, 4])]
@@ -51,7 +105,7 @@ mod tests {
             }
             let mut counts = [0; 3];
             for draw in 0..9 {
-                let shard = choose_shard(&[0, 1, 2].map(ShardId), (draw / 3) << 32 | (draw % 3), &cluster);
+                let shard = draw_shard(&[0, 1, 2].map(ShardId), (draw / 3) << 32 | (draw % 3), &cluster);
                 counts[usize::from(shard.unwrap().0)] += 1;
             }
             assert_eq!(counts, expected_counts);

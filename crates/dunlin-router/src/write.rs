@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
-    CpuPriority, DocumentId, Error, ErrorKind, GeneratedId, HashMap, IndexUuid, MonotonicTime, Result,
-    SessionToken, ShardId, Timestamp, format_error,
+    CpuPriority, DocumentId, Error, ErrorKind, GeneratedId, HashMap, HashSet, IndexUuid, MonotonicTime,
+    Result, SessionToken, ShardId, Timestamp, format_error,
 };
 use dunlin_date::DateFormat;
 use dunlin_protocol::{BatchOutcome, IndexMetadata};
@@ -44,6 +44,7 @@ struct WriteProgress<'a> {
     session: SessionToken,
     /// Chooses among the shards of each index, identically for admission and for sending.
     random_number: u64,
+    slow_shards: HashSet<ShardId>,
     may_have_written: bool,
 }
 
@@ -91,6 +92,7 @@ impl Router {
             unrouted_items: (0..write.items.len()).map(|item_index| (item_index, arrival_time)).collect(),
             session: SessionToken::default(),
             random_number: self.environment.generate_random_u64(),
+            slow_shards: self.slow_shards.list_shards(self.environment.get_monotonic_time()),
             may_have_written: false,
         };
         match self.route_items(&mut progress).await {
@@ -300,7 +302,7 @@ impl Router {
         );
         let (random_number, cluster) = (progress.random_number, self.membership.get_state());
         let draw_shard = |index: &Option<Arc<IndexMetadata>>| {
-            choose_shard(&index.as_ref()?.shards, random_number, &cluster)
+            choose_shard(&index.as_ref()?.shards, &progress.slow_shards, random_number, &cluster)
         };
         let drawn_shards: Vec<_> = progress.indexes.iter().map(draw_shard).collect();
         for (item_index, timestamp) in std::mem::take(&mut progress.unrouted_items) {
