@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use dunlin_core::{MonotonicTime, NodeId};
 
-use super::placement::BUSY_UTILIZATION;
 use crate::delay_meter::NodeDelays;
 use crate::{LoadReport, Member, Role};
 
+/// Up to this CPU utilization, a member's own work cannot explain its event loop lag, even counting the kernel's share.
+const IDLE_UTILIZATION: f32 = 0.3;
 const MEMBERS_PER_EJECTION: usize = 10;
 /// The highest mean CPU utilization that an ejection may leave to the other members.
 const MAX_REMAINING_UTILIZATION: f32 = 0.9;
@@ -30,9 +31,9 @@ const RELAPSE_RETENTION: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Symptom {
-    /// Every request to the member is delayed, whatever it asks for.
-    Delay,
-    /// Its writes queue. The cause may also be its shards or the store.
+    /// It is denied the CPU, so its machine is the cause.
+    Stall,
+    /// Its work queues. The cause may also be its load or the store.
     Backlog,
 }
 
@@ -46,17 +47,27 @@ struct Signal {
     median_ratio: f32,
 }
 
-const SIGNALS: [Signal; 4] = [
+const SIGNALS: [Signal; 5] = [
+    Signal {
+        name: "event loop lag in seconds, with idle CPU",
+        symptom: Symptom::Stall,
+        get_value: |sample| {
+            let is_idle = sample.cpu_utilization <= IDLE_UTILIZATION;
+            Some(if is_idle { sample.delays.event_loop_lag.as_secs_f32() } else { 0.0 })
+        },
+        slow_value: 0.025,
+        median_ratio: 5.0,
+    },
     Signal {
         name: "event loop lag in seconds",
-        symptom: Symptom::Delay,
+        symptom: Symptom::Backlog,
         get_value: |sample| Some(sample.delays.event_loop_lag.as_secs_f32()),
         slow_value: 0.025,
         median_ratio: 5.0,
     },
     Signal {
         name: "round trip time in seconds",
-        symptom: Symptom::Delay,
+        symptom: Symptom::Backlog,
         get_value: |sample| Some(sample.delays.round_trip_time.as_secs_f32()),
         slow_value: 0.075,
         median_ratio: 5.0,
@@ -71,8 +82,7 @@ const SIGNALS: [Signal; 4] = [
     Signal {
         name: "refused fraction",
         symptom: Symptom::Backlog,
-        // A searcher's refusals follow from its queries and its tenants' limits.
-        get_value: |sample| (sample.member.role == Role::Indexer).then_some(sample.load.refused_fraction),
+        get_value: |sample| Some(sample.load.refused_fraction),
         slow_value: 0.05,
         median_ratio: 5.0,
     },
@@ -124,7 +134,9 @@ impl OutlierDetector {
             let Member { id, role, mut is_ejected, mut ejection_count, .. } = **sample.member;
             let mut slow_signals = (SIGNALS.iter().zip(medians))
                 .filter_map(|(signal, median)| Some((signal, (signal.get_value)(sample)?, median)))
-                .filter(|(signal, value, _)| *value > signal.slow_value);
+                .filter(|(signal, value, _)| *value > signal.slow_value)
+                // A searcher's backlog follows from its queries and fills. Moving them would only add fills.
+                .filter(|(signal, ..)| role == Role::Indexer || signal.symptom == Symptom::Stall);
             let cause = slow_signals.find(|(signal, value, median)| *value > signal.median_ratio * median);
             let mut record = old_records.remove(&id).unwrap_or(HealthRecord {
                 outlier_bits: 0,
@@ -150,8 +162,6 @@ impl OutlierDetector {
                 && self.get_symptom(id).is_some()
                 && ejected_count < max_ejected_count
                 && total_utilization < (member_count - ejected_count - 1) as f32 * MAX_REMAINING_UTILIZATION
-                // A busy searcher needs more replicas of its data. Its load would overload any other searcher too.
-                && (role == Role::Indexer || sample.cpu_utilization < BUSY_UTILIZATION)
             {
                 tracing::warn!(%id, %address, signal = signal.name, value, median, "ejected a slow member");
                 (is_ejected, ejected_count) = (true, ejected_count + 1);
@@ -240,7 +250,8 @@ mod tests {
         assert_eq!(Tier::new(Role::Indexer, 60, 0.5).run_samples(60, 31), 0);
         assert_eq!(Tier::new(Role::Indexer, 6, 0.8).run_samples(60, 1), 0);
         assert_eq!(Tier::new(Role::Indexer, 60, 0.8).run_samples(60, 1), 1);
-        assert_eq!(Tier::new(Role::Searcher, 60, 0.8).run_samples(60, 1), 0);
+        assert_eq!(Tier::new(Role::Searcher, 60, 0.4).run_samples(60, 1), 0);
+        assert_eq!(Tier::new(Role::Searcher, 60, 0.2).run_samples(60, 1), 1);
     }
 
     #[test]

@@ -64,9 +64,8 @@ impl IndexerLoad<'_> {
         self.member.is_ready() && self.member.is_live()
     }
 
-    /// Whether it delays every request although it has idle CPU, so that its machine is the cause, not its load.
     pub fn is_stalling(&self) -> bool {
-        self.symptom == Some(Symptom::Delay) && self.cpu_utilization <= BUSY_UTILIZATION
+        self.symptom == Some(Symptom::Stall)
     }
 
     pub fn serves_shard(&self, shard_index: usize) -> bool {
