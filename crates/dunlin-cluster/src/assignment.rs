@@ -88,12 +88,14 @@ pub struct UnitLoad {
     pub working_set_bytes: u64,
 }
 
-/// From a searcher to the leader, about once a second while it has any unit.
+/// From a searcher to the leader, about once a second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub loads: Vec<(UnitKey, UnitLoad)>,
     /// The sender's `Loading` replicas that are ready to serve.
     pub loaded_units: Vec<UnitKey>,
+    /// The measured CPU use of the sender's process in the same time.
+    pub busy_cores: f32,
     /// The capacity of the sender's chunk cache.
     pub cache_bytes: u64,
     /// Whether a unit's load has risen so much that the leader should plan at once.

@@ -47,6 +47,7 @@ impl LocalReplicas {
         let SearcherNode { environment, load_meter, reads, peers, .. } = &*self.node;
         let (mut start_time, mut surge_end_time) =
             (environment.get_monotonic_time(), MonotonicTime::default());
+        let mut cpu_time = environment.get_cpu_time();
         loop {
             let interval = if start_time < surge_end_time { SURGE_REPORT_INTERVAL } else { REPORT_INTERVAL };
             let wait_for_surge = async {
@@ -71,19 +72,20 @@ impl LocalReplicas {
             if is_urgent {
                 surge_end_time = now + SURGE_DURATION;
             }
-            let mut loads = load_meter.take_loads(now - std::mem::replace(&mut start_time, now));
+            let duration = now - std::mem::replace(&mut start_time, now);
+            let previous_cpu_time = std::mem::replace(&mut cpu_time, environment.get_cpu_time());
+            let mut loads = load_meter.take_loads(duration);
             for (unit, byte_count) in reads.working_set.measure_units(now) {
                 loads.entry(unit).or_default().working_set_bytes = byte_count;
             }
             let report = ReplicaReport {
                 loads: loads.into_iter().collect(),
                 loaded_units: self.loaded_units.lock().iter().copied().collect(),
+                busy_cores: cpu_time.saturating_sub(previous_cpu_time).div_duration_f32(duration),
                 cache_bytes: reads.loader.cache.get_memory_capacity(),
                 is_urgent,
             };
-            if !(report.loads.is_empty() && report.loaded_units.is_empty()) {
-                peers.membership.report_replicas(report).await;
-            }
+            peers.membership.report_replicas(report).await;
         }
     }
 

@@ -35,6 +35,8 @@ const LOADING_TIMEOUT: Duration = Duration::from_secs(8);
 /// The same while the unit needs over `SATURATED_SHARE` of each serving searcher: a queue is worse than cache misses.
 const SATURATED_LOADING_TIMEOUT: Duration = Duration::from_millis(300);
 const SATURATED_SHARE: f32 = 0.7;
+/// Bounds the correction of a searcher's reported costs by its measured CPU use.
+const MAX_COST_FACTOR: f32 = 4.0;
 /// A unit without a request for this long leaves the table.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Further units are placed by rendezvous hashing alone.
@@ -158,6 +160,23 @@ impl ReplicaPlanner {
         has_changed
     }
 
+    /// One factor for each report. Searchers can only estimate what calls cost on their hardware, so CPU use that
+    /// their units do not explain is charged to those units, as far as it exceeds that of the median searcher.
+    fn compute_cost_factors(&self) -> Vec<f32> {
+        let split_cores = |(report, _): &(ReplicaReport, _)| {
+            let unit_cores: f32 = report.loads.iter().map(|(_, load)| load.busy_cores).sum();
+            (unit_cores, (report.busy_cores - unit_cores).max(0.0))
+        };
+        let cores: Vec<_> = self.reports.values().map(split_cores).collect();
+        let mut unexplained: Vec<_> = cores.iter().map(|(_, unexplained)| *unexplained).collect();
+        unexplained.sort_by(f32::total_cmp);
+        let median = unexplained.get(unexplained.len() / 2).copied().unwrap_or(0.0);
+        let compute_factor = |(unit_cores, unexplained): (f32, f32)| {
+            (1.0 + (unexplained - median) / unit_cores.max(f32::EPSILON)).clamp(1.0, MAX_COST_FACTOR)
+        };
+        cores.into_iter().map(compute_factor).collect()
+    }
+
     /// Adds newly reported units to `units` and removes idle ones. Afterwards `histories` has the same keys.
     fn update_histories(
         &mut self,
@@ -168,12 +187,12 @@ impl ReplicaPlanner {
     ) {
         // The sum of each unit's reports, and the highest rate among them with its searcher.
         let mut totals = BTreeMap::<UnitKey, (UnitLoad, f32, NodeId)>::new();
-        for (node, (report, _)) in &self.reports {
+        for ((node, (report, _)), cost_factor) in self.reports.iter().zip(self.compute_cost_factors()) {
             for (key, load) in &report.loads {
                 let (total, max_rate, busiest_node) =
                     totals.entry(*key).or_insert((UnitLoad::default(), 0.0, *node));
                 total.requests_per_second += load.requests_per_second;
-                total.busy_cores += load.busy_cores;
+                total.busy_cores += load.busy_cores * cost_factor;
                 total.working_set_bytes = total.working_set_bytes.max(load.working_set_bytes);
                 if load.requests_per_second > *max_rate {
                     (*max_rate, *busiest_node) = (load.requests_per_second, *node);
