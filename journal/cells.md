@@ -1,5 +1,7 @@
 # Cells, roots and fan-out
 
+The placement that this entry describes was replaced: see `assigned-replicas.md`.
+
 ## Problem
 
 Four fifths of the added searches hit five indexes, which change without notice. A search costs about 1 ms, and a hop

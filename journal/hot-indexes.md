@@ -1,5 +1,7 @@
 # Serving a hot index
 
+The placement that this entry describes was replaced: see `assigned-replicas.md`.
+
 ## Problem
 
 At `tenth` the hottest index takes 416 searches and 36,000 lines a second. The surge p99 was 1,342 ms. The standing guess

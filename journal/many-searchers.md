@@ -1,5 +1,7 @@
 # 1,500 searcher processes on one machine
 
+The placement that this entry describes was replaced: see `assigned-replicas.md`.
+
 ## Question
 
 Does anything depend on the number of nodes: joining, connections, store reads, the coordinator or scale-in? Many processes on

@@ -24,7 +24,7 @@ const MIN_OWN_UNIT_RATE: f32 = 20.0;
 /// Fewer requests in one window do not show a rate.
 const MIN_REQUEST_COUNT: u32 = 15;
 /// A unit is reported at once when its load has doubled and exceeds this share of the node.
-const URGENT_SHARE: f32 = 0.3;
+const URGENT_SHARE: f32 = 0.08;
 /// A unit's mean cost is forgotten after this many windows without a request.
 const MAX_IDLE_WINDOW_COUNT: u32 = 60;
 

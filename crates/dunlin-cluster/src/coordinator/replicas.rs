@@ -24,7 +24,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// The time constant of a unit's smoothed load.
 const LOAD_WINDOW: Duration = Duration::from_secs(5);
 /// A load that is this many times both the smoothed load and what the replicas are meant for is not smoothed.
-const SURGE_FACTOR: f32 = 2.0;
+const SURGE_FACTOR: f32 = 1.4;
 /// From this many requests a second a unit has two replicas, so that a hedge has a warm target.
 const MIN_REPLICATED_RATE: f32 = 20.0;
 /// Replicas are dropped once this many times the load has needed fewer for `SHRINK_DELAY`.

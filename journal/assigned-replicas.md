@@ -1,0 +1,59 @@
+# Assigned replicas
+
+## Problem
+
+The old design is commit **d45b8ef** (`cells.md`, `hot-indexes.md`, `many-searchers.md`). At `tenth` on separate machines its surge p99 was 219 ms and its
+worst window 6.2 s. Of 21,182 searches over 100 ms, 8,844 were in scale-in and 7,921 followed the change of hot services. There were three causes:
+
+1. Each root estimated its index's load from its own share, and counted queue delay as load. So delay added cold roots, whose fills added delay.
+2. Rendezvous hashing with warm-up and cool-down curves moved most keys in scale-out, and again in scale-in.
+3. Nothing summed a node's load, so two hot keys could share a one-core node.
+
+## Design
+
+The coordinator plans one table from the searchers' reports (ARCHITECTURE.md, "Replicas"). Load estimators, spreads, redirects, cells, index classes, tails,
+both curves and the cold second choice are deleted. These choices were reasoned, not measured:
+
+| Choice | Rejected alternative |
+|---|---|
+| A unit enters the table where it is already served | Hashing over only the older searchers. It needs no entries, but one node that starts a minute early gets everything. |
+| The catalog's owner derives name ranges from local minima of the common prefix length | Splitting ranges by load: a cold cluster would begin with every small index on one node. |
+| Fetches from large segments go to slots that are independent of the unit's replicas | Fetching where the hit was found: each of ten new replicas of a 4 M row unit would load all 260 MB. |
+| Each segment orders the fill tree differently | One tree per unit, whose top would send every byte. |
+| A new replica asks a sibling which chunks searches have read | Copying the sibling's cache, which also holds what was only prefetched or passed on. |
+
+## Old and new on the same simulated traffic
+
+The simulation charges nothing for scans and has few lines, so with its default costs neither design saturates a node. To make a hot service need more than one
+searcher, we raised the cost of messages and bytes:
+
+    dunlin-sim load --time-scale 0.12 --search-rate 200 --searchers 8 --services 100 --line-rate 100 --bulk-rate 10 \
+      --message-cost-micros 400 --byte-cost-nanos 400 --seed N
+
+This is 8 to 60 searchers and 1,500 searches/s. Each cell has seeds 0, 1 and 2. A figure is the p99 of the worst 5 s window, in ms. The second row also includes read leases and
+the new merge policy, so it is not the gain of the table alone. Each later row is one change.
+
+| Version | Ramp and plateau, with the change of hot services | Scale-in | Failed |
+|---|--:|--:|--:|
+| Old placement (1487f4d, unchanged since d45b8ef) | 750, 770, 940 | 646, 183, 307 | 0, 15, 0 |
+| The table | 47, 135, 393 | 115, 108, 95 | 0 |
+| Urgent reports from 8% of a node, not 30% | 51, 47, 68 | 82, 108, 118 | 0 |
+| And no smoothing from 1.4 times the planned load, not 2 (kept) | 33, 80, 57 | 82, 31, 90 | 0 |
+| The table, and hedging late roots to a sibling after 15 ms (dropped) | 200, 805, 445 | 80, 156, 88 | 0 |
+
+With the simulation's defaults (20 to 150 searchers, 3,000 searches/s, one seed), fill bytes per line went from 916 to 460 with the table and the merge policy, and the part from
+owners from 837 to 202. With read leases and views per shard as well they were 766, of which 206 from owners: units then got more replicas. Simulated segments are tiny, so these bytes are mostly footers.
+
+## Views per shard
+
+A root that takes every view of an index plans and sends all its segments, and holds a lease on each shard. For one index with several shards, a replica of each shard now takes its own view.
+Searches of several indexes, with a second pass, with `top_hits` or that wait for writes still send segment lists, and so does any search after a failure. It has no figure of its own.
+
+## Wrong guesses
+
+- **An estimated cost per call is not enough.** The meter adds 0.4 ms per call to the time in slots. Where calls cost more, hot units had too few replicas. The coordinator now charges a searcher's
+  unexplained CPU time, above the median searcher's, to its units. In one run with `--time-scale 0.15 --line-rate 300 --bulk-rate 20 --byte-cost-nanos 500`, the three windows before the change of hot
+  services went from 246, 317 and 135 ms to 64, 39 and 39 ms, and the change from 2,586 to 1,372 ms. Fills rose from 6 to 17 MB.
+- **The periodic 500 ms windows of a growing index were not placement.** A view reveals an index's next version two log writes before the catalog makes it current, and every search waited for that. A search now
+  goes on with the old version if the catalog confirms, during the search, that the new one is still pending. With `--services 1 --indexers 10 --searchers 12 --search-rate 130 --time-scale 0.12 --line-rate 2000` the
+  worst window was 539 ms in the old design, 841 ms with views per shard (a stale search then tried both paths), and 21 ms with this change. The last run had a newer write path and searched fewer shards.
