@@ -92,7 +92,8 @@ export function createQuery(state) {
       .filter((filter) => filter.isExcluded === isExcluded)
       .map(({ field, value }) => ({ match_phrase: { [field]: value } }));
   const range = { range: { "@timestamp": { gte: createBound(state.from), lt: createBound(state.to) } } };
-  const text = state.query.trim() ? [{ query_string: { query: state.query, default_operator: "AND" } }] : [];
+  const options = { query: state.query, default_operator: "AND", match_fragments: true };
+  const text = state.query.trim() ? [{ query_string: options }] : [];
   return { bool: { filter: [range, ...text, ...listClauses(false)], must_not: listClauses(true) } };
 }
 

@@ -42,7 +42,15 @@ fn create_range(field: &str, lower: Literal, upper: Option<Literal>) -> Query {
 fn create_phrase(field: &str, text: &str, slop: u32) -> Query {
     Query::from_predicate(
         field,
-        Predicate::Phrase { value: Literal::from_text(text), slop, is_prefix: false },
+        Predicate::Phrase { value: Literal::from_text(text), slop, is_prefix: false, fragment: None },
+    )
+}
+
+fn create_fragment(field: &str, text: &str) -> Query {
+    let fragment = Some(FragmentScope::TextAndKeywords);
+    Query::from_predicate(
+        field,
+        Predicate::Phrase { value: Literal::from_text(text), slop: 0, is_prefix: false, fragment },
     )
 }
 
@@ -150,6 +158,8 @@ fn list_requests(start_time: Timestamp, trace_id: &str) -> Vec<(&'static str, Se
         filter: vec![newest.query.clone()],
         ..BoolQuery::default()
     });
+    let explore =
+        |query| create_request(vec![query], 100, create_time_histogram(create_terms("level", 1, Vec::new())));
     vec![
         ("a: newest 100", SearchRequest { track_total_hits: TrackTotalHits::Disabled, ..newest }),
         (
@@ -204,6 +214,16 @@ fn list_requests(start_time: Timestamp, trace_id: &str) -> Vec<(&'static str, Se
         ("x: wildcard on tokens", count(create_wildcard("message", "*ecli*"))),
         ("x: wildcard on keywords", count(create_wildcard("path.keyword", "*orders/1*"))),
         ("y: sloppy phrase", count(create_phrase("message", "request GET", 2))),
+        ("z: explorer, word", explore(create_phrase("*", "timeout", 0))),
+        ("z:   as a fragment", explore(create_fragment("*", "timeout"))),
+        ("z: explorer, absent word", explore(create_phrase("*", "IOException", 0))),
+        ("z:   as a fragment", explore(create_fragment("*", "IOException"))),
+        ("z: explorer, IP:port", explore(create_phrase("*", "10.0.3.17:5432", 0))),
+        ("z:   as a fragment", explore(create_fragment("*", "10.0.3.17:5432"))),
+        ("z: explorer, trace id", explore(create_phrase("*", trace_id, 0))),
+        ("z:   as a fragment", explore(create_fragment("*", trace_id))),
+        ("z: count, word in message", count(create_phrase("message", "timeout", 0))),
+        ("z:   as a fragment", count(create_fragment("message", "timeout"))),
     ]
 }
 

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use dunlin_core::HashMap;
-use dunlin_segment::{FilterProbe, TokenMatcher, tokenize};
+use dunlin_segment::{FilterProbe, TokenFragment, TokenMatcher, tokenize};
 
 use crate::matcher::TermMatcher;
 
 #[derive(Clone, Debug)]
 pub(crate) enum TokenTest {
     Exact(String),
+    Fragment(TokenFragment),
     Pattern(TermMatcher),
 }
 
@@ -21,6 +22,7 @@ impl TokenTest {
     fn matches_token(&self, token: &str) -> bool {
         match self {
             Self::Exact(expected) => expected == token,
+            Self::Fragment(fragment) => fragment.matches_token(token.as_bytes()),
             Self::Pattern(matcher) => matcher.matches_term(token),
         }
     }
@@ -29,7 +31,7 @@ impl TokenTest {
 /// A single token is a phrase too.
 #[derive(Clone, Debug)]
 pub(crate) struct Phrase {
-    /// Never empty. Only the last may be a pattern.
+    /// Never empty. Only the last may be a pattern. The first and the last may be fragments if `slop` is 0.
     pub tests: Vec<TokenTest>,
     /// For each test, the index of the first that equals it.
     first_equal_tests: Vec<usize>,
@@ -41,8 +43,9 @@ impl Phrase {
     pub fn new(tests: Vec<TokenTest>, slop: u32) -> Self {
         let probe = FilterProbe::from_tokens(tests.iter().filter_map(TokenTest::get_exact_token));
         let mut indexes = HashMap::default();
-        let find_first =
-            |(index, test): (usize, _)| *indexes.entry(TokenTest::get_exact_token(test)).or_insert(index);
+        let find_first = |(index, test): (usize, _)| {
+            TokenTest::get_exact_token(test).map_or(index, |token| *indexes.entry(token).or_insert(index))
+        };
         let first_equal_tests =
             if tests.len() > 1 { tests.iter().enumerate().map(find_first).collect() } else { Vec::new() };
         Self { first_equal_tests, slop: if tests.len() > 1 { slop } else { 0 }, tests, probe }
@@ -57,6 +60,7 @@ impl Phrase {
             self.tests.iter().map(|test| |token: &str| test.matches_token(token)).collect();
         let matchers = self.tests.iter().zip(&predicates).map(|(test, predicate)| match test {
             TokenTest::Exact(token) => TokenMatcher::Exact(token),
+            TokenTest::Fragment(fragment) => TokenMatcher::Fragment(fragment),
             TokenTest::Pattern(matcher) => TokenMatcher::Pattern {
                 prefix: matcher.get_prefix(),
                 substrings: matcher.get_substrings(),

@@ -3,6 +3,7 @@
 
 mod builder;
 mod dates;
+mod fragment;
 mod frequencies;
 mod hex;
 mod numbers;
@@ -18,6 +19,7 @@ mod value_index;
 
 pub(crate) use builder::{ColumnBuilder, EncodeOptions, RowSelection};
 pub use dates::OrderedDates;
+pub use fragment::TokenFragment;
 pub use frequencies::ClassFrequency;
 pub(crate) use numbers::write_integers;
 pub use numbers::{Number, NumberColumn};

@@ -32,8 +32,8 @@ pub use build::{
 };
 pub use chunk::{ChunkSource, MemoizedChunks, MissingChunks, ReadError, ReadResult, verify_chunk};
 pub use column::{
-    ClassFrequency, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn, TokenMatcher,
-    ValueIndex, ValueType,
+    ClassFrequency, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn, TokenFragment,
+    TokenMatcher, ValueIndex, ValueType,
 };
 pub use document::field_paths::visit_field_paths;
 pub use document::number_text::parse_large_integer_part;

@@ -72,7 +72,8 @@ pub fn parse_duration(text: &str) -> Result<SignedDuration> {
 impl QueryArguments {
     /// `time_bounds` are those of a `range` query, in milliseconds, or `null`.
     pub fn create_request(&self, mut time_bounds: Value) -> Value {
-        let mut filters = vec![json!({"query_string": {"query": self.query}})];
+        let options = json!({"query": self.query, "default_operator": "AND", "match_fragments": true});
+        let mut filters = vec![json!({"query_string": options})];
         if !time_bounds.is_null() {
             time_bounds["format"] = "epoch_millis".into();
             filters.push(json!({"range": {"@timestamp": time_bounds}}));

@@ -46,6 +46,7 @@ impl MatchType {
                     value: options.value,
                     slop,
                     is_prefix: self == Self::PhrasePrefix,
+                    fragment: None,
                 };
             }
             Self::CrossFields if options.operator == Operator::And => {

@@ -7,8 +7,10 @@ use winnow::error::EmptyError;
 use winnow::prelude::*;
 use winnow::token::{any, none_of, one_of, take_till, take_while};
 
+use super::pasted_text::find_pasted_text;
+
 const MAX_TOKEN_COUNT: usize = 8 * MAX_QUERY_CLAUSES;
-const WHITESPACE: [char; 5] = [' ', '\t', '\n', '\r', '\u{3000}'];
+pub(super) const WHITESPACE: [char; 5] = [' ', '\t', '\n', '\r', '\u{3000}'];
 /// These end a term unless they are escaped.
 const DELIMITERS: [char; 12] = ['!', '(', ')', ':', '^', '[', ']', '"', '{', '}', '~', '/'];
 
@@ -26,6 +28,8 @@ pub(super) enum Token<'a> {
     Colon,
     /// May contain wildcards.
     Term(&'a str),
+    /// Pasted text, in which no character is an operator or an escape.
+    Verbatim(&'a str),
     Phrase(&'a str),
     Regexp(&'a str),
     Range {
@@ -46,7 +50,7 @@ pub(super) struct Bound<'a> {
 }
 
 /// Each token with its byte offset in `text`.
-pub(super) fn split_tokens(text: &str) -> Result<Vec<(Token<'_>, usize)>> {
+pub(super) fn split_tokens(text: &str, matches_fragments: bool) -> Result<Vec<(Token<'_>, usize)>> {
     let mut tokens = Vec::new();
     let mut rest = text.trim_start_matches(WHITESPACE);
     while let Some(first) = rest.chars().next() {
@@ -58,7 +62,10 @@ pub(super) fn split_tokens(text: &str) -> Result<Vec<(Token<'_>, usize)>> {
         }
         let offset = text.len() - rest.len();
         let follows_colon = matches!(tokens.last(), Some((Token::Colon, _)));
-        let token = if follows_colon {
+        let token = if matches_fragments && let Some(pasted) = find_pasted_text(rest, follows_colon) {
+            rest = &rest[pasted.len()..];
+            Ok(Token::Verbatim(pasted))
+        } else if follows_colon {
             alt((read_negative_number, read_token)).parse_next(&mut rest)
         } else {
             read_token(&mut rest)
@@ -82,7 +89,7 @@ pub(super) fn split_tokens(text: &str) -> Result<Vec<(Token<'_>, usize)>> {
     Ok(tokens)
 }
 
-fn read_token<'a>(input: &mut &'a str) -> LexResult<Token<'a>> {
+pub(super) fn read_token<'a>(input: &mut &'a str) -> LexResult<Token<'a>> {
     let operator = alt((
         // An operator before whitespace is a term.
         terminated(one_of(['+', '-', '!']).take(), peek(one_of(WHITESPACE))).map(Token::Term),

@@ -5,6 +5,7 @@
 mod full_text;
 mod lucene_lexer;
 mod options;
+mod pasted_text;
 mod query_string;
 mod simple_query_string;
 mod term_level;

@@ -1,12 +1,12 @@
 //! `query_string`: Lucene's classic syntax with Elasticsearch's extensions.
 //!
 //! As in Lucene, `AND` and `OR` have no precedence: they mark their neighbours as required or optional.
-//! Adjacent plain terms are one text, which each field analyzes as a whole.
+//! Adjacent plain terms are one text, which each field analyzes as a whole. With `match_fragments`, each is a clause.
 
 use dunlin_core::{Error, Result, format_error};
 use dunlin_query::{
-    CaseMode, Clause, FieldPattern, FieldQuery, Fuzziness, MatchOptions, MinimumShouldMatch, Occurrence,
-    Operator, Predicate, Query, QuerySyntax, RangeBound, selects_one_field,
+    CaseMode, Clause, FieldPattern, FieldQuery, FragmentScope, Fuzziness, Literal, MatchOptions,
+    MinimumShouldMatch, Occurrence, Operator, Predicate, Query, QuerySyntax, RangeBound, selects_one_field,
 };
 
 use super::full_text::MatchType;
@@ -30,6 +30,7 @@ struct SyntaxParser<'a> {
     match_type: MatchType,
     tie_breaker: f32,
     is_lenient: bool,
+    matches_fragments: bool,
     analyzes_wildcards: bool,
     allows_leading_wildcard: bool,
     phrase_slop: u32,
@@ -60,7 +61,8 @@ pub(super) fn read_query_string(
     let describe_error = |error: Error| {
         query.create_error(error.kind, format_args!("Failed to parse query [{text:.200}]: {error}"))
     };
-    let tokens = split_tokens(text).map_err(describe_error)?;
+    let matches_fragments = object.take_flag("match_fragments")?;
+    let tokens = split_tokens(text, matches_fragments).map_err(describe_error)?;
     let match_type = MatchType::take_from(object)?;
     let fuzzy_defaults = take_fuzzy_defaults(object, "fuzzy_prefix_length", "fuzzy_transpositions")?;
     let mut syntax_parser = SyntaxParser {
@@ -72,6 +74,7 @@ pub(super) fn read_query_string(
         is_lenient: take_leniency(object, &default_fields)?,
         default_fields,
         has_default_field: default_field.is_some(),
+        matches_fragments,
         analyzes_wildcards: object.take_flag("analyze_wildcard")?,
         allows_leading_wildcard: object
             .take_value("allow_leading_wildcard", Node::read_boolean)?
@@ -127,6 +130,9 @@ impl<'a> SyntaxParser<'a> {
         check_depth(depth)?;
         let mut clauses = Vec::new();
         while clauses.is_empty() || !matches!(self.peek_token(0), None | Some(Token::Close)) {
+            if self.matches_fragments && field.is_none() && self.skip_punctuation(!clauses.is_empty()) {
+                continue;
+            }
             let conjunction =
                 if clauses.is_empty() { None } else { self.take_token(&[Token::And, Token::Or]) };
             let conjunction =
@@ -134,7 +140,8 @@ impl<'a> SyntaxParser<'a> {
             let modifier = self.take_token(&[Token::Plus, Token::Not]).map(|token| {
                 if token == Token::Plus { Occurrence::Required } else { Occurrence::Prohibited }
             });
-            let may_join_terms = !splits_terms && conjunction.is_none() && modifier.is_none();
+            let may_join_terms =
+                !splits_terms && !self.matches_fragments && conjunction.is_none() && modifier.is_none();
             let query = match may_join_terms.then(|| self.take_adjacent_terms(field.is_some())).flatten() {
                 Some(text) => self.build_field_query(field, self.build_match(&text))?,
                 None => self.read_clause(field, depth)?,
@@ -142,6 +149,33 @@ impl<'a> SyntaxParser<'a> {
             clauses.push(Clause { conjunction, modifier, query });
         }
         Ok(Query::from_clauses(clauses, QuerySyntax::Classic, self.default_operator))
+    }
+
+    /// Skips an unquoted term without a token, such as the dash in `GET - 200`, if it is beside another clause.
+    fn skip_punctuation(&mut self, follows_clause: bool) -> bool {
+        let is_punctuation = matches!(self.peek_token(0), Some(Token::Term(text) | Token::Verbatim(text))
+            if find_wildcard(text).is_none() && !Literal::from_text(text).has_tokens());
+        let is_skipped = is_punctuation
+            && match self.peek_token(1) {
+                Some(Token::Term(_) | Token::Verbatim(_) | Token::Phrase(_)) => true,
+                Some(Token::Colon | Token::Boost(_) | Token::Proximity(_)) => false,
+                _ => follows_clause,
+            };
+        self.skip_tokens(is_skipped.into());
+        is_skipped
+    }
+
+    /// The text of the next clause, if it is a `name:value` that may be a fragment of a line.
+    fn peek_clause_text(&self) -> Option<String> {
+        let [(Token::Term(name), _), (Token::Colon, colon_offset), (value, value_offset), ..] = self.tokens
+        else {
+            return None;
+        };
+        let (Token::Term(value) | Token::Verbatim(value)) = value else { return None };
+        let separator = if colon_offset + 1 == *value_offset { ":" } else { ": " };
+        let has_default_fields = matches!(&self.default_fields[..], [field] if field.pattern == dunlin_query::DEFAULT_FIELDS_PATTERN);
+        (self.matches_fragments && has_default_fields && !name.contains('*'))
+            .then(|| [&remove_escapes(name), separator, value].concat())
     }
 
     /// Takes two or more plain terms, none of which an operator or suffix binds.
@@ -176,6 +210,7 @@ impl<'a> SyntaxParser<'a> {
     }
 
     fn read_clause(&mut self, outer_field: Option<&str>, depth: usize) -> Result<Query> {
+        let clause_text = self.peek_clause_text();
         let own_field = match (self.peek_token(0), self.peek_token(1)) {
             (Some(Token::Term(name)), Some(Token::Colon)) => {
                 self.skip_tokens(2);
@@ -186,8 +221,12 @@ impl<'a> SyntaxParser<'a> {
         let field = own_field.as_deref().or(outer_field);
         let token = self.peek_token(0);
         let Some(
-            token
-            @ (Token::Open | Token::Term(_) | Token::Phrase(_) | Token::Regexp(_) | Token::Range { .. }),
+            token @ (Token::Open
+            | Token::Term(_)
+            | Token::Verbatim(_)
+            | Token::Phrase(_)
+            | Token::Regexp(_)
+            | Token::Range { .. }),
         ) = token
         else {
             return Err(self.create_syntax_error("a term, a phrase, a range or [(]"));
@@ -221,10 +260,16 @@ impl<'a> SyntaxParser<'a> {
             }
             self.skip_tokens(1);
         }
-        let query = match group {
+        let mut query = match group {
             Some(group) => group,
             None => self.build_leaf(field, comparison.as_deref().map_or(token, Token::Term), proximity)?,
         };
+        if let (Some(text), Query::Field(FieldQuery { predicate, .. })) = (clause_text, &mut query)
+            && let Predicate::Phrase { value, is_prefix: false, fragment: Some(scope), .. } = predicate
+            && value.has_tokens()
+        {
+            *scope = FragmentScope::TextOrClause(text);
+        }
         Ok(apply_boost(query, boost.unwrap_or(1.0)))
     }
 
@@ -240,13 +285,16 @@ impl<'a> SyntaxParser<'a> {
                 return Ok(Query::MatchAll);
             }
             Token::Term(text) => self.build_term(text, field.is_some(), proximity)?,
-            Token::Phrase(text) => Predicate::Phrase {
-                value: self.dates.build_literal(&remove_escapes(text), true),
-                slop: proximity
+            Token::Verbatim(text) => self.build_comparison(text, field.is_some()).unwrap_or_else(|| {
+                let prefix = text.strip_suffix('*');
+                self.build_phrase(prefix.unwrap_or(text), 0, prefix.is_some(), field.is_some())
+            }),
+            Token::Phrase(text) => {
+                let slop = proximity
                     .and_then(|slop| slop.parse::<f32>().ok())
-                    .map_or(self.phrase_slop, |slop| slop as u32),
-                is_prefix: false,
-            },
+                    .map_or(self.phrase_slop, |slop| slop as u32);
+                self.build_phrase(&remove_escapes(text), slop, false, field.is_some())
+            }
             Token::Regexp(pattern) => {
                 check_regexp_length(pattern)?;
                 Predicate::Regexp { pattern: pattern.to_owned(), case_mode: CaseMode::Normalized }
@@ -314,8 +362,17 @@ impl<'a> SyntaxParser<'a> {
                     ..MatchOptions::new(value, self.default_operator)
                 })
             }
+            (None, None) if self.matches_fragments => {
+                self.build_phrase(&remove_escapes(text), 0, false, has_field)
+            }
             (None, None) => self.build_match(&remove_escapes(text)),
         })
+    }
+
+    fn build_phrase(&self, text: &str, slop: u32, is_prefix: bool, has_field: bool) -> Predicate {
+        let scope = if has_field { FragmentScope::Text } else { FragmentScope::TextAndKeywords };
+        let fragment = (self.matches_fragments && slop == 0).then_some(scope);
+        Predicate::Phrase { value: self.dates.build_literal(text, true), slop, is_prefix, fragment }
     }
 
     fn build_match(&self, text: &str) -> Predicate {

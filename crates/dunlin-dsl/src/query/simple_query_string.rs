@@ -172,7 +172,7 @@ impl SimpleParser<'_> {
             return Ok((None, length));
         }
         let value = self.parser.dates.build_literal(&self.remove_escapes(&text[1..closing]), true);
-        Ok((self.build_operand(Predicate::Phrase { value, slop, is_prefix: false })?, length))
+        Ok((self.build_operand(Predicate::Phrase { value, slop, is_prefix: false, fragment: None })?, length))
     }
 
     fn find_term_end(&self, text: &str) -> usize {

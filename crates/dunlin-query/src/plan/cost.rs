@@ -10,6 +10,7 @@ use super::field::Source;
 use super::node::{BoundField, Leaf, Node, SelectedFields};
 use super::{Scoring, SearchPlan};
 use crate::RequestKind;
+use crate::phrase::TokenTest;
 
 /// The cost of a row for a clause or an aggregation that may test or hash each value, in units of one vector scan.
 const SLOW_STEP_COST: u64 = 20;
@@ -37,7 +38,8 @@ fn estimate_node_cost(node: &Node, has_large_dictionary: bool, test_columns: Col
     match node {
         Node::Leaf(leaf) => match &**leaf {
             Leaf::Phrase(phrase)
-                if phrase.slop > 0 || phrase.tests.iter().any(|test| test.get_exact_token().is_none()) =>
+                if phrase.slop > 0
+                    || phrase.tests.iter().any(|test| matches!(test, TokenTest::Pattern(_))) =>
             {
                 SLOW_STEP_COST
             }

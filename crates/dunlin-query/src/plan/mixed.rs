@@ -14,18 +14,29 @@ use super::node::{BoolNode, Leaf, Node};
 use super::predicate::{create_values_node, list_equal_values};
 use crate::conversion::Conversion;
 use crate::matcher::TermMatcher;
-use crate::{Literal, Operator, Predicate, RequestKind, SearchRequest, SearchResult, Value, ValueKinds};
+use crate::{
+    FragmentScope, Literal, Operator, Predicate, RequestKind, SearchRequest, SearchResult, Value, ValueKinds,
+};
 
 impl SearchRequest {
-    /// The request whose result replaces `result`, if that has found mixed fields.
+    /// The request whose result replaces `result`, if that has found mixed fields or [`Self::absent_paths`].
     pub fn create_mixed_request(&self, result: &SearchResult) -> Option<Self> {
         let is_mixed = |(_, kinds): &(_, &ValueKinds)| {
             kinds.has_strings && (kinds.has_integers || kinds.has_floats || kinds.has_booleans)
         };
         let mixed_paths: Vec<String> =
             result.fields.iter().filter(is_mixed).map(|(path, _)| String::clone(path)).collect();
-        (self.kind == RequestKind::Search && !mixed_paths.is_empty())
-            .then(|| Self { mixed_paths, ..self.clone() })
+        let mut absent_paths = Vec::new();
+        self.visit_queries(&mut |query| {
+            query.visit_field_queries(&mut |query| {
+                let path = query.get_ambiguous_clause().map(|(path, _)| path);
+                absent_paths.extend(
+                    path.filter(|&path| result.fields.get(path) == Some(&ValueKinds::default())).cloned(),
+                );
+            })
+        });
+        (self.kind == RequestKind::Search && !(mixed_paths.is_empty() && absent_paths.is_empty()))
+            .then(|| Self { mixed_paths, absent_paths, ..self.clone() })
     }
 }
 
@@ -96,6 +107,9 @@ impl Compiler<'_> {
 
     /// `node` is `predicate`, compiled for the undeclared field at `path`. It is returned as it is unless the field is mixed.
     pub fn adapt_to_mixed_field(&mut self, path: &String, predicate: &Predicate, node: Node) -> Result<Node> {
+        if let Predicate::Phrase { fragment: Some(FragmentScope::TextOrClause(_)), .. } = predicate {
+            self.inspect_path(path);
+        }
         let literals = list_equal_values(predicate).unwrap_or_default();
         let has_scalars = literals.iter().any(|literal| Value::parse_scalar(&literal.text).is_some());
         Ok(match predicate {

@@ -8,7 +8,7 @@ use std::ops::Bound;
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{Result, ValueOptions, format_error};
-use dunlin_segment::{FilterProbe, append_lowercase, parse_large_integer_part, tokenize};
+use dunlin_segment::{FilterProbe, TokenFragment, append_lowercase, parse_large_integer_part, tokenize};
 
 use super::field::FieldClass;
 use super::node::{BoolNode, Leaf, Node, ValueRange, ValueRanges};
@@ -16,7 +16,7 @@ use crate::conversion::{Conversion, round_number};
 use crate::matcher::TermMatcher;
 use crate::phrase::{Phrase, TokenTest};
 use crate::value::convert_to_ipv6;
-use crate::{CaseMode, Literal, MatchOptions, Operator, Predicate, RangeBound, Value};
+use crate::{CaseMode, FragmentScope, Literal, MatchOptions, Operator, Predicate, RangeBound, Value};
 
 /// Up to this many values of a `terms` query are separate exact clauses, which can skip row groups. More are
 /// one set, tested against each dictionary entry.
@@ -169,6 +169,19 @@ fn create_token_node(test: TokenTest) -> Node {
     Leaf::Phrase(Phrase::new(vec![test], 0)).into()
 }
 
+/// The phrase of `tests`, which may start and end at punctuation inside a token.
+fn create_fragment_node(mut tests: Vec<TokenTest>) -> Node {
+    let last_index = tests.len() - 1;
+    for index in [0, last_index] {
+        if let TokenTest::Exact(text) = &mut tests[index] {
+            let (is_start_open, is_end_open) = (index == 0, index == last_index);
+            tests[index] =
+                TokenTest::Fragment(TokenFragment { text: std::mem::take(text), is_start_open, is_end_open });
+        }
+    }
+    Node::from(Leaf::Phrase(Phrase::new(tests, 0))).apply_constant_score()
+}
+
 fn compile_text(predicate: &Predicate) -> Result<Node> {
     if let Some(matcher) = compile_matcher(predicate, true)? {
         return Ok(create_token_node(TokenTest::Pattern(matcher)));
@@ -186,10 +199,13 @@ fn compile_text(predicate: &Predicate) -> Result<Node> {
         tokens.into_iter().enumerate().map(create_test).collect()
     };
     Ok(match predicate {
-        Predicate::Phrase { value, slop, is_prefix } => match create_tests(value, *is_prefix, None)? {
-            tests if tests.is_empty() => Node::None,
-            tests => Leaf::Phrase(Phrase::new(tests, *slop)).into(),
-        },
+        Predicate::Phrase { value, slop, is_prefix, fragment } => {
+            match create_tests(value, *is_prefix, None)? {
+                tests if tests.is_empty() => Node::None,
+                tests if fragment.is_some() => create_fragment_node(tests),
+                tests => Leaf::Phrase(Phrase::new(tests, *slop)).into(),
+            }
+        }
         Predicate::Match(options) => {
             let is_prefix = options.is_prefix
                 && (!options.requires_prefix_at_end
@@ -216,7 +232,11 @@ fn compile_keyword(
     if let Some(matcher) = compile_matcher(predicate, false)? {
         return Ok(Leaf::Pattern(conversion.clone(), matcher).into());
     }
-    Ok(compile_exact_values(predicate, |text| {
+    let fragment = match predicate {
+        Predicate::Phrase { fragment: Some(FragmentScope::TextAndKeywords), .. } => compile_text(predicate)?,
+        _ => Node::None,
+    };
+    let exact = compile_exact_values(predicate, |text| {
         if ignore_above.is_some_and(|limit| text.encode_utf16().count() > limit as usize) {
             return Node::None;
         }
@@ -226,7 +246,12 @@ fn compile_keyword(
             probe: FilterProbe::from_text(text),
         }
         .into()
-    }))
+    });
+    Ok(if matches!(fragment, Node::None) {
+        exact
+    } else {
+        Node::create_union(vec![exact, fragment]).apply_constant_score()
+    })
 }
 
 pub(super) fn create_values_node(conversion: &Conversion, ranges: Vec<ValueRange>) -> Node {

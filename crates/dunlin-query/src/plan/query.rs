@@ -122,6 +122,22 @@ impl Compiler<'_> {
     }
 
     fn compile_field_query(&mut self, query: &FieldQuery) -> Result<Node> {
+        if let Some((path, text)) = query.get_ambiguous_clause()
+            && self.absent_paths.contains(path)
+        {
+            let (value, fragment) = (Literal::from_text(text), Some(FragmentScope::TextAndKeywords));
+            let text_query = FieldQuery {
+                fields: vec![FieldPattern { pattern: DEFAULT_FIELDS_PATTERN.to_owned(), boost: 1.0 }],
+                predicate: Predicate::Phrase { value, slop: 0, is_prefix: false, fragment },
+                is_lenient: true,
+                ..*query
+            };
+            // A segment that the first pass skipped may have the field.
+            return Ok(Node::create_union(vec![
+                self.compile_selectors(query)?,
+                self.compile_selectors(&text_query)?,
+            ]));
+        }
         if let Predicate::Match(options @ MatchOptions { operator: Operator::AndAcrossFields, .. }) =
             &query.predicate
         {

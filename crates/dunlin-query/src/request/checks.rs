@@ -154,6 +154,7 @@ impl Query {
                 .filter(|clause| clause.modifier != Some(Occurrence::Prohibited))
                 .for_each(|clause| clause.query.collect_scored_predicates(output)),
             Self::Boost { query, .. } => query.collect_scored_predicates(output),
+            Self::Field(FieldQuery { predicate: Predicate::Phrase { fragment: Some(_), .. }, .. }) => {}
             Self::Field(FieldQuery {
                 predicate:
                     predicate @ (Predicate::Term { .. } | Predicate::Match(_) | Predicate::Phrase { .. }),

@@ -39,6 +39,8 @@ pub struct SearchRequest {
     pub statistics: Option<ScoringStatistics>,
     /// The undeclared fields in which quoted numbers and booleans equal plain ones. See [`SearchRequest::create_mixed_request`].
     pub mixed_paths: Vec<String>,
+    /// The names in [`FragmentScope::TextOrClause`] clauses that are no field of any searched segment.
+    pub absent_paths: Vec<String>,
     /// The undeclared fields on which a clause without a token is kept. See [`SearchRequest::list_tokenless_fields`].
     pub stringless_fields: Vec<StringlessField>,
 }
@@ -153,6 +155,7 @@ impl Default for SearchRequest {
             aggregations: Vec::new(),
             statistics: None,
             mixed_paths: Vec::new(),
+            absent_paths: Vec::new(),
             stringless_fields: Vec::new(),
         }
     }

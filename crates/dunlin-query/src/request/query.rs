@@ -141,6 +141,17 @@ pub enum CaseMode {
     Normalized,
 }
 
+/// Makes a phrase a fragment, which may start and end at punctuation inside a token.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FragmentScope {
+    /// A keyword field still compares its whole value.
+    Text,
+    TextAndKeywords,
+    /// As `Text`, for the clause `name:value` with this text. If no searched segment has the field `name`, the whole
+    /// clause is a fragment in the default fields, as `localhost:8080` is.
+    TextOrClause(String),
+}
+
 /// Predicates that expand to many terms match all of them: there is no `max_expansions`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Predicate {
@@ -164,6 +175,8 @@ pub enum Predicate {
         value: Literal,
         slop: u32,
         is_prefix: bool,
+        /// If set, `slop` is ignored and the score is constant.
+        fragment: Option<FragmentScope>,
     },
     Prefix {
         prefix: String,
@@ -217,7 +230,33 @@ impl MatchOptions {
     }
 }
 
+impl FieldQuery {
+    /// The field name and the text of a [`FragmentScope::TextOrClause`].
+    pub(crate) fn get_ambiguous_clause(&self) -> Option<(&String, &str)> {
+        match (&self.fields[..], &self.predicate) {
+            ([field], Predicate::Phrase { fragment: Some(FragmentScope::TextOrClause(text)), .. }) => {
+                Some((&field.pattern, text))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl Query {
+    pub(crate) fn visit_field_queries(&self, visit: &mut dyn FnMut(&FieldQuery)) {
+        match self {
+            Self::Field(query) => visit(query),
+            Self::ConstantScore(query) | Self::Boost { query, .. } => query.visit_field_queries(visit),
+            Self::Clauses(list) => list.iterate_queries().for_each(|query| query.visit_field_queries(visit)),
+            Self::DisMax { queries, .. } => queries.iter().for_each(|query| query.visit_field_queries(visit)),
+            Self::Bool(BoolQuery { must, filter, should, must_not, .. }) => [must, filter, should, must_not]
+                .into_iter()
+                .flatten()
+                .for_each(|query| query.visit_field_queries(visit)),
+            Self::MatchAll | Self::MatchNone | Self::Ids(_) | Self::Slice { .. } => {}
+        }
+    }
+
     /// A strict predicate on one field or pattern.
     pub fn from_predicate(field: impl Into<String>, predicate: Predicate) -> Self {
         Self::Field(FieldQuery {

@@ -419,7 +419,12 @@ fn fields_are_listed_with_their_kinds() {
 
 #[test]
 fn highlighter_marks_positive_clauses_of_the_field() {
-    let phrase = Predicate::Phrase { value: Literal::from_text("timed out"), slop: 0, is_prefix: false };
+    let phrase = Predicate::Phrase {
+        value: Literal::from_text("timed out"),
+        slop: 0,
+        is_prefix: false,
+        fragment: None,
+    };
     let query = Query::Bool(BoolQuery {
         filter: vec![
             Query::from_predicate("message", phrase),

@@ -139,6 +139,7 @@ impl RequestGenerator<'_> {
                 matches_all_without_tokens: false,
             }),
             2 => Predicate::Phrase {
+                fragment: None,
                 value,
                 slop: if is_scored { 0 } else { self.pick(&[0, 0, 1, 2, 4]) },
                 is_prefix: !is_plain && self.random.u8(..5) == 0,

@@ -269,7 +269,7 @@ impl Oracle<'_> {
             Predicate::Term { value, is_case_insensitive: false } => {
                 self.score_phrase(field, &terms, std::slice::from_ref(&value.text), false, 0)
             }
-            Predicate::Phrase { value, slop, is_prefix } => {
+            Predicate::Phrase { value, slop, is_prefix, .. } => {
                 self.score_phrase(field, &terms, &split_tokens(&value.text), *is_prefix, *slop)
             }
             Predicate::Match(options) => {

@@ -5,9 +5,9 @@ use std::ops::Range;
 use dunlin_core::Result;
 use wide::u8x16;
 
-use crate::TokenMatcher;
 use crate::interner::StringList;
 use crate::section::{SectionReader, SectionWriter, report_malformed};
+use crate::{Bitmap, TokenMatcher};
 
 const MAX_LENGTH: usize = 64;
 const MIN_DIGIT_COUNT: usize = 8;
@@ -113,11 +113,35 @@ impl<'a> HexEntries<'a> {
 
     /// False if no entry can have a token that `matcher` accepts.
     pub fn may_match(&self, matcher: &TokenMatcher<'_>) -> bool {
-        let prefix = matcher.get_prefix().as_bytes();
+        let prefix = matcher.get_literal().as_bytes();
         let has_length = |span: Range<usize>| {
-            span.len() == prefix.len() || !matcher.is_exact() && span.len() > prefix.len()
+            span.len() == prefix.len()
+                || matches!(matcher, TokenMatcher::Pattern { .. }) && span.len() > prefix.len()
         };
         prefix.iter().copied().all(is_hex_digit) && self.layout.list_token_spans().any(has_length)
+    }
+
+    /// Whether a token of `length` digits can only be at the start of an entry.
+    pub fn is_leading_token_length(&self, length: usize) -> bool {
+        self.layout.list_token_spans().all(|span| span.start == 0 || span.len() != length)
+    }
+
+    /// The entries that have `token`, which consists of hexadecimal digits.
+    pub fn find_token_entries(&self, token: &str) -> Bitmap {
+        let digits: Vec<u8> = token.chars().filter_map(|digit| Some(digit.to_digit(16)? as u8)).collect();
+        let (mut entries, mut first_digit) = (Bitmap::new_empty(self.len()), 0);
+        for span in self.layout.list_token_spans() {
+            if span.len() == digits.len() {
+                for (ordinal, entry) in (0..).zip(self.bytes.chunks_exact(self.entry_bytes)) {
+                    let get_digit = |index: usize| entry[index / 2] >> (4 - index % 2 * 4) & 15;
+                    if (first_digit..).zip(&digits).all(|(index, &digit)| get_digit(index) == digit) {
+                        entries.insert(ordinal);
+                    }
+                }
+            }
+            first_digit += span.len();
+        }
+        entries
     }
 
     #[inline]

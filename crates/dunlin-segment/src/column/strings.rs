@@ -332,10 +332,11 @@ impl<'a> StringColumn<'a> {
 
     pub(super) fn find_phrase_entries(&self, phrase: &[TokenMatcher<'_>]) -> Bitmap {
         let mut entries = Bitmap::new_empty(self.entry_count);
-        let Some(anchor) = phrase.iter().map(TokenMatcher::get_prefix).max_by_key(|prefix| prefix.len())
+        let Some(anchor) = phrase.iter().map(TokenMatcher::get_literal).max_by_key(|prefix| prefix.len())
         else {
             return entries;
         };
+        let has_no_pattern = !phrase.iter().any(|matcher| matches!(matcher, TokenMatcher::Pattern { .. }));
         let (mut counter, mut buffer) = (PhraseCounter::default(), Vec::new());
         let verify_entry = |ordinal| {
             if counter.count_occurrences(self.get_entry_bytes(ordinal, &mut buffer), phrase).1 > 0 {
@@ -350,9 +351,14 @@ impl<'a> StringColumn<'a> {
             Entries::Hex(hex) if hex.has_no_dashes() => {
                 self.find_prefix_range(anchor.as_bytes()).for_each(verify_entry)
             }
+            Entries::Hex(hex)
+                if has_no_pattern && hex.is_leading_token_length(phrase[0].get_literal().len()) =>
+            {
+                self.find_prefix_range(phrase[0].get_literal().as_bytes()).for_each(verify_entry)
+            }
+            Entries::Hex(hex) if has_no_pattern => hex.find_token_entries(anchor).visit_ones(verify_entry),
             Entries::Plain(table) if !anchor.is_empty() => {
-                let is_token =
-                    matches!(phrase, [TokenMatcher::Exact(token)] if is_ascii_token(token.as_bytes()));
+                let is_token = has_no_pattern && phrase.len() == 1 && is_ascii_token(anchor.as_bytes());
                 let (matches, candidates) = search_substring(table, anchor.as_bytes(), is_token);
                 candidates.visit_ones(verify_entry);
                 entries.union_with(&matches);

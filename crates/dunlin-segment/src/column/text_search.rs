@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use super::text::TextEntries;
+use crate::analyzer::convert_to_lowercase_bytes;
 use crate::{Bitmap, TokenMatcher};
 
 /// A phrase scans the variable ids for at most this many of its tokens, to find the rarest.
@@ -55,7 +56,14 @@ pub(super) struct CompiledPhrase<'a> {
 
 fn find_accepted_ids(text: &TextEntries<'_>, matcher: &TokenMatcher<'_>) -> Option<AcceptedIds> {
     let (mut words, mut variables) = (Bitmap::default(), Bitmap::default());
-    if matcher.may_match_word() {
+    if let Some(fragment) = matcher.get_open_fragment().filter(|_| matcher.may_match_word()) {
+        let mut buffer = String::new();
+        words = fragment.find_candidates(&text.pieces);
+        words.retain(|piece| {
+            piece < text.get_word_count()
+                && matcher.accepts(convert_to_lowercase_bytes(text.split_word(piece).1, &mut buffer))
+        });
+    } else if matcher.may_match_word() {
         words = Bitmap::new_empty(text.pieces.len());
         matcher.find_sorted_tokens(text.get_word_count(), |piece| text.split_word(piece).1, &mut words);
     }
@@ -69,11 +77,14 @@ fn find_accepted_ids(text: &TextEntries<'_>, matcher: &TokenMatcher<'_>) -> Opti
 impl<'a> CompiledPhrase<'a> {
     pub fn compile(text: &'a TextEntries<'a>, phrase: &[TokenMatcher<'_>]) -> Self {
         text.prefetch_pieces();
-        let accepted = phrase
+        // The first matcher may scan the dictionaries, which is needless if another accepts nothing.
+        let mut accepted: Vec<_> = phrase
             .iter()
+            .rev()
             .map(|matcher| find_accepted_ids(text, matcher))
             .collect::<Option<_>>()
             .unwrap_or_default();
+        accepted.reverse();
         Self {
             text,
             accepted,

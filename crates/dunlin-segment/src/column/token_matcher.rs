@@ -1,17 +1,18 @@
 //! Conditions on tokens, and their evaluation on sorted token lists and on raw text.
 
 use super::substring::find_substring_candidates;
-use crate::Bitmap;
 use crate::analyzer::{
     convert_to_lowercase_bytes, convert_to_str, has_digit, is_lowercase_ascii, visit_token_spans,
 };
 use crate::interner::{are_equal, has_prefix};
 use crate::packed::{StringTable, find_partition_point};
+use crate::{Bitmap, TokenFragment};
 
 /// A condition on one lowercased token.
 #[derive(Clone, Copy)]
 pub enum TokenMatcher<'a> {
     Exact(&'a str),
+    Fragment(&'a TokenFragment),
     /// Starts with `prefix`, which may be empty, and satisfies `predicate`: wildcard, regexp, fuzzy, range, set.
     Pattern {
         prefix: &'a str,
@@ -22,9 +23,19 @@ pub enum TokenMatcher<'a> {
 }
 
 impl<'a> TokenMatcher<'a> {
-    pub(super) fn get_prefix(&self) -> &'a str {
+    /// Every accepted token contains it, and starts with it unless there is a [`Self::get_open_fragment`].
+    pub(super) fn get_literal(&self) -> &'a str {
         match *self {
             Self::Exact(prefix) | Self::Pattern { prefix, .. } => prefix,
+            Self::Fragment(fragment) => &fragment.text,
+        }
+    }
+
+    /// A fragment that may start inside a token, so that a binary search cannot find it.
+    pub(super) fn get_open_fragment(&self) -> Option<&'a TokenFragment> {
+        match *self {
+            Self::Fragment(fragment) if fragment.is_start_open => Some(fragment),
+            _ => None,
         }
     }
 
@@ -42,17 +53,18 @@ impl<'a> TokenMatcher<'a> {
 
     /// Variables are the tokens with a digit.
     pub(crate) fn may_match_variable(&self) -> bool {
-        !self.is_exact() || has_digit(self.get_prefix().as_bytes())
+        !self.is_exact() || has_digit(self.get_literal().as_bytes())
     }
 
     pub(super) fn may_match_word(&self) -> bool {
-        !has_digit(self.get_prefix().as_bytes())
+        !has_digit(self.get_literal().as_bytes())
     }
 
     #[inline]
     pub(super) fn accepts(&self, token: &[u8]) -> bool {
         match self {
             Self::Exact(expected) => are_equal(token, expected.as_bytes()),
+            Self::Fragment(fragment) => fragment.matches_token(token),
             Self::Pattern { prefix, predicate, .. } => {
                 has_prefix(token, prefix.as_bytes()) && predicate(convert_to_str(token))
             }
@@ -61,7 +73,10 @@ impl<'a> TokenMatcher<'a> {
 
     /// The accepted ids of `tokens`, which are not lowercased and are in the order of their lowercased forms.
     pub(super) fn find_table_tokens(&self, tokens: &StringTable<'_>) -> Bitmap {
-        if let Some(mut candidates) = find_substring_candidates(tokens, self.get_substrings()) {
+        let candidates = self.get_open_fragment().map(|fragment| fragment.find_candidates(tokens));
+        if let Some(mut candidates) =
+            candidates.or_else(|| find_substring_candidates(tokens, self.get_substrings()))
+        {
             let mut buffer = String::new();
             candidates.retain(|id| self.accepts(convert_to_lowercase_bytes(tokens.get(id), &mut buffer)));
             return candidates;
@@ -79,7 +94,7 @@ impl<'a> TokenMatcher<'a> {
         get_token: impl Fn(u32) -> &'b [u8],
         matches: &mut Bitmap,
     ) {
-        let prefix = self.get_prefix().as_bytes();
+        let prefix = self.get_literal().as_bytes();
         let mut buffer = String::new();
         let start = find_partition_point(0..count, |id| {
             convert_to_lowercase_bytes(get_token(id), &mut buffer) < prefix
@@ -111,6 +126,7 @@ impl PhraseCounter {
         let first_lengths = match phrase.first() {
             None => 0..0,
             Some(TokenMatcher::Exact(token)) if text.is_ascii() => token.len()..token.len() + 1,
+            Some(TokenMatcher::Fragment(fragment)) if text.is_ascii() => fragment.text.len()..usize::MAX,
             Some(_) => 0..usize::MAX,
         };
         self.partial_lengths.clear();

@@ -5,8 +5,8 @@ use std::fmt::Debug;
 
 use dunlin_core::{DocumentId, GeneratedId, TimeRange};
 use dunlin_segment::{
-    Bitmap, BuiltSegment, ColumnInfo, FilterProbe, Number, RowGroup, SegmentReader, Selection, TokenMatcher,
-    ValueType, hash_client_id, tokenize, verify_segment,
+    Bitmap, BuiltSegment, ColumnInfo, FilterProbe, Number, RowGroup, SegmentReader, Selection, TokenFragment,
+    TokenMatcher, ValueType, hash_client_id, tokenize, verify_segment,
 };
 use fastrand::Rng;
 
@@ -256,10 +256,22 @@ fn check_strings(
             [list_tokens(text), list_tokens(texts[rng.usize(..texts.len())]), vec!["absent".to_owned()]]
                 .concat();
         let has_short_length = |token: &str| token.len() < 8;
-        let phrase: Vec<TokenMatcher<'_>> = tokens[rng.usize(..tokens.len())..]
+        let create_fragment = |token: &String| {
+            let parts: Vec<_> =
+                token.split(['.', '_', ':']).chain([&token[..]]).filter(|part| !part.is_empty()).collect();
+            TokenFragment {
+                text: parts[rng.usize(..parts.len())].to_owned(),
+                is_start_open: rng.u8(..4) > 0,
+                is_end_open: rng.bool(),
+            }
+        };
+        let fragments: Vec<_> = tokens.iter().map(create_fragment).collect();
+        let phrase: Vec<TokenMatcher<'_>> = tokens
             .iter()
+            .zip(&fragments)
+            .skip(rng.usize(..tokens.len()))
             .take(rng.usize(1..4))
-            .map(|token| match rng.u8(..4) {
+            .map(|(token, fragment)| match rng.u8(..6) {
                 0 => TokenMatcher::Pattern {
                     prefix: &token[..token.floor_char_boundary(rng.usize(..3))],
                     substrings: &[],
@@ -270,11 +282,13 @@ fn check_strings(
                     substrings: &[],
                     predicate: &|_| true,
                 },
+                2 | 3 => TokenMatcher::Fragment(fragment),
                 _ => TokenMatcher::Exact(token),
             })
             .collect();
         let accepts = |(matcher, token): (&TokenMatcher<'_>, &String)| match matcher {
             TokenMatcher::Exact(expected) => expected == token,
+            TokenMatcher::Fragment(fragment) => fragment.matches_token(token.as_bytes()),
             TokenMatcher::Pattern { prefix, predicate, .. } => token.starts_with(prefix) && predicate(token),
         };
         let count_phrase = |tokens: &Vec<String>| {

@@ -167,3 +167,56 @@ async fn matches_tokens_only_in_text() {
         }
     }
 }
+
+#[tokio::test]
+async fn matches_fragments_at_punctuation() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    let lines = [
+        ("java.io.IOException: Broken pipe at Pool.take(Pool.java:42)", "api.example.com"),
+        ("connect to 10.0.0.1:8080 - UncheckedIOException", "db1a.example.com"),
+        ("GET http://localhost:9200/api/v1/users?id=7 from 110.0.0.1:8080", "notexample.com"),
+        (
+            r"[main] blk_123456 std::vector App\Http\Kernel --force fe80::1 at 12:34:56 Ошибка.Сети",
+            "example.com",
+        ),
+    ];
+    for (index, properties) in [("dynamic", json!({})), ("declared", json!({"host": {"type": "keyword"}}))] {
+        client.fetch_json(&format!("PUT /{index}"), json!({"mappings": {"properties": properties}})).await;
+        let format_item = |(ordinal, (message, host))| {
+            format!("{{\"index\":{{}}}}\n{}\n", json!({"ordinal": ordinal, "message": message, "host": host}))
+        };
+        let body: String = lines.into_iter().enumerate().map(format_item).collect();
+        client.fetch_json(&format!("POST /{index}/_bulk?refresh=wait_for"), body).await;
+        assert_matches(&client, index, json!({"query_string": {"query": "IOException"}}), &[]).await;
+        for (text, expected_ordinals) in [
+            ("IOException", &[0][..]),
+            ("message:io.ioexception", &[0]),
+            ("Exception", &[]),
+            ("IOException:", &[0]),
+            ("java.io.IOException: Broken pipe", &[0]),
+            (r#""IOException: Broken pipe at Pool""#, &[0]),
+            ("take(Pool.java:42)", &[0]),
+            ("(Pool.java:42)", &[0]),
+            ("Pool.java:43", &[]),
+            ("example.com", &[0, 1, 3]),
+            ("example.com -pipe NOT(connect)", &[3]),
+            ("example.com pipe", &[0]),
+            ("10.0.0.1:8080", &[1]),
+            ("(10.0.0.1:8080 OR localhost:9200) AND ordinal:[1 TO 2]", &[1, 2]),
+            ("10.0.0.1:80", &[]),
+            ("10.0.0", &[1]),
+            ("8080 - UncheckedIOException", &[1]),
+            ("http://localhost:9200/api/v1/users?id=7", &[2]),
+            ("/api/v1/users", &[2]),
+            ("/api/v1/us*", &[2]),
+            ("/conn.ct/ conect~1 conn*", &[1]),
+            (r"[main] 123456 std::vector Http\Kernel --force fe80::1 12:34:56 сети", &[3]),
+            ("ordinal:2", &[2]),
+            ("ordinal:>=2", &[2, 3]),
+            ("host:example.com", if index == "declared" { &[3] } else { &[0, 1, 3] }),
+        ] {
+            let options = json!({"query": text, "default_operator": "AND", "match_fragments": true});
+            assert_matches(&client, index, json!({"query_string": options}), expected_ordinals).await;
+        }
+    }
+}
