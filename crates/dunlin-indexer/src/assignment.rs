@@ -126,6 +126,7 @@ impl Supervisor {
             self.truncate_log();
             self.report_load();
             node.segments.is_congested.store(self.log.is_congested(), Ordering::Relaxed);
+            node.store.set_upload_congestion(self.log.is_congested());
             node.segments.resident.evict_segments();
             node.evict_id_hashes();
             if node.is_draining() && self.tasks.is_empty() {

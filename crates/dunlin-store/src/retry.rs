@@ -3,6 +3,7 @@
 //! Invariant: it returns the first response that is not retryable, and drops the other attempts. A dropped
 //! write may still take effect, so only requests that are safe to apply twice or late may pass through it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dunlin_core::{Environment, MonotonicTime};
@@ -36,6 +37,7 @@ pub(crate) struct Retrier {
     pub(crate) environment: Environment,
     retry_budgets: [RetryBudget; DATA_PREFIX_COUNT as usize],
     head_hedge_budget: RetryBudget,
+    pub(crate) is_upload_congested: AtomicBool,
     hedges: Counter,
     retries: Counter,
 }
@@ -50,6 +52,8 @@ pub(crate) struct RetryPlan<'a> {
     /// The size of the body in either direction, if known.
     pub(crate) byte_count: u64,
     pub(crate) is_duplicated: bool,
+    /// Such a request is not hedged while `Retrier::is_upload_congested`.
+    pub(crate) is_data_upload: bool,
     /// The request fails at this many throttled responses.
     pub(crate) max_throttled_count: u32,
     pub(crate) deadline: MonotonicTime,
@@ -68,6 +72,7 @@ impl Retrier {
             environment,
             retry_budgets: Default::default(),
             head_hedge_budget: RetryBudget::default(),
+            is_upload_congested: AtomicBool::new(false),
             hedges,
             retries,
         }
@@ -89,6 +94,7 @@ impl Retrier {
             has_exempt_retries: false,
             byte_count,
             is_duplicated: false,
+            is_data_upload: false,
             max_throttled_count: u32::MAX,
             deadline,
         }
@@ -187,6 +193,7 @@ impl Retrier {
                     } else {
                         attempts.len() < MAX_CONCURRENT_ATTEMPTS
                             && !is_throttled(now)
+                            && !(plan.is_data_upload && self.is_upload_congested.load(Ordering::Relaxed))
                             && charge_repeat(now >= lost_connection_time, now)
                     };
                     if !is_allowed {

@@ -253,10 +253,16 @@ impl Store {
         result.inspect_err(|_| self.0.health.record_failed_upload(key))
     }
 
+    /// Uploads of data are not hedged while `is_congested`, since a second copy would slow the first.
+    pub fn set_upload_congestion(&self, is_congested: bool) {
+        self.0.retrier.is_upload_congested.store(is_congested, std::sync::atomic::Ordering::Relaxed);
+    }
+
     async fn send_put(&self, key: &str, body: Vec<Bytes>, max_throttled_count: u32) -> Result<()> {
         let Inner { backend, retrier, write_latency, .. } = &*self.0;
         let mut plan = retrier.create_plan(key, write_latency, count_bytes(&body));
         plan.max_throttled_count = max_throttled_count;
+        plan.is_data_upload = crate::layout::parse_data_prefix(key).is_some();
         let result =
             retrier.run_request(&plan, || backend.put_object(key, body.clone(), PutCondition::None)).await;
         result.map(drop).map_err(|error| convert_write_error(error, key))
