@@ -10,7 +10,7 @@ use dunlin_core::Environment;
 use dunlin_log::LogWriter;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-const CONGESTED_UPLOAD_COUNT: usize = 2;
+const CONGESTED_UPLOAD_COUNT: usize = 1;
 const MAX_MERGE_DELAY: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

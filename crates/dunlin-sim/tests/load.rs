@@ -53,3 +53,16 @@ fn hot_services_get_replicas_and_no_search_fails_until_the_end_of_scale_in() {
     assert!(report.error_counts.is_empty(), "{report}");
     assert!(report.plateau_counts["Searcher search_loaded_replicas_total"] > 0.0, "{report}");
 }
+
+#[test]
+fn overloaded_store_keeps_goodput_and_refuses_whole_bulks() {
+    let arguments = "--time-scale 0.2 --indexers 3 --searchers 1 --surge-factor 1 --search-rate 1 --services 50 --line-rate 5000 --bulk-rate 15";
+    for disturbance in ["narrow-store", "ingest-flood"] {
+        let report = run_checked_load(&format!("{arguments} --disturbance {disturbance}"));
+        assert_eq!(report.undecided_line_count, 0, "{report}");
+        // The disturbance lasts from 36 to 66 s. Without it, these five windows have 375 bulks.
+        let bulks = report.windows[8..13].iter().map(|window| &window.bulks);
+        assert!(bulks.map(|bulks| bulks.0.len() - bulks.count_failures()).sum::<usize>() > 225, "{report}");
+        assert!(report.windows[15..].iter().all(|window| window.bulks.count_failures() == 0), "{report}");
+    }
+}

@@ -1,0 +1,45 @@
+# Writes on a narrow store, and under overload
+
+## Problem
+
+With the store at half its bandwidth for 30 s, every bulk failed, and kept failing for 40 s afterwards. In a full-size run, 94 M lines of failed bulks
+were stored, since each owner admitted its part of a bulk alone.
+
+## Causes and changes
+
+| Cause | Change |
+|---|---|
+| Slots repeat everything unconfirmed, so slower uploads sent more: 63 copies. The guard exempted streams under 4 MB/s, and never went below 2 copies. | The interval follows the upload duration at any rate, down to one upload at a time, and doubles while none finishes. |
+| The log took 32 MiB whatever its throughput, so admitted writes timed out. | Its budget is the bytes that it confirmed in the last 3 s. |
+| One owner refused a batch after others had logged theirs. | The router asks first, before validation. An admitted batch has a higher limit. |
+| Commits were hedged, and each hedge was cancelled after 3 s. A trace showed 13 MB of data PUTs starting per 4 s, and 1 MB finishing. | No data PUT is hedged while the log is congested. |
+| The log is one flow, and shares a link equally with each commit upload. | One commit upload at a time while the log is congested. |
+
+Asking always would double the calls of a bulk. So each response says whether the shard is under half of its limits, and that holds for 1 s from the request's
+sending. An admission reserves nothing: at ten times the load, most bulks that pass one shard fail at another, and their reservations would fill the budget.
+Only a check that had to wait counts, for 50 ms, so that the queue does not pass at once. This replaced the router's per-index shedding.
+
+## Results
+
+One run each of `dunlin-sim load --surge-factor 1 --search-rate 20 --services 100 --bulk-rate 30 --disturbance narrow-store`. About 900 bulks are sent during the fault.
+The first two rows have 3,000 lines/s, and the others 10,000, with `--time-scale 0.2 --searchers 2`. Other work landed between rows 2, 3 and 4.
+
+| Change, added to the rows above | Refused | Outcome unknown |
+|---|--:|--:|
+| None | 747 | 1,203 |
+| Slot spacing | 556 | 877 |
+| Admission of whole bulks, with the log's budget | 802 | 97 |
+| Two commit uploads at a time, and fewer hedges ([upload-priorities.md](upload-priorities.md)) | 474 | 72 |
+| No hedge of data | 82 | 22 |
+| **One commit upload at a time** | **35** | **0** |
+
+In the last run 96% of the bulks were acknowledged, after 2 to 3.7 s at the median, and the p99 was 342 ms from 4 s after the fault. Two searches failed, waiting for shard 0.
+
+`--disturbance ingest-flood` sends ten times the bulks to a store that takes only its earlier bytes. Goodput was 2.2 times the earlier rate, since the log then sends about one copy.
+No outcome was unknown, and the p99 was 344 ms from 4 s after the flood.
+
+## What went wrong
+
+- We expected the log's repeats to be the whole cause. After that fix, goodput was still near zero, and nine tenths of the bytes were commits.
+- We then suspected the simulated link, whose flow window is large for a scaled-down rate. A smaller one changed little (494 failed bulks against 546), so the link is unchanged.
+- A shard that cannot commit first counted all its bytes three times. That also refused the light indexes of a shard that a heavy one had filled. It now counts only later bytes.
