@@ -43,3 +43,5 @@ No outcome was unknown, and the p99 was 344 ms from 4 s after the flood.
 - We expected the log's repeats to be the whole cause. After that fix, goodput was still near zero, and nine tenths of the bytes were commits.
 - We then suspected the simulated link, whose flow window is large for a scaled-down rate. A smaller one changed little (494 failed bulks against 546), so the link is unchanged.
 - A shard that cannot commit first counted all its bytes three times. That also refused the light indexes of a shard that a heavy one had filled. It now counts only later bytes.
+- With 3 indexers the flood's first second still gave 52 unknown outcomes. Routers held ample headroom, and the log repeated that burst several times before
+  any upload had been slow. Uploads now overlap only up to the bytes of the last 3 s.

@@ -12,8 +12,7 @@ use crate::state::WriterState;
 
 /// Between attempts while the window is full, and the least time after which a large upload counts as stalled.
 const STALL_INTERVAL: Duration = Duration::from_millis(400);
-/// In bytes a second: the transfer rate below which an upload counts as stalled.
-const STALL_RATE: f64 = 20e6;
+const MAX_STALL_INTERVAL: Duration = Duration::from_secs(5);
 /// Uploads that take longer than this on average miss the latency target anyway, and suggest a saturated network.
 pub(crate) const CONGESTED_UPLOAD_DURATION: Duration = Duration::from_millis(270);
 
@@ -102,8 +101,14 @@ pub(crate) fn compute_upload_interval(
     }
     let pending_bytes: u64 = attempts.map(|attempt| attempt.byte_count).sum();
     let overlapping_bytes = pending_bytes + state.unconfirmed_bytes as u64;
-    if state.is_window_full() || (pending_bytes > 0 && overlapping_bytes > config.max_overlapping_bytes) {
-        interval = interval.max(STALL_INTERVAL + Duration::from_secs_f64(pending_bytes as f64 / STALL_RATE));
+    // A burst is not repeated until the store has shown that it takes such bytes. In a steady state they are a third of this.
+    let proven_bytes =
+        bytes_per_second.max(config.busy_bytes_per_second) * RecentBytes::TIME_CONSTANT_SECONDS;
+    let max_overlapping_bytes = config.max_overlapping_bytes.min(proven_bytes as u64);
+    if state.is_window_full() || (pending_bytes > 0 && overlapping_bytes > max_overlapping_bytes) {
+        let transfer_duration = Duration::from_secs_f64(2.0 * overlapping_bytes as f64 / proven_bytes);
+        let transfer_duration = if pending_bytes > 0 { transfer_duration } else { Duration::ZERO };
+        interval = interval.max(MAX_STALL_INTERVAL.min(STALL_INTERVAL + transfer_duration));
     }
     Some(interval)
 }
