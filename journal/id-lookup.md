@@ -88,3 +88,12 @@ What still grows with the history: each bulk iterates over the index's segment l
 At the default limits, `dunlin ingest` stored 90 million short lines without timestamps in a plain index in 392 s, with no refusal (one run, one indexer, a development build,
 a busy machine). All of them arrived within one window, so past 48 million the bulks scanned, and the rate fell from about 300,000 lines/s to 133,000 in the slowest sample.
 The default memory holds a window of up to about 48,000 ids/s (arithmetic).
+
+## A batch that never caught up
+
+One simulation seed with `max_id_hash_bytes` of 0 had a bulk time out 21 s after the last fault. Breakpoints showed that its batch was admitted at once, and then
+repeated its look-up after 3.0, 6.2 and 7.2 s. A batch resolves only when the scans of all its indexes cover their current segments at one moment. Each repeat
+scanned every segment of an index again, on the background pool, and meanwhile an index got a new segment.
+
+A repeat now scans only the segments that the request has not seen, and small segments are scanned on the foreground pool. The failing schedule belongs to an earlier
+binary, so it could not be replayed with the change.

@@ -50,6 +50,8 @@ pub(crate) struct IdPrefetch {
 struct ScanRequest {
     hashes: Vec<u64>,
     window: Option<IdWindow>,
+    /// An earlier scan for the same `hashes`, whose segments are not scanned again.
+    previous: Option<Arc<IdScan>>,
     sender: oneshot::Sender<Result<Arc<IdScan>>>,
 }
 
@@ -112,8 +114,8 @@ impl Node {
         }
     }
 
-    /// Those of `requested_hashes` that the segment holds. The background pool keeps scans from delaying
-    /// the writes of other indexes.
+    /// Those of `requested_hashes` that the segment holds. The background pool keeps large scans from delaying
+    /// the writes of other indexes. Small segments appear every second, so their scans must not wait for merges.
     async fn scan_id_hashes(
         &self,
         entry: &SegmentEntry,
@@ -124,7 +126,9 @@ impl Node {
         self.metrics.scanned_ids.inc_by(hashes.len() as u64);
         let scan_hashes =
             move || hashes.iter().copied().filter(|hash| requested_hashes.contains(hash)).collect();
-        self.environment.run_on_cpu_pool(CpuPriority::Background, scan_hashes).await
+        let is_small = entry.summary.client_id_count <= MAX_INLINE_SORT_COUNT;
+        let priority = if is_small { CpuPriority::Foreground } else { CpuPriority::Background };
+        self.environment.run_on_cpu_pool(priority, scan_hashes).await
     }
 
     pub(crate) fn evict_id_hashes(&self) {
@@ -213,19 +217,24 @@ impl Shard {
         uuid: IndexUuid,
         hashes: Vec<u64>,
         window: Option<IdWindow>,
+        previous: Option<Arc<IdScan>>,
     ) -> Result<Arc<IdScan>> {
         let (sender, receiver) = oneshot::channel();
+        let request = ScanRequest { hashes, window, previous: previous.clone(), sender };
         match self.id_loader.queues.lock().entry(uuid) {
             Entry::Occupied(mut queue) => {
                 queue.get_mut().retain(|request| !request.sender.is_closed());
-                queue.get_mut().push(ScanRequest { hashes, window, sender });
+                queue.get_mut().push(request);
             }
             Entry::Vacant(queue) => {
-                queue.insert(vec![ScanRequest { hashes, window, sender }]);
+                queue.insert(vec![request]);
                 self.node.environment.spawn_task(self.clone().run_passes(uuid));
             }
         }
-        receiver.await.map_err(|_| format_error!(Unavailable, "the indexer has stopped"))?
+        let scan = receiver.await.map_err(|_| format_error!(Unavailable, "the indexer has stopped"))??;
+        let Some(mut merged) = previous else { return Ok(scan) };
+        Arc::make_mut(&mut merged).add_scan(&scan);
+        Ok(merged)
     }
 
     async fn run_passes(self: Arc<Self>, uuid: IndexUuid) {
@@ -244,9 +253,10 @@ impl Shard {
         let hashes: Arc<HashSet<u64>> =
             Arc::new(requests.iter().flat_map(|request| &request.hashes).copied().collect());
         let is_requested = |segment: &Segment| {
-            requests
-                .iter()
-                .any(|request| request.window.as_ref().is_none_or(|window| window.includes_segment(segment)))
+            requests.iter().any(|request| {
+                request.window.as_ref().is_none_or(|window| window.includes_segment(segment))
+                    && request.previous.as_ref().is_none_or(|scan| !scan.segments.contains(&segment.get_id()))
+            })
         };
         let mut scan = IdScan::default();
         loop {

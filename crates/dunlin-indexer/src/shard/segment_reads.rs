@@ -55,9 +55,10 @@ impl Shard {
                 lookups.unscanned_indexes.insert(uuid);
             } else {
                 let hashes = ids.iter().copied().map(hash_client_id).collect();
-                scans.push(
-                    async move { self.scan_index(uuid, hashes, window).await.map(|scan| (uuid, scan)) },
-                );
+                let previous = lookups.scans.get(&uuid).cloned();
+                scans.push(async move {
+                    self.scan_index(uuid, hashes, window, previous).await.map(|scan| (uuid, scan))
+                });
             }
         }
         let reads: Vec<_> = reads.into_iter().map(read_segment).collect();

@@ -35,10 +35,20 @@ pub(crate) struct FoundRow {
 }
 
 /// Which of some hashes are in the segments whose hashes were not in memory.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct IdScan {
     pub segments: HashSet<SegmentId>,
     pub matches: HashMap<u64, Vec<SegmentId>>,
+}
+
+impl IdScan {
+    /// The result is valid for the hashes that both scans looked for.
+    pub(crate) fn add_scan(&mut self, scan: &Self) {
+        self.segments.extend(&scan.segments);
+        for (&hash, segments) in &scan.matches {
+            self.matches.entry(hash).or_default().extend(segments);
+        }
+    }
 }
 
 /// What rules ids out of one segment before any of it is read.
@@ -75,7 +85,7 @@ pub(crate) type SegmentRows = HashMap<String, Vec<FoundRow>>;
 pub(crate) struct Lookups {
     pub needs_sources: bool,
     pub results: HashMap<SegmentId, SegmentRows>,
-    /// The latest scan of each index, for all of the request's ids.
+    /// The merged scans of each index, for all of the request's ids.
     pub scans: HashMap<IndexUuid, Arc<IdScan>>,
     /// The indexes in which ids are looked up through each segment's own filter.
     pub unscanned_indexes: HashSet<IndexUuid>,
