@@ -28,6 +28,7 @@ def write_bulk(client: Client, body: str) -> Counter[int]:
             break
         time.sleep(1)
     if response.status != 200:
+        print(response.body[:300])
         return Counter([response.status])
     return Counter(result["status"] for item in response.parse_json()["items"] for result in item.values())
 
@@ -89,6 +90,13 @@ SCENARIOS: dict[str, Callable[[Client], object]] = {
     "long-paths": define_writes(lambda number: {f"{number:02000}": dict.fromkeys(range(300), 1)}, 1, 3),
     "many-fields": define_writes(lambda _: dict.fromkeys(range(1_000_000), "a"), 1, 15),
     "many-values": define_writes(lambda _: {"a": [f"{value:x}" for value in range(1_600_000)]}, 4, 15),
+    "many-numbers": define_writes(lambda _: {"a": [0, 1] * 2_500_000}, 16, 15),
+    "many-words": define_writes(lambda _: {"a": " ".join(f"{word:x}" for word in range(2_300_000))}, 8, 15),
+    "many-deletes": lambda client: write_bulk(
+        client,
+        "".join(format_bulk({"delete": {"_id": str(number)}}) for number in range(900_000))
+        + format_bulk({"index": {}}, {}),
+    ),
     "repeated-updates": partial(update_documents, document_count=1, update_count=50_000),
     "distinct-updates": partial(update_documents, document_count=1_000, update_count=1_000),
     "nested-update": partial(update_documents, document_count=1, update_count=1, depth=100),
