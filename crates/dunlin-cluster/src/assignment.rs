@@ -13,6 +13,17 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UnitKey(pub u64);
 
+impl UnitKey {
+    /// `is_shard_unit` says that the segments are those of one index on one shard. It replaces the top bit of `hash`.
+    pub fn new(hash: u64, is_shard_unit: bool) -> Self {
+        Self(hash << 1 >> 1 | u64::from(is_shard_unit) << 63)
+    }
+
+    pub fn is_shard_unit(self) -> bool {
+        self.0 >> 63 == 1
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaState {
     /// Loads the chunks that searches recently read on another replica, and gets no searches yet.

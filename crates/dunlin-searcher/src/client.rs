@@ -259,7 +259,10 @@ impl SearchClient {
                 };
                 async move { self.call_root(root, &call).await }
             };
-            let hedging = Hedging::IfPeerLags.enable_if(is_recent && !options.wait_for_writes);
+            // A searcher that is no replica loads all that it searches, which is cheap only for one small index.
+            let is_hedge_cheap = warm_count > 1 || metadata.len() == 1 && !unit.is_shard_unit();
+            let hedging =
+                Hedging::IfPeerLags.enable_if(is_hedge_cheap && is_recent && !options.wait_for_writes);
             self.peers.run_hedged(&roots, hedging, call_root).await
         };
         Ok(match self.retry_until_answered(attempt).await? {

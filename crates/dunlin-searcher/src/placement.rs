@@ -134,8 +134,7 @@ impl<'a> Placement<'a> {
         if !candidates.iter().any(|member| peers.is_local(member)) {
             candidates.push(node.local_member.clone());
         }
-        let hedging =
-            if warm_count > 1 { Hedging::IfLate } else { Hedging::IfPeerLags }.enable_if(self.is_recent);
+        let hedging = Hedging::IfLate.enable_if(self.is_recent && warm_count > 1);
         TaskGroup { candidates, hedging, task_indexes: Vec::new() }
     }
 

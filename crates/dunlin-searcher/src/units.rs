@@ -44,7 +44,7 @@ pub(crate) fn hash_segment(segment: SegmentId) -> u64 {
 
 /// The key of `index` on `shard` in the assignment table.
 pub fn compute_shard_unit(index: IndexUuid, shard: ShardId) -> UnitKey {
-    UnitKey(mix_hashes(hash_index(index), shard.0.into()))
+    UnitKey::new(mix_hashes(hash_index(index), shard.0.into()), true)
 }
 
 /// The slot that a segment shares with its neighbours in time, one to two times `period_rows` rows in all.
@@ -55,7 +55,10 @@ fn compute_slot(index: IndexUuid, summary: &SegmentSummary, period_rows: u64) ->
     let row_interval = time_range.end.abs_diff(time_range.start) / u64::from(*row_count).max(1);
     let length_bits = row_interval.saturating_mul(period_rows).max(1).ilog2().min(61) + 1;
     let period = mix_hashes((time_range.end >> length_bits) as u64, length_bits.into());
-    UnitKey(mix_hashes(mix_hashes(compute_shard_unit(index, id.shard).0, period) % SLOT_COUNT, SLOT_COUNT))
+    UnitKey::new(
+        mix_hashes(mix_hashes(compute_shard_unit(index, id.shard).0, period) % SLOT_COUNT, SLOT_COUNT),
+        false,
+    )
 }
 
 /// The unit of `index` on `shard`, as far as it is known without a view. A large index that is not in `table` yet
@@ -67,7 +70,7 @@ pub(crate) fn find_unit(table: &AssignmentTable, index: &IndexMetadata, shard: S
     }
     let earlier_starts =
         &table.range_starts[..table.range_starts.partition_point(|start| *start <= index.name)];
-    UnitKey(xxh3_64(earlier_starts.last().map_or(&[], String::as_bytes)))
+    UnitKey::new(xxh3_64(earlier_starts.last().map_or(&[], String::as_bytes)), false)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
