@@ -11,7 +11,9 @@ use std::time::Duration;
 use dunlin_core::{MonotonicTime, NodeId};
 
 use self::capacity::{Capacity, Demand};
-use crate::{AssignmentTable, Member, Replica, ReplicaReport, ReplicaState, UnitKey, UnitLoad};
+use crate::{
+    AssignmentTable, Member, MemberStatus, Replica, ReplicaReport, ReplicaState, Role, UnitKey, UnitLoad,
+};
 
 mod capacity;
 #[cfg(test)]
@@ -27,6 +29,11 @@ const LOAD_WINDOW: Duration = Duration::from_secs(5);
 const SURGE_FACTOR: f32 = 1.4;
 /// From this many requests a second a unit has two replicas, so that a hedge has a warm target.
 const MIN_REPLICATED_RATE: f32 = 20.0;
+/// A shard unit with this rate and this working set takes too long to load once its searches surge. So it gets up to
+/// `MAX_STANDBY_COUNT` replicas in advance, as far as the tier has a searcher for each such replica.
+const MIN_STANDBY_RATE: f32 = 5.0;
+const MIN_STANDBY_BYTES_PER_CORE: f32 = 16e6;
+const MAX_STANDBY_COUNT: usize = 4;
 /// Replicas are dropped once this many times the load has needed fewer for `SHRINK_DELAY`.
 const SHRINK_MARGIN: f32 = 1.5;
 const SHRINK_DELAY: Duration = Duration::from_secs(10);
@@ -50,11 +57,18 @@ struct UnitHistory {
     fully_used_time: MonotonicTime,
     /// When its current `Loading` replicas were first added.
     loading_time: MonotonicTime,
+    needs_standby: bool,
 }
 
 impl UnitHistory {
     fn new(now: MonotonicTime) -> Self {
-        Self { load: UnitLoad::default(), request_time: now, fully_used_time: now, loading_time: now }
+        Self {
+            load: UnitLoad::default(),
+            request_time: now,
+            fully_used_time: now,
+            loading_time: now,
+            needs_standby: false,
+        }
     }
 
     fn compute_demand(&self, replica_count: usize) -> Demand {
@@ -121,6 +135,8 @@ impl ReplicaPlanner {
             .iter()
             .for_each(|(key, replicas)| charge_replicas(&mut capacity, &self.histories[key], replicas, 1.0));
         capacity.update_memory_limit();
+        let standby_unit_count = self.histories.values().filter(|history| history.needs_standby).count();
+        let standby_count = (capacity.count_searchers() / standby_unit_count.max(1)).min(MAX_STANDBY_COUNT);
         // The largest units choose their searchers first.
         let mut ordered: Vec<_> = units.iter_mut().zip(self.histories.values_mut()).collect();
         ordered.sort_by(|first, second| second.1.load.busy_cores.total_cmp(&first.1.load.busy_cores));
@@ -128,6 +144,10 @@ impl ReplicaPlanner {
         if may_rebalance {
             self.rebalance_time = now;
         }
+        let is_draining =
+            |member: &Arc<Member>| member.role == Role::Searcher && member.status == MemberStatus::Draining;
+        // One unit in each interval, and none during scale-in.
+        let mut may_add_standby = may_rebalance && !members.values().any(is_draining);
         for ((key, listed), history) in ordered {
             charge_replicas(&mut capacity, history, listed, -1.0);
             let mut replicas = listed.to_vec();
@@ -135,7 +155,15 @@ impl ReplicaPlanner {
             if count_replicas(&replicas, ReplicaState::Loading) == 0 {
                 history.loading_time = now;
             }
-            resize_unit(&mut replicas, history, &capacity, now);
+            let standby_count = if history.needs_standby { standby_count } else { 0 };
+            let adds_standby = replicas.len() < standby_count && std::mem::take(&mut may_add_standby);
+            let min_count = history.compute_replica_count(&capacity, 1.0).max(if adds_standby {
+                standby_count
+            } else {
+                0
+            });
+            let max_count = history.compute_replica_count(&capacity, SHRINK_MARGIN).max(standby_count);
+            resize_unit(&mut replicas, min_count, max_count, history, &capacity, now);
             if may_rebalance {
                 move_overloaded_replica(&mut replicas, history, &mut capacity);
             }
@@ -215,6 +243,11 @@ impl ReplicaPlanner {
             load.busy_cores += (sample.busy_cores - load.busy_cores) * weight;
             load.requests_per_second += (sample.requests_per_second - load.requests_per_second) * weight;
             load.working_set_bytes = sample.working_set_bytes;
+            let threshold_factor = if history.needs_standby { 0.4 } else { 1.0 };
+            history.needs_standby = key.is_shard_unit()
+                && load.requests_per_second >= MIN_STANDBY_RATE * threshold_factor
+                && load.working_set_bytes as f32
+                    >= MIN_STANDBY_BYTES_PER_CORE * capacity.get_mean_core_count() * threshold_factor;
             if sample.requests_per_second > 0.0 {
                 history.request_time = now;
             }
@@ -224,9 +257,11 @@ impl ReplicaPlanner {
     }
 }
 
-/// Retires the replicas of unavailable searchers, and adds or drops replicas until their count fits the load.
+/// Retires the replicas of unavailable searchers, and adds or drops replicas until their count is within the bounds.
 fn resize_unit(
     replicas: &mut Vec<Replica>,
+    min_count: usize,
+    max_count: usize,
     history: &mut UnitHistory,
     capacity: &Capacity,
     now: MonotonicTime,
@@ -237,8 +272,6 @@ fn resize_unit(
         replica.state = ReplicaState::Draining;
     }
     let count = list_remaining_nodes(replicas).count();
-    let [min_count, max_count] =
-        [1.0, SHRINK_MARGIN].map(|factor| history.compute_replica_count(capacity, factor));
     for replica_index in count..min_count {
         let is_replacement = replica_index < previous_count;
         let Some(node) =

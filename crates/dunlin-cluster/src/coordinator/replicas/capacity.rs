@@ -88,6 +88,10 @@ impl Capacity {
         self.memory_limit_bytes = self.memory_limit_bytes.max(IMBALANCE_FACTOR * mean_bytes);
     }
 
+    pub fn count_searchers(&self) -> usize {
+        self.searchers.len()
+    }
+
     pub fn get_mean_core_count(&self) -> f32 {
         self.mean_core_count
     }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{Address, MemberStatus, Role};
+use crate::Address;
 
 /// A tier whose searchers report equal shares of each unit's load.
 #[derive(Default)]
@@ -36,7 +36,7 @@ impl Tier {
     }
 
     fn list_serving_nodes(&self, unit: u64) -> Vec<u64> {
-        let Some(replicas) = self.table.units.get(&UnitKey(unit)) else { return vec![unit % 4] };
+        let Some(replicas) = self.table.units.get(&UnitKey::new(unit, true)) else { return vec![unit % 4] };
         replicas
             .iter()
             .filter(|replica| replica.state != ReplicaState::Loading)
@@ -49,14 +49,14 @@ impl Tier {
             self.seconds += 1;
             let now = MonotonicTime::default() + Duration::from_secs(self.seconds.into());
             for &node in self.members.keys() {
-                let mut report = ReplicaReport { cache_bytes: 1_000, ..ReplicaReport::default() };
+                let mut report = ReplicaReport { cache_bytes: 1_000_000_000, ..ReplicaReport::default() };
                 for (unit, busy_cores) in (0..).zip(&self.busy_cores) {
                     let nodes = self.list_serving_nodes(unit);
                     let (busy_cores, working_set_bytes) =
                         (busy_cores / nodes.len() as f32, self.working_set_bytes);
                     let load =
                         UnitLoad { requests_per_second: busy_cores * 100.0, busy_cores, working_set_bytes };
-                    report.loads.extend(nodes.contains(&node.0).then_some((UnitKey(unit), load)));
+                    report.loads.extend(nodes.contains(&node.0).then_some((UnitKey::new(unit, true), load)));
                 }
                 let loading = Replica { node, state: ReplicaState::Loading };
                 let units = self.table.units.iter().filter(|(_, replicas)| replicas.contains(&loading));
@@ -116,7 +116,7 @@ fn unavailable_searcher_serves_until_an_old_searcher_has_loaded_its_unit() {
 
 #[test]
 fn overloaded_searchers_shed_units_until_they_fit() {
-    for (busy_cores, working_set_bytes) in [(0.045, 0), (0.001, 160)] {
+    for (busy_cores, working_set_bytes) in [(0.045, 0), (0.001, 160_000_000)] {
         let mut tier = Tier { working_set_bytes, ..Tier::start(vec![busy_cores; 40]) };
         tier.add_searchers(26);
         tier.run_seconds(20);
@@ -137,4 +137,22 @@ fn new_leader_keeps_the_table_and_idle_units_expire() {
     tier.busy_cores.pop();
     tier.run_seconds(IDLE_TIMEOUT.as_secs() as u32);
     assert_eq!(tier.table.units.len(), 1);
+}
+
+#[test]
+fn large_units_get_standby_replicas_only_while_the_tier_has_spare_searchers() {
+    let mut tier = Tier { working_set_bytes: 50_000_000, ..Tier::start(vec![0.08; 4]) };
+    tier.run_seconds(10);
+    let table = tier.table.clone();
+    tier.add_searchers(26);
+    tier.run_seconds(10);
+    assert!((0..4).all(|unit| tier.list_serving_nodes(unit).len() == MAX_STANDBY_COUNT));
+    for number in (4..30).rev() {
+        tier.get_member(number).status = MemberStatus::Draining;
+        tier.run_seconds(1);
+        assert!(
+            tier.table.units.values().all(|replicas| count_replicas(replicas, ReplicaState::Loading) == 0)
+        );
+    }
+    assert_eq!(tier.table, table);
 }
