@@ -100,7 +100,13 @@ RULES = [
     ),
     Rule("successor-check", "indexer", "self.may_have_successor()", "!self.is_serving()", ("Freshness",)),
     Rule("lease-invalidation", "indexer", "self.end_read_leases(sequence).await", "()", STALE_READ),
-    Rule("lease-confirmation", "indexer", "confirmation.is_err()", "false", STALE_READ),
+    Rule(
+        "lease-confirmation",
+        "indexer",
+        "holder.address.clone(), @@holder.lease_end@@",
+        "start_time + Duration::from_millis(20)",
+        STALE_READ,
+    ),
     Rule("lease-generation", "searcher", "lease.generation >= entry.minimum_generation", "true", STALE_READ),
     Rule(
         "lease-expiry",
