@@ -226,6 +226,7 @@ impl Searcher {
             config,
         });
         node.register_handlers(server);
+        node.views.announcement_handler.get_or_init(|| crate::prefetch::create_announcement_handler(&node));
         let client = SearchClient::create_for_node(peers, catalog, Arc::downgrade(&node));
         let _tasks = [
             environment.spawn_guarded_task(run_periodic_work(node.clone())),

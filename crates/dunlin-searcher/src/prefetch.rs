@@ -15,6 +15,8 @@ use crate::leaf::Execution;
 use crate::messages::{LeafRequest, PrefetchRequest, Reply, SegmentTask};
 use crate::node::SearcherNode;
 use crate::placement::Placement;
+use crate::units::{SegmentPlacement, compute_shard_unit};
+use crate::views::AnnouncementHandler;
 
 /// The searches that a replica repeats on one announced segment.
 const TRIAL_COUNT: u32 = 6;
@@ -62,4 +64,28 @@ pub(crate) fn prefetch_announced_segments(execution: &Execution<'_>, placement: 
             send_in_background(node, &node.local_member, request);
         }
     }
+}
+
+/// The handler loads the small segments of this node's shard units, without waiting for a search to see them.
+pub(crate) fn create_announcement_handler(node: &Arc<SearcherNode>) -> AnnouncementHandler {
+    let node = Arc::downgrade(node);
+    Box::new(move |index, entry| {
+        let (summary, unit) = (&entry.summary, compute_shard_unit(index, entry.summary.id.shard));
+        if let Some(node) = node.upgrade()
+            && summary.row_count < node.config.min_distributed_segment_rows
+            && node.peers.topology.get_topology().is_serving(unit, node.local_member.id)
+            && node.prefetch_counts.get(&summary.id).is_none()
+        {
+            node.prefetch_counts.insert(summary.id, TRIAL_COUNT);
+            let placement = SegmentPlacement { unit, is_fetched_elsewhere: false };
+            let segment = SegmentTask {
+                index: 0,
+                entry: entry.clone(),
+                placement,
+                skips_hits: false,
+                time_range: None,
+            };
+            send_in_background(&node, &node.local_member, PrefetchRequest { segment });
+        }
+    })
 }

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use dunlin_cluster::RpcServer;
@@ -50,6 +50,7 @@ const MAX_REPLACED_COUNT: usize = 100_000;
 
 /// Descending by the end of the time range.
 pub(crate) type SegmentList = Arc<[Arc<SegmentEntry>]>;
+pub(crate) type AnnouncementHandler = Box<dyn Fn(IndexUuid, &Arc<SegmentEntry>) + Send + Sync>;
 
 #[derive(Clone)]
 struct CachedView {
@@ -107,6 +108,8 @@ pub(crate) struct ViewCache {
     views: BoundedCache<ViewKey, CachedView>,
     leases: LeaseTable,
     leased_view_count: Counter,
+    /// Receives the announced segments of each lease renewal.
+    pub announcement_handler: OnceLock<AnnouncementHandler>,
     view_lease: Duration,
     /// Segments that deltas have removed, in order of the time at which their bytes are dropped.
     replaced_segments: Mutex<VecDeque<(MonotonicTime, SegmentId)>>,
@@ -156,6 +159,7 @@ impl ViewCache {
     pub(crate) fn new(peers: Arc<Peers>, config: &SearcherConfig) -> Arc<Self> {
         Arc::new(Self {
             checker: ShardChecker::new(peers.clone()),
+            announcement_handler: OnceLock::new(),
             leases: LeaseTable::new(config.min_leased_check_rate),
             leased_view_count: peers.environment.register_metric(
                 "leased_views",
@@ -352,6 +356,9 @@ impl ViewCache {
         };
         for ((key, base), update) in keys.iter().zip(&bases).zip(&response.view.indexes) {
             self.apply_update(*key, base.as_ref(), update, response.view.sequence, send_time).ok()?;
+            if let Some(handle_announcement) = self.announcement_handler.get() {
+                update.announced.iter().for_each(|entry| handle_announcement(key.1, entry));
+            }
         }
         let lease = ReadLease {
             generation: (response.epoch, response.view.sequence),
