@@ -51,6 +51,10 @@ pub enum ErrorKind {
     Validation,
     /// A scroll or a point in time has expired or was closed.
     SearchContextMissing,
+    /// Work stopped at its request's deadline. No node repeats it.
+    TimedOut,
+    /// The caller left, or cancelled the task.
+    Cancelled,
 }
 
 impl ErrorKind {

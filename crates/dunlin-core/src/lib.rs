@@ -12,6 +12,7 @@ mod mapping;
 mod mapping_memory;
 mod memory_budget;
 mod path_rules;
+mod request_limits;
 mod segment_summary;
 mod session;
 mod time;
@@ -23,8 +24,9 @@ pub use environment::{CpuPriority, Environment, Host, TaskGuard};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{Epoch, IndexUuid, NodeId, SegmentId, SequenceNumber, ShardId, StreamId};
 pub use mapping::{FieldMapping, FieldType, Mapping, TIMESTAMP_FIELD};
-pub use memory_budget::{MemoryBudget, MemoryReservation, hash_tenant};
+pub use memory_budget::{MemoryBudget, MemoryReservation, ReservationPart, hash_tenant};
 pub use path_rules::{FieldTemplate, PathRule, RuleEffect, ValueOptions};
+pub use request_limits::RequestLimits;
 pub use segment_summary::{ChunkRange, SegmentSummary};
 pub use session::{FOREIGN_TOKEN_MESSAGE, SessionToken};
 pub use time::{

@@ -15,6 +15,8 @@ use crate::{HashMap, Result, format_error};
 
 /// A reservation up to this size has a larger share, so that a tenant's large requests do not starve its small ones.
 const MAX_SMALL_BYTES: usize = 1 << 20;
+/// A part lags its structure by less than this, so that ordinary searches take no lock for theirs.
+const MIN_PART_GROWTH_BYTES: usize = 64 << 10;
 
 /// Identifies the tenant of an API key in budgets and queues.
 pub fn hash_tenant(key_id: &str) -> u64 {
@@ -76,9 +78,8 @@ impl MemoryReservation {
         MemoryBudget::new(isize::MAX as usize).create_reservation(0)
     }
 
-    /// Returns a reservation of 0 bytes with the same budget and tenant.
-    pub fn create_sibling(&self) -> Self {
-        self.budget.create_reservation(self.tenant)
+    pub fn create_part(&self) -> ReservationPart<'_> {
+        ReservationPart { reservation: self, byte_count: 0 }
     }
 
     #[inline]
@@ -151,6 +152,33 @@ impl Drop for MemoryReservation {
     }
 }
 
+/// The bytes of one growing structure within a request's reservation. Dropping it releases them.
+pub struct ReservationPart<'a> {
+    reservation: &'a MemoryReservation,
+    byte_count: usize,
+}
+
+impl ReservationPart<'_> {
+    #[inline]
+    pub fn grow_to(&mut self, byte_count: usize) -> Result<()> {
+        if byte_count >= self.byte_count + MIN_PART_GROWTH_BYTES {
+            self.reservation.grow_by(byte_count - self.byte_count)?;
+            self.byte_count = byte_count;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for ReservationPart<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        if self.byte_count > 0 {
+            let _ =
+                self.reservation.update_size(false, |old_bytes| old_bytes.saturating_sub(self.byte_count));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -168,6 +196,8 @@ mod tests {
         assert_eq!(reserve_mib(1, 2).err(), Some(ErrorKind::Overloaded));
         assert_eq!(reserve_mib(2, 16).err(), Some(ErrorKind::Overloaded));
         let others = [reserve_mib(1, 1).unwrap(), reserve_mib(2, 14).unwrap(), reserve_mib(3, 3).unwrap()];
+        others[0].create_part().grow_to(1 << 10).unwrap();
+        others[2].create_part().grow_to(128 << 10).unwrap();
         assert!(large.grow_to(usize::MAX).is_err());
         assert_eq!(budget.get_reserved_bytes(), 78 << 20);
         large.force_resize(100 << 20);

@@ -57,10 +57,13 @@ pub struct ParsedSearch {
 impl ParsedSearch {
     /// What the searcher has to fetch for each hit.
     pub fn get_hit_content(&self) -> HitContent {
-        if self.hit_options.needs_source() || self.aggregations.iter().any(AggregationFormat::needs_source) {
+        if !self.hit_options.highlights.is_empty()
+            || self.hit_options.reads_fields_from_source()
+            || self.aggregations.iter().any(AggregationFormat::needs_source)
+        {
             HitContent::Source
         } else {
-            HitContent::Metadata
+            self.hit_options.source.get_hit_content()
         }
     }
 }

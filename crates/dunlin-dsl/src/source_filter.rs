@@ -2,6 +2,7 @@
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{ErrorKind, Result, matches_wildcard};
+use dunlin_query::{HitContent, SourcePatterns};
 
 use crate::json::{DocumentCursor, Json, JsonWriter, Node};
 use crate::parameters::{Parameters, find_parameter, split_list};
@@ -58,12 +59,28 @@ impl SourceFilter {
         })
     }
 
+    pub fn from_patterns(SourcePatterns { includes, excludes }: &SourcePatterns) -> Self {
+        Self { is_disabled: false, includes: includes.clone(), excludes: excludes.clone() }
+    }
+
+    /// What a searcher must fetch for this filter alone.
+    pub(crate) fn get_hit_content(&self) -> HitContent {
+        if self.is_disabled {
+            HitContent::Metadata
+        } else if self.includes.is_empty() && self.excludes.is_empty() {
+            HitContent::Source
+        } else {
+            let (includes, excludes) = (self.includes.clone(), self.excludes.clone());
+            HitContent::FilteredSource(SourcePatterns { includes, excludes }.into())
+        }
+    }
+
     /// Whether a response has a `_source` member at all.
     pub fn is_enabled(&self) -> bool {
         !self.is_disabled
     }
 
-    /// Appends what the patterns keep of `source`, a stored document.
+    /// Appends what the patterns keep of `source`, a stored document. Filtering the result again changes nothing.
     #[inline]
     pub fn write_source(&self, output: &mut Vec<u8>, source: &[u8]) -> Result<()> {
         if self.includes.is_empty() && self.excludes.is_empty() {

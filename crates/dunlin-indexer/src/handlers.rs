@@ -44,7 +44,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         check_admission(&shard, request.batch).await
     });
     register_handler(node, server, |node, request: GetRequest| async move {
-        node.wait_for_shard(request.shard).await?.get_documents(&request.documents).await
+        node.wait_for_shard(request.shard).await?.get_documents(&request.documents, request.options).await
     });
     register_handler(node, server, |node, request: RefreshRequest| async move {
         node.wait_for_shard(request.shard).await?.reveal_acknowledged_writes().await

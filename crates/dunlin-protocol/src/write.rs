@@ -175,6 +175,16 @@ impl BatchOutcome {
 pub struct GetRequest {
     pub shard: ShardId,
     pub documents: Vec<(IndexUuid, String)>,
+    pub options: GetOptions,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GetOptions {
+    /// Whose share of the owner's memory budget the get uses.
+    pub tenant: u64,
+    pub omits_sources: bool,
+    /// If the sources are larger, the get fails with `BodyTooLarge`.
+    pub max_source_bytes: Option<usize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

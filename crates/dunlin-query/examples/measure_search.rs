@@ -233,10 +233,12 @@ fn run_search(request: &SearchRequest, segments: &[(SegmentReader, BuiltSegment)
         return run_search(&SearchRequest { statistics, ..request.clone() }, segments);
     }
     let plan = SearchPlan::compile(request, &MAPPING)?;
+    let limits = &dunlin_core::RequestLimits::create_unlimited();
     let mut merged = PartialResult::default();
     for (reader, BuiltSegment { summary, bytes }) in segments.iter().rev() {
         let Some(hit_mode) = plan.select_hit_mode(summary, &merged) else { continue };
         let context = SegmentContext {
+            limits,
             summary,
             index_name: "logs",
             index_uuid: IndexUuid(0),

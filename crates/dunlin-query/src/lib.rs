@@ -27,6 +27,6 @@ pub use matcher::{MAX_AUTOMATON_BYTES, MAX_PATTERN_CHARACTERS, MAX_QUERY_AUTOMAT
 pub use partial::{MAX_AGGREGATION_BYTES, PartialResult};
 pub use plan::SearchPlan;
 pub use request::*;
-pub use response::{HitContent, HitRow, SearchResponse, ShardFailure};
+pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};
 pub use result::*;
 pub use value::Value;

@@ -11,12 +11,20 @@ use serde::{Deserialize, Serialize};
 use crate::{Hit, SearchResult};
 
 /// What to fetch for each hit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HitContent {
     /// Everything but the source.
     Metadata,
     #[default]
     Source,
+    /// At least the part of the source that the patterns select.
+    FilteredSource(Arc<SourcePatterns>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourcePatterns {
+    pub includes: Vec<String>,
+    pub excludes: Vec<String>,
 }
 
 /// The stored row of a hit.

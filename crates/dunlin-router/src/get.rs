@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dunlin_catalog::ResolveOptions;
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{ErrorKind, MonotonicTime, Result, SessionToken, ShardId, format_error};
-use dunlin_protocol::{GetRequest, IndexMetadata, StoredDocument};
+use dunlin_protocol::{GetOptions, GetRequest, IndexMetadata, StoredDocument};
 use futures::future::join_all;
 
 use crate::Router;
@@ -35,9 +35,27 @@ pub struct GetOutcome {
 impl Router {
     /// Each result is the version that was acknowledged last before the call, or a newer one.
     pub async fn get_documents(&self, items: &[GetItem]) -> GetOutcome {
+        self.get_documents_with(items, GetOptions::default()).await
+    }
+
+    /// Gets as many of the first `items` as fit in `options.max_source_bytes`, to within a factor of 4, and at least one.
+    pub async fn get_leading_documents(&self, mut items: &[GetItem], options: GetOptions) -> GetOutcome {
+        while items.len() > 1 {
+            let outcome = self.get_documents_with(items, options).await;
+            let mut errors = outcome.items.iter().filter_map(|result| result.as_ref().err());
+            if !errors.any(|error| matches!(error.kind, ErrorKind::BodyTooLarge | ErrorKind::LimitExceeded)) {
+                return outcome;
+            }
+            items = &items[..items.len().div_ceil(4)];
+        }
+        self.get_documents_with(items, GetOptions { max_source_bytes: None, ..options }).await
+    }
+
+    async fn get_documents_with(&self, items: &[GetItem], options: GetOptions) -> GetOutcome {
         let deadline = self.environment.get_monotonic_time() + VIEW_TIMEOUT;
         let mut session = SessionToken::default();
-        let mut results = self.read_documents(items.iter().collect(), false, deadline, &mut session).await;
+        let mut results =
+            self.read_documents(items.iter().collect(), false, options, deadline, &mut session).await;
         let is_stale =
             |result: &Result<_>| result.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleCatalog);
         for _ in 1..MAX_ROUTING_ROUNDS {
@@ -47,7 +65,7 @@ impl Router {
                 break;
             }
             let stale_items = stale_positions.iter().map(|&position| &items[position]).collect();
-            let retried = self.read_documents(stale_items, true, deadline, &mut session).await;
+            let retried = self.read_documents(stale_items, true, options, deadline, &mut session).await;
             for (position, result) in stale_positions.into_iter().zip(retried) {
                 results[position] = result;
             }
@@ -60,6 +78,7 @@ impl Router {
         &self,
         items: Vec<&GetItem>,
         is_catalog_refreshed: bool,
+        options: GetOptions,
         deadline: MonotonicTime,
         session: &mut SessionToken,
     ) -> Vec<Result<GetResult>> {
@@ -74,7 +93,8 @@ impl Router {
             let Ok(GetResult { index, .. }) = result else { continue };
             match find_shard(index, &item.id) {
                 Some(shard) => {
-                    let create_request = || (Vec::new(), GetRequest { shard, documents: Vec::new() });
+                    let create_request =
+                        || (Vec::new(), GetRequest { shard, documents: Vec::new(), options });
                     let (positions, request) = requests.entry(shard).or_insert_with(create_request);
                     positions.push(position);
                     request.documents.push((index.uuid, item.id.clone()));
@@ -85,6 +105,8 @@ impl Router {
                 }
             }
         }
+        let max_source_bytes = options.max_source_bytes.map(|byte_count| byte_count / requests.len().max(1));
+        requests.values_mut().for_each(|(_, request)| request.options.max_source_bytes = max_source_bytes);
         let calls = requests
             .values()
             .map(|(_, request)| self.membership.call_shard_owner(request.shard, request, deadline));

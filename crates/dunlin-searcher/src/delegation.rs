@@ -39,7 +39,7 @@ impl SearcherNode {
     ) -> Vec<DelegatedJobs> {
         let request_bytes = self.config.delegation_cost_bytes;
         let missing_bytes: u64 = blocked.iter().map(SegmentJob::count_missing_bytes).sum();
-        if missing_bytes < request_bytes || ticket.class == SearchClass::Heavy {
+        if missing_bytes < request_bytes || ticket.get_class() == SearchClass::Heavy {
             return Vec::new();
         }
         let (loader, mut tree) = (&self.reads.loader, self.reads.loader.create_tree());

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use dunlin_core::{HashMap, MonotonicTime, Result, SegmentId, format_error};
 use dunlin_query::SearchResult;
-use dunlin_segment::{ChunkSource, FetchedRow, ReadResult, SegmentReader};
-use futures::TryFutureExt;
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::delegation::DelegatedJobs;
+use crate::hit_rows::read_rows;
 use crate::isolation::SearchClass;
 use crate::leaf::is_segment_failure;
 use crate::load_meter::RequestCost;
@@ -19,32 +19,23 @@ use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::Placement;
 use crate::read_path::{RequestContext, SegmentOperation};
-use crate::reading::{SegmentJob, SegmentReads};
-use crate::scheduler::{InlineSlot, Lane};
+use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
+use crate::scheduler::{InlineSlot, Lane, Ticket};
 use crate::{HitContent, HitRow};
 
 /// More rows of one segment than this are decoded on the CPU pool.
 const MAX_INLINE_ROW_COUNT: usize = 1_000;
+const MAX_INLINE_SOURCE_BYTES: u64 = 2 << 20;
 /// A search that has reached its deadline still fetches the hits of its partial result, for this long.
 const FETCH_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
-fn read_rows(
-    reader: &SegmentReader,
-    chunks: &dyn ChunkSource,
-    index: u32,
-    rows: &[u32],
-    content: HitContent,
-) -> ReadResult<Vec<HitRow>> {
-    let fetched = match content {
-        HitContent::Source => reader.fetch_rows(chunks, rows)?,
-        HitContent::Metadata => {
-            reader.fetch_metadata(chunks, rows)?.into_iter().map(FetchedRow::from).collect()
-        }
-    };
-    let segment = reader.get_summary().id;
-    let create_row =
-        |(&row, FetchedRow { metadata, source })| HitRow { segment, row, index, metadata, source };
-    Ok(rows.iter().zip(fetched).map(create_row).collect())
+fn reserve_received_rows(
+    ticket: &Ticket,
+    result: Result<FetchResponse, AttemptError>,
+) -> Result<FetchResponse> {
+    let response = result.map_err(AttemptError::into_error)?;
+    ticket.limits.memory.grow_by(response.0.iter().flatten().flatten().map(|row| row.source.len()).sum())?;
+    Ok(response)
 }
 
 /// One fetch request on the node that serves it.
@@ -54,38 +45,75 @@ struct RowFetch<'a> {
     request: &'a FetchRequest,
     /// The rows of each finished task, with its index in `request`.
     results: Mutex<Vec<(usize, Result<Vec<HitRow>>)>>,
+    /// They run after the others, since each of their batches needs a round of its own.
+    large_jobs: Mutex<Vec<SegmentJob>>,
 }
 
 impl RowFetch<'_> {
+    /// For a job that lacks more chunks than one round may pin.
+    async fn read_rows_in_batches(
+        &self,
+        slot: &mut InlineSlot<'_>,
+        mut job: SegmentJob,
+    ) -> Result<Vec<HitRow>> {
+        let (rows, mut fetched) = (&self.request.tasks[job.task_index].rows, Vec::new());
+        let batch_count = job.count_missing_bytes().div_ceil(MAX_ROUND_BYTES / 2) as usize;
+        job.clear_missing_chunks();
+        for rows in rows.chunks(rows.len().div_ceil(batch_count).max(1)) {
+            let (mut job, mut permit) = (job.clone(), None);
+            loop {
+                let result;
+                (job, result) = self.read_job_rows(slot, rows, job).await?;
+                slot.release();
+                drop(permit);
+                if let Some(result) = result {
+                    fetched.extend(result?);
+                    break;
+                }
+                permit = self
+                    .node
+                    .reads
+                    .run_round(slot.ticket, std::slice::from_mut(&mut job), MAX_ROUND_BYTES)
+                    .await;
+            }
+        }
+        Ok(fetched)
+    }
+
     /// Returns no result if `job` lacks chunks.
     async fn read_job_rows(
         &self,
         slot: &mut InlineSlot<'_>,
+        rows: &[u32],
         mut job: SegmentJob,
     ) -> Result<(SegmentJob, Option<Result<Vec<HitRow>>>)> {
-        let FetchTask { segment, rows, .. } = &self.request.tasks[job.task_index];
-        let (node, index, content) = (self.node, segment.index, self.request.content);
+        let (node, index) = (self.node, self.request.tasks[job.task_index].segment.index);
+        let (content, limits) = (self.request.content.clone(), slot.ticket.limits.clone());
         let run_job = move |reads: &SegmentReads, job: &mut SegmentJob, rows: &[u32]| {
             reads
-                .read_segment(job, Vec::new, |reader, chunks| read_rows(reader, chunks, index, rows, content))
+                .read_segment(job, Vec::new, |reader, chunks| {
+                    read_rows(reader, chunks, index, rows, &content, &limits)
+                })
                 .transpose()
         };
         if job.is_blocked() {
             return Ok((job, None));
         }
-        if rows.len() <= MAX_INLINE_ROW_COUNT {
+        let source_bytes =
+            node.reads.find_open_reader(&job).map_or(0, |reader| reader.estimate_source_bytes(rows));
+        if rows.len() <= MAX_INLINE_ROW_COUNT && source_bytes <= MAX_INLINE_SOURCE_BYTES {
             slot.acquire().await;
             let result = run_job(&node.reads, &mut job, rows);
             return Ok((job, result));
         }
         slot.release();
         let _pool_slot = slot.ticket.acquire_slot(Lane::Pool).await;
-        let (reads, rows) = (node.reads.clone(), rows.clone());
+        let (reads, rows) = (node.reads.clone(), rows.to_vec());
         let run_on_pool = move || {
             let result = run_job(&reads, &mut job, &rows);
             (job, result)
         };
-        node.environment.run_on_cpu_pool(slot.ticket.class.get_cpu_priority(), run_on_pool).await
+        node.environment.run_on_cpu_pool(slot.ticket.get_class().get_cpu_priority(), run_on_pool).await
     }
 }
 
@@ -101,8 +129,11 @@ impl SegmentOperation for RowFetch<'_> {
     ) -> Result<Vec<SegmentJob>> {
         let mut blocked = Vec::new();
         for job in jobs {
-            match self.read_job_rows(slot, job).await? {
+            match self.read_job_rows(slot, &self.request.tasks[job.task_index].rows, job).await? {
                 (job, Some(result)) => self.results.lock().push((job.task_index, result)),
+                (job, None) if job.count_missing_bytes() > MAX_ROUND_BYTES => {
+                    self.large_jobs.lock().push(job)
+                }
                 (job, None) => blocked.push(job),
             }
         }
@@ -113,7 +144,7 @@ impl SegmentOperation for RowFetch<'_> {
     async fn delegate_jobs(&self, header: RequestHeader, group: DelegatedJobs) -> Result<Vec<SegmentJob>> {
         let DelegatedJobs { parent, mut jobs } = group;
         let tasks = jobs.iter().map(|job| self.request.tasks[job.task_index].clone()).collect();
-        let request = FetchRequest { header, tasks, content: self.request.content };
+        let request = FetchRequest { header, tasks, content: self.request.content.clone() };
         let response = self.node.peers.call_unless_unresponsive(&parent, &request).await;
         let mut fetched = response.into_iter().flat_map(|response| response.0);
         jobs.retain(|job| {
@@ -127,9 +158,9 @@ impl SegmentOperation for RowFetch<'_> {
 
 impl SearcherNode {
     pub(crate) async fn serve_fetch_request(self: Arc<Self>, request: FetchRequest) -> Result<FetchResponse> {
-        let (node, class) = (self.clone(), request.header.class);
+        let shared_ticket = Arc::new(self.admit_from_header(&request.header)?);
+        let (node, class, ticket) = (self.clone(), request.header.class, shared_ticket.clone());
         let response = async move {
-            let ticket = node.scheduler.admit_leaf_request(request.header.tenant)?.with_class(class);
             let units = request.tasks.iter().map(|task| task.segment.placement.unit);
             let units = node.load_meter.record_arrivals(request.header.origin, units);
             let response = node.fetch_local_rows(InlineSlot::new(&ticket), &request).await;
@@ -142,7 +173,7 @@ impl SearcherNode {
         };
         match class {
             SearchClass::Ordinary => response.await,
-            SearchClass::Heavy => self.isolation.run_heavy_search(Box::pin(response)).await,
+            SearchClass::Heavy => self.isolation.run_heavy_search(&shared_ticket, Box::pin(response)).await,
         }
     }
 
@@ -157,8 +188,19 @@ impl SearcherNode {
             |(task_index, task): (_, &FetchTask)| SegmentJob::new(task_index, &task.segment, wall_time);
         let jobs = request.tasks.iter().enumerate().map(create_job).collect();
         let serve = |context| async move {
-            let fetch = RowFetch { node: self, context, request, results: Mutex::default() };
+            let fetch = RowFetch {
+                node: self,
+                context,
+                request,
+                results: Mutex::default(),
+                large_jobs: Mutex::default(),
+            };
             self.run_jobs(&fetch, jobs, &mut slot).await?;
+            let large_jobs = std::mem::take(&mut *fetch.large_jobs.lock());
+            for job in large_jobs {
+                let result = (job.task_index, Box::pin(fetch.read_rows_in_batches(&mut slot, job)).await);
+                fetch.results.lock().push(result);
+            }
             let mut results = fetch.results.into_inner();
             results.sort_unstable_by_key(|(task_index, _)| *task_index);
             Ok(FetchResponse(results.into_iter().map(|(_, rows)| rows).collect()))
@@ -173,7 +215,7 @@ impl SearcherNode {
         deadline: MonotonicTime,
         placement: &Placement<'_>,
         result: &SearchResult,
-        content: HitContent,
+        content: &HitContent,
     ) -> Result<Vec<(SegmentId, Result<Vec<HitRow>>)>> {
         let mut references: Vec<_> =
             result.collect_hits().into_iter().map(|hit| (hit.segment, hit.row)).collect();
@@ -198,7 +240,11 @@ impl SearcherNode {
                 let rows = rows_by_segment.remove(&segment.entry.summary.id).unwrap_or_default();
                 FetchTask { segment, rows }
             };
-            FetchRequest { header, content, tasks: task_indexes.iter().map(create_task).collect() }
+            FetchRequest {
+                header,
+                content: content.clone(),
+                tasks: task_indexes.iter().map(create_task).collect(),
+            }
         };
         let local_request = create_request(&local_tasks, &[]);
         let requests: Vec<_> =
@@ -210,7 +256,9 @@ impl SearcherNode {
             let attempt = move |member| {
                 self.call_or_serve(member, request, self.fetch_local_rows(InlineSlot::new(ticket), request))
             };
-            self.peers.run_hedged(&group.candidates, group.hedging, attempt).map_err(AttemptError::into_error)
+            self.peers
+                .run_hedged(&group.candidates, group.hedging, attempt)
+                .map(|result| reserve_received_rows(ticket, result))
         });
         // The requests go out first. The local fetch continues in the caller's slot.
         let (remote_results, local_results) =

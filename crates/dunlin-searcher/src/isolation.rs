@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use dunlin_core::{CpuPriority, Environment, ErrorKind, HashMap, MonotonicTime, Result, format_error};
+use dunlin_core::{
+    CpuPriority, Environment, ErrorKind, HashMap, MonotonicTime, RequestLimits, Result, format_error,
+};
 use dunlin_query::{Aggregation, AggregationKind, SearchRequest};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -86,7 +88,10 @@ impl Isolation {
             end_times.retain(|_, end_time| *end_time > now);
             end_times.insert(ticket.get_tenant(), now + DEMOTION_DURATION);
         }
-        if ticket.class == SearchClass::Ordinary && self.is_demoted(ticket.get_tenant(), request) {
+        if ticket.get_class() == SearchClass::Heavy {
+            return ticket.limits.check_interruption();
+        }
+        if self.is_demoted(ticket.get_tenant(), request) {
             return Err(format_error!(Overloaded, "the search must be repeated at low priority"));
         }
         Ok(())
@@ -95,26 +100,42 @@ impl Isolation {
     /// Awaits the search that `start_ordinary` returns, or polls that of `start_heavy` on the background pool.
     pub(crate) async fn run_search<T: Send + 'static, F: Future<Output = Result<T>>>(
         &self,
-        tenant: u64,
+        ticket: &Ticket,
         request: &SearchRequest,
         start_ordinary: impl FnOnce() -> F,
         start_heavy: impl FnOnce() -> BoxFuture<'static, Result<T>>,
     ) -> Result<T> {
-        if request.estimate_weight() <= MAX_ORDINARY_WEIGHT && !self.is_demoted(tenant, request) {
+        let tenant = ticket.get_tenant();
+        if ticket.get_class() == SearchClass::Ordinary
+            && request.estimate_weight() <= MAX_ORDINARY_WEIGHT
+            && !self.is_demoted(tenant, request)
+        {
             match start_ordinary().await {
                 Err(error) if error.kind == ErrorKind::Overloaded && self.is_demoted(tenant, request) => {}
                 result => return result,
             }
         }
-        self.run_heavy_search(start_heavy()).await
+        self.run_heavy_search(ticket, start_heavy()).await
     }
 
     pub(crate) async fn run_heavy_search<T: Send + 'static>(
         &self,
+        ticket: &Ticket,
         search: BoxFuture<'static, Result<T>>,
     ) -> Result<T> {
         self.heavy_search_count.inc();
+        ticket.set_class(SearchClass::Heavy);
+        let _guard = CancellationGuard(&ticket.limits);
         poll_in_background(&self.environment, search).await?
+    }
+}
+
+/// A future cannot be dropped while the pool polls it, so this ends that poll.
+struct CancellationGuard<'a>(&'a RequestLimits);
+
+impl Drop for CancellationGuard<'_> {
+    fn drop(&mut self) {
+        self.0.cancel_request();
     }
 }
 
@@ -163,13 +184,11 @@ mod tests {
             let query = Query::Bool(BoolQuery { should, ..BoolQuery::default() });
             let request = SearchRequest { query, ..SearchRequest::default() };
             let start_heavy = || environment.sleep(Duration::from_secs(1)).map(|()| Ok("heavy")).boxed();
-            let class = isolation.run_search(1, &request, async || Ok("ordinary"), start_heavy).await;
+            let ticket = scheduler.admit_search(1).unwrap();
+            let class = isolation.run_search(&ticket, &request, async || Ok("ordinary"), start_heavy).await;
             assert_eq!(class, Ok(expected_class));
             // Only the size of a `terms` aggregation demotes a tenant.
-            assert_eq!(
-                isolation.check_result_size(&scheduler.admit_search(1).unwrap(), &request, usize::MAX),
-                Ok(())
-            );
+            assert_eq!(isolation.check_result_size(&ticket, &request, usize::MAX), Ok(()));
         }
     }
 }

@@ -14,7 +14,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{
-    Error, ErrorKind, HashMap, HashSet, Result, SegmentId, SequenceNumber, TimeRange, Timestamp, format_error,
+    Error, ErrorKind, HashMap, HashSet, RequestLimits, ReservationPart, Result, SegmentId, SequenceNumber,
+    TimeRange, Timestamp, format_error,
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, SegmentLocation};
 use dunlin_query::{
@@ -28,7 +29,6 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::bounded_cache::{BoundedCache, MemorySize};
 use crate::delegation::DelegatedJobs;
-use crate::isolation::SearchClass;
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, LeafResponse, RequestHeader, SegmentTask};
 use crate::node::SearcherNode;
@@ -98,7 +98,9 @@ fn list_split_times(entry: &SegmentEntry, time_range: TimeRange) -> Vec<Timestam
     times
 }
 
-struct Progress {
+struct Progress<'a> {
+    /// Covers `response`.
+    memory: ReservationPart<'a>,
     response: LeafResponse,
     /// The time and the estimated cost of the segments that were executed.
     cost: (Duration, u64),
@@ -115,9 +117,10 @@ pub(crate) struct Execution<'a> {
     context: RequestContext<'a>,
     /// One for each index.
     plans: Vec<Arc<SearchPlan>>,
+    _plan_memory: ReservationPart<'a>,
     /// `None` if this search neither reads nor fills the result cache.
     results: Option<&'a ResultCache>,
-    progress: Mutex<Progress>,
+    progress: Mutex<Progress<'a>>,
     /// Set when a round first waits for older segments.
     likely_hit_times: OnceLock<TimeRange>,
     /// Set when older segments lack more bytes than one round loads.
@@ -132,6 +135,7 @@ struct SegmentWork {
     key: ResultKey,
     cost: u64,
     read_strategy: ReadStrategy,
+    limits: Arc<RequestLimits>,
 }
 
 impl SegmentWork {
@@ -152,6 +156,7 @@ impl SegmentWork {
             hit_mode: self.hit_mode,
             time_range: job.time_range,
             read_strategy: self.read_strategy,
+            limits: &self.limits,
         };
         if let Some(result) = self.plan.search_summary(&context) {
             return Ok(Some(result));
@@ -175,6 +180,7 @@ impl<'a> Execution<'a> {
         allows_failures: bool,
     ) -> Result<Self> {
         let mut plans = Vec::<Arc<SearchPlan>>::with_capacity(indexes.len());
+        let (mut plan_memory, mut plan_bytes) = (ticket.limits.memory.create_part(), 0);
         for (position, index) in indexes.iter().enumerate() {
             // Indexes are in name order, so those of one template are mostly adjacent.
             plans.push(match plans.last() {
@@ -184,7 +190,13 @@ impl<'a> Execution<'a> {
                 {
                     plan.clone()
                 }
-                _ => Arc::new(SearchPlan::compile(&request.select_index(&index.name), &index.mapping)?),
+                _ => {
+                    let request = request.select_index(&index.name);
+                    let plan = SearchPlan::compile_within(&request, &index.mapping, Some(&ticket.limits))?;
+                    plan_bytes += plan.get_automaton_bytes();
+                    plan_memory.grow_to(plan_bytes)?;
+                    Arc::new(plan)
+                }
             });
         }
         if tasks.iter().any(|task| task.index as usize >= indexes.len()) {
@@ -205,7 +217,8 @@ impl<'a> Execution<'a> {
             )
         };
         let results = node.results.as_ref().filter(|_| request.size == 0 || is_repeated());
-        let progress = Mutex::new(Progress { response: LeafResponse::default(), cost: PRIOR_COST });
+        let memory = ticket.limits.memory.create_part();
+        let progress = Mutex::new(Progress { memory, response: LeafResponse::default(), cost: PRIOR_COST });
 
         Ok(Self {
             node,
@@ -216,6 +229,7 @@ impl<'a> Execution<'a> {
             allows_failures,
             context,
             plans,
+            _plan_memory: plan_memory,
             results,
             progress,
             likely_hit_times: OnceLock::new(),
@@ -298,7 +312,8 @@ impl<'a> Execution<'a> {
     }
 
     pub(crate) fn merge_result(&self, result: &PartialResult, cpu_time: Duration) -> Result<()> {
-        let response = &mut self.progress.lock().response;
+        let Progress { response, memory, .. } = &mut *self.progress.lock();
+        memory.grow_to(response.result.get_aggregation_bytes() + result.get_aggregation_bytes())?;
         let byte_count = response.result.get_aggregation_bytes().max(result.get_aggregation_bytes());
         self.node.isolation.check_result_size(self.ticket, self.request, byte_count)?;
         response.cpu_time += cpu_time;
@@ -364,7 +379,15 @@ impl<'a> Execution<'a> {
         let cost = plan.estimate_cost(&entry.summary, row_count, || self.node.reads.find_open_reader(job));
         let read_strategy = self.select_read_strategy(job);
         let (plan, index) = (plan.clone(), self.indexes[task.index as usize].clone());
-        Ok(Some(SegmentWork { plan, index, hit_mode, key, cost, read_strategy }))
+        Ok(Some(SegmentWork {
+            plan,
+            index,
+            hit_mode,
+            key,
+            cost,
+            read_strategy,
+            limits: self.ticket.limits.clone(),
+        }))
     }
 
     pub(crate) fn merge_cached_result(&self, result: &PartialResult) -> Result<()> {
@@ -410,7 +433,7 @@ impl<'a> Execution<'a> {
         };
         let slot = self.ticket.acquire_slot(Lane::Pool).await;
         node.isolation.check_result_size(self.ticket, self.request, 0)?;
-        let (reads, priority) = (node.reads.clone(), self.ticket.class.get_cpu_priority());
+        let (reads, priority) = (node.reads.clone(), self.ticket.get_class().get_cpu_priority());
         let run_job = move || {
             let outcome = work.search_segment(&reads, &mut job);
             (job, work, outcome)
@@ -513,24 +536,21 @@ pub(crate) fn is_segment_failure(error: &Error) -> bool {
 
 impl SearcherNode {
     pub(crate) async fn serve_leaf_request(self: &Arc<Self>, leaf: &LeafRequest) -> Result<LeafResponse> {
+        let ticket = &Arc::new(self.admit_from_header(&leaf.header)?);
         let start_heavy = || {
-            let (node, leaf) = (self.clone(), leaf.clone());
-            async move { node.run_leaf_request(&leaf, SearchClass::Heavy).await }.boxed()
+            let (node, leaf, ticket) = (self.clone(), leaf.clone(), ticket.clone());
+            async move { node.run_admitted_leaf(&leaf, &ticket).await }.boxed()
         };
-        if leaf.header.class == SearchClass::Heavy {
-            return self.isolation.run_heavy_search(start_heavy()).await;
-        }
-        let start_ordinary = || self.run_leaf_request(leaf, SearchClass::Ordinary);
-        self.isolation.run_search(leaf.header.tenant, &leaf.request, start_ordinary, start_heavy).await
+        let start_ordinary = || self.run_admitted_leaf(leaf, ticket);
+        self.isolation.run_search(ticket, &leaf.request, start_ordinary, start_heavy).await
     }
 
-    pub(crate) async fn run_leaf_request(
-        &self,
-        request: &LeafRequest,
-        class: SearchClass,
-    ) -> Result<LeafResponse> {
+    pub(crate) async fn run_leaf_request(&self, request: &LeafRequest) -> Result<LeafResponse> {
+        self.run_admitted_leaf(request, &self.admit_from_header(&request.header)?).await
+    }
+
+    async fn run_admitted_leaf(&self, request: &LeafRequest, ticket: &Ticket) -> Result<LeafResponse> {
         let LeafRequest { header, request, indexes, tasks, allows_failures } = request;
-        let ticket = &self.scheduler.admit_leaf_request(header.tenant)?.with_class(class);
         let units =
             self.load_meter.record_arrivals(header.origin, tasks.iter().map(|task| task.placement.unit));
         let serve = |context| async move {

@@ -16,6 +16,7 @@ mod delegation;
 mod fetch;
 mod fill;
 mod filters;
+mod hit_rows;
 mod isolation;
 mod leaf;
 mod leases;

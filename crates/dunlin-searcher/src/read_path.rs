@@ -77,11 +77,17 @@ impl SearcherNode {
     pub(crate) fn create_header(&self, ticket: &Ticket, deadline: MonotonicTime) -> RequestHeader {
         RequestHeader {
             tenant: ticket.get_tenant(),
-            class: ticket.class,
+            class: ticket.get_class(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
             origin: RequestOrigin::Root,
             attempt_order: self.peers.list_suspects(),
         }
+    }
+
+    pub(crate) fn admit_from_header(&self, header: &RequestHeader) -> Result<Ticket> {
+        let ticket = self.scheduler.admit_leaf_request(header.tenant)?;
+        ticket.set_class(header.class);
+        Ok(ticket.with_timeout(Some(header.remaining_time)))
     }
 
     /// Runs the future that `serve` returns, for at most `header.remaining_time`.

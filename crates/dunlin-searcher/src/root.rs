@@ -15,14 +15,13 @@ use dunlin_cluster::UnitKey;
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{
     Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, TimeRange, format_error,
+    hash_tenant,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::{RequestKind, SearchRequest, SearchResult, StringlessField};
+use dunlin_query::{PartialResult, RequestKind, SearchRequest, SearchResult, StringlessField};
 use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done, try_join_all};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::isolation::SearchClass;
 use crate::leaf::{Execution, is_segment_failure};
 use crate::load_meter::RequestCost;
 use crate::messages::{MAX_SEARCH_DURATION, Resolved, RootRequest, RootResponse, RootTarget, SegmentTask};
@@ -79,24 +78,24 @@ impl SearcherNode {
         call: &'a RootRequest,
     ) -> BoxFuture<'a, Result<Resolved<RootResponse>>> {
         let tenant = match (&call.options.tenant, &call.target) {
-            (Some(tenant), _) => xxh3_64(tenant.as_bytes()),
+            (Some(tenant), _) => hash_tenant(tenant),
             (None, RootTarget::Indexes(indexes)) => compute_routing_key(indexes),
             (None, RootTarget::PointInTime { number, .. }) => *number,
         };
-        let start_heavy = move || {
-            let (node, call) = (self.clone(), call.clone());
-            async move { node.run_root_request(&call, tenant, SearchClass::Heavy).await }.boxed()
-        };
-        let start_ordinary = move || self.run_root_request(call, tenant, SearchClass::Ordinary);
-        self.isolation.run_search(tenant, &call.request, start_ordinary, start_heavy).boxed()
+        Box::pin(async move {
+            let ticket =
+                self.scheduler.admit_search(tenant).inspect_err(|_| _ = self.metrics.refusals.inc())?;
+            let ticket = &Arc::new(ticket.with_timeout(call.options.timeout));
+            let start_heavy = || {
+                let (node, call, ticket) = (self.clone(), call.clone(), ticket.clone());
+                async move { node.run_root_request(&call, &ticket).await }.boxed()
+            };
+            let start_ordinary = || self.run_root_request(call, ticket);
+            self.isolation.run_search(ticket, &call.request, start_ordinary, start_heavy).await
+        })
     }
 
-    async fn run_root_request(
-        &self,
-        call: &RootRequest,
-        tenant: u64,
-        class: SearchClass,
-    ) -> Result<Resolved<RootResponse>> {
+    async fn run_root_request(&self, call: &RootRequest, ticket: &Ticket) -> Result<Resolved<RootResponse>> {
         let (pinned, pinned_request);
         let (indexes, request, snapshot) = match &call.target {
             RootTarget::Indexes(indexes) => (indexes, &call.request, None),
@@ -116,11 +115,6 @@ impl SearcherNode {
             self.load_meter.record_arrival(own_unit, (own_unit != unit).then_some(unit));
             own_unit
         });
-        let ticket = self
-            .scheduler
-            .admit_search(tenant)
-            .inspect_err(|_| _ = self.metrics.refusals.inc())?
-            .with_class(class);
         self.metrics.searches.inc();
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
         let deadline = start_time + timeout;
@@ -128,7 +122,7 @@ impl SearcherNode {
         let resolved_request;
         let mut search = RootSearch {
             node: self,
-            ticket: &ticket,
+            ticket,
             indexes,
             request,
             options,
@@ -330,7 +324,7 @@ impl RootSearch<'_> {
             }
             let (mut rows, excluded_count) = (Vec::new(), excluded.len());
             let fetch =
-                self.node.fetch_hit_rows(slot, self.deadline, &placement, &result, self.options.hit_content);
+                self.node.fetch_hit_rows(slot, self.deadline, &placement, &result, &self.options.hit_content);
             for (segment, fetched) in self.ticket.measure_phase(Phase::Fetch, fetch).await? {
                 let error = match fetched {
                     Ok(fetched) => {
@@ -395,7 +389,14 @@ impl RootSearch<'_> {
             self.indexes,
             &placement.tasks,
             allows_failures,
-        )?;
+        );
+        let execution = match execution {
+            Err(error) if error.kind == ErrorKind::TimedOut && allows_failures => {
+                outcome.timed_out = true;
+                return PartialResult::default().finalize(request);
+            }
+            execution => execution?,
+        };
         prefetch_announced_segments(&execution, placement);
         let (local_tasks, groups) =
             placement.group_tasks(0..placement.tasks.len(), execution.get_search_hash());
@@ -407,12 +408,12 @@ impl RootSearch<'_> {
             Box::pin(run_distributed(&execution, &local_tasks, &groups, slot)).await
         };
         let finished = node.environment.run_until(self.deadline, pin!(run_tasks)).await;
-        match finished {
+        match finished.filter(|result| !matches!(result, Err(error) if error.kind == ErrorKind::TimedOut)) {
             Some(result) => result?,
             None if allows_failures => outcome.timed_out = true,
             None => {
                 let timeout = self.options.timeout.unwrap_or(MAX_SEARCH_DURATION).min(MAX_SEARCH_DURATION);
-                return Err(format_error!(Unavailable, "it exceeded its timeout of {timeout:?}"));
+                return Err(format_error!(Unavailable, "it exceeded its timeout of {timeout:.0?}"));
             }
         }
         let response = execution.into_response();
@@ -461,9 +462,7 @@ async fn run_leaf(execution: &Execution<'_>, group: &TaskGroup) -> Result<()> {
     if let Some(result) = cache_entry.and_then(|(results, key)| results.get(&key)) {
         return execution.merge_cached_result(&result);
     }
-    let attempt = |member| {
-        node.call_or_serve(member, &request, node.run_leaf_request(&request, execution.ticket.class))
-    };
+    let attempt = |member| node.call_or_serve(member, &request, node.run_leaf_request(&request));
     match node.peers.run_hedged(candidates, *hedging, attempt).await.map_err(AttemptError::into_error) {
         Ok(response) => {
             let cache_entry = cache_entry.filter(|_| response.failures.is_empty());

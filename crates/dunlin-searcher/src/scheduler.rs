@@ -9,15 +9,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use dunlin_core::{Environment, HashMap, MonotonicTime, Result, format_error};
+use dunlin_core::{Environment, HashMap, MonotonicTime, RequestLimits, Result, format_error};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::SearcherConfig;
 use crate::isolation::SearchClass;
+use crate::messages::MAX_SEARCH_DURATION;
 
 /// A search that has used 1 ms of CPU time runs after new searches that arrive up to 20 ms later.
 const DEADLINE_FACTOR: u32 = 20;
@@ -125,8 +126,10 @@ pub(crate) struct Scheduler {
 pub(crate) struct Ticket {
     scheduler: Arc<Scheduler>,
     tenant: u64,
-    pub class: SearchClass,
-    arrival_time: MonotonicTime,
+    is_heavy: AtomicBool,
+    pub arrival_time: MonotonicTime,
+    /// Dropping the ticket cancels them, which stops its jobs on the CPU pool.
+    pub limits: Arc<RequestLimits>,
     /// Nanoseconds by `Phase`.
     phase_times: [AtomicU64; 6],
 }
@@ -289,7 +292,8 @@ impl Scheduler {
         Ok(Ticket {
             scheduler: self.clone(),
             tenant,
-            class: SearchClass::Ordinary,
+            is_heavy: AtomicBool::new(false),
+            limits: Arc::new(RequestLimits::new(&self.environment, tenant, now + MAX_SEARCH_DURATION)),
             arrival_time: now,
             phase_times: Default::default(),
         })
@@ -333,9 +337,22 @@ impl Drop for PendingSlot<'_> {
 }
 
 impl Ticket {
-    pub(crate) fn with_class(mut self, class: SearchClass) -> Self {
-        self.class = class;
+    /// `timeout` counts from the admission.
+    pub(crate) fn with_timeout(mut self, timeout: Option<Duration>) -> Self {
+        if let Some(timeout) = timeout
+            && let Some(limits) = Arc::get_mut(&mut self.limits)
+        {
+            limits.set_deadline(self.arrival_time + timeout.min(MAX_SEARCH_DURATION));
+        }
         self
+    }
+
+    pub(crate) fn set_class(&self, class: SearchClass) {
+        self.is_heavy.store(class == SearchClass::Heavy, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_class(&self) -> SearchClass {
+        if self.is_heavy.load(Ordering::Relaxed) { SearchClass::Heavy } else { SearchClass::Ordinary }
     }
 
     pub(crate) fn get_tenant(&self) -> u64 {
@@ -372,7 +389,7 @@ impl Ticket {
         let environment = &self.scheduler.environment;
         let used_time =
             self.get_used_time() + previous.as_ref().map_or(Duration::ZERO, Slot::get_elapsed_time);
-        let (lane, used_time) = match self.class {
+        let (lane, used_time) = match self.get_class() {
             SearchClass::Ordinary => (lane, used_time),
             SearchClass::Heavy => (Lane::Heavy, used_time.min(MAX_HEAVY_USED_TIME)),
         };

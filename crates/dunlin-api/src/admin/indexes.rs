@@ -125,7 +125,10 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
     };
     source = indexes.first().and_then(find_equal_source).map_or(source, Vec::from);
     if !mapping.rules.is_empty() {
-        for index in Box::pin(list_fields(request, &dunlin_query::Query::MatchAll)).await? {
+        for index in
+            Box::pin(list_fields(request, &dunlin_query::Query::MatchAll, &request.reserve_memory(0)?))
+                .await?
+        {
             if find_equal_source(&index.description).is_none() {
                 check_stored_fields(&index, &mapping)?;
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use dunlin_catalog::IndexDescription;
-use dunlin_core::{ErrorKind, Result};
+use dunlin_core::{ErrorKind, MemoryReservation, Result};
 use dunlin_dsl::IndexFields;
 use dunlin_dsl::json::JsonWriter;
 use dunlin_query::{Query, RequestKind, SearchRequest, TrackTotalHits, ValueKinds};
@@ -18,6 +18,9 @@ use crate::transport::request::read_resolve_options;
 use crate::transport::{Reply, Request};
 
 const CONCURRENT_SEARCH_COUNT: usize = 32;
+const LISTED_BYTES_PER_FIELD: usize = 192;
+/// While one index is being described, or for each index of a response that is built as a JSON tree.
+const DESCRIBED_BYTES_PER_FIELD: usize = 2 << 10;
 const MAPPING_CACHE_BYTES: u64 = 8 << 20;
 
 pub(crate) struct ListedIndex {
@@ -26,6 +29,10 @@ pub(crate) struct ListedIndex {
 }
 
 impl ListedIndex {
+    fn count_fields(&self) -> usize {
+        self.stored_fields.len() + self.description.metadata.mapping.fields.len() + 1
+    }
+
     fn get_fields(&self) -> IndexFields<'_> {
         let IndexDescription { metadata, mapping_sources, .. } = &self.description;
         IndexFields { name: &metadata.name, mapping_sources, stored_fields: &self.stored_fields }
@@ -59,11 +66,12 @@ impl Default for MappingCache {
 }
 
 /// Returns `None` if `filter` matches nothing or the index was deleted. Otherwise also returns whether `description` has
-/// the index's current version.
+/// the index's current version. `memory` grows by what describing the index takes.
 async fn list_index(
     request: &Request<'_>,
     description: IndexDescription,
     filter: &Query,
+    memory: &MemoryReservation,
 ) -> Result<Option<(ListedIndex, bool)>> {
     let run_search = |kind| {
         let (query, metadata) = (filter.clone(), description.metadata.clone());
@@ -89,36 +97,48 @@ async fn list_index(
     };
     match list_stored_fields.await {
         Err(error) if error.kind == ErrorKind::IndexNotFound => Ok(None),
-        result => Ok(result?.map(|response| {
-            let is_current =
-                response.indexes.iter().all(|index| index.version == description.metadata.version);
-            (ListedIndex { description, stored_fields: response.result.fields }, is_current)
-        })),
+        result => result?
+            .map(|response| {
+                let is_current =
+                    response.indexes.iter().all(|index| index.version == description.metadata.version);
+                let index = ListedIndex { description, stored_fields: response.result.fields };
+                memory.grow_by(index.count_fields() * LISTED_BYTES_PER_FIELD).map(|()| (index, is_current))
+            })
+            .transpose(),
     }
 }
 
 /// The path's indexes with their fields. An index in which `filter` matches nothing is left out.
-pub(crate) async fn list_fields(request: &Request<'_>, filter: &Query) -> Result<Vec<ListedIndex>> {
+pub(crate) async fn list_fields(
+    request: &Request<'_>,
+    filter: &Query,
+    memory: &MemoryReservation,
+) -> Result<Vec<ListedIndex>> {
     let descriptions = stream::iter(request.describe_indexes().await?);
-    let listings =
-        descriptions.map(|index| list_index(request, index, filter)).buffered(CONCURRENT_SEARCH_COUNT);
+    let listings = descriptions
+        .map(|index| list_index(request, index, filter, memory))
+        .buffered(CONCURRENT_SEARCH_COUNT);
     Ok(listings.try_collect::<Vec<_>>().await?.into_iter().flatten().map(|(index, _)| index).collect())
 }
 
 /// As [`list_fields`], for callers that read no alias or setting. For one index name it rarely calls the catalog.
-async fn list_mappings(request: &Request<'_>, filter: &Query) -> Result<Vec<ListedIndex>> {
+async fn list_mappings(
+    request: &Request<'_>,
+    filter: &Query,
+    memory: &MemoryReservation,
+) -> Result<Vec<ListedIndex>> {
     request.admit_search()?;
     let (cache, name) = (&request.api.mapping_cache.0, request.get_expression());
     if let Some(description) = cache.get(name)
         && request.authorize_name(name).is_ok()
     {
         read_resolve_options(request.parameters)?;
-        if let Some((index, true)) = list_index(request, description, filter).await? {
+        if let Some((index, true)) = list_index(request, description, filter, memory).await? {
             return Ok(vec![index]);
         }
         cache.remove(name);
     }
-    let indexes = Box::pin(list_fields(request, filter)).await?;
+    let indexes = Box::pin(list_fields(request, filter, memory)).await?;
     if let [ListedIndex { description, .. }] = &indexes[..]
         && description.metadata.name == name
     {
@@ -134,40 +154,48 @@ pub(crate) async fn describe_listed_indexes(
     describe: impl Fn(&ListedIndex) -> Result<Value> + Send + 'static,
 ) -> Result<Reply> {
     request.admit_search()?;
-    let indexes = list_fields(request, &Query::MatchAll).await?;
+    let memory = request.reserve_memory(0)?;
+    let indexes = list_fields(request, &Query::MatchAll, &memory).await?;
+    memory.grow_by(estimate_bytes(&indexes))?;
     request
         .api
         .run_sized_job(estimate_bytes(&indexes), move || {
             let describe_index =
                 |index: &ListedIndex| Ok((index.description.metadata.name.clone(), describe(index)?));
-            Ok(Reply::from_json(indexes.iter().map(describe_index).collect::<Result<Map<_, _>>>()?))
+            Ok(Reply::from_json(indexes.iter().map(describe_index).collect::<Result<Map<_, _>>>()?)
+                .with_memory(memory))
         })
         .await
 }
 
-/// Describing a field costs about as much as copying 2 KiB.
+/// Describing `indexes` also takes about as long as copying this many bytes.
 fn estimate_bytes(indexes: &[ListedIndex]) -> usize {
-    indexes
-        .iter()
-        .map(|index| (index.stored_fields.len() + index.description.metadata.mapping.fields.len() + 1) << 11)
-        .sum()
+    indexes.iter().map(ListedIndex::count_fields).sum::<usize>() * DESCRIBED_BYTES_PER_FIELD
+}
+
+fn reserve_largest_description(memory: &MemoryReservation, indexes: &[ListedIndex]) -> Result<()> {
+    memory.grow_by(indexes.chunks(1).map(estimate_bytes).max().unwrap_or(0))
 }
 
 pub(crate) async fn serve_mapping(request: &Request<'_>) -> Result<Reply> {
-    let indexes = list_mappings(request, &Query::MatchAll).await?;
+    let memory = request.reserve_memory(0)?;
+    let indexes = list_mappings(request, &Query::MatchAll, &memory).await?;
+    reserve_largest_description(&memory, &indexes)?;
     request
         .api
         .run_sized_job(estimate_bytes(&indexes), move || {
-            let mut body = Vec::new();
+            let (mut body, mut body_memory) = (Vec::new(), memory.create_part());
             let mut json = JsonWriter { output: &mut body };
             json.write_raw("{");
             for index in indexes.iter().map(ListedIndex::get_fields) {
                 json.write_key(index.name).write_raw(r#"{"mappings":"#);
                 dunlin_dsl::write_mapping(json.output, index)?;
+                body_memory.grow_to(json.output.len())?;
                 json.write_raw("}");
             }
             json.write_raw("}");
-            Ok(Reply::from_json_bytes(body))
+            drop(body_memory);
+            Ok(Reply::from_json_bytes(body).with_memory(memory))
         })
         .await
 }
@@ -175,7 +203,9 @@ pub(crate) async fn serve_mapping(request: &Request<'_>) -> Result<Reply> {
 pub(crate) async fn serve_field_caps(request: &Request<'_>) -> Result<Reply> {
     let capabilities =
         dunlin_dsl::parse_field_caps(&request.body, request.parameters, request.get_wall_time())?;
-    let indexes = list_mappings(request, &capabilities.index_filter).await?;
+    let memory = request.reserve_memory(0)?;
+    let indexes = list_mappings(request, &capabilities.index_filter, &memory).await?;
+    reserve_largest_description(&memory, &indexes)?;
     request
         .api
         .run_sized_job(estimate_bytes(&indexes), move || {
@@ -184,8 +214,9 @@ pub(crate) async fn serve_field_caps(request: &Request<'_>) -> Result<Reply> {
                 &mut body,
                 &capabilities,
                 &Vec::from_iter(indexes.iter().map(ListedIndex::get_fields)),
+                &memory,
             )?;
-            Ok(Reply::from_json_bytes(body))
+            Ok(Reply::from_json_bytes(body).with_memory(memory))
         })
         .await
 }

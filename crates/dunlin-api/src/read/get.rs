@@ -1,8 +1,9 @@
 //! Gets by id: `_doc`, `_source` and `_mget`. They are always real-time.
 
-use dunlin_core::{Result, format_error};
+use dunlin_core::{MemoryReservation, Result, format_error};
 use dunlin_dsl::json::{Json, JsonWriter, Node, ObjectReader};
 use dunlin_dsl::{SourceFilter, check_response_size, split_list};
+use dunlin_protocol::GetOptions;
 use dunlin_router::{GetItem, GetResult};
 
 use crate::transport::response::{create_validation_error, write_error_member};
@@ -10,6 +11,8 @@ use crate::transport::{Reply, Request};
 use crate::write::action::read_source_filter;
 
 const MAX_DOCUMENT_COUNT: usize = 10_000;
+/// An `_mget` reads, filters and writes its documents in batches with at most this many bytes of sources.
+const MAX_BATCH_BYTES: usize = 16 << 20;
 
 struct DocumentRequest {
     index: String,
@@ -75,12 +78,11 @@ impl DocumentRequest {
     }
 }
 
-/// One result per document, in order.
+/// One result for each document of a non-empty prefix of `documents`, in order.
 async fn fetch_documents(
     request: &Request<'_>,
     documents: &[DocumentRequest],
 ) -> Result<Vec<Result<GetResult>>> {
-    request.admit_search()?;
     let create_item = |document: &DocumentRequest| {
         Ok(GetItem { target: request.authorize_name(&document.index)?, id: document.id.clone() })
     };
@@ -95,7 +97,15 @@ async fn fetch_documents(
         }
     }
     let router = &request.api.get_clients()?.router;
-    let outcome = router.get_documents(&items.iter().flatten().cloned().collect::<Vec<_>>()).await;
+    let options = GetOptions {
+        tenant: request.get_tenant(),
+        omits_sources: !documents.iter().any(|document| document.source_filter.is_enabled()),
+        max_source_bytes: Some(MAX_BATCH_BYTES),
+    };
+    let outcome =
+        router.get_leading_documents(&Vec::from_iter(items.iter().flatten().cloned()), options).await;
+    let first_unread_index = (0..items.len()).filter(|index| items[*index].is_ok()).nth(outcome.items.len());
+    items.truncate(first_unread_index.unwrap_or(usize::MAX));
     request.session.record_read(&outcome.session);
     if request.read_flag("refresh")? {
         let shards = outcome.items.iter().flatten().flat_map(|result| result.index.shards.iter().copied());
@@ -118,6 +128,7 @@ async fn fetch_documents(
 
 async fn fetch_path_document(request: &Request<'_>) -> Result<(DocumentRequest, GetResult)> {
     let document = request.read_body_with(|body| DocumentRequest::take_from(request, body))?;
+    request.admit_search()?;
     let result = fetch_documents(request, std::slice::from_ref(&document)).await?.remove(0)?;
     Ok((document, result))
 }
@@ -163,28 +174,43 @@ pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {
     if documents.is_empty() {
         return Err(create_validation_error("no documents to get"));
     }
-    let results = fetch_documents(request, &documents).await?;
-    let stored_documents = results.iter().flatten().filter_map(|result| result.document.as_ref());
-    let byte_count = stored_documents.map(|document| document.source.len()).sum();
-    let write = move || {
-        let mut body = br#"{"docs":["#.to_vec();
-        for (document, result) in documents.iter().zip(results) {
-            let json = &mut JsonWriter { output: &mut body };
-            json.write_separator();
-            match result {
-                Ok(result) => document.write_result(json, &result)?,
-                // A client would take the entry for a missing document.
-                Err(error) if error.kind.is_transient() => return Err(error),
-                Err(error) => {
-                    json.write_raw(r#"{"_index":"#).write_string(&document.index);
-                    write_error_member(json.write_key("_id").write_string(&document.id), &error);
-                    json.write_raw("}");
-                }
+    request.admit_search()?;
+    let (mut body, mut memory) = (br#"{"docs":["#.to_vec(), request.reserve_memory(0)?);
+    let (mut batch_size, mut remaining_documents) = (documents.len(), documents.into_iter());
+    while let Some(candidates) = remaining_documents.as_slice().chunks(batch_size).next() {
+        let results = fetch_documents(request, candidates).await?;
+        let stored_documents = results.iter().flatten().filter_map(|result| result.document.as_ref());
+        let byte_count: usize = stored_documents.map(|document| document.source.len()).sum();
+        memory.grow_to(body.len() + 2 * byte_count)?;
+        let may_grow = results.len() == batch_size && byte_count < MAX_BATCH_BYTES / 3;
+        batch_size = results.len() << usize::from(may_grow);
+        let batch: Vec<_> = results.into_iter().zip(&mut remaining_documents).collect();
+        let write = move || write_batch(&mut body, batch, &memory).map(|()| (body, memory));
+        (body, memory) = request.api.run_sized_job(byte_count, write).await?;
+    }
+    body.extend(b"]}");
+    Ok(Reply::from_json_bytes(body).with_memory(memory))
+}
+
+fn write_batch(
+    body: &mut Vec<u8>,
+    batch: Vec<(Result<GetResult>, DocumentRequest)>,
+    memory: &MemoryReservation,
+) -> Result<()> {
+    let json = &mut JsonWriter { output: body };
+    for (result, document) in batch {
+        json.write_separator();
+        match result {
+            Ok(result) => document.write_result(json, &result)?,
+            // A client would take the entry for a missing document.
+            Err(error) if error.kind.is_transient() => return Err(error),
+            Err(error) => {
+                json.write_raw(r#"{"_index":"#).write_string(&document.index);
+                write_error_member(json.write_key("_id").write_string(&document.id), &error);
+                json.write_raw("}");
             }
-            check_response_size(&body)?;
         }
-        body.extend(b"]}");
-        Ok(Reply::from_json_bytes(body))
-    };
-    request.api.run_sized_job(byte_count, write).await
+        check_response_size(json.output, Some(memory))?;
+    }
+    Ok(())
 }

@@ -142,8 +142,6 @@ impl ScrollId {
         response: SearchResponse,
     ) -> Result<Reply> {
         let text = request.api.token_signer.encode_token(ID_FORMAT, request.principal, self)?;
-        let mut body = Vec::new();
-        request.write_search_response(&mut body, search, response, Some(text), false).await?;
-        Ok(Reply::from_json_bytes(body))
+        request.create_search_reply(search, response, Some(text), false).await
     }
 }

@@ -18,6 +18,7 @@ use crate::transport::{Reply, Request};
 const CONCURRENT_SEARCH_COUNT: usize = 16;
 /// Parsing a query costs about this many times as much per byte as splitting a bulk.
 const QUERY_PARSING_WEIGHT: usize = 16;
+const RESPONSE_HEADER_BYTES: usize = 1 << 10;
 const RESPONSE_BYTES_PER_HIT: usize = 256;
 const RESPONSE_BYTES_PER_BUCKET: usize = 128;
 
@@ -102,19 +103,20 @@ impl Request<'_> {
         Ok(response)
     }
 
-    /// Appends the response to `output`, on the CPU pool if it is large. After an error, `output` is as it was.
-    pub async fn write_search_response(
+    /// Writes the response, on the CPU pool if it is large.
+    pub async fn create_search_reply(
         &self,
-        output: &mut Vec<u8>,
         search: ParsedSearch,
         response: SearchResponse,
         scroll_id: Option<String>,
         has_status: bool,
-    ) -> Result<()> {
+    ) -> Result<Reply> {
         let hit_bytes: usize =
             response.rows.iter().map(|row| row.source.len() + RESPONSE_BYTES_PER_HIT).sum();
         let byte_count = hit_bytes + count_buckets(&response.result.aggregations) * RESPONSE_BYTES_PER_BUCKET;
-        let (took_milliseconds, mut buffer) = (self.get_elapsed_milliseconds(), std::mem::take(output));
+        // The rows and buckets, and their copy in the body.
+        let memory = self.reserve_memory(2 * byte_count + RESPONSE_HEADER_BYTES)?;
+        let took_milliseconds = self.get_elapsed_milliseconds();
         let write = move || {
             let point_in_time_id = search.point_in_time.as_ref().map(|reference| reference.id.as_str());
             let metadata = ResponseMetadata {
@@ -122,12 +124,13 @@ impl Request<'_> {
                 scroll_id: scroll_id.as_deref(),
                 point_in_time_id,
                 has_status,
+                memory: Some(&memory),
             };
-            Ok((dunlin_dsl::write_search_response(&mut buffer, &search, &response, metadata), buffer))
+            let mut body = Vec::new();
+            dunlin_dsl::write_search_response(&mut body, &search, &response, metadata)?;
+            Ok(Reply::from_json_bytes(body).with_memory(memory))
         };
-        let result;
-        (result, *output) = self.api.run_sized_job(byte_count, write).await?;
-        result
+        self.api.run_sized_job(byte_count, write).await
     }
 
     /// Parses the body, on the CPU pool if it is large.
@@ -176,9 +179,7 @@ pub(crate) async fn serve_search(request: &Request<'_>) -> Result<Reply> {
     }
     let search = request.parse_body(dunlin_dsl::parse_search).await?;
     let response = request.search_indexes(request.index, request.parameters, &search).await?;
-    let mut body = Vec::new();
-    request.write_search_response(&mut body, search, response, None, false).await?;
-    Ok(Reply::from_json_bytes(body))
+    request.create_search_reply(search, response, None, false).await
 }
 
 pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
@@ -205,23 +206,25 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
             }
             result => result?,
         };
-        let mut output = Vec::new();
-        request.write_search_response(&mut output, search, response, None, true).await.map(|()| output)
+        request.create_search_reply(search, response, None, true).await
     };
     let mut results = stream::iter(items).map(run_item).buffered(CONCURRENT_SEARCH_COUNT);
-    let mut body = br#"{"responses":["#.to_vec();
+    let (mut body, memory) = (br#"{"responses":["#.to_vec(), request.reserve_memory(0)?);
     while let Some(result) = results.next().await {
         JsonWriter { output: &mut body }.write_separator();
         match result {
-            Ok(output) => body.extend_from_slice(&output),
+            Ok(reply) => {
+                memory.grow_to(body.len() + reply.body.len())?;
+                body.extend_from_slice(&reply.body)
+            }
             Err(error) => write_error_response(&mut JsonWriter { output: &mut body }, &error),
         }
-        check_response_size(&body)?;
+        check_response_size(&body, Some(&memory))?;
     }
     let took_milliseconds = request.get_elapsed_milliseconds();
     JsonWriter { output: &mut body }
         .write_raw(r#"],"took":"#)
         .write_integer(took_milliseconds)
         .write_raw("}");
-    Ok(Reply::from_json_bytes(body))
+    Ok(Reply::from_json_bytes(body).with_memory(memory))
 }

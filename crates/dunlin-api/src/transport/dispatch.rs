@@ -31,6 +31,8 @@ const OVERLOAD_REFUSAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 /// The rate at which one connection with an API key can have its request bodies refused.
 const REFUSED_BYTES_PER_SECOND: f64 = 4e6;
+/// Probes, metrics and status pages are served even when the memory budget is exhausted.
+const MAX_UNREFUSED_RESPONSE_BYTES: usize = 256 << 10;
 /// Four times Elasticsearch's limit.
 const MAX_URL_BYTES: usize = 16 << 10;
 /// After a failed batch, rsyslog sends each of its lines in a request of its own, which takes minutes. It has no
@@ -177,15 +179,28 @@ impl Api {
             }
         };
         reply.session = request.session.encode_token()?;
-        let path_filter = request.path_filter.filter(|_| !reply.is_error);
         let encoding = ContentEncoding::select_accepted(&head.headers)
             .filter(|_| reply.body.len() >= MIN_COMPRESSED_BYTES);
-        if path_filter.is_none() && !is_pretty && encoding.is_none() {
-            return Ok(reply);
+        // A refusal must mean that nothing was written, and only reads reserve memory in their handlers.
+        let is_read = reply.memory.is_some()
+            || head.method == Method::GET && reply.body.len() > MAX_UNREFUSED_RESPONSE_BYTES;
+        let memory = reply.memory.take().map_or_else(|| request.reserve_memory(0), Ok)?;
+        let path_filter = request.path_filter.filter(|_| !reply.is_error);
+        let copy_count =
+            usize::from(path_filter.is_some() || encoding.is_some()).max(2 * usize::from(is_pretty));
+        if is_read {
+            memory.grow_to(reply.body.len() * (1 + copy_count))?;
+        }
+        if copy_count == 0 {
+            return Ok(reply.with_memory(memory));
         }
         // Each costs several times as much per byte as parsing a bulk.
         self.run_sized_job(reply.body.len() * 4, move || {
-            reply.format_body(path_filter, is_pretty).encode_body(encoding)
+            let reply = reply.format_body(path_filter, is_pretty).encode_body(encoding)?;
+            if is_read {
+                memory.grow_to(reply.body.len())?;
+            }
+            Ok(reply.with_memory(memory))
         })
         .await
     }

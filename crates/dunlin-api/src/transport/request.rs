@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dunlin_catalog::{CatalogClient, ResolveOptions};
-use dunlin_core::{Result, Timestamp, format_error};
+use dunlin_core::{MemoryReservation, Result, Timestamp, format_error, hash_tenant};
 use dunlin_dsl::json::{Json, Node, ObjectReader, trim_body};
 use dunlin_dsl::{Parameters, find_parameter, is_search_parameter, parse_duration, read_flag, split_list};
 use http::request::Parts;
@@ -68,6 +68,16 @@ impl Request<'_> {
     /// A client whose changes count against the limits of the caller's API key.
     pub fn get_catalog_with_quota(&self) -> Result<CatalogClient> {
         Ok(self.get_catalog()?.with_quota(self.principal.create_index_quota()))
+    }
+
+    /// Requests without an API key are one tenant.
+    pub fn get_tenant(&self) -> u64 {
+        self.principal.key_id.as_deref().map_or(0, hash_tenant)
+    }
+
+    pub fn reserve_memory(&self, byte_count: usize) -> Result<MemoryReservation> {
+        let memory = self.api.environment.get_memory_budget().create_reservation(self.get_tenant());
+        memory.grow_to(byte_count).map(|()| memory)
     }
 
     pub fn get_wall_time(&self) -> Timestamp {

@@ -1,7 +1,7 @@
 //! Replies, errors in Elasticsearch's shape, and the headers of every response.
 
 use bytes::Bytes;
-use dunlin_core::{Error, ErrorKind, Result, format_error};
+use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, format_error};
 use dunlin_dsl::get_error_type;
 use dunlin_dsl::json::JsonWriter;
 use http::StatusCode;
@@ -21,11 +21,24 @@ pub(crate) struct Reply {
     pub status: StatusCode,
     pub content_type: &'static str,
     pub body: Vec<u8>,
+    /// Covers `body` until the client has read it.
+    pub memory: Option<MemoryReservation>,
     pub session: Option<String>,
     /// `filter_path` does not apply to an error.
     pub is_error: bool,
     allowed_methods: Option<String>,
     encoding: Option<ContentEncoding>,
+}
+
+struct ReservedBody {
+    bytes: Vec<u8>,
+    _memory: MemoryReservation,
+}
+
+impl AsRef<[u8]> for ReservedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl Reply {
@@ -34,6 +47,7 @@ impl Reply {
             status: StatusCode::OK,
             content_type,
             body,
+            memory: None,
             session: None,
             is_error: false,
             allowed_methods: None,
@@ -79,6 +93,11 @@ impl Reply {
         Self { status: StatusCode::METHOD_NOT_ALLOWED, allowed_methods: Some(allowed), ..reply }
     }
 
+    pub fn with_memory(self, memory: MemoryReservation) -> Self {
+        memory.force_resize(self.body.len());
+        Self { memory: Some(memory), ..self }
+    }
+
     pub fn with_status(self, status: StatusCode) -> Self {
         Self { status, ..self }
     }
@@ -111,7 +130,11 @@ impl Reply {
 
     /// With `closes_connection`, the client is told to reconnect, so that it reaches another node.
     pub(super) fn into_response(self, closes_connection: bool) -> http::Response<Full<Bytes>> {
-        let mut response = http::Response::new(Full::from(self.body));
+        let body = match self.memory {
+            Some(memory) => Bytes::from_owner(ReservedBody { bytes: self.body, _memory: memory }),
+            None => self.body.into(),
+        };
+        let mut response = http::Response::new(Full::new(body));
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(self.content_type));
@@ -171,7 +194,7 @@ pub(crate) fn get_error_status(error: &Error) -> StatusCode {
         ErrorKind::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         ErrorKind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         ErrorKind::Corrupt | ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-        kind if kind.is_transient() => StatusCode::SERVICE_UNAVAILABLE,
+        kind if kind.is_transient() || kind == ErrorKind::TimedOut => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::BAD_REQUEST,
     }
 }

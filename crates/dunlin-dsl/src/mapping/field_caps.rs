@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dunlin_core::{Result, Timestamp, format_error, matches_wildcard};
+use dunlin_core::{MemoryReservation, Result, Timestamp, format_error, matches_wildcard};
 use dunlin_query::Query;
 
 use super::describe::{Definition, Description, IndexFields, get_type_name};
@@ -10,6 +10,7 @@ use crate::json::{Json, JsonWriter, Node};
 use crate::parameters::{Parameters, find_parameter, read_flag, split_list};
 use crate::query::QueryParser;
 
+const BYTES_PER_DISTINCT_FIELD: usize = 768;
 const METADATA_FIELDS: [(&str, Capability); 2] = [
     ("_id", Capability { is_searchable: true, is_aggregatable: false }),
     ("_index", Capability { is_searchable: true, is_aggregatable: true }),
@@ -54,17 +55,20 @@ pub fn parse_field_caps(body: &[u8], parameters: &Parameters, now: Timestamp) ->
     })
 }
 
-/// Appends the whole response.
+/// Appends the whole response, with which `memory` grows.
 pub fn write_field_caps(
     output: &mut Vec<u8>,
     request: &FieldCapsRequest,
     indexes: &[IndexFields],
+    memory: &MemoryReservation,
 ) -> Result<()> {
     let mut indexes = indexes.to_vec();
     indexes.sort_by_key(|index| index.name);
     // By field, then by type.
     let mut fields: BTreeMap<String, BTreeMap<String, Vec<_>>> = BTreeMap::new();
+    let mut memory = memory.create_part();
     for index in &indexes {
+        memory.grow_to(fields.len() * BYTES_PER_DISTINCT_FIELD)?;
         for (name, (type_name, capability)) in
             index.describe_with(|description| list_capabilities(request, description))?
         {
@@ -75,7 +79,9 @@ pub fn write_field_caps(
     json.write_raw(r#"{"indices":"#)
         .write_strings(indexes.iter().map(|index| index.name))
         .write_raw(r#","fields":{"#);
+    let table_bytes = fields.len() * BYTES_PER_DISTINCT_FIELD;
     for (name, mut types) in fields {
+        memory.grow_to(table_bytes + json.output.len())?;
         if request.includes_unmapped {
             let is_mapped = |name| {
                 types.values().any(|entries| entries.binary_search_by_key(&name, |entry| entry.0).is_ok())

@@ -17,7 +17,7 @@ impl ResponseWriter<'_> {
         formats: &[AggregationFormat],
         results: &[AggregationResult],
     ) -> Result<()> {
-        check_response_size(self.json.output)?;
+        check_response_size(self.json.output, self.memory)?;
         if formats.len() != results.len() {
             return Err(create_mismatch_error("aggregations"));
         }

@@ -71,7 +71,7 @@ impl ResponseWriter<'_> {
                     })
                 }
             };
-            check_response_size(json.output)?;
+            check_response_size(json.output, self.memory)?;
             json.write_separator().write_raw(&state.prefix);
             if !options.omits_id {
                 json.write_raw(r#","_id":"#);

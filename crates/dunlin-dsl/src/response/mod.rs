@@ -8,7 +8,7 @@ mod metrics;
 mod ranges;
 mod source_walk;
 
-use dunlin_core::{Error, ErrorKind, FieldMapping, Result, format_error};
+use dunlin_core::{Error, ErrorKind, FieldMapping, MemoryReservation, Result, format_error};
 use dunlin_date::DateFormat;
 use dunlin_query::SearchResponse;
 
@@ -20,13 +20,15 @@ use crate::value_format::ValueFormat;
 const MAX_RESPONSE_BYTES: usize = 512 << 20;
 
 /// The members of a search response that the HTTP layer knows.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Default)]
 pub struct ResponseMetadata<'a> {
     pub took_milliseconds: u64,
     pub scroll_id: Option<&'a str>,
     pub point_in_time_id: Option<&'a str>,
     /// Adds `"status":200`, for an element of `_msearch`'s `responses`.
     pub has_status: bool,
+    /// Grows with the response.
+    pub memory: Option<&'a MemoryReservation>,
 }
 
 /// The `error.type` that Elasticsearch gives to such an error.
@@ -48,7 +50,8 @@ pub fn get_error_type(kind: ErrorKind) -> &'static str {
         ErrorKind::Unauthenticated | ErrorKind::Forbidden => "security_exception",
         ErrorKind::Overloaded => "es_rejected_execution_exception",
         ErrorKind::Corrupt => "corrupt_index_exception",
-        kind if kind.is_transient() => "unavailable_shards_exception",
+        ErrorKind::Cancelled => "task_cancelled_exception",
+        kind if kind.is_transient() || kind == ErrorKind::TimedOut => "unavailable_shards_exception",
         _ => "exception",
     }
 }
@@ -65,7 +68,8 @@ pub fn write_search_response(
     output.reserve(
         1_024 + response.rows.iter().map(|row| row.source.len() + HIT_OVERHEAD_BYTES).sum::<usize>(),
     );
-    let mut writer = ResponseWriter { json: JsonWriter { output }, search, response };
+    let mut writer =
+        ResponseWriter { json: JsonWriter { output }, search, response, memory: metadata.memory };
     writer.write_response(metadata).inspect_err(|_| output.truncate(initial_length))
 }
 
@@ -100,14 +104,16 @@ fn write_shards(json: &mut JsonWriter, response: &SearchResponse) {
 }
 
 /// Names, `meta` and tags are repeated for each bucket or hit, so a small request can ask for a huge response.
-pub fn check_response_size(body: &[u8]) -> Result<()> {
+/// `memory` grows to the size of `body`.
+#[inline]
+pub fn check_response_size(body: &[u8], memory: Option<&MemoryReservation>) -> Result<()> {
     if body.len() > MAX_RESPONSE_BYTES {
         return Err(format_error!(
             LimitExceeded,
             "the response is larger than the limit of {MAX_RESPONSE_BYTES} bytes; ask for fewer hits or buckets"
         ));
     }
-    Ok(())
+    memory.map_or(Ok(()), |memory| memory.grow_to(body.len()))
 }
 
 #[cold]
@@ -119,6 +125,7 @@ struct ResponseWriter<'a> {
     json: JsonWriter<'a>,
     search: &'a ParsedSearch,
     response: &'a SearchResponse,
+    memory: Option<&'a MemoryReservation>,
 }
 
 impl ResponseWriter<'_> {

@@ -106,7 +106,13 @@ fn describes_declared_and_stored_fields() {
 
     let request = parse_field_caps(b"", &build_parameters("fields=host*"), NOW).unwrap();
     let mut output = Vec::new();
-    write_field_caps(&mut output, &request, &[dynamic, declared]).unwrap();
+    write_field_caps(
+        &mut output,
+        &request,
+        &[dynamic, declared],
+        &dunlin_core::MemoryReservation::create_unlimited(),
+    )
+    .unwrap();
     let fields = &serde_json::from_slice::<Value>(&output).unwrap()["fields"];
     let names: Vec<_> = fields.as_object().unwrap().keys().collect();
     assert_eq!(names, ["host", "host.name", "host.name.text", "host.port", "host.port.keyword", "hostname"]);

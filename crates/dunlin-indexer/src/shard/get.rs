@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{IndexUuid, Result, format_error};
-use dunlin_protocol::{GetResponse, StoredDocument};
+use dunlin_protocol::{GetOptions, GetResponse, StoredDocument};
 
 use super::Shard;
 use crate::node::create_not_owner_error;
 use crate::state::ShardState;
+use crate::state::get_memory::GetMemory;
 use crate::state::lookup::Lookups;
 use crate::state::resolve::create_deleted_index_error;
 
@@ -19,13 +20,21 @@ fn find_documents(
     state: &ShardState,
     documents: &[(IndexUuid, &str)],
     lookups: &mut Lookups,
+    memory: &GetMemory,
 ) -> Result<Vec<GetResult>> {
+    let mut source_bytes = 0;
     let find_document = |&(uuid, id): &(IndexUuid, &str)| {
         if state.deleted_indexes.contains(&uuid) {
             return Ok(Err(create_deleted_index_error(uuid)));
         }
         let Some(index) = state.indexes.get(&uuid) else { return Ok(Ok(None)) };
-        Ok(Ok(lookups.find_document(index, id)?.map(|row| StoredDocument {
+        let row = lookups.find_document(index, id)?;
+        if let Some(row) = row.as_ref().filter(|_| lookups.needs_sources) {
+            source_bytes += row.source.len();
+            memory.check_source_bytes(source_bytes)?;
+            memory.reserve_bytes(row.source.len())?;
+        }
+        Ok(Ok(row.map(|row| StoredDocument {
             version: row.version,
             sequence: row.address.sequence,
             epoch: row.epoch,
@@ -39,10 +48,11 @@ impl Shard {
     pub(crate) async fn get_documents(
         self: &Arc<Self>,
         documents: &[(IndexUuid, String)],
+        options: GetOptions,
     ) -> Result<GetResponse> {
         let confirmation = self.log.confirm_ownership(self.node.get_time());
         let documents: Vec<_> = documents.iter().map(|(uuid, id)| (*uuid, id.as_str())).collect();
-        let reads = futures::future::try_join(self.read_durable_documents(&documents), confirmation);
+        let reads = futures::future::try_join(self.read_durable_documents(&documents, options), confirmation);
         match self.node.environment.run_with_timeout(VIEW_TIMEOUT, reads).await {
             Some(result) => Ok(result?.0),
             None => Err(format_error!(
@@ -56,13 +66,16 @@ impl Shard {
     async fn read_durable_documents(
         self: &Arc<Self>,
         documents: &[(IndexUuid, &str)],
+        options: GetOptions,
     ) -> Result<GetResponse> {
         self.wait_for_history().await?;
-        let mut lookups = Lookups::new(true);
+        let mut lookups = Lookups::new(!options.omits_sources);
+        let memory = Arc::new(GetMemory::new(&self.node.environment, options));
+        lookups.memory = Some(memory.clone());
         loop {
             let (response, last_position) = {
                 let state = self.lock_served_state()?;
-                let documents = find_documents(&state, documents, &mut lookups)?;
+                let documents = find_documents(&state, documents, &mut lookups, &memory)?;
                 (GetResponse { sequence: state.applied_sequence, documents }, state.get_last_position())
             };
             if lookups.is_attempt_complete() {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use dunlin_core::{DocumentId, ErrorKind, GeneratedId, HashMap, IndexUuid, Result};
-use dunlin_segment::{FetchedRow, RowMetadata, hash_client_id};
+use dunlin_segment::{FetchedRow, ReadError, RowMetadata, hash_client_id};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
 use crate::format::record::RowAddress;
 use crate::node::create_not_owner_error;
+use crate::state::get_memory::GetMemory;
 use crate::state::lookup::{FoundRow, Lookups, SegmentRead, SegmentRows, may_hold_row};
 
 const CONCURRENT_SEGMENT_COUNT: usize = 64;
@@ -34,10 +35,10 @@ impl Shard {
         for &(uuid, id) in documents {
             ids.entry(uuid).or_default().push(id);
         }
-        let (ids, needs_sources) = (&ids, lookups.needs_sources);
+        let (ids, needs_sources, memory) = (&ids, lookups.needs_sources, &lookups.memory.clone());
         let read_segment = |read: SegmentRead| async move {
             let ids = ids.get(&read.index).map_or(&[][..], Vec::as_slice);
-            self.find_segment_rows(&read, ids, needs_sources)
+            self.find_segment_rows(&read, ids, needs_sources, memory.as_deref())
                 .await
                 .map(|rows| (read.segment.entry.summary.id, rows))
         };
@@ -82,6 +83,7 @@ impl Shard {
         read: &SegmentRead,
         ids: &[&str],
         needs_sources: bool,
+        memory: Option<&GetMemory>,
     ) -> Result<SegmentRows> {
         let summary = &read.segment.entry.summary;
         let mut keys = Vec::new();
@@ -108,9 +110,18 @@ impl Shard {
         let mut row_numbers = row_numbers.await?.concat();
         row_numbers.sort_unstable();
         row_numbers.dedup();
-        let fetched_rows = segment.run_read(|reader, source| match needs_sources {
-            true => reader.fetch_rows(source, &row_numbers),
-            false => {
+        let fetched_rows = segment.run_read(|reader, source| match (needs_sources, memory) {
+            (true, None) => reader.fetch_rows(source, &row_numbers),
+            (true, Some(memory)) => {
+                let result = reader.fetch_rows_with(source, &row_numbers, &mut |sources, start| {
+                    memory.reserve_decoded_source(sources.len() - start)
+                });
+                if let Err(ReadError::NeedChunks(chunks)) = &result {
+                    memory.reserve_bytes(chunks.iter().map(|chunk| chunk.length as usize).sum())?;
+                }
+                result
+            }
+            (false, _) => {
                 Ok(reader.fetch_metadata(source, &row_numbers)?.into_iter().map(FetchedRow::from).collect())
             }
         });

@@ -16,6 +16,7 @@ use dunlin_core::{
 use dunlin_segment::hash_client_id;
 use roaring::RoaringBitmap;
 
+use super::get_memory::GetMemory;
 use super::id_filter::IdHashes;
 use super::id_window::IdWindow;
 use super::index::{Index, LiveSegment};
@@ -84,6 +85,8 @@ pub(crate) type SegmentRows = HashMap<String, Vec<FoundRow>>;
 #[derive(Default)]
 pub(crate) struct Lookups {
     pub needs_sources: bool,
+    /// `None` for a write.
+    pub memory: Option<Arc<GetMemory>>,
     pub results: HashMap<SegmentId, SegmentRows>,
     /// The merged scans of each index, for all of the request's ids.
     pub scans: HashMap<IndexUuid, Arc<IdScan>>,

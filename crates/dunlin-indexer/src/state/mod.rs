@@ -5,6 +5,7 @@
 //! again changes nothing but the buffer, which `Index::refreshed_sequence` guards.
 
 pub(crate) mod checkpoint;
+pub(crate) mod get_memory;
 pub(crate) mod id_filter;
 pub(crate) mod id_window;
 pub(crate) mod index;

@@ -80,7 +80,11 @@ async fn check_paused_owner(requirement: ViewRequirement) {
     assert_eq!(cluster.list_keys("log-").len(), 1);
     cluster.get_node(0).host.set_paused(true);
     let stale_batch = cluster.create_batch(&index, &[create_put("stale", "{}")]);
-    let get = GetRequest { shard: ShardId(1), documents: vec![(index.uuid, "a".into())] };
+    let get = GetRequest {
+        shard: ShardId(1),
+        documents: vec![(index.uuid, "a".into())],
+        options: Default::default(),
+    };
     let view_request = create_view_request(&index, requirement);
     let take_over = async {
         cluster.set_member(0, false);

@@ -219,7 +219,11 @@ async fn names_corrupt_object() {
     bytes[20] ^= 1;
     cluster.store.put_object(&key, vec![bytes.into()]).await.unwrap();
     let owner = cluster.restart_all_nodes().await;
-    let get = GetRequest { shard: ShardId(1), documents: vec![(index.uuid, "a".into())] };
+    let get = GetRequest {
+        shard: ShardId(1),
+        documents: vec![(index.uuid, "a".into())],
+        options: Default::default(),
+    };
     for error in [
         verify_store(&cluster.store).await.unwrap().errors.remove(0),
         cluster.call_node(owner, &get).await.unwrap_err(),

@@ -94,7 +94,8 @@ async fn serves_recent_data_while_everything_that_needs_history_waits() {
         assert_eq!(get_full_list(&cluster.get_view(&recent_request).await).len(), 1);
     }
     assert!(is_pending(&cluster, cluster.list_documents(&recent_index)).await);
-    let get = GetRequest { shard: SHARD, documents: vec![(index.uuid, "1".into())] };
+    let get =
+        GetRequest { shard: SHARD, documents: vec![(index.uuid, "1".into())], options: Default::default() };
     assert!(is_pending(&cluster, cluster.call_node(successor, &get)).await);
     let overwrite = cluster.create_batch(&index, &[create_put("1", "{}")]);
     assert!(is_pending(&cluster, cluster.call_node(successor, &overwrite)).await);

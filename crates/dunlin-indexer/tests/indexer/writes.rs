@@ -155,7 +155,11 @@ async fn withholds_conflict_and_get_of_unconfirmed_write() {
     cluster.get_node(0).backend.set_rule(|method, _| (method == Method::Put).then_some(Fault::Lose));
     let write = Write { action: Action::Create, ..create_put("a", "{}") };
     let [first, second] = [(); 2].map(|()| cluster.create_batch(&index, std::slice::from_ref(&write)));
-    let get = GetRequest { shard: ShardId(1), documents: vec![(index.uuid, "a".into())] };
+    let get = GetRequest {
+        shard: ShardId(1),
+        documents: vec![(index.uuid, "a".into())],
+        options: Default::default(),
+    };
     let (first, second, get) =
         futures::join!(cluster.call_node(0, &first), cluster.call_node(0, &second), async {
             cluster.sleep_seconds(0.1).await;

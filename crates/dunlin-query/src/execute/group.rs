@@ -18,6 +18,10 @@ use crate::plan::field::{Source, ValueField};
 /// Keys below this are codes even in a tiny column, as those of status codes are.
 const MIN_KEY_CODE_COUNT: u32 = 512;
 const MAX_PREFETCHED_COLUMNS: usize = 16;
+/// A regular expression tests this many distinct values in about 10 ms.
+const CHECK_INTERVAL_ROWS: u32 = 65_536;
+/// A group of few rows may have large ones.
+const MIN_ROWS_PER_READ: u32 = 8_192;
 
 pub(crate) struct GroupReader<'a> {
     pub context: &'a SegmentContext<'a>,
@@ -28,6 +32,8 @@ pub(crate) struct GroupReader<'a> {
     pub missing: MissingChunks,
     /// The number of reads that lacked chunks, in this and earlier groups.
     pub miss_count: usize,
+    /// The rows of the columns that were read since the request's limits were last checked.
+    pub unchecked_row_count: u32,
     /// What was opened since the last prefetch: a column or with `None` the timestamps, and whether its postings.
     pub opened_columns: Vec<(Option<ColumnId>, bool)>,
     /// A pattern visits fields in the order of their paths, so the search for the next one starts here.
@@ -60,6 +66,12 @@ pub(crate) struct ValueColumn<'a> {
 impl<'a> GroupReader<'a> {
     pub fn record_read<T>(&mut self, result: ReadResult<T>) -> Result<Option<T>> {
         self.miss_count += usize::from(result.is_err());
+        // Every clause and aggregation starts with a read, so this is where long searches stop.
+        self.unchecked_row_count += self.group.get_row_count().max(MIN_ROWS_PER_READ);
+        if self.unchecked_row_count >= CHECK_INTERVAL_ROWS {
+            self.unchecked_row_count = 0;
+            self.context.limits.check_interruption()?;
+        }
         self.missing.record(result)
     }
 

@@ -22,7 +22,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use aggregate::{collect_rows, create_collectors, find_common_bucket, finish_collectors, load_collectors};
-use dunlin_core::{IndexUuid, Result, SegmentSummary, TimeRange, matches_wildcard};
+use dunlin_core::{IndexUuid, RequestLimits, Result, SegmentSummary, TimeRange, matches_wildcard};
 use dunlin_segment::{
     Bitmap, ChunkSource, ColumnInfo, MemoizedChunks, MissingChunks, ReadResult, SegmentReader, ValueType,
 };
@@ -64,6 +64,7 @@ pub struct SegmentContext<'a> {
     /// Narrows the plan's time range, so that a segment can be searched and cached in parts.
     pub time_range: TimeRange,
     pub read_strategy: ReadStrategy,
+    pub limits: &'a RequestLimits,
 }
 
 /// Which chunks a search names when it lacks some. It never changes a result.
@@ -173,6 +174,7 @@ impl SearchPlan {
             id_rows: &id_rows,
             missing: MissingChunks::default(),
             miss_count: 0,
+            unchecked_row_count: 0,
             opened_columns: Vec::new(),
             last_leaf_column: Default::default(),
         };
@@ -272,7 +274,8 @@ impl SearchPlan {
         let (mut term_collectors, mut term_states) =
             (create_collectors(&self.term_lists, segment_id), Vec::new());
         let (mut hit_reader, mut hit_list) = (HitReader::new(&self.hits, segment_id), HitList::default());
-        let mut used_bytes = 0;
+        let (mut used_bytes, mut memory) = (0, reader.context.limits.memory.create_part());
+        let reserve_memory = &mut |byte_count| memory.grow_to(byte_count);
         let is_newest_first = self.hits.get_scan_order() == SortOrder::Descending;
         let may_stop_early = self.hits.is_led_by_time && !self.needs_every_row(0);
         // While chunks are missing: the rows that are known to match, and the timestamps that can beat them.
@@ -320,8 +323,11 @@ impl SearchPlan {
             if !term_collectors.is_empty() {
                 load_collectors(&mut term_collectors, reader, &live_rows)?;
                 if let (0, row_count @ 1..) = (reader.miss_count, live_rows.count_ones()) {
-                    let mut context =
-                        CollectContext { scores: Scores::Constant(0.0), used_bytes: &mut used_bytes };
+                    let mut context = CollectContext {
+                        scores: Scores::Constant(0.0),
+                        used_bytes: &mut used_bytes,
+                        reserve_memory,
+                    };
                     collect_rows(
                         &mut term_collectors,
                         &mut term_states,
@@ -375,7 +381,7 @@ impl SearchPlan {
                 &mut collectors,
                 &mut states,
                 rows,
-                &mut CollectContext { scores, used_bytes: &mut used_bytes },
+                &mut CollectContext { scores, used_bytes: &mut used_bytes, reserve_memory },
             )?;
             if needs_hits && hit_count > 0 {
                 let rows =
@@ -385,7 +391,11 @@ impl SearchPlan {
         }
         if reader.miss_count == 0 {
             result.hits = hit_list.into_top_hits(&self.hits);
-            let context = &mut CollectContext { scores: Scores::Constant(0.0), used_bytes: &mut used_bytes };
+            let context = &mut CollectContext {
+                scores: Scores::Constant(0.0),
+                used_bytes: &mut used_bytes,
+                reserve_memory,
+            };
             result.aggregations = finish_collectors(&mut collectors, states, context)?;
             result.term_lists = finish_collectors(&mut term_collectors, term_states, context)?;
             result.aggregation_bytes =

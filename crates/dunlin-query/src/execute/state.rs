@@ -7,17 +7,26 @@ use super::metric::MetricState;
 use crate::Hit;
 use crate::partial::{MAX_AGGREGATION_BYTES, PartialBucket, create_memory_error};
 
+/// Each thread searches one segment at a time, so this much needs no reservation.
+const MAX_UNRESERVED_BYTES: usize = 1 << 20;
+
 /// What every collector of a segment shares.
 pub(crate) struct CollectContext<'a> {
     pub scores: Scores<'a>,
     pub used_bytes: &'a mut usize,
+    /// Raises the reservation to `used_bytes`.
+    pub reserve_memory: &'a mut dyn FnMut(usize) -> Result<()>,
 }
 
 impl CollectContext<'_> {
     #[inline]
     pub fn account_growth(&mut self, old_size: usize, new_size: usize) -> Result<()> {
         *self.used_bytes = (*self.used_bytes + new_size).saturating_sub(old_size);
-        if *self.used_bytes > MAX_AGGREGATION_BYTES { Err(create_memory_error()) } else { Ok(()) }
+        match *self.used_bytes {
+            ..=MAX_UNRESERVED_BYTES => Ok(()),
+            used_bytes if used_bytes > MAX_AGGREGATION_BYTES => Err(create_memory_error()),
+            used_bytes => (self.reserve_memory)(used_bytes),
+        }
     }
 }
 

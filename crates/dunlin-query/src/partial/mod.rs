@@ -126,9 +126,10 @@ impl PartialResult {
             + names.map(|name| name.len() + 64).sum::<usize>()
     }
 
-    /// An estimate, in constant time.
+    /// An estimate for the aggregations and the listed fields, in constant time.
     pub fn get_aggregation_bytes(&self) -> usize {
-        self.aggregation_bytes
+        const BYTES_PER_FIELD: usize = 128;
+        self.aggregation_bytes + self.fields.len() * BYTES_PER_FIELD
     }
 
     /// The number of matching rows that were counted.

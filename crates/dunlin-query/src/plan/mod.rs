@@ -14,7 +14,9 @@ pub(crate) mod tokenless;
 use std::collections::BTreeMap;
 
 use aggregation::{AggregationPlan, HitPlan};
-use dunlin_core::{ChunkRange, Mapping, Result, SegmentSummary, TimeRange, format_error};
+use dunlin_core::{
+    ChunkRange, Mapping, RequestLimits, ReservationPart, Result, SegmentSummary, TimeRange, format_error,
+};
 use dunlin_segment::FilterProbe;
 use field::FieldResolver;
 use node::{BoundField, Node};
@@ -28,6 +30,7 @@ const MAX_PROBE_COUNT: usize = 64;
 
 /// Immutable, and valid for every index with the mapping that it was compiled against.
 pub struct SearchPlan {
+    automaton_bytes: usize,
     pub(crate) kind: RequestKind,
     pub(crate) time_range: TimeRange,
     /// The query without `time_range`.
@@ -63,6 +66,7 @@ pub(crate) enum Scoring {
 
 pub(crate) struct Compiler<'a> {
     resolver: FieldResolver<'a>,
+    limits: Option<(&'a RequestLimits, ReservationPart<'a>)>,
     id_lists: Vec<Vec<String>>,
     mixed_paths: &'a [String],
     absent_paths: &'a [String],
@@ -77,7 +81,11 @@ impl Compiler<'_> {
     fn account_automaton(&mut self, byte_count: usize) -> Result<()> {
         self.automaton_bytes += byte_count;
         if self.automaton_bytes <= MAX_QUERY_AUTOMATON_BYTES {
-            return Ok(());
+            let Some((limits, memory)) = self.limits.as_mut().filter(|_| byte_count > 0) else {
+                return Ok(());
+            };
+            limits.check_interruption()?;
+            return memory.grow_to(self.automaton_bytes);
         }
         Err(format_error!(
             LimitExceeded,
@@ -119,10 +127,25 @@ fn clear_final_options(aggregations: &mut [Aggregation]) {
 
 impl SearchPlan {
     pub fn compile(request: &SearchRequest, mapping: &Mapping) -> Result<Self> {
+        Self::compile_within(request, mapping, None)
+    }
+
+    /// The memory of the plan's patterns.
+    pub fn get_automaton_bytes(&self) -> usize {
+        self.automaton_bytes
+    }
+
+    /// Checks `limits` after each pattern.
+    pub fn compile_within(
+        request: &SearchRequest,
+        mapping: &Mapping,
+        limits: Option<&RequestLimits>,
+    ) -> Result<Self> {
         request.validate()?;
         let resolver = FieldResolver::new(mapping);
         let mut compiler = Compiler {
             resolver,
+            limits: limits.map(|limits| (limits, limits.memory.create_part())),
             id_lists: Vec::new(),
             mixed_paths: &request.mixed_paths,
             absent_paths: &request.absent_paths,
@@ -175,6 +198,7 @@ impl SearchPlan {
             time_range,
             root,
             post_filter,
+            automaton_bytes: compiler.automaton_bytes,
             id_lists: compiler.id_lists,
             probes,
             scoring: match compiler.constant_score {

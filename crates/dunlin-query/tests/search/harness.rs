@@ -101,7 +101,10 @@ impl Segment {
 
     pub fn create_context(&self, hit_mode: HitMode) -> SegmentContext<'_> {
         let deletes = Some(&self.deletes).filter(|deletes| !deletes.is_empty());
+        static LIMITS: std::sync::LazyLock<RequestLimits> =
+            std::sync::LazyLock::new(RequestLimits::create_unlimited);
         SegmentContext {
+            limits: &LIMITS,
             time_range: TimeRange::ALL,
             read_strategy: ReadStrategy::default(),
             summary: &self.built.summary,

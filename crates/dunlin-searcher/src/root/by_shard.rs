@@ -40,7 +40,7 @@ fn has_top_hits(aggregations: &[Aggregation]) -> bool {
 impl RootSearch<'_> {
     pub(super) fn can_search_by_shard(&self) -> bool {
         matches!(self.indexes, [index] if index.shards.len() > 1)
-            && self.ticket.class == SearchClass::Ordinary
+            && self.ticket.get_class() == SearchClass::Ordinary
             && self.request.kind == RequestKind::Search
             && !(self.options.wait_for_writes
                 || self.request.needs_statistics()
@@ -120,7 +120,7 @@ impl RootSearch<'_> {
             return Ok(None);
         }
         let (fetch, mut rows) =
-            (node.fetch_hit_rows(slot, deadline, &placement, &result, options.hit_content), Vec::new());
+            (node.fetch_hit_rows(slot, deadline, &placement, &result, &options.hit_content), Vec::new());
         for (_, fetched) in ticket.measure_phase(Phase::Fetch, fetch).await? {
             rows.extend(fetched?);
         }
@@ -141,7 +141,7 @@ impl SearcherNode {
     pub(crate) async fn serve_shard_search(&self, call: &ShardSearchRequest) -> Result<ShardSearchResponse> {
         let unit = compute_shard_unit(call.index.uuid, call.shard);
         self.load_meter.record_arrival(unit, None);
-        let ticket = self.scheduler.admit_leaf_request(call.header.tenant)?;
+        let ticket = self.admit_from_header(&call.header)?;
         let response = Box::pin(self.search_shard(call, &ticket)).await;
         self.load_meter
             .record_cost(&[unit], RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() });

@@ -179,6 +179,19 @@ impl<'a> FetchPlan<'a> {
 }
 
 impl SegmentReader {
+    /// The size of the sources of `rows`, which are ascending, if each is an average one of its group.
+    pub fn estimate_source_bytes(&self, mut rows: &[u32]) -> u64 {
+        let (mut byte_count, no_chunks) = (0, Bytes::new());
+        while let Some(index) = rows.first().and_then(|row| self.find_group_of_row(*row)) {
+            let group = self.get_group(index, &no_chunks);
+            let row_count =
+                rows.partition_point(|row| *row < group.get_first_row() + group.get_row_count()).max(1);
+            byte_count += row_count as u64 * group.get_statistics().get_bytes_per_row();
+            rows = &rows[row_count..];
+        }
+        byte_count
+    }
+
     /// In the order of `rows`. Needs one round.
     pub fn fetch_metadata(&self, source: &dyn ChunkSource, rows: &[u32]) -> ReadResult<Vec<RowMetadata>> {
         let source = &MemoizedChunks::new(source);
@@ -197,6 +210,17 @@ impl SegmentReader {
 
     /// In the order of `rows`. Needs one round. The sources share one buffer.
     pub fn fetch_rows(&self, source: &dyn ChunkSource, rows: &[u32]) -> ReadResult<Vec<FetchedRow>> {
+        self.fetch_rows_with(source, rows, &mut |_, _| Ok(()))
+    }
+
+    /// As [`Self::fetch_rows`]. `finish_source` gets the buffer and the offset of each source that was just appended.
+    /// It may rewrite that source, or end the fetch.
+    pub fn fetch_rows_with(
+        &self,
+        source: &dyn ChunkSource,
+        rows: &[u32],
+        finish_source: &mut dyn FnMut(&mut Vec<u8>, usize) -> Result<()>,
+    ) -> ReadResult<Vec<FetchedRow>> {
         let source = &MemoizedChunks::new(source);
         let plan = FetchPlan::create(self, source, rows, |group| group.list_fetch_sections())?;
         plan.prefetch_trailers(0);
@@ -223,6 +247,7 @@ impl SegmentReader {
                 for (index, &row) in batch.iter().enumerate() {
                     let metadata = metadata_reader.read_row(row);
                     source_writer.write_source(&group, index, row, metadata.timestamp, &mut sources)?;
+                    finish_source(&mut sources, source_ends.last().copied().unwrap_or(0))?;
                     results.push(FetchedRow::from(metadata));
                     source_ends.push(sources.len());
                 }

@@ -149,7 +149,11 @@ impl Cluster {
 
     /// The version and the source.
     pub async fn get_document(&self, index: &IndexMetadata, id: &str) -> Option<(u64, String)> {
-        let request = GetRequest { shard: index.shards[0], documents: vec![(index.uuid, id.into())] };
+        let request = GetRequest {
+            shard: index.shards[0],
+            documents: vec![(index.uuid, id.into())],
+            options: Default::default(),
+        };
         let document =
             self.call_owner(request.shard, &request).await.unwrap().documents.remove(0).unwrap()?;
         Some((document.version, String::from_utf8(document.source.into()).unwrap()))

@@ -1,0 +1,53 @@
+//! Reads the rows of hits from one segment, within the request's limits.
+
+use dunlin_core::RequestLimits;
+use dunlin_dsl::SourceFilter;
+use dunlin_segment::{ChunkSource, FetchedRow, ReadResult, SegmentReader};
+
+use crate::{HitContent, HitRow};
+
+/// The response writer applies the filter again, so a smaller source is left to it.
+const MIN_FILTERED_SOURCE_BYTES: usize = 4 << 10;
+/// The limits are checked once for this many bytes of decoded sources.
+const CHECK_INTERVAL_BYTES: usize = 256 << 10;
+
+/// The sources stay reserved in `limits`. Each is filtered before the next is decoded.
+pub(crate) fn read_rows(
+    reader: &SegmentReader,
+    chunks: &dyn ChunkSource,
+    index: u32,
+    rows: &[u32],
+    content: &HitContent,
+    limits: &RequestLimits,
+) -> ReadResult<Vec<HitRow>> {
+    let (mut filter, mut unchecked_bytes, mut reserved_bytes) = (None, 0, 0);
+    let finish_source = &mut |sources: &mut Vec<u8>, start: usize| {
+        unchecked_bytes += sources.len() - start;
+        if let HitContent::FilteredSource(patterns) = content
+            && sources.len() - start >= MIN_FILTERED_SOURCE_BYTES
+        {
+            let source = sources.split_off(start);
+            filter
+                .get_or_insert_with(|| SourceFilter::from_patterns(patterns))
+                .write_source(sources, &source)?;
+        }
+        if unchecked_bytes >= CHECK_INTERVAL_BYTES {
+            // A partial result fetches its hits after the deadline.
+            limits.check_cancellation()?;
+            limits.memory.grow_by(sources.len() - reserved_bytes)?;
+            (unchecked_bytes, reserved_bytes) = (0, sources.len());
+        }
+        Ok(())
+    };
+    let fetched = match content {
+        HitContent::Metadata => {
+            reader.fetch_metadata(chunks, rows)?.into_iter().map(FetchedRow::from).collect()
+        }
+        _ => reader.fetch_rows_with(chunks, rows, finish_source)?,
+    };
+    limits.memory.grow_by(fetched.iter().map(|row| row.source.len()).sum::<usize>() - reserved_bytes)?;
+    let segment = reader.get_summary().id;
+    let create_row =
+        |(&row, FetchedRow { metadata, source })| HitRow { segment, row, index, metadata, source };
+    Ok(rows.iter().zip(fetched).map(create_row).collect())
+}
