@@ -115,6 +115,7 @@ impl Isolation {
                 result => return result,
             }
         }
+        ticket.admit_work(Duration::from_millis(request.estimate_weight() as u64))?;
         self.run_heavy_search(ticket, start_heavy()).await
     }
 

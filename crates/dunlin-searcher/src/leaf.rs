@@ -202,6 +202,13 @@ impl<'a> Execution<'a> {
         if tasks.iter().any(|task| task.index as usize >= indexes.len()) {
             return Err(format_error!(Internal, "a segment task names an index that its request lacks"));
         }
+        if let Some(SegmentTask { index, entry, .. }) = tasks.last() {
+            let plan = &plans[*index as usize];
+            let row_count =
+                tasks.iter().map(|task| estimate_row_count(&task.entry, plan.get_time_range())).sum();
+            ticket
+                .admit_work(Duration::from_nanos(plan.estimate_cost(&entry.summary, row_count, || None)))?;
+        }
         // Dashboards and alerts repeat. Most searches for hits do not, so those are cached from their second run.
         let is_repeated = || {
             let key = mix_hashes(
@@ -301,6 +308,7 @@ impl<'a> Execution<'a> {
     }
 
     pub(crate) fn into_response(self) -> LeafResponse {
+        self.ticket.mark_finished();
         self.progress.into_inner().response
     }
 
@@ -317,6 +325,7 @@ impl<'a> Execution<'a> {
         let byte_count = response.result.get_aggregation_bytes().max(result.get_aggregation_bytes());
         self.node.isolation.check_result_size(self.ticket, self.request, byte_count)?;
         response.cpu_time += cpu_time;
+        self.ticket.add_phase_time(Phase::LeafCpu, cpu_time);
         response.result.merge(result, self.request)
     }
 

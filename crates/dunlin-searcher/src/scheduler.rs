@@ -1,27 +1,33 @@
 //! Admission and the order in which searches get a core.
 //!
-//! A search is admitted once, then takes a [`Slot`] for each slice of CPU work. It holds none while it
-//! waits for a view, a peer or the store. Free slots go to the tenant that has used the least CPU time,
+//! A search is admitted on arrival, and again once its size is known. It takes a [`Slot`] for each slice of CPU work, and
+//! holds none while it waits for a view, a peer or the store. Free slots go to the tenant that has used the least CPU time,
 //! and within a tenant to the earliest deadline, which recedes as a search uses CPU time.
 //!
 //! Invariants: a lane has at least one slot per core; a waiter implies that none of them is free; dropping a
 //! [`Ticket`], a [`Slot`] or a pending `acquire_slot` releases what it holds.
 
+mod work_in_progress;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{Environment, HashMap, MonotonicTime, RequestLimits, Result, format_error};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use self::work_in_progress::{WorkClass, WorkInProgress};
 use crate::SearcherConfig;
 use crate::isolation::SearchClass;
 use crate::messages::MAX_SEARCH_DURATION;
 
 /// A search that has used 1 ms of CPU time runs after new searches that arrive up to 20 ms later.
 const DEADLINE_FACTOR: u32 = 20;
+/// With more waiters than this per slot of a pool, a tenant's oldest search goes first, so that searches finish one after
+/// another and not all late.
+const MAX_SHARING_WAITERS_PER_SLOT: usize = 8;
 /// Heavy searches that have used more run in order of arrival, so that few of them hold large results at once.
 const MAX_HEAVY_USED_TIME: Duration = Duration::from_millis(50);
 /// A search gives up its core after this long if another one is more urgent.
@@ -32,18 +38,14 @@ const YIELD_INTERVAL: Duration = Duration::from_micros(500);
 const MIN_SLICE_COST: Duration = Duration::from_micros(1);
 /// The measured queue delay counts as 0 once no slot has been granted for this long.
 const QUEUE_DELAY_LIFETIME: Duration = Duration::from_millis(200);
-/// A queue that has not been shorter than `SHORT_QUEUE_DELAY` for this long is an overload, not a burst. Waiting
-/// then helps nobody, so the limit on the delay is divided by `STANDING_QUEUE_DIVISOR`. Searches also wait in the
-/// runtime and in sockets, where no delay is measured, so only `STANDING_COUNT_PER_CORE` are admitted at a time.
+/// A queue that has not been shorter than `SHORT_QUEUE_DELAY` for this long is an overload, not a burst. Searches then
+/// also wait in the runtime and in sockets, so only `STANDING_COUNT_PER_CORE` are admitted at a time.
 const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(4);
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(30);
-const STANDING_QUEUE_DIVISOR: u32 = 8;
 const STANDING_COUNT_PER_CORE: usize = 64;
 /// A search passes through the runtime's queue at least this many times outside its slots.
 const PASSES_PER_SEARCH: u32 = 4;
 const MAX_INLINE_SLOTS_PER_CORE: usize = 256;
-/// Long scans are expected to wait, so their queue may be this many times as long.
-const POOL_DELAY_FACTOR: u32 = 8;
 
 /// Where work runs. The lanes have separate slots, so a long scan never holds up a short search.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,6 +66,8 @@ pub(crate) enum Phase {
     /// Waiting for other searchers to search their segments.
     Leaves,
     Fetch,
+    /// The CPU time that finished leaves reported.
+    LeafCpu,
 }
 
 /// The deadline and a unique number.
@@ -75,6 +79,7 @@ type Grant = (MonotonicTime, Duration);
 struct Waiter {
     /// When it was enqueued or, if later, its deadline.
     due_time: MonotonicTime,
+    arrival_time: MonotonicTime,
     sender: oneshot::Sender<Grant>,
 }
 
@@ -86,6 +91,7 @@ struct TenantQueue {
 
 #[derive(Default)]
 struct LaneState {
+    is_inline: bool,
     slot_count: usize,
     taken_slot_count: usize,
     /// The total time for which slots were held.
@@ -108,6 +114,7 @@ struct LaneState {
 #[derive(Default)]
 struct State {
     lanes: [LaneState; 3],
+    work: WorkInProgress,
     admitted_counts: HashMap<u64, usize>,
     admitted_count: usize,
     admission_count: u64,
@@ -118,7 +125,6 @@ struct State {
 pub(crate) struct Scheduler {
     environment: Environment,
     max_admitted_count: usize,
-    max_queue_delay: Duration,
     state: Mutex<State>,
 }
 
@@ -126,12 +132,16 @@ pub(crate) struct Scheduler {
 pub(crate) struct Ticket {
     scheduler: Arc<Scheduler>,
     tenant: u64,
+    is_leaf: bool,
     is_heavy: AtomicBool,
+    /// Set by `admit_work`.
+    work_class: OnceLock<WorkClass>,
+    is_finished: AtomicBool,
     pub arrival_time: MonotonicTime,
     /// Dropping the ticket cancels them, which stops its jobs on the CPU pool.
     pub limits: Arc<RequestLimits>,
     /// Nanoseconds by `Phase`.
-    phase_times: [AtomicU64; 6],
+    phase_times: [AtomicU64; 7],
 }
 
 /// The right to use one core. The time for which it is held is charged to its ticket.
@@ -146,6 +156,16 @@ pub(crate) struct QueueState {
     /// Cumulative.
     pub admission_count: u64,
     pub waiter_count: usize,
+}
+
+impl TenantQueue {
+    fn take_next_waiter(&mut self, max_sharing_count: usize) -> Option<Waiter> {
+        if self.waiters.len() <= max_sharing_count {
+            return Some(self.waiters.pop_first()?.1);
+        }
+        let (&key, _) = self.waiters.iter().min_by_key(|(_, waiter)| waiter.arrival_time)?;
+        self.waiters.remove(&key)
+    }
 }
 
 impl LaneState {
@@ -192,9 +212,11 @@ impl LaneState {
     }
 
     fn grant_slots(&mut self, now: MonotonicTime) {
+        let max_sharing_count =
+            if self.is_inline { usize::MAX } else { self.slot_count * MAX_SHARING_WAITERS_PER_SLOT };
         while self.taken_slot_count < self.slot_count
             && let Some(&(virtual_time, tenant)) = self.backlog.first()
-            && let Some((_, waiter)) = self.update_queue(tenant, |queue| queue.waiters.pop_first())
+            && let Some(waiter) = self.update_queue(tenant, |queue| queue.take_next_waiter(max_sharing_count))
         {
             self.virtual_time = self.virtual_time.max(virtual_time);
             self.taken_slot_count += 1;
@@ -214,53 +236,41 @@ impl LaneState {
         };
         self.grant_slots(now);
     }
-
-    /// How long the most urgent waiters of `tenant` have been due. The very first may just be between slices.
-    fn get_tenant_delay(&self, tenant: u64, now: MonotonicTime) -> Duration {
-        let waiters = self.queues.get(&tenant).into_iter().flat_map(|queue| queue.waiters.values());
-        waiters.take(32).map(|waiter| now - waiter.due_time).max().unwrap_or_default()
-    }
 }
 
 impl Scheduler {
     pub(crate) fn new(environment: Environment, config: &SearcherConfig) -> Arc<Self> {
-        let mut state = State::default();
+        let work = WorkInProgress::new(config.max_queue_delay, environment.get_core_count());
+        let mut state = State { work, ..State::default() };
         state.lanes.iter_mut().for_each(|lane| lane.slot_count = environment.get_core_count());
+        state.lanes[Lane::Inline as usize].is_inline = true;
         Arc::new(Self {
             environment,
             max_admitted_count: config.max_admitted_searches,
-            max_queue_delay: config.max_queue_delay,
             state: Mutex::new(state),
         })
     }
 
     /// Admits a search of `tenant`, or refuses it with `Overloaded` before it has cost anything.
     pub(crate) fn admit_search(self: &Arc<Self>, tenant: u64) -> Result<Ticket> {
-        let is_standing = {
-            let lane = &self.state.lock().lanes[Lane::Inline as usize];
-            lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD
-        };
-        if !is_standing {
-            return self.admit_request(tenant, self.max_queue_delay, self.max_admitted_count);
-        }
-        let max_count =
-            self.max_admitted_count.min(STANDING_COUNT_PER_CORE * self.environment.get_core_count());
-        self.admit_request(tenant, self.max_queue_delay / STANDING_QUEUE_DIVISOR, max_count)
+        self.admit_request(tenant, false)
     }
 
     /// Admits part of a search that a root has admitted. Refusing it would waste the other parts.
     pub(crate) fn admit_leaf_request(self: &Arc<Self>, tenant: u64) -> Result<Ticket> {
-        self.admit_request(tenant, self.max_queue_delay * 4, self.max_admitted_count)
+        self.admit_request(tenant, true)
     }
 
-    fn admit_request(
-        self: &Arc<Self>,
-        tenant: u64,
-        max_queue_delay: Duration,
-        max_count: usize,
-    ) -> Result<Ticket> {
+    fn admit_request(self: &Arc<Self>, tenant: u64, is_leaf: bool) -> Result<Ticket> {
         let now = self.environment.get_monotonic_time();
         let mut state = self.state.lock();
+        let (lane, mut max_count) = (&state.lanes[Lane::Inline as usize], self.max_admitted_count);
+        if !is_leaf && lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD {
+            max_count = max_count.min(STANDING_COUNT_PER_CORE * self.environment.get_core_count());
+        }
+        if !is_leaf && lane.waiter_count > 0 {
+            state.work.check_capacity(tenant, false, false, now)?;
+        }
         // One tenant gets at most half of what the others leave, so a new tenant always finds room.
         let tenant_count = state.admitted_counts.get(&tenant).copied().unwrap_or(0);
         if state.admitted_count + tenant_count >= max_count {
@@ -271,28 +281,16 @@ impl Scheduler {
                 state.admitted_count
             ));
         }
-        for (lane, max_delay) in state
-            .lanes
-            .iter()
-            .zip([1, POOL_DELAY_FACTOR, POOL_DELAY_FACTOR].map(|factor| max_queue_delay * factor))
-        {
-            let delay = lane.get_tenant_delay(tenant, now);
-            if delay > max_delay {
-                return Err(format_error!(
-                    Overloaded,
-                    "searches of this tenant have waited {} ms for a core (the limit is {} ms)",
-                    delay.as_millis(),
-                    max_delay.as_millis()
-                ));
-            }
-        }
         state.admitted_count += 1;
         state.admission_count += 1;
         state.admitted_counts.insert(tenant, tenant_count + 1);
         Ok(Ticket {
             scheduler: self.clone(),
             tenant,
+            is_leaf,
             is_heavy: AtomicBool::new(false),
+            work_class: OnceLock::new(),
+            is_finished: AtomicBool::new(false),
             limits: Arc::new(RequestLimits::new(&self.environment, tenant, now + MAX_SEARCH_DURATION)),
             arrival_time: now,
             phase_times: Default::default(),
@@ -347,6 +345,30 @@ impl Ticket {
         self
     }
 
+    /// Refuses the search if too much work like it is in progress. Only a ticket's first call has any effect.
+    pub(crate) fn admit_work(&self, estimate: Duration) -> Result<()> {
+        if self.work_class.get().is_none() {
+            let estimate_magnitude = estimate.as_micros().max(1).ilog2();
+            let class = WorkClass { tenant: self.tenant, estimate_magnitude, is_leaf: self.is_leaf };
+            let (now, mut state) =
+                (self.scheduler.environment.get_monotonic_time(), self.scheduler.state.lock());
+            let has_short_queue = state.lanes[Lane::Inline as usize].waiter_count > 0;
+            state.work.add_search(class, estimate, has_short_queue, now)?;
+            let _ = self.work_class.set(class);
+        }
+        Ok(())
+    }
+
+    /// Its CPU time then counts as the cost of searches like it.
+    pub(crate) fn mark_finished(&self) {
+        self.is_finished.store(true, Ordering::Relaxed);
+    }
+
+    /// Includes the leaves that have finished.
+    pub(crate) fn get_total_cpu_time(&self) -> Duration {
+        self.get_used_time() + self.get_phase_time(Phase::LeafCpu)
+    }
+
     pub(crate) fn set_class(&self, class: SearchClass) {
         self.is_heavy.store(class == SearchClass::Heavy, Ordering::Relaxed);
     }
@@ -368,7 +390,7 @@ impl Ticket {
         Duration::from_nanos(self.phase_times[phase as usize].load(Ordering::Relaxed))
     }
 
-    fn add_phase_time(&self, phase: Phase, duration: Duration) {
+    pub(crate) fn add_phase_time(&self, phase: Phase, duration: Duration) {
         self.phase_times[phase as usize].fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
     }
 
@@ -434,7 +456,9 @@ impl Ticket {
         let key = (self.arrival_time + used_time * DEADLINE_FACTOR, state.next_waiter_number);
         let (sender, receiver) = oneshot::channel();
         lane_state.update_queue(self.tenant, |queue| {
-            queue.waiters.insert(key, Waiter { due_time: now.max(key.0), sender })
+            queue
+                .waiters
+                .insert(key, Waiter { due_time: now.max(key.0), arrival_time: self.arrival_time, sender })
         });
         Some((PendingSlot { ticket: self, lane, key }, receiver))
     }
@@ -442,7 +466,12 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
+        self.limits.cancel_request();
         let state = &mut *self.scheduler.state.lock();
+        if let Some(&class) = self.work_class.get() {
+            let cost = self.is_finished.load(Ordering::Relaxed).then(|| self.get_total_cpu_time());
+            state.work.remove_search(class, cost, self.scheduler.environment.get_monotonic_time());
+        }
         state.admitted_count -= 1;
         match state.admitted_counts.get_mut(&self.tenant) {
             Some(count) if *count > 1 => *count -= 1,
@@ -492,6 +521,9 @@ impl Drop for Slot<'_> {
         let mut state = scheduler.state.lock();
         if self.lane == Lane::Inline {
             state.time_since_yield += cost;
+        }
+        if let Some(&class) = self.ticket.work_class.get() {
+            state.work.raise_cost(class, self.ticket.get_used_time(), now);
         }
         state.lanes[self.lane as usize].release_slot(self.ticket.tenant, cost, now);
     }

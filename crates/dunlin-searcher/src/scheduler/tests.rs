@@ -13,12 +13,30 @@ fn create_scheduler(config: SearcherConfig) -> Arc<Scheduler> {
 /// Uses `slice_count` slices of 1 ms and returns the time from admission to the end.
 async fn run_search(scheduler: &Arc<Scheduler>, tenant: u64, slice_count: u32) -> Result<Duration> {
     let ticket = scheduler.admit_search(tenant)?;
+    ticket.admit_work(MILLISECOND * slice_count)?;
     let mut slot = InlineSlot::new(&ticket);
     for _ in 0..slice_count {
         slot.acquire().await;
         scheduler.environment.sleep(MILLISECOND).await;
     }
+    slot.release();
+    ticket.mark_finished();
     Ok(scheduler.environment.get_monotonic_time() - ticket.arrival_time)
+}
+
+/// A scan of 1 s in 20 segments, whose estimate is far too low. Returns `None` if its client times out after 10 s.
+async fn run_scan(scheduler: &Arc<Scheduler>, tenant: u64) -> Option<Result<()>> {
+    let scan = async {
+        let ticket = scheduler.admit_search(tenant)?;
+        ticket.admit_work(MILLISECOND * 40)?;
+        for _ in 0..20 {
+            let _slot = ticket.acquire_slot(Lane::Pool).await;
+            scheduler.environment.sleep(MILLISECOND * 50).await;
+        }
+        ticket.mark_finished();
+        Ok(())
+    };
+    scheduler.environment.run_with_timeout(Duration::from_secs(10), scan).await
 }
 
 async fn run_later<T>(scheduler: &Scheduler, delay: Duration, future: impl Future<Output = T>) -> T {
@@ -68,6 +86,46 @@ async fn lasting_overload_queues_briefly() {
     assert!(list_durations(1).max() > Some(&Duration::from_millis(900)));
     assert!(list_durations(9).max() < Some(&Duration::from_millis(400)), "{:?}", list_durations(9).max());
     assert!(results.iter().flatten().count() >= 10_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_of_scans_keeps_its_goodput() {
+    for (scans_per_second, tenant_count) in [(2, 1), (10, 1), (10, 20)] {
+        let scheduler = &create_scheduler(SearcherConfig::default());
+        let scans = (0..300 * scans_per_second).map(|number| {
+            run_later(
+                scheduler,
+                Duration::from_millis(number * 1_000 / scans_per_second),
+                run_scan(scheduler, number % tenant_count),
+            )
+        });
+        let short_searches = (0..300)
+            .map(|second| run_later(scheduler, Duration::from_secs(second), run_search(scheduler, 0, 1)));
+        let (scans, short_searches) = futures::join!(join_all(scans), join_all(short_searches));
+        let finished_count = scans.iter().flatten().flatten().count();
+        assert!(
+            finished_count >= 240,
+            "{finished_count} at {scans_per_second} a second from {tenant_count} tenants"
+        );
+        assert!(scans[scans.len() / 2..].iter().all(Option::is_some), "an admitted scan timed out");
+        assert!(short_searches.iter().all(Result::is_ok));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_one_second_is_admitted_whole() {
+    let scheduler = &create_scheduler(SearcherConfig::default());
+    for (search_count, slice_count) in [(5_000, 1), (30, 300)] {
+        run_search(scheduler, 1, slice_count).await.unwrap();
+        let searches = (0..search_count).map(|number| {
+            run_later(
+                scheduler,
+                Duration::from_secs(1) * number / search_count,
+                run_search(scheduler, 1, slice_count),
+            )
+        });
+        assert!(join_all(searches).await.iter().all(Result::is_ok));
+    }
 }
 
 #[tokio::test(start_paused = true)]

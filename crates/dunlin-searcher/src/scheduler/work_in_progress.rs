@@ -1,0 +1,151 @@
+//! Bounds the CPU time that admitted searches are expected to need, so that they finish. See `journal/admission.md`.
+//!
+//! A search is expected to cost what earlier searches of its class did. Short and long searches have separate accounts,
+//! so an overload of scans refuses no short search.
+//!
+//! Invariant: an account holds, for each of its classes, the cost times the number of searches in progress.
+
+use std::time::Duration;
+
+use dunlin_core::{HashMap, MonotonicTime, Result, format_error};
+
+const MIN_LONG_COST: Duration = Duration::from_millis(10);
+/// Long searches are expected to wait, so their limit is this many times that of short ones. No search counts for more than
+/// the short limit, so at least this many per core are admitted.
+const LONG_LIMIT_FACTOR: u32 = 4;
+/// Beyond this many, the classes without a search in progress are forgotten.
+const MAX_CLASS_COUNT: usize = 32_768;
+
+/// Searches of one tenant whose estimated costs are within a factor of 2.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct WorkClass {
+    pub tenant: u64,
+    pub estimate_magnitude: u32,
+    pub is_leaf: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ClassState {
+    search_count: u32,
+    cost: Duration,
+}
+
+#[derive(Default)]
+struct Account {
+    total_work: Duration,
+    work_by_tenant: HashMap<u64, Duration>,
+    /// When `total_work` passed the limit, unless it has been below half of it since.
+    overflow_time: Option<MonotonicTime>,
+}
+
+#[derive(Default)]
+pub(super) struct WorkInProgress {
+    /// The limit per core for short searches, and the duration of a burst that is admitted whole.
+    max_delay: Duration,
+    core_count: u32,
+    classes: HashMap<WorkClass, ClassState>,
+    /// Of short and of long searches.
+    accounts: [Account; 2],
+}
+
+impl WorkInProgress {
+    pub fn new(max_delay: Duration, core_count: usize) -> Self {
+        Self { max_delay, core_count: core_count as u32, ..Self::default() }
+    }
+
+    fn get_limit(&self, is_long: bool) -> Duration {
+        self.max_delay * self.core_count * if is_long { LONG_LIMIT_FACTOR } else { 1 }
+    }
+
+    /// A tenant gets half of what the others leave of twice the limit. Refusing a leaf wastes the other parts of its search,
+    /// so leaves get twice as much.
+    pub fn check_capacity(
+        &self,
+        tenant: u64,
+        is_long: bool,
+        is_leaf: bool,
+        now: MonotonicTime,
+    ) -> Result<()> {
+        let Account { total_work, work_by_tenant, overflow_time } = &self.accounts[usize::from(is_long)];
+        if overflow_time.is_none_or(|overflow_time| now - overflow_time <= self.max_delay) {
+            return Ok(());
+        }
+        let tenant_work = work_by_tenant.get(&tenant).copied().unwrap_or_default();
+        let limit = self.get_limit(is_long) * if is_leaf { 2 } else { 1 };
+        if *total_work + tenant_work <= limit * 2 {
+            return Ok(());
+        }
+        Err(format_error!(
+            Overloaded,
+            "the searcher has {} ms of {} searches in progress, {} ms of them for this tenant (the limit is {} ms)",
+            total_work.as_millis(),
+            if is_long { "long" } else { "short" },
+            tenant_work.as_millis(),
+            limit.as_millis()
+        ))
+    }
+
+    /// Unless `has_short_queue`, the short searches in progress wait for something other than a core, and refuse no other.
+    pub fn add_search(
+        &mut self,
+        class: WorkClass,
+        estimate: Duration,
+        has_short_queue: bool,
+        now: MonotonicTime,
+    ) -> Result<()> {
+        // An estimate knows nothing of cached results, so only a measurement makes a class costly.
+        let cost = self.classes.get(&class).map_or(estimate.min(MIN_LONG_COST), |state| state.cost);
+        if cost >= MIN_LONG_COST || has_short_queue {
+            self.check_capacity(class.tenant, cost >= MIN_LONG_COST, class.is_leaf, now)?;
+        }
+        if self.classes.len() > MAX_CLASS_COUNT {
+            self.classes.retain(|_, state| state.search_count > 0);
+        }
+        self.update_class(class, now, |state| {
+            *state = ClassState { search_count: state.search_count + 1, cost }
+        });
+        Ok(())
+    }
+
+    /// A search of `class` has used `used_time` and has not finished.
+    pub fn raise_cost(&mut self, class: WorkClass, used_time: Duration, now: MonotonicTime) {
+        if used_time >= MIN_LONG_COST {
+            self.update_class(class, now, |state| state.cost = state.cost.max(used_time));
+        }
+    }
+
+    /// `cost` is `None` if the search did not finish.
+    pub fn remove_search(&mut self, class: WorkClass, cost: Option<Duration>, now: MonotonicTime) {
+        self.update_class(class, now, |state| {
+            state.search_count -= 1;
+            state.cost = cost.map_or(state.cost, |cost| (state.cost * 3 + cost) / 4);
+        });
+    }
+
+    fn update_class(&mut self, class: WorkClass, now: MonotonicTime, update: impl FnOnce(&mut ClassState)) {
+        let limits = [false, true].map(|is_long| self.get_limit(is_long));
+        let state = self.classes.entry(class).or_default();
+        let old_state = *state;
+        update(state);
+        state.cost = state.cost.min(self.max_delay);
+        for ((account, limit), is_long) in self.accounts.iter_mut().zip(limits).zip([false, true]) {
+            let [old_work, new_work] = [old_state, *state].map(|ClassState { search_count, cost }| {
+                if (cost >= MIN_LONG_COST) == is_long { cost * search_count } else { Duration::ZERO }
+            });
+            if old_work == new_work {
+                continue;
+            }
+            account.total_work = account.total_work - old_work + new_work;
+            let tenant_work =
+                account.work_by_tenant.remove(&class.tenant).unwrap_or_default() - old_work + new_work;
+            if !tenant_work.is_zero() {
+                account.work_by_tenant.insert(class.tenant, tenant_work);
+            }
+            if account.total_work > limit {
+                account.overflow_time.get_or_insert(now);
+            } else if account.total_work < limit / 2 {
+                account.overflow_time = None;
+            }
+        }
+    }
+}
