@@ -12,9 +12,7 @@ from secured_cluster import DUNLIN_BINARY, REPOSITORY, Client, Cluster, Node, wa
 
 CHART = REPOSITORY / "deploy/helm"
 REQUIRED_VALUES = "image=dunlin:test,store=s3://bucket/prefix,secretName=dunlin"
-ALL_OPTIONS = (
-    "tlsSecretName=tls,podMonitor=true,autoscaling.prometheusUrl=http://prometheus,env.DUNLIN_SHARDS_PER_INDEXER=16"
-)
+ALL_OPTIONS = "tlsSecretName=tls,podMonitor=true,autoscaling.prometheusUrl=http://prometheus,env.DUNLIN_SHARDS_PER_INDEXER=16"
 
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="Helm is not installed")
 

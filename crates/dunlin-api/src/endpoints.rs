@@ -3,7 +3,7 @@
 use http::Method;
 
 use crate::admin::{aliases, data_streams, indexes, lifecycle, settings, templates};
-use crate::read::{fields, get, point_in_time, scroll, search};
+use crate::read::{fields, get, point_in_time, scroll, search, tasks};
 use crate::security::Access::{self, Authenticated, ClusterAdmin, Monitor, Public};
 use crate::security::{Privileges, keys};
 use crate::status::{cat, cluster, handshakes, metrics, statistics};
@@ -53,6 +53,7 @@ const DELETING: &[&str] = &[
 const LISTING: &[&str] = &["flat_settings", "include_defaults", "local"];
 const MERGING: &[&str] =
     &["force", "wait_if_ongoing", "flush", "max_num_segments", "only_expunge_deletes", "wait_for_completion"];
+const TASKS: &[&str] = &["detailed"];
 const TABLE: &[&str] = &["format", "v", "h", "s", "bytes", "help", "local", "ts"];
 const HEALTH: &[&str] = &[
     "wait_for_status",
@@ -155,6 +156,8 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET "/_cat/aliases/{name}?", ANY, NO_BODY, [TABLE, RESOLVE] => cat::serve_aliases;
     GET "/_cat/templates/{name}?", ClusterAdmin, NO_BODY, [TABLE] => cat::serve_templates;
     GET "/_cat/health", Authenticated, NO_BODY, [TABLE] => cat::serve_health;
+    GET "/_tasks", Authenticated, NO_BODY, [TASKS] => tasks::serve_listing;
+    POST "/_tasks/{name}/_cancel", Authenticated, NO_BODY, [] => tasks::serve_cancellation;
     GET "/_cat/nodes", Monitor, NO_BODY, [TABLE] => cat::serve_nodes;
     GET "/_cat/owners", Monitor, NO_BODY, [TABLE] => cat::serve_owners;
     GET "/_autoscaling", Monitor, NO_BODY, [] => cluster::serve_autoscaling;

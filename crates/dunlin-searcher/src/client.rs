@@ -25,6 +25,7 @@ use crate::placement::compute_time_range;
 use crate::point_in_time::{PointInTimeId, create_missing_error, rank_holders, validate_keep_alive};
 use crate::reading::RECENT_SPAN;
 use crate::routing::{hash_search_shape, select_root_unit};
+use crate::tasks::{TaskDescription, TasksRequest, send_tasks_request};
 use crate::topology::{Ranking, ReplicaPreference};
 use crate::{
     IndexExpression, PointInTime, SearchCall, SearchIndex, SearchOptions, SearchResponse, SearchTarget,
@@ -356,9 +357,16 @@ impl SearchClient {
         keep_alive.map(validate_keep_alive).transpose()?;
         let id = PointInTimeId::decode(id)?;
         let target = RootTarget::PointInTime { number: id.number, keep_alive };
-        let call = RootRequest { target, request, options, unit: None };
+        let (call, environment) =
+            (RootRequest { target, request, options, unit: None }, &self.peers.environment);
+        let start_time = environment.get_monotonic_time();
+        let call_holder = |holder: &Arc<Member>| {
+            let (holder, mut call, elapsed_time) =
+                (holder.clone(), call.clone(), environment.get_monotonic_time() - start_time);
+            call.options.timeout = call.options.timeout.map(|timeout| timeout.saturating_sub(elapsed_time));
+            async move { self.call_root(&holder, &call).await }
+        };
         let attempt = async || {
-            let call_holder = |holder| self.call_root(holder, &call);
             let mut holders =
                 self.list_members(self.located_holders.get(&id.number).as_ref().unwrap_or(&id.holders));
             holders.sort_by_key(|holder| self.peers.is_suspect(holder.id));
@@ -368,7 +376,7 @@ impl SearchClient {
                 outcome => return outcome,
             }
             let holders = self.locate_holders(&id).await?;
-            self.peers.run_hedged(&holders, Hedging::Never, |holder| self.call_root(holder, &call)).await
+            self.peers.run_hedged(&holders, Hedging::Never, call_holder).await
         };
         match self.retry_until_answered(attempt).await? {
             Resolved::Current(RootResponse { response }) => Ok(response),
@@ -416,6 +424,15 @@ impl SearchClient {
             }
         }
         Err(format_error!(Unavailable, "the indexes changed {MAX_RESOLUTION_COUNT} times during the request"))
+    }
+
+    /// Lists or cancels the running searches of the searcher `node`, or of every searcher.
+    pub async fn send_tasks_request(
+        &self,
+        node: Option<NodeId>,
+        request: &TasksRequest,
+    ) -> Vec<(NodeId, Result<Vec<TaskDescription>>)> {
+        send_tasks_request(&self.peers, node, request).await
     }
 
     /// Returns whether the point in time was open.

@@ -21,7 +21,7 @@ pub(crate) const MAX_SEARCH_DURATION: Duration = Duration::from_secs(3_600);
 
 /// Every response of a searcher carries its load.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Reply<T> {
+pub struct Reply<T> {
     pub queue_delay_micros: u32,
     /// From the arrival of the request to this reply. The rest of a round trip is the network and the event loops.
     pub service_micros: u32,

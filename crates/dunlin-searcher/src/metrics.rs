@@ -1,16 +1,16 @@
 //! A searcher's metrics, and its log of slow searches.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use dunlin_core::{Environment, MonotonicTime, TimeRange};
-use dunlin_protocol::IndexMetadata;
+use dunlin_core::{Environment, MonotonicTime};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 
-use crate::scheduler::{Phase, Ticket};
+use crate::placement::compute_time_range;
+use crate::scheduler::Phase;
+use crate::tasks::SearchTask;
 
 const SLOW_SEARCH_DURATION: Duration = Duration::from_millis(150);
 const SLOW_LOG_INTERVAL: Duration = Duration::from_millis(10);
@@ -73,15 +73,10 @@ impl SearchMetrics {
         }
     }
 
-    pub(crate) fn record_search(
-        &self,
-        ticket: &Ticket,
-        indexes: &[Arc<IndexMetadata>],
-        time_range: TimeRange,
-        duration: Duration,
-        now: MonotonicTime,
-    ) {
-        self.answered_searches.inc();
+    pub(crate) fn record_search(&self, task: &SearchTask, outcome: &str, now: MonotonicTime) {
+        let SearchTask { ticket, indexes, request, .. } = task;
+        let duration = now - ticket.arrival_time;
+        self.answered_searches.inc_by(u64::from(outcome == "completed"));
         for (phase, counter) in &self.phase_seconds {
             counter.inc_by(ticket.get_phase_time(*phase).as_secs_f64());
         }
@@ -91,6 +86,8 @@ impl SearchMetrics {
         let mut next_log_time = self.next_log_time.lock();
         if *next_log_time <= now {
             *next_log_time = now + SLOW_LOG_INTERVAL;
+            drop(next_log_time);
+            let time_range = compute_time_range(request, indexes);
             let get_millis = |phase| ticket.get_phase_time(phase).as_millis() as u64;
             tracing::info!(
                 first_index = indexes.first().map(|index| index.name.as_str()),
@@ -103,6 +100,9 @@ impl SearchMetrics {
                 cpu_ms = get_millis(Phase::Cpu),
                 leaves_ms = get_millis(Phase::Leaves),
                 fetch_ms = get_millis(Phase::Fetch),
+                outcome,
+                api_key_id = task.tenant,
+                query = task.format_query(),
                 "slow search"
             );
         }

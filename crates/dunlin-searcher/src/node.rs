@@ -24,6 +24,7 @@ use crate::point_in_time::PointsInTime;
 use crate::reading::{SegmentJob, SegmentReads};
 use crate::replicas::LocalReplicas;
 use crate::scheduler::Scheduler;
+use crate::tasks::{SearchTasks, TasksRequest};
 use crate::views::ViewCache;
 use crate::{SearchClient, SearcherConfig, SearcherStatus};
 
@@ -42,6 +43,7 @@ pub(crate) struct SearcherNode {
     pub local_member: Arc<Member>,
     pub scheduler: Arc<Scheduler>,
     pub isolation: Isolation,
+    pub tasks: SearchTasks,
     pub views: Arc<ViewCache>,
     pub reads: Arc<SegmentReads>,
     pub results: Option<ResultCache>,
@@ -97,6 +99,9 @@ impl SearcherNode {
         self.register_handler(server, |_, _: PingRequest| async { Ok(()) });
         self.register_handler(server, |node, request: RootRequest| async move {
             node.serve_root_request(&request).await
+        });
+        self.register_handler(server, |node, request: TasksRequest| async move {
+            Ok(node.serve_tasks_request(&request))
         });
         self.register_handler(server, |node, request: LeafRequest| async move {
             node.serve_leaf_request(&request).await
@@ -213,6 +218,7 @@ impl Searcher {
             local_member,
             scheduler: Scheduler::new(environment.clone(), &config),
             isolation: Isolation::new(environment),
+            tasks: SearchTasks::default(),
             views: ViewCache::new(peers.clone(), &config),
             reads: SegmentReads::new(loader, &config, environment.get_core_count()),
             results: (config.result_cache_bytes > 0).then(|| create_cache(config.result_cache_bytes)),

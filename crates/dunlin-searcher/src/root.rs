@@ -15,12 +15,10 @@ use dunlin_cluster::UnitKey;
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{
     Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, TimeRange, format_error,
-    hash_tenant,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
 use dunlin_query::{PartialResult, RequestKind, SearchRequest, SearchResult, StringlessField};
-use futures::FutureExt;
-use futures::future::{BoxFuture, maybe_done, try_join_all};
+use futures::future::{maybe_done, try_join_all};
 
 use crate::leaf::{Execution, is_segment_failure};
 use crate::load_meter::RequestCost;
@@ -30,7 +28,6 @@ use crate::peers::AttemptError;
 use crate::placement::{Placement, TaskGroup, compute_time_range};
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
-use crate::routing::compute_routing_key;
 use crate::scheduler::{InlineSlot, Phase, Ticket};
 use crate::units::compute_shard_unit;
 use crate::views::{Snapshot, SnapshotRequest};
@@ -73,29 +70,11 @@ fn create_incomplete_error(error: Error) -> Error {
 }
 
 impl SearcherNode {
-    pub(crate) fn serve_root_request<'a>(
-        self: &'a Arc<Self>,
-        call: &'a RootRequest,
-    ) -> BoxFuture<'a, Result<Resolved<RootResponse>>> {
-        let tenant = match (&call.options.tenant, &call.target) {
-            (Some(tenant), _) => hash_tenant(tenant),
-            (None, RootTarget::Indexes(indexes)) => compute_routing_key(indexes),
-            (None, RootTarget::PointInTime { number, .. }) => *number,
-        };
-        Box::pin(async move {
-            let ticket =
-                self.scheduler.admit_search(tenant).inspect_err(|_| _ = self.metrics.refusals.inc())?;
-            let ticket = &Arc::new(ticket.with_timeout(call.options.timeout));
-            let start_heavy = || {
-                let (node, call, ticket) = (self.clone(), call.clone(), ticket.clone());
-                async move { node.run_root_request(&call, &ticket).await }.boxed()
-            };
-            let start_ordinary = || self.run_root_request(call, ticket);
-            self.isolation.run_search(ticket, &call.request, start_ordinary, start_heavy).await
-        })
-    }
-
-    async fn run_root_request(&self, call: &RootRequest, ticket: &Ticket) -> Result<Resolved<RootResponse>> {
+    pub(crate) async fn run_root_request(
+        &self,
+        call: &RootRequest,
+        ticket: &Ticket,
+    ) -> Result<Resolved<RootResponse>> {
         let (pinned, pinned_request);
         let (indexes, request, snapshot) = match &call.target {
             RootTarget::Indexes(indexes) => (indexes, &call.request, None),
@@ -105,7 +84,7 @@ impl SearcherNode {
                 (&pinned.indexes, &pinned_request, Some(&pinned.snapshot))
             }
         };
-        let (options, start_time) = (&call.options, self.environment.get_monotonic_time());
+        let (options, start_time) = (&call.options, ticket.arrival_time);
         let metered_unit = call.unit.map(|unit| {
             // A small index is metered apart from its range, which it leaves if it is searched often.
             let own_unit = match &indexes[..] {
@@ -147,8 +126,6 @@ impl SearcherNode {
             Resolved::Current(searched) => searched,
             Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
         };
-        let now = self.environment.get_monotonic_time();
-        self.metrics.record_search(search.ticket, indexes, search.time_range, now - start_time, now);
         if snapshot.is_some() {
             response.indexes = indexes.clone();
         }

@@ -137,6 +137,8 @@ pub(crate) struct Ticket {
     /// Set by `admit_work`.
     work_class: OnceLock<WorkClass>,
     is_finished: AtomicBool,
+    /// Of the slots that it holds outside the inline lane, which may last seconds.
+    slot_start_times: Mutex<Vec<MonotonicTime>>,
     pub arrival_time: MonotonicTime,
     /// Dropping the ticket cancels them, which stops its jobs on the CPU pool.
     pub limits: Arc<RequestLimits>,
@@ -288,6 +290,7 @@ impl Scheduler {
             scheduler: self.clone(),
             tenant,
             is_leaf,
+            slot_start_times: Mutex::default(),
             is_heavy: AtomicBool::new(false),
             work_class: OnceLock::new(),
             is_finished: AtomicBool::new(false),
@@ -364,6 +367,12 @@ impl Ticket {
         self.is_finished.store(true, Ordering::Relaxed);
     }
 
+    /// The time in slots that are still held, which [`Self::get_used_time`] lacks.
+    pub(crate) fn get_held_slot_time(&self) -> Duration {
+        let now = self.scheduler.environment.get_monotonic_time();
+        self.slot_start_times.lock().iter().map(|start_time| now - *start_time).sum()
+    }
+
     /// Includes the leaves that have finished.
     pub(crate) fn get_total_cpu_time(&self) -> Duration {
         self.get_used_time() + self.get_phase_time(Phase::LeafCpu)
@@ -426,6 +435,9 @@ impl Ticket {
             }
         }
         let mut slot = Slot { ticket: self, lane, start_time: environment.get_monotonic_time() };
+        if lane != Lane::Inline {
+            self.slot_start_times.lock().push(slot.start_time);
+        }
         let must_yield = lane == Lane::Inline && {
             let time_since_yield = &mut self.scheduler.state.lock().time_since_yield;
             *time_since_yield >= YIELD_INTERVAL && !std::mem::take(time_since_yield).is_zero()
@@ -518,6 +530,9 @@ impl Drop for Slot<'_> {
         let now = scheduler.environment.get_monotonic_time();
         let cost = (now - self.start_time).max(MIN_SLICE_COST);
         self.ticket.add_phase_time(Phase::Cpu, cost);
+        if self.lane != Lane::Inline {
+            self.ticket.slot_start_times.lock().extract_if(.., |time| *time == self.start_time).next();
+        }
         let mut state = scheduler.state.lock();
         if self.lane == Lane::Inline {
             state.time_since_yield += cost;

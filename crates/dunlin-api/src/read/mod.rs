@@ -6,3 +6,4 @@ pub(crate) mod get;
 pub(crate) mod point_in_time;
 pub(crate) mod scroll;
 pub(crate) mod search;
+pub(crate) mod tasks;

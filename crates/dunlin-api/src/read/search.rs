@@ -177,7 +177,8 @@ pub(crate) async fn serve_search(request: &Request<'_>) -> Result<Reply> {
     if let Some(keep_alive) = request.read_duration("scroll")? {
         return Box::pin(scroll::start_scroll(request, keep_alive)).await;
     }
-    let search = request.parse_body(dunlin_dsl::parse_search).await?;
+    let mut search = request.parse_body(dunlin_dsl::parse_search).await?;
+    search.timeout = search.timeout.map(|timeout| timeout.saturating_sub(request.start_time.elapsed()));
     let response = request.search_indexes(request.index, request.parameters, &search).await?;
     request.create_search_reply(search, response, None, false).await
 }

@@ -3,6 +3,7 @@
 mod aggregation;
 mod checks;
 mod clause_list;
+mod display;
 mod query;
 mod weight;
 

@@ -1,0 +1,207 @@
+//! The lifetime of a search on its root: admission, its entry in the list of tasks, cancellation and the slow log.
+//!
+//! Invariant: however a search ends, its entry is removed and it is logged if it was slow. Ending it drops its future,
+//! which cancels its calls to other nodes.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_cluster::Role;
+use dunlin_core::{ErrorKind, HashMap, NodeId, Result, format_error, hash_tenant};
+use dunlin_protocol::{IndexMetadata, declare_rpc};
+use dunlin_query::SearchRequest;
+use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable, BoxFuture, join_all};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::messages::{Reply, Resolved, RootRequest, RootResponse, RootTarget};
+use crate::node::SearcherNode;
+use crate::peers::Peers;
+use crate::routing::compute_routing_key;
+use crate::scheduler::Ticket;
+
+const MAX_QUERY_TEXT_BYTES: usize = 1_000;
+const MAX_LISTED_INDEX_COUNT: usize = 10;
+/// A node lists its oldest tasks.
+const MAX_LISTED_TASK_COUNT: usize = 100;
+/// Task numbers are random, so that they reveal nothing about other tenants, and exact in JavaScript.
+const TASK_NUMBER_BITS: u32 = 53;
+/// A search normally ends itself at its deadline, with an error that names what it waited for. A heavy one cannot while
+/// it waits for a thread.
+const TIMEOUT_GRACE_PERIOD: Duration = Duration::from_millis(50);
+
+/// Selects tasks of one searcher.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TasksRequest {
+    /// `None` selects those of every tenant.
+    pub tenant: Option<String>,
+    pub number: Option<u64>,
+    pub cancels_tasks: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TaskDescription {
+    pub number: u64,
+    pub tenant: Option<String>,
+    /// The first of `index_count`.
+    pub index_names: Vec<String>,
+    pub index_count: usize,
+    pub query: String,
+    pub age: Duration,
+    pub cpu_time: Duration,
+}
+
+declare_rpc!(340, TasksRequest => Reply<Vec<TaskDescription>>);
+
+pub(crate) struct SearchTask {
+    pub ticket: Ticket,
+    pub tenant: Option<String>,
+    pub indexes: Vec<Arc<IndexMetadata>>,
+    pub request: Arc<SearchRequest>,
+    number: u64,
+    abort_handle: AbortHandle,
+}
+
+pub(crate) type SearchTasks = Mutex<HashMap<u64, Arc<SearchTask>>>;
+
+impl SearchTask {
+    pub(crate) fn format_query(&self) -> String {
+        let mut cursor = std::io::Cursor::new([0; MAX_QUERY_TEXT_BYTES]);
+        let suffix = if write!(cursor, "{}", self.request.query).is_ok() { "" } else { "..." };
+        String::from_utf8_lossy(&cursor.get_ref()[..cursor.position() as usize]).into_owned() + suffix
+    }
+}
+
+struct TaskRegistration<'a> {
+    node: &'a SearcherNode,
+    task: &'a SearchTask,
+    outcome: &'static str,
+}
+
+impl Drop for TaskRegistration<'_> {
+    fn drop(&mut self) {
+        self.node.tasks.lock().remove(&self.task.number);
+        self.node.metrics.record_search(self.task, self.outcome, self.node.environment.get_monotonic_time());
+    }
+}
+
+/// Sends `request` to the searcher `node`, or to every searcher.
+pub(crate) async fn send_tasks_request(
+    peers: &Arc<Peers>,
+    node: Option<NodeId>,
+    request: &TasksRequest,
+) -> Vec<(NodeId, Result<Vec<TaskDescription>>)> {
+    let state = peers.membership.get_state();
+    let mut calls = Vec::new();
+    for member in
+        state.list_members(Role::Searcher).filter(|member| node.is_none_or(|node| node == member.id))
+    {
+        calls.push(async move {
+            let tasks = peers.call_unless_unresponsive(member, request).await;
+            (
+                member.id,
+                tasks.ok_or_else(|| format_error!(Unavailable, "searcher {} does not answer", member.id)),
+            )
+        });
+    }
+    join_all(calls).await
+}
+
+impl SearcherNode {
+    pub(crate) fn serve_root_request<'a>(
+        self: &'a Arc<Self>,
+        call: &'a RootRequest,
+    ) -> BoxFuture<'a, Result<Resolved<RootResponse>>> {
+        let count_refusal = |result: &Result<_>| {
+            if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Overloaded) {
+                self.metrics.refusals.inc();
+            }
+        };
+        self.run_search_task(call).inspect(count_refusal).boxed()
+    }
+
+    async fn run_search_task(self: &Arc<Self>, call: &RootRequest) -> Result<Resolved<RootResponse>> {
+        let options = &call.options;
+        let indexes = match &call.target {
+            RootTarget::Indexes(indexes) => indexes.clone(),
+            RootTarget::PointInTime { number, .. } => self.use_point_in_time(*number, None)?.indexes.clone(),
+        };
+        let tenant = options.tenant.as_deref().map_or_else(|| compute_routing_key(&indexes), hash_tenant);
+        let (abort_handle, abort_registration) = AbortHandle::new_pair();
+        let task = &Arc::new(SearchTask {
+            ticket: self.scheduler.admit_search(tenant)?.with_timeout(options.timeout),
+            tenant: options.tenant.clone(),
+            indexes,
+            request: call.request.clone(),
+            number: self.environment.generate_random_u64() >> (u64::BITS - TASK_NUMBER_BITS),
+            abort_handle,
+        });
+        self.tasks.lock().insert(task.number, task.clone());
+        let mut registration = TaskRegistration { node: self, task, outcome: "abandoned" };
+        let start_heavy = || {
+            let (node, call, task) = (self.clone(), call.clone(), task.clone());
+            async move { node.run_root_request(&call, &task.ticket).await }.boxed()
+        };
+        let start_ordinary = || self.run_root_request(call, &task.ticket);
+        let search = std::pin::pin!(self.isolation.run_search(
+            &task.ticket,
+            &call.request,
+            start_ordinary,
+            start_heavy
+        ));
+        let search = Abortable::new(search, abort_registration);
+        let finished = match options.timeout.filter(|_| !options.allow_partial_results) {
+            Some(timeout) => {
+                self.environment.run_with_timeout(timeout.saturating_add(TIMEOUT_GRACE_PERIOD), search).await
+            }
+            None => Some(search.await),
+        };
+        let result = match finished {
+            Some(Ok(result)) => result,
+            Some(Err(_)) => Err(format_error!(Cancelled, "the search was cancelled through its task")),
+            None => Err(format_error!(TimedOut, "the search exceeded its timeout")),
+        };
+        let age = self.environment.get_monotonic_time() - task.ticket.arrival_time;
+        registration.outcome = match &result {
+            Ok(Resolved::Current(RootResponse { response })) if response.timed_out => "timed_out",
+            Ok(Resolved::Current(_)) => {
+                task.ticket.mark_finished();
+                "completed"
+            }
+            Ok(Resolved::Stale(_)) => "abandoned",
+            Err(error) if error.kind == ErrorKind::Cancelled => "cancelled",
+            Err(_) if options.timeout.is_some_and(|timeout| age >= timeout) => "timed_out",
+            Err(_) => "failed",
+        };
+        result
+    }
+
+    pub(crate) fn serve_tasks_request(&self, request: &TasksRequest) -> Vec<TaskDescription> {
+        let is_selected = |task: &&Arc<SearchTask>| {
+            (request.tenant.is_none() || request.tenant == task.tenant)
+                && request.number.is_none_or(|number| number == task.number)
+        };
+        let mut tasks: Vec<_> = self.tasks.lock().values().filter(is_selected).cloned().collect();
+        tasks.sort_unstable_by_key(|task| task.ticket.arrival_time);
+        if request.cancels_tasks {
+            tasks.iter().for_each(|task| task.abort_handle.abort());
+        }
+        let describe_task = |task: &Arc<SearchTask>| TaskDescription {
+            number: task.number,
+            tenant: task.tenant.clone(),
+            index_names: task
+                .indexes
+                .iter()
+                .take(MAX_LISTED_INDEX_COUNT)
+                .map(|index| index.name.clone())
+                .collect(),
+            index_count: task.indexes.len(),
+            query: task.format_query(),
+            age: self.environment.get_monotonic_time() - task.ticket.arrival_time,
+            cpu_time: task.ticket.get_total_cpu_time() + task.ticket.get_held_slot_time(),
+        };
+        tasks.iter().take(MAX_LISTED_TASK_COUNT).map(describe_task).collect()
+    }
+}
