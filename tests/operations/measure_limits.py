@@ -8,6 +8,7 @@ Each scenario gets a new cluster with default limits: one indexer, and one searc
 import argparse
 import asyncio
 import json
+import os
 import random
 import socket
 import tempfile
@@ -23,7 +24,7 @@ from secured_cluster import Client, Cluster, Node, format_bulk
 
 CLIENT_TIMEOUT_SECONDS = 10
 MAX_CONNECTION_COUNT = 4_000
-OVERLOAD_SECONDS = 30
+OVERLOAD_SECONDS = int(os.environ.get("OVERLOAD_SECONDS", "300"))
 
 
 @dataclass
@@ -152,7 +153,10 @@ async def send_open_loop(
                 writer.write(format_search(create_body()))
                 head = await reader.readuntil(b"\r\n\r\n")
                 await reader.readexactly(int(head.split(b"content-length: ")[1].split()[0]))
-            idle_connections.append((reader, writer))
+            if b"connection: close" in head:
+                writer.close()
+            else:
+                idle_connections.append((reader, writer))
             outcomes.append((int(head[9:12]), time.monotonic() - send_time))
         except TimeoutError:
             writer.close()
@@ -176,13 +180,13 @@ def measure_overload(nodes: Nodes, line_count: int, create_body: Callable[[], ob
     nodes.write_lines(line_count)
     client = Client(nodes.searcher.address)
     # The first period lets merges finish and warms the cache.
-    for seconds in (40, 10):
+    for seconds in (20, 10):
         start_time, start_cpu_seconds, search_count = time.monotonic(), nodes.searcher.read_cpu_seconds(), 0
         while time.monotonic() < start_time + seconds:
             search_count += client.send_request("POST /logs/_search", create_body()).status == 200
     peak_rate = search_count / (nodes.searcher.read_cpu_seconds() - start_cpu_seconds)
     print(f"one client: {peak_rate:.2f} searches per CPU-second")
-    for factor in (0.5, 2, 10):
+    for factor in (2, 10):
         start_time, start_cpu_seconds = time.monotonic(), nodes.searcher.read_cpu_seconds()
         outcomes = asyncio.run(send_open_loop(nodes.searcher, create_body, peak_rate * factor))
         cpu_seconds = nodes.searcher.read_cpu_seconds() - start_cpu_seconds

@@ -27,7 +27,7 @@ pub struct SearcherConfig {
     /// Searches and leaf requests in progress on one node, parked ones included.
     pub max_admitted_searches: usize,
     /// The expected CPU time per core of the short searches in progress, above which further ones are refused. Long
-    /// searches get four times as much. A burst that lasts no longer than this is admitted whole.
+    /// searches get three times as much. A burst that lasts no longer than this is admitted whole.
     pub max_queue_delay: Duration,
     /// A short request is hedged after at least this time, or its peer is probed if that has sent nothing. If the probe has no answer
     /// after twice this time, its requests are hedged and it is avoided until it answers.

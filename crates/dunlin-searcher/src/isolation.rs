@@ -189,7 +189,10 @@ mod tests {
             let class = isolation.run_search(&ticket, &request, async || Ok("ordinary"), start_heavy).await;
             assert_eq!(class, Ok(expected_class));
             // Only the size of a `terms` aggregation demotes a tenant.
-            assert_eq!(isolation.check_result_size(&ticket, &request, usize::MAX), Ok(()));
+            assert_eq!(
+                isolation.check_result_size(&scheduler.admit_search(1).unwrap(), &request, usize::MAX),
+                Ok(())
+            );
         }
     }
 }

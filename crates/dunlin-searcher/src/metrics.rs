@@ -16,6 +16,8 @@ const SLOW_SEARCH_DURATION: Duration = Duration::from_millis(150);
 const SLOW_LOG_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct SearchMetrics {
+    /// Not `searches` plus `refusals`: a search may be refused after it has started.
+    pub arrivals: Counter,
     pub searches: Counter,
     pub answered_searches: Counter,
     pub refusals: Counter,
@@ -47,6 +49,7 @@ impl SearchMetrics {
                 "answered_searches",
                 "Searches answered with this node as their root",
             ),
+            arrivals: Counter::default(),
             searches: add_counter("searches", "Searches admitted with this node as their root"),
             refusals: add_counter("search_refusals", "Searches refused because the node was overloaded"),
             loaded_replicas: add_counter(

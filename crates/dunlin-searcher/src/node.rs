@@ -166,6 +166,7 @@ pub(crate) async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) ->
 async fn run_periodic_work(node: Arc<SearcherNode>) {
     let mut previous = SearcherStatus::default();
     let mut answered_total = 0;
+    let mut offered_total = 0;
     loop {
         node.environment.sleep(REPORT_INTERVAL).await;
         node.remove_expired_points_in_time();
@@ -175,7 +176,8 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
             .for_each(|segment| node.reads.remove_segment(segment));
         let status = node.get_status();
         let refused_count = status.refused_count - previous.refused_count;
-        let offered_count = refused_count + status.search_count - previous.search_count;
+        let offered_count = node.metrics.arrivals.get() - offered_total;
+        offered_total += offered_count;
         let answered_count = node.metrics.answered_searches.get() - answered_total;
         answered_total += answered_count;
         node.peers.membership.report_load(LoadReport {

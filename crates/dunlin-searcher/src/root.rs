@@ -29,7 +29,6 @@ use crate::placement::{Placement, TaskGroup, compute_time_range};
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
 use crate::scheduler::{InlineSlot, Phase, Ticket};
-use crate::units::compute_shard_unit;
 use crate::views::{Snapshot, SnapshotRequest};
 use crate::{SearchOptions, SearchResponse, ShardFailure};
 
@@ -74,6 +73,7 @@ impl SearcherNode {
         &self,
         call: &RootRequest,
         ticket: &Ticket,
+        metered_unit: Option<UnitKey>,
     ) -> Result<Resolved<RootResponse>> {
         let (pinned, pinned_request);
         let (indexes, request, snapshot) = match &call.target {
@@ -85,15 +85,6 @@ impl SearcherNode {
             }
         };
         let (options, start_time) = (&call.options, ticket.arrival_time);
-        let metered_unit = call.unit.map(|unit| {
-            // A small index is metered apart from its range, which it leaves if it is searched often.
-            let own_unit = match &indexes[..] {
-                [index] if index.shards.len() == 1 => compute_shard_unit(index.uuid, index.shards[0]),
-                _ => unit,
-            };
-            self.load_meter.record_arrival(own_unit, (own_unit != unit).then_some(unit));
-            own_unit
-        });
         self.metrics.searches.inc();
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
         let deadline = start_time + timeout;

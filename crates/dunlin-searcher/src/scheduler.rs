@@ -271,7 +271,7 @@ impl Scheduler {
             max_count = max_count.min(STANDING_COUNT_PER_CORE * self.environment.get_core_count());
         }
         if !is_leaf && lane.waiter_count > 0 {
-            state.work.check_capacity(tenant, false, false, now)?;
+            state.work.check_capacity(tenant, Duration::ZERO, false, now)?;
         }
         // One tenant gets at most half of what the others leave, so a new tenant always finds room.
         let tenant_count = state.admitted_counts.get(&tenant).copied().unwrap_or(0);

@@ -21,6 +21,7 @@ use crate::node::SearcherNode;
 use crate::peers::Peers;
 use crate::routing::compute_routing_key;
 use crate::scheduler::Ticket;
+use crate::units::compute_shard_unit;
 
 const MAX_QUERY_TEXT_BYTES: usize = 1_000;
 const MAX_LISTED_INDEX_COUNT: usize = 10;
@@ -114,6 +115,7 @@ impl SearcherNode {
         self: &'a Arc<Self>,
         call: &'a RootRequest,
     ) -> BoxFuture<'a, Result<Resolved<RootResponse>>> {
+        self.metrics.arrivals.inc();
         let count_refusal = |result: &Result<_>| {
             if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Overloaded) {
                 self.metrics.refusals.inc();
@@ -128,6 +130,15 @@ impl SearcherNode {
             RootTarget::Indexes(indexes) => indexes.clone(),
             RootTarget::PointInTime { number, .. } => self.use_point_in_time(*number, None)?.indexes.clone(),
         };
+        let metered_unit = call.unit.map(|unit| {
+            // A small index is metered apart from its range, which it leaves if it is searched often.
+            let own_unit = match &indexes[..] {
+                [index] if index.shards.len() == 1 => compute_shard_unit(index.uuid, index.shards[0]),
+                _ => unit,
+            };
+            self.load_meter.record_arrival(own_unit, (own_unit != unit).then_some(unit));
+            own_unit
+        });
         let tenant = options.tenant.as_deref().map_or_else(|| compute_routing_key(&indexes), hash_tenant);
         let (abort_handle, abort_registration) = AbortHandle::new_pair();
         let task = &Arc::new(SearchTask {
@@ -142,9 +153,9 @@ impl SearcherNode {
         let mut registration = TaskRegistration { node: self, task, outcome: "abandoned" };
         let start_heavy = || {
             let (node, call, task) = (self.clone(), call.clone(), task.clone());
-            async move { node.run_root_request(&call, &task.ticket).await }.boxed()
+            async move { node.run_root_request(&call, &task.ticket, metered_unit).await }.boxed()
         };
-        let start_ordinary = || self.run_root_request(call, &task.ticket);
+        let start_ordinary = || self.run_root_request(call, &task.ticket, metered_unit);
         let search = std::pin::pin!(self.isolation.run_search(
             &task.ticket,
             &call.request,
@@ -166,10 +177,7 @@ impl SearcherNode {
         let age = self.environment.get_monotonic_time() - task.ticket.arrival_time;
         registration.outcome = match &result {
             Ok(Resolved::Current(RootResponse { response })) if response.timed_out => "timed_out",
-            Ok(Resolved::Current(_)) => {
-                task.ticket.mark_finished();
-                "completed"
-            }
+            Ok(Resolved::Current(_)) => "completed",
             Ok(Resolved::Stale(_)) => "abandoned",
             Err(error) if error.kind == ErrorKind::Cancelled => "cancelled",
             Err(_) if options.timeout.is_some_and(|timeout| age >= timeout) => "timed_out",

@@ -146,7 +146,10 @@ impl SearcherNode {
         self.load_meter
             .record_cost(&[unit], RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() });
         // The root finds the same error on its own views, and handles it there.
-        response.map_err(|error| format_error!(Unavailable, "cannot search shard {}: {error}", call.shard))
+        response.map_err(|error| match error.kind {
+            ErrorKind::Overloaded => error,
+            _ => format_error!(Unavailable, "cannot search shard {}: {error}", call.shard),
+        })
     }
 
     async fn search_shard(&self, call: &ShardSearchRequest, ticket: &Ticket) -> Result<ShardSearchResponse> {

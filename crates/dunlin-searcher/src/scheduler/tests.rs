@@ -113,7 +113,7 @@ async fn overload_of_scans_keeps_its_goodput() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn burst_of_one_second_is_admitted_whole() {
+async fn burst_of_one_second_is_admitted_whole_and_refuses_no_other_tenant() {
     let scheduler = &create_scheduler(SearcherConfig::default());
     for (search_count, slice_count) in [(5_000, 1), (30, 300)] {
         run_search(scheduler, 1, slice_count).await.unwrap();
@@ -124,7 +124,12 @@ async fn burst_of_one_second_is_admitted_whole() {
                 run_search(scheduler, 1, slice_count),
             )
         });
-        assert!(join_all(searches).await.iter().all(Result::is_ok));
+        let search_later =
+            |tenant| run_later(scheduler, Duration::from_secs(2), run_search(scheduler, tenant, slice_count));
+        let (searches, own_search, other_search) =
+            futures::join!(join_all(searches), search_later(1), search_later(2));
+        assert!(searches.iter().all(Result::is_ok));
+        assert_eq!((own_search.is_ok(), other_search.is_ok()), (false, true));
     }
 }
 

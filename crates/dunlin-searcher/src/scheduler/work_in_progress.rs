@@ -12,7 +12,9 @@ use dunlin_core::{HashMap, MonotonicTime, Result, format_error};
 const MIN_LONG_COST: Duration = Duration::from_millis(10);
 /// Long searches are expected to wait, so their limit is this many times that of short ones. No search counts for more than
 /// the short limit, so at least this many per core are admitted.
-const LONG_LIMIT_FACTOR: u32 = 4;
+const LONG_LIMIT_FACTOR: u32 = 3;
+/// This long after a refusal, more work than the limit counts as a new burst and not as the same overload.
+const OVERLOAD_COOL_DOWN: Duration = Duration::from_secs(10);
 /// Beyond this many, the classes without a search in progress are forgotten.
 const MAX_CLASS_COUNT: usize = 32_768;
 
@@ -34,8 +36,9 @@ struct ClassState {
 struct Account {
     total_work: Duration,
     work_by_tenant: HashMap<u64, Duration>,
-    /// When `total_work` passed the limit, unless it has been below half of it since.
+    /// When `total_work` passed the limit, unless it has since been below half of it without a recent refusal.
     overflow_time: Option<MonotonicTime>,
+    refusal_time: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -57,24 +60,28 @@ impl WorkInProgress {
         self.max_delay * self.core_count * if is_long { LONG_LIMIT_FACTOR } else { 1 }
     }
 
-    /// A tenant gets half of what the others leave of twice the limit. Refusing a leaf wastes the other parts of its search,
-    /// so leaves get twice as much.
+    /// Tenants share the cores equally, so a tenant's work takes as many times as long as there are tenants. The new search's
+    /// `cost` counts half. Refusing a leaf wastes the other parts of its search, so leaves get twice the limit.
     pub fn check_capacity(
-        &self,
+        &mut self,
         tenant: u64,
-        is_long: bool,
+        cost: Duration,
         is_leaf: bool,
         now: MonotonicTime,
     ) -> Result<()> {
-        let Account { total_work, work_by_tenant, overflow_time } = &self.accounts[usize::from(is_long)];
+        let is_long = cost >= MIN_LONG_COST;
+        let limit = self.get_limit(is_long) * if is_leaf { 2 } else { 1 };
+        let Account { total_work, work_by_tenant, overflow_time, refusal_time } =
+            &mut self.accounts[usize::from(is_long)];
         if overflow_time.is_none_or(|overflow_time| now - overflow_time <= self.max_delay) {
             return Ok(());
         }
         let tenant_work = work_by_tenant.get(&tenant).copied().unwrap_or_default();
-        let limit = self.get_limit(is_long) * if is_leaf { 2 } else { 1 };
-        if *total_work + tenant_work <= limit * 2 {
+        let tenant_count = work_by_tenant.len() as u32 + u32::from(tenant_work.is_zero());
+        if *total_work <= limit || (tenant_work + cost / 2) * tenant_count <= limit {
             return Ok(());
         }
+        *refusal_time = now;
         Err(format_error!(
             Overloaded,
             "the searcher has {} ms of {} searches in progress, {} ms of them for this tenant (the limit is {} ms)",
@@ -96,7 +103,7 @@ impl WorkInProgress {
         // An estimate knows nothing of cached results, so only a measurement makes a class costly.
         let cost = self.classes.get(&class).map_or(estimate.min(MIN_LONG_COST), |state| state.cost);
         if cost >= MIN_LONG_COST || has_short_queue {
-            self.check_capacity(class.tenant, cost >= MIN_LONG_COST, class.is_leaf, now)?;
+            self.check_capacity(class.tenant, cost, class.is_leaf, now)?;
         }
         if self.classes.len() > MAX_CLASS_COUNT {
             self.classes.retain(|_, state| state.search_count > 0);
@@ -143,7 +150,7 @@ impl WorkInProgress {
             }
             if account.total_work > limit {
                 account.overflow_time.get_or_insert(now);
-            } else if account.total_work < limit / 2 {
+            } else if account.total_work < limit / 2 && now - account.refusal_time > OVERLOAD_COOL_DOWN {
                 account.overflow_time = None;
             }
         }
