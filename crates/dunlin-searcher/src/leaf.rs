@@ -325,7 +325,7 @@ impl<'a> Execution<'a> {
         let byte_count = response.result.get_aggregation_bytes().max(result.get_aggregation_bytes());
         self.node.isolation.check_result_size(self.ticket, self.request, byte_count)?;
         response.cpu_time += cpu_time;
-        self.ticket.add_phase_time(Phase::LeafCpu, cpu_time);
+        self.ticket.add_leaf_cpu_time(cpu_time);
         response.result.merge(result, self.request)
     }
 

@@ -28,6 +28,9 @@ const DEADLINE_FACTOR: u32 = 20;
 /// With more waiters than this per slot of a pool, a tenant's oldest search goes first, so that searches finish one after
 /// another and not all late.
 const MAX_SHARING_WAITERS_PER_SLOT: usize = 8;
+/// Searches that have used more all count as having used `SCAN_USED_TIME`, so they run in order of arrival, after others.
+const MAX_SHARING_USED_TIME: Duration = Duration::from_millis(250);
+const SCAN_USED_TIME: Duration = Duration::from_secs(30);
 /// Heavy searches that have used more run in order of arrival, so that few of them hold large results at once.
 const MAX_HEAVY_USED_TIME: Duration = Duration::from_millis(50);
 /// A search gives up its core after this long if another one is more urgent.
@@ -137,6 +140,7 @@ pub(crate) struct Ticket {
     /// Set by `admit_work`.
     work_class: OnceLock<WorkClass>,
     is_finished: AtomicBool,
+    max_leaf_cpu_nanos: AtomicU64,
     /// Of the slots that it holds outside the inline lane, which may last seconds.
     slot_start_times: Mutex<Vec<MonotonicTime>>,
     pub arrival_time: MonotonicTime,
@@ -290,6 +294,7 @@ impl Scheduler {
             scheduler: self.clone(),
             tenant,
             is_leaf,
+            max_leaf_cpu_nanos: AtomicU64::new(0),
             slot_start_times: Mutex::default(),
             is_heavy: AtomicBool::new(false),
             work_class: OnceLock::new(),
@@ -399,7 +404,14 @@ impl Ticket {
         Duration::from_nanos(self.phase_times[phase as usize].load(Ordering::Relaxed))
     }
 
-    pub(crate) fn add_phase_time(&self, phase: Phase, duration: Duration) {
+    pub(crate) fn add_leaf_cpu_time(&self, cpu_time: Duration) {
+        if !cpu_time.is_zero() {
+            self.add_phase_time(Phase::LeafCpu, cpu_time);
+            self.max_leaf_cpu_nanos.fetch_max(cpu_time.as_nanos() as u64, Ordering::Relaxed);
+        }
+    }
+
+    fn add_phase_time(&self, phase: Phase, duration: Duration) {
         self.phase_times[phase as usize].fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
     }
 
@@ -421,6 +433,7 @@ impl Ticket {
         let used_time =
             self.get_used_time() + previous.as_ref().map_or(Duration::ZERO, Slot::get_elapsed_time);
         let (lane, used_time) = match self.get_class() {
+            SearchClass::Ordinary if used_time > MAX_SHARING_USED_TIME => (lane, SCAN_USED_TIME),
             SearchClass::Ordinary => (lane, used_time),
             SearchClass::Heavy => (Lane::Heavy, used_time.min(MAX_HEAVY_USED_TIME)),
         };
@@ -481,7 +494,9 @@ impl Drop for Ticket {
         self.limits.cancel_request();
         let state = &mut *self.scheduler.state.lock();
         if let Some(&class) = self.work_class.get() {
-            let cost = self.is_finished.load(Ordering::Relaxed).then(|| self.get_total_cpu_time());
+            // Leaves run in parallel.
+            let leaf_time = Duration::from_nanos(self.max_leaf_cpu_nanos.load(Ordering::Relaxed));
+            let cost = self.is_finished.load(Ordering::Relaxed).then(|| self.get_used_time() + leaf_time);
             state.work.remove_search(class, cost, self.scheduler.environment.get_monotonic_time());
         }
         state.admitted_count -= 1;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Role;
-use dunlin_core::{ErrorKind, HashMap, NodeId, Result, format_error, hash_tenant};
+use dunlin_core::{Error, ErrorKind, HashMap, NodeId, Result, format_error, hash_tenant};
 use dunlin_protocol::{IndexMetadata, declare_rpc};
 use dunlin_query::SearchRequest;
 use futures::FutureExt;
@@ -170,9 +170,11 @@ impl SearcherNode {
             None => Some(search.await),
         };
         let result = match finished {
+            None | Some(Ok(Err(Error { kind: ErrorKind::TimedOut, .. }))) => {
+                Err(format_error!(Unavailable, "the search is incomplete: it exceeded its timeout"))
+            }
             Some(Ok(result)) => result,
             Some(Err(_)) => Err(format_error!(Cancelled, "the search was cancelled through its task")),
-            None => Err(format_error!(TimedOut, "the search exceeded its timeout")),
         };
         let age = self.environment.get_monotonic_time() - task.ticket.arrival_time;
         registration.outcome = match &result {

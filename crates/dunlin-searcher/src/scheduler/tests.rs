@@ -24,14 +24,14 @@ async fn run_search(scheduler: &Arc<Scheduler>, tenant: u64, slice_count: u32) -
     Ok(scheduler.environment.get_monotonic_time() - ticket.arrival_time)
 }
 
-/// A scan of 1 s in 20 segments, whose estimate is far too low. Returns `None` if its client times out after 10 s.
-async fn run_scan(scheduler: &Arc<Scheduler>, tenant: u64) -> Option<Result<()>> {
+/// A scan of 20 segments, whose estimate is far too low. Returns `None` if its client times out after 10 s.
+async fn run_scan(scheduler: &Arc<Scheduler>, tenant: u64, cost_seconds: u32) -> Option<Result<()>> {
     let scan = async {
         let ticket = scheduler.admit_search(tenant)?;
         ticket.admit_work(MILLISECOND * 40)?;
         for _ in 0..20 {
             let _slot = ticket.acquire_slot(Lane::Pool).await;
-            scheduler.environment.sleep(MILLISECOND * 50).await;
+            scheduler.environment.sleep(MILLISECOND * 50 * cost_seconds).await;
         }
         ticket.mark_finished();
         Ok(())
@@ -90,13 +90,13 @@ async fn lasting_overload_queues_briefly() {
 
 #[tokio::test(start_paused = true)]
 async fn overload_of_scans_keeps_its_goodput() {
-    for (scans_per_second, tenant_count) in [(2, 1), (10, 1), (10, 20)] {
+    for (scans_per_second, tenant_count, cost_seconds) in [(2, 1, 1), (10, 1, 1), (10, 20, 1), (3, 1, 4)] {
         let scheduler = &create_scheduler(SearcherConfig::default());
         let scans = (0..300 * scans_per_second).map(|number| {
             run_later(
                 scheduler,
                 Duration::from_millis(number * 1_000 / scans_per_second),
-                run_scan(scheduler, number % tenant_count),
+                run_scan(scheduler, number % tenant_count, cost_seconds),
             )
         });
         let short_searches = (0..300)
@@ -104,7 +104,7 @@ async fn overload_of_scans_keeps_its_goodput() {
         let (scans, short_searches) = futures::join!(join_all(scans), join_all(short_searches));
         let finished_count = scans.iter().flatten().flatten().count();
         assert!(
-            finished_count >= 240,
+            finished_count as u32 * cost_seconds >= 240,
             "{finished_count} at {scans_per_second} a second from {tenant_count} tenants"
         );
         assert!(scans[scans.len() / 2..].iter().all(Option::is_some), "an admitted scan timed out");

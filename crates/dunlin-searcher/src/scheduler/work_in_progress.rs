@@ -10,11 +10,13 @@ use std::time::Duration;
 use dunlin_core::{HashMap, MonotonicTime, Result, format_error};
 
 const MIN_LONG_COST: Duration = Duration::from_millis(10);
-/// Long searches are expected to wait, so their limit is this many times that of short ones. No search counts for more than
-/// the short limit, so at least this many per core are admitted.
+/// Long searches are expected to wait, so their limit is this many times that of short ones.
 const LONG_LIMIT_FACTOR: u32 = 3;
 /// This long after a refusal, more work than the limit counts as a new burst and not as the same overload.
 const OVERLOAD_COOL_DOWN: Duration = Duration::from_secs(10);
+/// Once refusals have lasted this long, waiting helps nobody, and the limit of short searches is divided.
+const LASTING_OVERLOAD_DURATION: Duration = Duration::from_secs(4);
+const LASTING_OVERLOAD_DIVISOR: u32 = 8;
 /// Beyond this many, the classes without a search in progress are forgotten.
 const MAX_CLASS_COUNT: usize = 32_768;
 
@@ -70,15 +72,18 @@ impl WorkInProgress {
         now: MonotonicTime,
     ) -> Result<()> {
         let is_long = cost >= MIN_LONG_COST;
-        let limit = self.get_limit(is_long) * if is_leaf { 2 } else { 1 };
+        let mut limit = self.get_limit(is_long) * if is_leaf { 2 } else { 1 };
         let Account { total_work, work_by_tenant, overflow_time, refusal_time } =
             &mut self.accounts[usize::from(is_long)];
-        if overflow_time.is_none_or(|overflow_time| now - overflow_time <= self.max_delay) {
+        let Some(overflow_time) = overflow_time.filter(|time| now - *time > self.max_delay) else {
             return Ok(());
+        };
+        if !is_long && !is_leaf && *refusal_time - overflow_time > LASTING_OVERLOAD_DURATION {
+            limit /= LASTING_OVERLOAD_DIVISOR;
         }
         let tenant_work = work_by_tenant.get(&tenant).copied().unwrap_or_default();
         let tenant_count = work_by_tenant.len() as u32 + u32::from(tenant_work.is_zero());
-        if *total_work <= limit || (tenant_work + cost / 2) * tenant_count <= limit {
+        if *total_work < limit || (tenant_work + cost / 2) * tenant_count <= limit {
             return Ok(());
         }
         *refusal_time = now;
@@ -134,7 +139,8 @@ impl WorkInProgress {
         let state = self.classes.entry(class).or_default();
         let old_state = *state;
         update(state);
-        state.cost = state.cost.min(self.max_delay);
+        // A tenant that is alone gets two searches per core, however long they are.
+        state.cost = state.cost.min(self.max_delay * LONG_LIMIT_FACTOR / 2);
         for ((account, limit), is_long) in self.accounts.iter_mut().zip(limits).zip([false, true]) {
             let [old_work, new_work] = [old_state, *state].map(|ClassState { search_count, cost }| {
                 if (cost >= MIN_LONG_COST) == is_long { cost * search_count } else { Duration::ZERO }
