@@ -1,0 +1,42 @@
+# One memory budget per node
+
+## Problem
+
+Each read bounded its own memory, by a constant or not at all. A search decoded every source before the response writer applied
+`_source`, a get read sources that nobody had asked for, and a response stayed in memory until its client read it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Count allocations in the global allocator | It knows no tenant, cannot refuse, and costs every allocation an atomic operation. |
+| Wait for memory | Requests grow in steps, so two that each hold half would wait for each other. A refusal frees its part at once. |
+| Stream responses | The sources of a page arrive from several nodes in one message each, so they would still be held. Not built. |
+| A fixed share per tenant | Wastes the node when one tenant has it alone. |
+| Chosen: explicit reservations, and a share of what the other tenants leave | One lock and one hash look-up per change. |
+
+The filter is applied on the node that decodes a source, and again by the response writer, so a source under 4 KiB takes its old path.
+An `_mget` cannot know its documents' sizes in advance. The owner refuses a batch once it passes 16 MiB, and the router retries a quarter of it.
+
+## Results
+
+`tests/operations/measure_limits.py`: development builds, a one-core searcher with a 307 MiB budget, one run each, at a load average of 60 to 150.
+The figures are peak resident MB.
+
+| Request | 0.1.0 | With the budget |
+|---|---|---|
+| 3,000 documents of 1 MB, `size=10000&_source=n`: searcher | 2,999, in 11.9 s | 119, in 12.2 s |
+| The same with whole sources: searcher | 3,514, a 400 after 24 s | 375, a 400 after 1.9 s |
+| `_mget?_source=false`: indexer | 1,802, a 503 after 8 s | 225 (idle: 225), in 0.05 s |
+| `_mget?_source=n`: indexer | 2,187, a 503, and the shard lost its owner | 267, in 21 s |
+| 1,000 incompressible documents, `_source=n`: searcher, whose cache may hold 1,024 | 1,789 | 916 |
+| `_field_caps` on 600,000 id-keyed lines | 1,888, a 205 MB response after 24 s | 162, a 400 after 1.1 s |
+| `include_unmapped` on 3,000 indexes | 925, a 926 MB response after 14 s | 302, a 400 after 3.1 s |
+| 150 clients that do not read a 21 MB page | 3,071 | 273; 140 of them get 429, and small searches succeed |
+
+## Not done
+
+- Bytes from another node are reserved after they have arrived, up to 256 MiB a message, and the encoded copy of an outgoing message is not reserved.
+- Request bodies and pinned chunks keep their own bounds, outside the budget. Catalog entries, with their mappings, are not counted.
+- `_field_caps` lists every field before it applies `fields`, so a narrow pattern on a very wide index is refused too.
+- `fields` and `highlight` need whole sources, so 10,000 large hits with either are refused.
