@@ -45,3 +45,5 @@ No outcome was unknown, and the p99 was 344 ms from 4 s after the flood.
 - A shard that cannot commit first counted all its bytes three times. That also refused the light indexes of a shard that a heavy one had filled. It now counts only later bytes.
 - With 3 indexers the flood's first second still gave 52 unknown outcomes. Routers held ample headroom, and the log repeated that burst several times before
   any upload had been slow. Uploads now overlap only up to the bytes of the last 3 s.
+- A store that answers 500 at once leaves no upload pending, so a full window was resent every 400 ms at any size. It now waits up to 2 s, by its bytes:
+  under 3.5 MB/s for 6 MB of unconfirmed records in a unit test, where 400 ms gives 15.

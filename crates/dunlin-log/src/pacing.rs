@@ -10,8 +10,9 @@ use dunlin_core::MonotonicTime;
 use crate::LogConfig;
 use crate::state::WriterState;
 
-/// Between attempts while the window is full, and the least time after which a large upload counts as stalled.
+/// The least time between attempts while the window is full, and after which a large upload counts as stalled.
 const STALL_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_STALL_INTERVAL: Duration = Duration::from_secs(5);
 /// Uploads that take longer than this on average miss the latency target anyway, and suggest a saturated network.
 pub(crate) const CONGESTED_UPLOAD_DURATION: Duration = Duration::from_millis(270);
@@ -105,10 +106,16 @@ pub(crate) fn compute_upload_interval(
     let proven_bytes =
         bytes_per_second.max(config.busy_bytes_per_second) * RecentBytes::TIME_CONSTANT_SECONDS;
     let max_overlapping_bytes = config.max_overlapping_bytes.min(proven_bytes as u64);
-    if state.is_window_full() || (pending_bytes > 0 && overlapping_bytes > max_overlapping_bytes) {
+    if pending_bytes > 0 && overlapping_bytes > max_overlapping_bytes {
         let transfer_duration = Duration::from_secs_f64(2.0 * overlapping_bytes as f64 / proven_bytes);
-        let transfer_duration = if pending_bytes > 0 { transfer_duration } else { Duration::ZERO };
         interval = interval.max(MAX_STALL_INTERVAL.min(STALL_INTERVAL + transfer_duration));
+    }
+    if state.is_window_full() {
+        // Uploads keep failing, so they get no more bandwidth than successful ones had.
+        let failure_interval = Duration::from_secs_f64(state.unconfirmed_bytes as f64 / proven_bytes);
+        let has_outage_ended = now - state.outage_end_time < MAX_FAILURE_INTERVAL;
+        let max_interval = if has_outage_ended { STALL_INTERVAL } else { MAX_FAILURE_INTERVAL };
+        interval = interval.max(failure_interval.clamp(STALL_INTERVAL, max_interval));
     }
     Some(interval)
 }

@@ -251,3 +251,19 @@ fn skips_lagging_stripe_and_repeats_full_window_in_either_stripe() {
     assert_eq!(prepare_slots([5, 9], 2), [15, 15]);
     assert_eq!(prepare_slots([9, 9], 3), [16, 15, 16]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn failing_uploads_back_off_in_bytes_until_the_outage_ends() {
+    let (fixture, metrics) = (Fixture::new(11), LogMetrics::default());
+    let writer =
+        LogWriter::start(&fixture.environment, &fixture.store, LogConfig::default(), metrics.clone());
+    fixture.backend.set_outage(true);
+    writer.append(ShardId(0), EPOCH, &vec![0; 6_000_000], LogPayload::default());
+    fixture.sleep_millis(10_000).await;
+    let initial_bytes = metrics.uploaded_bytes.get();
+    fixture.sleep_millis(20_000).await;
+    assert!(metrics.uploaded_bytes.get() - initial_bytes < 70_000_000);
+    fixture.backend.set_outage(false);
+    fixture.sleep_millis(1_500).await;
+    assert_eq!(writer.get_durable_position(), LogPosition(1));
+}
