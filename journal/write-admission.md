@@ -38,6 +38,19 @@ In the last run 96% of the bulks were acknowledged, after 2 to 3.7 s at the medi
 `--disturbance ingest-flood` sends ten times the bulks to a store that takes only its earlier bytes. Goodput was 2.2 times the earlier rate, since the log then sends about one copy.
 No outcome was unknown, and the p99 was 344 ms from 4 s after the flood.
 
+## A miss: overload of the CPU
+
+One real indexer, pinned to one core, was offered ten times its closed-loop rate for 60 s, in bulks of 1,000 lines on 1,500 connections. The machine had a load average of about 100 on
+32 cores, so the indexer got 17 to 66% of its core, and the client could not send everything. One run each, of release builds from before the changes to commit uploads:
+
+| Build | Lines per CPU-second, closed loop | In the flood | Its 10 s windows | 503s |
+|---|--:|--:|--:|---|
+| Per-index shedding | 295,000 | 132,000 | 37,000 to 180,000 | some |
+| Admission of whole bulks | 295,000 | 134,000 | 71,000 to 213,000 | none |
+
+That is 45%, against a target of 80%, and some clients timed out in both runs. A refused bulk is no longer validated, but its body is still read and split before its shards are known.
+Many refusals said that the store did not respond, which suggests that this work delays the event loop. Refusing before the body is read has not been tried.
+
 ## What went wrong
 
 - We expected the log's repeats to be the whole cause. After that fix, goodput was still near zero, and nine tenths of the bytes were commits.
