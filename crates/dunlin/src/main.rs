@@ -7,6 +7,7 @@ mod blob_server;
 mod client;
 mod dev;
 mod ingest;
+mod json_members;
 mod memory_limit;
 mod node;
 mod plain_http;
@@ -52,7 +53,7 @@ enum Command {
     Status(client::ClusterArguments),
     /// Load a file of NDJSON or plain text.
     Ingest(ingest::IngestArguments),
-    /// Print the newest lines that match a query.
+    /// Print or export the lines that match a query.
     Search(search::SearchArguments),
     /// Print the lines that match a query as they arrive.
     Tail(tail::TailArguments),
@@ -106,8 +107,10 @@ fn run_command(arguments: Arguments) -> Result<()> {
             Command::Scale(arguments) => dev::control::run_scale(arguments).await,
             Command::Status(arguments) => status::print_status(&arguments).await,
             Command::Ingest(arguments) => ingest::run_ingest(arguments).await,
-            Command::Search(arguments) => search::run_search(arguments).await,
-            Command::Tail(arguments) => tail::run_tail(arguments).await,
+            Command::Search(arguments) => {
+                search::run_search(arguments).await.or_else(search::ignore_broken_pipe)
+            }
+            Command::Tail(arguments) => tail::run_tail(arguments).await.or_else(search::ignore_broken_pipe),
             Command::Verify(arguments) => verify::run_verify(arguments).await,
             Command::Node(arguments) => node::run_node(*arguments).await,
             Command::BlobServer(arguments) => blob_server::run_blob_server(arguments).await,

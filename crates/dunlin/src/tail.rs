@@ -12,11 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
 use crate::client::{ClusterArguments, ClusterClient};
-use crate::search::{Hit, QueryArguments, parse_duration};
+use crate::search::{Hit, QueryArguments, format_cursor, parse_time_bound};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PAGE_SIZE: usize = 5_000;
@@ -33,9 +32,9 @@ const SEARCH_PARAMETERS: &str = "wait_for_writes=true&ignore_unavailable=true";
 pub struct TailArguments {
     #[command(flatten)]
     selection: QueryArguments,
-    /// Only lines whose timestamp is at most this long before the start of the command.
-    #[arg(long, env = "DUNLIN_SINCE", default_value = "1m", value_parser = parse_duration)]
-    since: SignedDuration,
+    /// Only lines from this time on: a duration such as 15m, or a time such as '2026-01-02 03:04' (UTC).
+    #[arg(long, env = "DUNLIN_SINCE", default_value = "1m", value_parser = parse_time_bound)]
+    since: i64,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -55,11 +54,6 @@ fn create_doc_order_request(selection: &QueryArguments, time_bounds: Value) -> V
     request["sort"] =
         json!([{"_doc": "asc"}, {"@timestamp": {"order": "asc", "numeric_type": "date_nanos"}}]);
     request
-}
-
-/// The values are strings, because the nanoseconds of a distant year exceed the 64 bits of a JSON number here.
-fn format_cursor((doc_value, nanoseconds): (i128, i128)) -> Value {
-    json!([doc_value.to_string(), nanoseconds.to_string()])
 }
 
 fn get_shard(hit: &Hit) -> i128 {
@@ -171,7 +165,8 @@ async fn fetch_bucket_counts(
 
 pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     let (client, selection) = (ClusterClient::new(&arguments.cluster)?, &arguments.selection);
-    let mut start_milliseconds = Timestamp::now().checked_sub(arguments.since)?.as_millisecond();
+    let mut start_milliseconds = arguments.since;
+    let mut writer = selection.create_writer();
     let mut buckets = BTreeMap::<i64, BucketProgress>::new();
     let mut scan = ShardScan::default();
     loop {
@@ -182,9 +177,7 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
                 continue;
             }
             let (start, end) = (key.max(start_milliseconds), key + BUCKET_MILLISECONDS);
-            if !selection.print_hits(progress.fetch_new_hits(&client, selection, start, end).await?.iter())? {
-                return Ok(());
-            }
+            writer.write_hits(&progress.fetch_new_hits(&client, selection, start, end).await?)?;
         }
         while buckets.len() > MAX_BUCKET_COUNT
             && let Some((key, _)) = buckets.pop_first()

@@ -171,7 +171,7 @@ impl<'a> SyntaxParser<'a> {
         else {
             return None;
         };
-        let (Token::Term(value) | Token::Verbatim(value)) = value else { return None };
+        let (Token::Term(value) | Token::Verbatim(value) | Token::Phrase(value)) = value else { return None };
         let separator = if colon_offset + 1 == *value_offset { ":" } else { ": " };
         let has_default_fields = matches!(&self.default_fields[..], [field] if field.pattern == dunlin_query::DEFAULT_FIELDS_PATTERN);
         (self.matches_fragments && has_default_fields && !name.contains('*'))

@@ -62,7 +62,10 @@ impl TokenFragment {
             }
         };
         // Three bytes of `needle` are compared at each position, without the bit that distinguishes case.
-        let offsets = [0, needle.len() / 2, needle.len() - 1];
+        // Letters are rarer than digits in variables.
+        let letter_offset =
+            (needle.len() / 2..needle.len() - 1).find(|&offset| needle[offset].is_ascii_alphabetic());
+        let offsets = [0, letter_offset.unwrap_or(needle.len() / 2), needle.len() - 1];
         let (expected, case_bit) =
             (offsets.map(|offset| u8x16::splat(needle[offset] | 0x20)), u8x16::splat(0x20));
         let get_block =

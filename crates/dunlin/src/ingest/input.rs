@@ -1,17 +1,15 @@
-//! Turns the lines of a file into JSON documents.
+//! Decompresses and decodes a file, and splits it into lines of JSON or text.
 
 use std::borrow::Cow;
 use std::io::{BufRead, BufReader, Read};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use dunlin_api::quote_non_finite_numbers;
 use dunlin_core::limits::MAX_DOCUMENT_BYTES;
 use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use jiff::Timestamp;
 use serde::de::IgnoredAny;
-use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::file_type::{
@@ -33,8 +31,14 @@ pub enum InputFormat {
 pub struct InputLine {
     /// From 1, counting blank lines. Unique: NUL padding inside a line counts as a line break.
     pub number: u64,
-    /// A JSON object on one line, or the reason why the line is refused.
-    pub document: Result<String, String>,
+    /// An error is the reason why the line is refused.
+    pub content: Result<LineContent, String>,
+}
+
+pub enum LineContent {
+    /// An object.
+    Json(String),
+    Text(String),
 }
 
 fn check_first_bytes(first_bytes: &[u8], format: InputFormat) -> Result<()> {
@@ -62,10 +66,27 @@ fn check_first_bytes(first_bytes: &[u8], format: InputFormat) -> Result<()> {
 }
 
 /// Sends every line that is not blank. Blocks, and returns early if the receiver is dropped.
-///
+pub fn read_lines(
+    mut input: impl BufRead,
+    format: InputFormat,
+    encoding: Option<&'static Encoding>,
+    sender: &mpsc::Sender<InputLine>,
+) -> Result<()> {
+    let (name, decoder): (_, Box<dyn Read>) = match input.fill_buf()? {
+        [0x1f, 0x8b, ..] => ("gzip", Box::new(flate2::bufread::MultiGzDecoder::new(input))),
+        // `pzstd` starts with a skippable frame.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            ("zstd", Box::new(zstd::Decoder::with_buffer(input)?))
+        }
+        _ => return decode_lines(input, format, encoding, sender),
+    };
+    decode_lines(BufReader::with_capacity(1 << 16, decoder), format, encoding, sender)
+        .with_context(|| format!("in its {name} data"))
+}
+
 /// A byte order mark overrides `encoding`. With neither, invalid UTF-8 is ambiguous: its lines are sent with U+FFFD, and
 /// the result is an error.
-pub fn read_lines(
+fn decode_lines(
     mut input: impl BufRead,
     format: InputFormat,
     encoding: Option<&'static Encoding>,
@@ -127,12 +148,12 @@ fn send_lines(
             let record;
             (record, remaining_text) = split_at_padding(records);
             number += 1;
-            let document = match (&text, remove_color_codes(trim_line(record))) {
+            let content = match (&text, remove_color_codes(trim_line(record))) {
                 (Err(reason), _) => Err(reason.clone()),
                 (_, line) if line.trim().is_empty() => continue,
                 (_, line) => convert_line(&line, format),
             };
-            if sender.blocking_send(InputLine { number, document }).is_err() {
+            if sender.blocking_send(InputLine { number, content }).is_err() {
                 return Ok(());
             }
         }
@@ -191,35 +212,33 @@ fn trim_line(line: &str) -> &str {
     line.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n', '\0'])
 }
 
-fn check_json_object(line: &str) -> Result<(), String> {
+/// Returns `line` as valid JSON.
+fn read_json_object(line: &str) -> Result<String, String> {
     if !line.trim_start().starts_with('{') {
         return Err("not a JSON object".into());
     }
-    let parse_json = |bytes: &[u8]| serde_json::from_slice::<IgnoredAny>(bytes).map(drop);
+    let parse_json = |text: &str| serde_json::from_str::<IgnoredAny>(text).map(|_| text.to_owned());
     // A record with an unquoted NaN or Infinity, as Python writes them, is not a line of text.
-    parse_json(line.as_bytes()).or_else(|error| {
-        parse_json(&quote_non_finite_numbers(line.to_owned().into()))
+    parse_json(line).or_else(|error| {
+        parse_json(&String::from_utf8_lossy(&quote_non_finite_numbers(line.to_owned().into())))
             .map_err(|_| format!("invalid JSON at column {}", error.column()))
     })
 }
 
-fn convert_line(line: &str, format: InputFormat) -> Result<String, String> {
+fn convert_line(line: &str, format: InputFormat) -> Result<LineContent, String> {
     if format != InputFormat::Text {
-        let result = check_json_object(line);
+        let result = read_json_object(line);
         if result.is_ok() || format == InputFormat::Ndjson {
-            return result.map(|()| line.to_owned());
+            return result.map(LineContent::Json);
         }
     }
-    // The read time keeps the order of the lines, which the arrival times of concurrent bulks would not.
-    let document = json!({"@timestamp": Timestamp::now().to_string(), "message": line}).to_string();
-    if document.len() > MAX_DOCUMENT_BYTES {
-        return Err(format!("longer than {MAX_DOCUMENT_BYTES} bytes as JSON"));
-    }
-    Ok(document)
+    Ok(LineContent::Text(line.to_owned()))
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     fn read_values(input: &[u8], format: InputFormat) -> Result<serde_json::Value> {
@@ -236,8 +255,9 @@ mod tests {
         read_lines(BufReader::new(input), format, encoding, &sender)?;
         let lines: Vec<_> = std::iter::from_fn(|| receiver.try_recv().ok()).collect();
         assert!(lines.is_sorted_by(|left, right| left.number < right.number));
-        let values = lines.into_iter().map(|line| match line.document {
-            Ok(text) => {
+        let values = lines.into_iter().map(|line| match line.content {
+            Ok(LineContent::Text(text)) => text.into(),
+            Ok(LineContent::Json(text)) => {
                 let document: serde_json::Value = serde_json::from_str(&text).unwrap();
                 document.get("message").unwrap_or(&document).clone()
             }
@@ -285,6 +305,21 @@ mod tests {
     }
 
     #[test]
+    fn decompresses_concatenated_members_and_reports_truncation() {
+        let text = &b"one\n{\"two\":2}\n"[..];
+        let mut gzip_member = Vec::new();
+        flate2::read::GzEncoder::new(text, flate2::Compression::fast())
+            .read_to_end(&mut gzip_member)
+            .unwrap();
+        for (name, member) in [("gzip", gzip_member), ("zstd", zstd::encode_all(text, 1).unwrap())] {
+            let input = member.repeat(2);
+            let expected = json!(["one", {"two": 2}, "one", {"two": 2}]);
+            assert_eq!(read_values(&input, InputFormat::Auto).unwrap(), expected);
+            assert_refused(&input[..input.len() - 3], name);
+        }
+    }
+
+    #[test]
     fn refuses_binary_files() {
         assert_refused(b"\xfd7zXZ\0\0\x04", "xz");
         assert_refused(b"BZh91AY&SY", "bzip2");
@@ -324,7 +359,7 @@ mod tests {
             read_encoded_values(input, InputFormat::Ndjson, Some(UTF_8)).unwrap()[0]["refused"],
             "invalid JSON at column 9"
         );
-        assert_eq!(convert_line("{\"a\":NaN}", InputFormat::Auto).unwrap(), "{\"a\":NaN}");
+        assert_eq!(read_values(b"{\"a\":NaN}", InputFormat::Auto).unwrap(), json!([{"a": "NaN"}]));
     }
 
     #[test]

@@ -6,6 +6,9 @@
 
 mod file_type;
 mod input;
+mod line_time;
+mod records;
+mod stack_trace;
 
 use std::fmt::Write;
 use std::fs::File;
@@ -18,11 +21,14 @@ use clap::Args;
 use encoding_rs::Encoding;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use jiff::Timestamp;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::sync::mpsc;
 
-use self::input::{InputFormat, InputLine};
+use self::input::InputFormat;
+use self::line_time::{TimeArguments, TimeParser};
+use self::records::RecordReader;
 use crate::client::{ClusterArguments, ClusterClient};
 use crate::terminal::escape_text;
 
@@ -38,7 +44,7 @@ const BULK_QUERY: &str = "filter_path=items.*.status,items.*.error";
 
 #[derive(Args, Debug)]
 pub struct IngestArguments {
-    /// NDJSON or plain text. `-` is standard input.
+    /// NDJSON or plain text, optionally compressed with gzip or zstd. `-` is standard input.
     file: PathBuf,
     /// The index to write to. It is created if it is missing.
     #[arg(long, env = "DUNLIN_INDEX", default_value = "logs-default")]
@@ -51,6 +57,11 @@ pub struct IngestArguments {
     /// Bulk requests in flight.
     #[arg(long, env = "DUNLIN_CONCURRENCY", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
     concurrency: u8,
+    /// Store each line of a stack trace as its own document.
+    #[arg(long, env = "DUNLIN_NO_MULTILINE")]
+    no_multiline: bool,
+    #[command(flatten)]
+    time: TimeArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -96,7 +107,7 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let describe_input = || format!("cannot read {}", file.display());
     ensure!(!matches!(index.as_str(), "" | "." | ".."), "--index [{index}] is not an index name");
     let client = ClusterClient::new(&arguments.cluster)?;
-    let (input, progress) = open_input(file).with_context(describe_input)?;
+    let (input, modification_time, progress) = open_input(file).with_context(describe_input)?;
     client.fetch_text(&[], "").await?;
 
     let (sender, receiver) = mpsc::channel(QUEUED_LINE_COUNT);
@@ -104,8 +115,10 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let reader =
         tokio::task::spawn_blocking(move || input::read_lines(input, format, arguments.encoding, &sender));
     let id_prefix = &format!("{:016x}", fastrand::u64(..));
-    let bulks = stream::unfold(receiver, |mut receiver| async {
-        collect_bulk(&mut receiver).await.map(|bulk| (bulk, receiver))
+    let parser = TimeParser::new(arguments.time.clone(), modification_time);
+    let records = RecordReader::new(receiver, parser, !arguments.no_multiline, modification_time.is_none());
+    let bulks = stream::unfold(records, |mut records| async {
+        collect_bulk(&mut records).await.map(|bulk| (bulk, records))
     });
     let results =
         bulks.map(|bulk| send_bulk(&client, index, id_prefix, bulk)).buffered(arguments.concurrency.into());
@@ -130,29 +143,29 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     Ok(())
 }
 
-/// The progress bar is drawn only if standard error is a terminal.
-fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, ProgressBar)> {
-    let (input, byte_count): (Box<dyn Read + Send>, u64) = if path == Path::new("-") {
-        (Box::new(std::io::stdin()), 0)
+/// Also returns the modification time of a regular file. The progress bar is drawn only if standard error is a terminal.
+fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, Option<Timestamp>, ProgressBar)> {
+    let (input, byte_count, modification_time): (Box<dyn Read + Send>, u64, _) = if path == Path::new("-") {
+        (Box::new(std::io::stdin()), 0, None)
     } else {
         let file = File::open(path)?;
-        let byte_count = file.metadata()?.len();
-        (Box::new(file), byte_count)
+        let metadata = file.metadata()?;
+        (Box::new(file), metadata.len(), metadata.is_file().then_some(metadata.modified()?.try_into()?))
     };
     let template = match byte_count {
         0 => "{spinner} {bytes} {bytes_per_sec} {msg}",
         _ => "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta} {msg}",
     };
     let progress = ProgressBar::new(byte_count).with_style(ProgressStyle::with_template(template)?);
-    Ok((input, progress.with_finish(ProgressFinish::AndClear)))
+    Ok((input, modification_time, progress.with_finish(ProgressFinish::AndClear)))
 }
 
 /// Returns `None` at the end of the input.
-async fn collect_bulk(receiver: &mut mpsc::Receiver<InputLine>) -> Option<Bulk> {
+async fn collect_bulk(records: &mut RecordReader) -> Option<Bulk> {
     let (mut bulk, mut byte_count) = (Bulk::default(), 0);
-    let mut next_line = Some(receiver.recv().await?);
+    let mut next_line = Some(records.read_record().await?);
     let fill_bulk = async {
-        while let Some(InputLine { number, document }) = next_line.take() {
+        while let Some((number, document)) = next_line.take() {
             match document {
                 Ok(document) => {
                     byte_count += document.len();
@@ -162,11 +175,11 @@ async fn collect_bulk(receiver: &mut mpsc::Receiver<InputLine>) -> Option<Bulk> 
             }
             let line_count = bulk.documents.len() + bulk.refused_lines.len();
             if byte_count < MAX_BULK_BYTES && line_count < MAX_BULK_LINE_COUNT {
-                next_line = receiver.recv().await;
+                next_line = records.read_record().await;
             }
         }
     };
-    // The only cancellation point is `recv`, which loses no line.
+    // The only cancellation point is `read_record`, which loses no line.
     let _ = tokio::time::timeout(FLUSH_DELAY, fill_bulk).await;
     Some(bulk)
 }

@@ -88,6 +88,8 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
         (&["ingest", "-"], b"caf\xe9 closed", "--encoding latin1"),
         (&["ingest", "-", "--encoding", "ebcdic"], b"", "encoding label"),
         (&["search", "--index", "absent"], b"", "absent"),
+        (&["search", "--since", "15"], b"", "a duration such as"),
+        (&["search", "--since", "1h", "--until", "2h"], b"", "not before --until"),
         (&["search", "(unclosed"], b"", "400"),
     ] {
         let output = run_with_input(url, arguments, input).await;
@@ -98,6 +100,42 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
     );
     let text = cluster.run_command(&["search", "closed"]).await;
     assert!(text.contains("caf\u{fffd} closed") && text.contains("café closed"), "{text}");
+}
+
+#[tokio::test]
+async fn search_pages_through_time_ranges_with_context_and_exports() {
+    let cluster = DevCluster::start(&SMALL_CLUSTER).await;
+    // 100 lines a second from 2026-01-01T00:00:00Z.
+    let format_line = |number: u64| {
+        let host = ["web", "web-2"][number as usize % 2];
+        format!("{}\n", json!({"ts": 1_767_225_600 + number / 100, "number": number, "host": {"name": host}}))
+    };
+    let last_line =
+        r#"{"@timestamp":"2026-02-01","number":-1.50,"=note":"=1+\"2\",\n3","id":12345678901234567890123}"#;
+    let input = (0..12_000).map(format_line).collect::<String>() + last_line;
+    let input = zstd::encode_all(input.as_bytes(), 1).unwrap();
+    assert!(run_with_input(&cluster.api.url, &["ingest", "-", "--index", "a"], &input).await.is_success);
+    for (arguments, expected_numbers) in [
+        (&["--all", "--until", "2026-02-01"][..], Vec::from_iter(0..12_000)),
+        (&["number:>=0", "-n", "11000"], (1_000..12_000).collect()),
+        (&["--oldest-first", "-n", "2"], vec![0, 1]),
+        (&["--since", "2026-01-01 00:00:01", "--until", "2026-01-01T01:00:02+01:00"], (100..200).collect()),
+        (&["number:7 web"], vec![7]),
+        (&["number:(100 OR 102 OR 201)", "-C", "1"], vec![98, 100, 102, 104, 199, 201, 203]),
+    ] {
+        let text = cluster.run_command(&[&["search", "--json"], arguments].concat()).await;
+        let read_number = |line| serde_json::from_str::<Value>(line).unwrap()["number"].as_u64().unwrap();
+        assert!(text.lines().map(read_number).eq(expected_numbers), "{arguments:?}: {text:.500}");
+    }
+    let text = cluster.run_command(&["search", "number:(100 OR 102 OR 201)", "-C", "1"]).await;
+    assert_eq!(text.lines().map(|line| &line[..1]).collect::<String>(), " >> - > ");
+    let expected_rows = [
+        "\u{feff}'_index','`@timestamp','ts','number','host.name','`=note','id'\r\n",
+        "'a','2026-01-01T00:00:00Z','1767225600','0','web','',''\r\n",
+        "'a','2026-02-01','','-1.50','','`=1+''2'',\n3','12345678901234567890123'\r\n",
+    ];
+    let text = cluster.run_command(&["search", "number:<1", "--csv"]).await;
+    assert_eq!(text, expected_rows.concat().replace('\'', "\"").replace('`', "'"));
 }
 
 #[tokio::test]

@@ -1,0 +1,75 @@
+//! CSV with a column for every field of any hit, as the explorer exports it.
+//!
+//! The header is known only after the last hit, so rows wait in a temporary file. Columns are numbered in the order of
+//! their first appearance, so an early row lacks only trailing cells.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, IsTerminal, Read, Result, Seek, Write};
+
+use super::Hit;
+use crate::json_members::{decode_value, flatten_members};
+use crate::terminal::escape_text;
+
+pub struct CsvWriter {
+    column_indexes: HashMap<String, usize>,
+    header: String,
+    /// For each row, its cell count and its length as `usize`, and then its text.
+    rows: BufWriter<File>,
+    is_terminal: bool,
+}
+
+impl CsvWriter {
+    pub fn new() -> Result<Self> {
+        Ok(Self {
+            column_indexes: HashMap::new(),
+            // Without a byte order mark, Excel does not read UTF-8.
+            header: "\u{feff}\"_index\"".to_owned(),
+            rows: BufWriter::with_capacity(1 << 16, tempfile::tempfile()?),
+            is_terminal: std::io::stdout().is_terminal(),
+        })
+    }
+
+    fn format_cell(&self, text: &str, is_string: bool) -> String {
+        // A spreadsheet would run such a string as a formula.
+        let is_formula = is_string && text.trim_start().starts_with(['=', '+', '-', '@']);
+        let cell = [if is_formula { "\"'" } else { "\"" }, &text.replace('"', "\"\""), "\""].concat();
+        if self.is_terminal { escape_text(&cell) } else { cell }
+    }
+
+    pub fn add_row(&mut self, hit: &Hit) -> Result<()> {
+        let mut values = vec![""; self.column_indexes.len()];
+        for (path, value) in flatten_members(hit.source.get()) {
+            if let Some(&index) = self.column_indexes.get(&path) {
+                values[index] = value;
+            } else {
+                self.header += &format!(",{}", self.format_cell(&path, true));
+                self.column_indexes.insert(path, values.len());
+                values.push(value);
+            }
+        }
+        let mut row = self.format_cell(&hit.index, true);
+        for value in &values {
+            row.push(',');
+            row += &self.format_cell(&decode_value(value), value.starts_with('"'));
+        }
+        self.rows.write_all([values.len(), row.len()].map(usize::to_ne_bytes).as_flattened())?;
+        self.rows.write_all(row.as_bytes())
+    }
+
+    pub fn write_table(self, output: &mut impl Write) -> Result<()> {
+        let mut rows = BufReader::with_capacity(1 << 16, self.rows.into_inner()?);
+        rows.rewind()?;
+        write!(output, "{}\r\n", self.header)?;
+        let (mut lengths, mut row) = ([[0; size_of::<usize>()]; 2], Vec::new());
+        while !rows.fill_buf()?.is_empty() {
+            rows.read_exact(lengths.as_flattened_mut())?;
+            let [cell_count, byte_count] = lengths.map(usize::from_ne_bytes);
+            row.resize(byte_count, 0);
+            rows.read_exact(&mut row)?;
+            output.write_all(&row)?;
+            write!(output, "{}\r\n", ",\"\"".repeat(self.column_indexes.len() - cell_count))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! `dunlin search`, and the query and output that `dunlin tail` shares with it.
+
+mod context;
+mod csv;
+mod output;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use jiff::{Span, SpanRelativeTo, Timestamp};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use self::csv::CsvWriter;
+pub use self::output::ignore_broken_pipe;
+use self::output::{HitWriter, OutputFormat};
+use crate::client::{ClusterArguments, ClusterClient};
+
+const PAGE_SIZE: usize = 2_000;
+
+#[derive(Args, Debug)]
+pub struct QueryArguments {
+    /// Lucene syntax, such as 'level:error AND timeout'. Put `--` before a query that starts with `-`.
+    #[arg(default_value = "*")]
+    query: String,
+    /// Index names or patterns, separated by commas.
+    #[arg(long, env = "DUNLIN_INDEX", default_value = "*")]
+    index: String,
+    /// Print each document as one line of JSON.
+    #[arg(long, env = "DUNLIN_JSON")]
+    json: bool,
+}
+
+#[derive(Args, Debug)]
+pub struct SearchArguments {
+    #[command(flatten)]
+    selection: QueryArguments,
+    /// Only lines from this time on: a duration such as 15m or 7d, or a time such as '2026-01-02 03:04' (UTC).
+    #[arg(long, env = "DUNLIN_SINCE", value_parser = parse_time_bound)]
+    since: Option<i64>,
+    /// Only lines before this time, written as for --since.
+    #[arg(long, env = "DUNLIN_UNTIL", value_parser = parse_time_bound)]
+    until: Option<i64>,
+    /// Print this many of the newest matches, oldest first.
+    #[arg(long, short = 'n', env = "DUNLIN_LIMIT", default_value_t = 100)]
+    limit: usize,
+    /// Print every match, whatever --limit is.
+    #[arg(long, env = "DUNLIN_ALL")]
+    all: bool,
+    /// Start at the oldest match, so that --limit selects the oldest ones.
+    #[arg(long, env = "DUNLIN_OLDEST_FIRST")]
+    oldest_first: bool,
+    /// Also print this many lines before and after each match, from its host, pod and container.
+    #[arg(long, short = 'C', env = "DUNLIN_CONTEXT", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=10_000))]
+    context: u16,
+    /// Print CSV with a column for each field.
+    #[arg(long, env = "DUNLIN_CSV", conflicts_with = "json")]
+    csv: bool,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(Deserialize)]
+pub struct SearchResponse {
+    pub hits: Hits,
+    #[serde(default)]
+    pub aggregations: Value,
+}
+
+#[derive(Deserialize)]
+pub struct Hits {
+    #[serde(default)]
+    total: Value,
+    pub hits: Vec<Hit>,
+}
+
+#[derive(Deserialize)]
+pub struct Hit {
+    #[serde(rename = "_index")]
+    pub index: String,
+    #[serde(rename = "_source", default)]
+    source: Box<RawValue>,
+    /// The timestamp in nanoseconds, and `_doc`.
+    pub sort: (i128, i128),
+}
+
+/// Returns milliseconds since the epoch.
+pub fn parse_time_bound(text: &str) -> Result<i64> {
+    // A short number is more likely a duration without its unit than a time in 1970.
+    if text.len() >= "yyyy-mm-dd".len()
+        && let Some(time) =
+            dunlin_segment::parse_timestamp(text).or_else(|| dunlin_date::parse_log_timestamp(text))
+    {
+        return Ok(dunlin_core::convert_to_nanoseconds(time).div_euclid(1_000_000) as i64);
+    }
+    let span =
+        if text == "now" { "0s" } else { text.strip_prefix("now-").unwrap_or(text) }.parse::<Span>().ok();
+    let span = span
+        .filter(|span| !span.is_negative())
+        .context("expected a duration such as 15m or 7d, or a time such as '2026-01-02 03:04:05' (UTC)")?;
+    Ok(Timestamp::now().checked_sub(span.to_duration(SpanRelativeTo::days_are_24_hours())?)?.as_millisecond())
+}
+
+/// The values are strings, because the nanoseconds of a distant year exceed the 64 bits of a JSON number here.
+pub fn format_cursor((first, second): (i128, i128)) -> Value {
+    json!([first.to_string(), second.to_string()])
+}
+
+/// A total order, so that `search_after` can page.
+fn create_time_sort(order: &str) -> Value {
+    json!([{"@timestamp": {"order": order, "numeric_type": "date_nanos"}}, {"_doc": order}])
+}
+
+impl QueryArguments {
+    /// `time_bounds` are those of a `range` query, in milliseconds, or `null`.
+    pub fn create_request(&self, mut time_bounds: Value) -> Value {
+        let options = json!({"query": self.query, "default_operator": "AND", "match_fragments": true});
+        let mut filters = vec![json!({"query_string": options})];
+        if !time_bounds.is_null() {
+            time_bounds["format"] = "epoch_millis".into();
+            filters.push(json!({"range": {"@timestamp": time_bounds}}));
+        }
+        json!({"query": {"bool": {"filter": filters}}, "track_total_hits": false})
+    }
+
+    pub async fn send_search(
+        &self,
+        client: &ClusterClient,
+        parameters: &str,
+        request: &Value,
+    ) -> Result<SearchResponse> {
+        client.post_json(&[self.index.as_str(), "_search"], parameters, request.to_string()).await
+    }
+
+    pub fn create_writer(&self) -> HitWriter {
+        HitWriter::new(if self.json { OutputFormat::Json } else { OutputFormat::Text })
+    }
+}
+
+pub async fn run_search(arguments: SearchArguments) -> Result<()> {
+    let SearchArguments { selection, since, until, .. } = &arguments;
+    ensure!(since.zip(*until).is_none_or(|(start, end)| start < end), "--since is not before --until");
+    let client = ClusterClient::new(&arguments.cluster)?;
+    let mut writer = match arguments.csv {
+        true => {
+            HitWriter::new(OutputFormat::Csv(CsvWriter::new().context("cannot create a temporary file")?))
+        }
+        false => selection.create_writer(),
+    };
+    let bounds = [("gte", since), ("lt", until)].into_iter().filter_map(|(key, time)| Some((key, (*time)?)));
+    let mut request = selection.create_request(since.or(*until).map_or(Value::Null, |_| bounds.collect()));
+    let limit = if arguments.all { usize::MAX } else { arguments.limit };
+    let is_ascending = arguments.all || arguments.oldest_first;
+
+    // An ascending scan ends at the newest match of this request, however fast the index grows.
+    request["sort"] = create_time_sort("desc");
+    request["size"] = limit.min(if is_ascending { 1 } else { PAGE_SIZE }).into();
+    request["track_total_hits"] = true.into();
+    let Hits { total, mut hits } =
+        selection.send_search(&client, "wait_for_writes=true", &request).await?.hits;
+    let newest_key = hits.first().map(|hit| hit.sort);
+    let mut has_next_page = hits.len() == PAGE_SIZE;
+    if is_ascending {
+        request["sort"] = create_time_sort("asc");
+        has_next_page = hits.pop().is_some();
+    }
+    request["track_total_hits"] = false.into();
+    let (mut hit_count, mut cursor) = (hits.len(), hits.last().map(|hit| hit.sort));
+    while has_next_page && hit_count < limit {
+        request["size"] = PAGE_SIZE.min(limit - hit_count).into();
+        request["search_after"] = json!(cursor.map(format_cursor));
+        let mut page =
+            selection.send_search(&client, "", &request).await.context("the output is incomplete")?.hits.hits;
+        page.retain(|hit| Some(hit.sort) <= newest_key);
+        (has_next_page, cursor) = (page.len() == PAGE_SIZE, page.last().map(|hit| hit.sort));
+        hit_count += page.len();
+        if is_ascending && arguments.context == 0 {
+            writer.write_hits(&page)?;
+        } else {
+            hits.append(&mut page);
+        }
+    }
+    if !is_ascending {
+        hits.reverse();
+    }
+    match arguments.context {
+        0 => writer.write_hits(&hits)?,
+        line_count => context::write_contexts(&client, &hits, line_count, &mut writer).await?,
+    }
+    writer.finish_output()?;
+    eprintln!("{hit_count} of {} matching lines", total["value"]);
+    Ok(())
+}
