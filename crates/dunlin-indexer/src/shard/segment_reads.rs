@@ -1,13 +1,16 @@
 //! Reads from segments what look-ups by id need. No lock is held meanwhile.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
+use dunlin_core::limits::MAX_BODY_BYTES;
 use dunlin_core::{DocumentId, ErrorKind, GeneratedId, HashMap, IndexUuid, Result};
 use dunlin_segment::{FetchedRow, ReadError, RowMetadata, hash_client_id};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
+use crate::format::entry::decode_deleted_rows;
 use crate::format::record::RowAddress;
 use crate::node::create_not_owner_error;
 use crate::state::get_memory::GetMemory;
@@ -17,6 +20,8 @@ const CONCURRENT_SEGMENT_COUNT: usize = 64;
 /// A get, or a write to an index with an id window, reads the segments' filters and not their hashes
 /// if it has this many unloaded hashes for each of its ids.
 const MIN_UNLOADED_IDS_PER_GET: u64 = 1 << 20;
+/// A write reads no further source after this many estimated bytes, since its updates would exceed their limit.
+const MAX_UPDATE_SOURCE_BYTES: u64 = MAX_BODY_BYTES as u64 * 3 / 2;
 
 enum RowKey<'a> {
     Client(&'a str),
@@ -36,9 +41,10 @@ impl Shard {
             ids.entry(uuid).or_default().push(id);
         }
         let (ids, needs_sources, memory) = (&ids, lookups.needs_sources, &lookups.memory.clone());
+        let source_bytes = &AtomicU64::new(0);
         let read_segment = |read: SegmentRead| async move {
             let ids = ids.get(&read.index).map_or(&[][..], Vec::as_slice);
-            self.find_segment_rows(&read, ids, needs_sources, memory.as_deref())
+            self.find_segment_rows(&read, ids, needs_sources, memory.as_deref(), source_bytes)
                 .await
                 .map(|rows| (read.segment.entry.summary.id, rows))
         };
@@ -84,6 +90,7 @@ impl Shard {
         ids: &[&str],
         needs_sources: bool,
         memory: Option<&GetMemory>,
+        source_bytes: &AtomicU64,
     ) -> Result<SegmentRows> {
         let summary = &read.segment.entry.summary;
         let mut keys = Vec::new();
@@ -110,8 +117,25 @@ impl Shard {
         let mut row_numbers = row_numbers.await?.concat();
         row_numbers.sort_unstable();
         row_numbers.dedup();
+        if needs_sources {
+            let deleted_rows = decode_deleted_rows(&read.segment.entry)?;
+            row_numbers.retain(|&row| !deleted_rows.contains(row));
+        }
+        let source_count = OnceLock::new();
         let fetched_rows = segment.run_read(|reader, source| match (needs_sources, memory) {
-            (true, None) => reader.fetch_rows(source, &row_numbers),
+            (true, None) => {
+                let is_within_limit = |row: &&u32| {
+                    let byte_count = reader.estimate_source_bytes(&[**row]);
+                    source_bytes.fetch_add(byte_count, Ordering::Relaxed) < MAX_UPDATE_SOURCE_BYTES
+                };
+                let count =
+                    source_count.get_or_init(|| row_numbers.iter().take_while(is_within_limit).count());
+                let (source_rows, other_rows) = row_numbers.split_at(*count);
+                let metadata = reader.fetch_metadata(source, other_rows)?;
+                let mut rows = reader.fetch_rows(source, source_rows)?;
+                rows.extend(metadata.into_iter().map(FetchedRow::from));
+                Ok(rows)
+            }
             (true, Some(memory)) => {
                 let result = reader.fetch_rows_with(source, &row_numbers, &mut |sources, start| {
                     memory.reserve_decoded_source(sources.len() - start)

@@ -29,7 +29,7 @@ pub(crate) struct FoundRow {
     pub address: RowAddress,
     pub epoch: Epoch,
     pub version: u64,
-    /// Empty unless the look-up asked for sources.
+    /// Empty unless the look-up asked for sources, and for a write also past its limit on them.
     pub source: Bytes,
     /// Other live rows with the id. Only a `create` outside an id window adds any.
     pub older_rows: Vec<RowAddress>,

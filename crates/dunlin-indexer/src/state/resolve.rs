@@ -250,7 +250,9 @@ impl<'a> Resolver<'a> {
         let timestamp_format = &indexes[operation.index as usize].timestamp_format;
         let content = match (&operation.action, stored_row) {
             (Action::Delete, _) => None,
-            (Action::Update { .. }, Some(_)) if self.updated_bytes > MAX_BODY_BYTES => {
+            (Action::Update { .. }, Some(row))
+                if self.updated_bytes > MAX_BODY_BYTES || row.source.is_empty() =>
+            {
                 return Err(create_update_limit_error());
             }
             (Action::Update { detect_noop, .. }, Some(row)) => {

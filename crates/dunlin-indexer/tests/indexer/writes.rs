@@ -277,3 +277,23 @@ async fn concurrent_updates_of_a_large_document_lose_no_field() {
     let (version, source) = cluster.list_documents(&index).await.remove("a").unwrap();
     assert_eq!((version, source.matches("true").count()), (17, 16));
 }
+
+#[tokio::test(start_paused = true)]
+async fn updates_past_the_limit_on_read_sources_change_nothing() {
+    let (cluster, index) = (Cluster::start(14, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let (ids, source): (Vec<_>, _) = ((0..160).map(|id| id.to_string()).collect(), format_large_source(""));
+    for id in &ids {
+        cluster.write_document(&index, create_put(id, &source)).await.unwrap();
+    }
+    cluster.sleep_seconds(30.0).await;
+    let updates: Vec<_> = ids.iter().map(|id| create_update(id, r#"{"n":1}"#)).collect();
+    let outcomes = cluster.write_documents(&index, &updates).await;
+    assert_eq!(outcomes.iter().flatten().count(), 99);
+    for (id, outcome) in ids.iter().zip(outcomes) {
+        let expected = match summarize_outcome(outcome) {
+            Err(ErrorKind::LimitExceeded) => (1, source.clone()),
+            _ => (2, format_large_source(r#","n":1"#)),
+        };
+        assert!(cluster.get_document(&index, id).await.unwrap() == expected);
+    }
+}
