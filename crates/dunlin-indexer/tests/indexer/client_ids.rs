@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dunlin_core::ErrorKind;
 use dunlin_indexer::IndexerConfig;
-use dunlin_protocol::{Action, IndexMetadata, WriteEffect};
+use dunlin_protocol::{Action, BatchIndex, IndexMetadata, ViewRequirement, WriteEffect};
 use futures::future::join_all;
 
 use crate::harness::*;
@@ -231,4 +231,35 @@ async fn plain_index_accepts_creates_with_bounded_memory_and_no_scans() {
     let condition = dunlin_protocol::WriteCondition::ExternalVersion(1);
     assert_conflicts(&cluster, &index, &[Write { condition, ..create_put("3-3", "{}") }]).await;
     assert_eq!(cluster.list_documents(&index).await.len(), 52_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_for_many_scanned_indexes_resolves_while_their_segments_change() {
+    let cluster = Cluster::start(1, 1, IndexerConfig { max_id_hash_bytes: 0, ..create_short_config() }).await;
+    let indexes: Vec<_> = (1..=12).map(|uuid| create_index(uuid, 1)).collect();
+    let add_segments = indexes.iter().map(async |index| {
+        cluster.sleep_seconds(index.uuid.0 as f64 / 12.0).await;
+        for number in 0..40 {
+            cluster.write_documents(index, &create_puts(number..number + 1)).await;
+            cluster.get_view(&create_view_request(index, ViewRequirement::Acknowledged)).await;
+            cluster.sleep_seconds(0.3).await;
+        }
+    });
+    let write_all_indexes = async {
+        cluster.sleep_seconds(5.0).await;
+        for number in 1..=5 {
+            let mut batch = cluster.create_batch(&indexes[0], &create_puts(number * 100..number * 100 + 12));
+            batch.indexes = indexes
+                .iter()
+                .map(|index| BatchIndex {
+                    uuid: index.uuid,
+                    metadata: Some(index.clone()),
+                    ..batch.indexes[0].clone()
+                })
+                .collect();
+            batch.operations.iter_mut().zip(0..).for_each(|(operation, index)| operation.index = index);
+            cluster.call_node(0, &batch).await.unwrap();
+        }
+    };
+    futures::join!(join_all(add_segments), write_all_indexes);
 }
