@@ -97,3 +97,4 @@ scanned every segment of an index again, on the background pool, and meanwhile a
 
 A repeat now scans only the segments that the request has not seen, and small segments are scanned on the foreground pool. The failing schedule belongs to an earlier
 binary, so it could not be replayed with the change.
+A second seed showed the same pattern. `batch_for_many_scanned_indexes_resolves_while_their_segments_change` covers the case.

@@ -28,6 +28,8 @@ One run each of `dunlin-sim load --time-scale 0.35 --searchers 3 --surge-factor 
 | One prefix | about 55% | about 24% | | 15 |
 | Two prefixes | 0 | 0 | 321-363 ms, from the first window | 0 |
 
+With real processes on one busy machine, `dunlin-bench faults --scenarios slow-log-prefix` failed none of 15,719 requests, and the slowest took 0.47 s.
+
 ## Costs
 
 - An indexer that dies while one of its prefixes is slow cannot be taken over until that prefix answers. That now applies to half of the indexers, not a quarter.
