@@ -18,7 +18,7 @@ use crate::plan::field::{Source, ValueField};
 /// Keys below this are codes even in a tiny column, as those of status codes are.
 const MIN_KEY_CODE_COUNT: u32 = 512;
 const MAX_PREFETCHED_COLUMNS: usize = 16;
-/// A regular expression tests this many distinct values in about 10 ms.
+/// Any clause but a pattern, which has checks of its own, tests this many values within about 10 ms.
 const CHECK_INTERVAL_ROWS: u32 = 65_536;
 /// A group of few rows may have large ones.
 const MIN_ROWS_PER_READ: u32 = 8_192;

@@ -1,9 +1,10 @@
 //! Evaluates one leaf on the columns of one field.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::ops::Bound;
 
-use dunlin_core::Result;
+use dunlin_core::{RequestLimits, Result};
 use dunlin_segment::{
     Bitmap, ColumnId, ColumnInfo, NumberColumn, Postings, Selection, StringColumn, ValueType,
 };
@@ -20,6 +21,36 @@ use crate::plan::node::{BoundField, Leaf, Node, ValueRanges};
 
 /// Up to this many ranges are one vector scan each. More are tested once for each distinct value.
 const MAX_SCAN_COUNT: usize = 8;
+/// The slowest regular expressions match this many bytes in a few milliseconds.
+const CHECK_INTERVAL_BYTES: usize = 32 << 10;
+
+/// Lets the scan of a dictionary skip its remaining entries once the request is interrupted.
+struct ScanInterruption<'a> {
+    limits: &'a RequestLimits,
+    unchecked_bytes: Cell<usize>,
+    is_interrupted: Cell<bool>,
+}
+
+impl<'a> ScanInterruption<'a> {
+    fn new(limits: &'a RequestLimits) -> Self {
+        Self { limits, unchecked_bytes: Cell::new(0), is_interrupted: Cell::new(false) }
+    }
+
+    #[inline]
+    fn admit_entry(&self, text: &str) -> bool {
+        self.unchecked_bytes.set(self.unchecked_bytes.get() + text.len());
+        if self.unchecked_bytes.get() >= CHECK_INTERVAL_BYTES && !self.is_interrupted.get() {
+            self.unchecked_bytes.set(0);
+            self.is_interrupted.set(self.limits.check_interruption().is_err());
+        }
+        !self.is_interrupted.get()
+    }
+
+    /// Fails if an entry was skipped, since an interruption is permanent.
+    fn check_completeness(&self) -> Result<()> {
+        if self.is_interrupted.get() { self.limits.check_interruption() } else { Ok(()) }
+    }
+}
 
 impl Leaf {
     pub fn get_conversion(&self) -> &Conversion {
@@ -129,6 +160,7 @@ fn select_stored<'a>(
     leaf: &Leaf,
     (stored, postings): (&StoredColumn<'a>, Option<Postings<'a>>),
     candidates: &Bitmap,
+    interruption: Option<&ScanInterruption>,
     visit: &mut dyn FnMut(Selection<'a>),
 ) -> bool {
     if let (StoredColumn::Strings(strings), Leaf::Values(conversion, values)) = (stored, leaf)
@@ -149,7 +181,7 @@ fn select_stored<'a>(
             visit(strings.select_pattern(
                 postings,
                 (matcher.get_prefix(), matcher.get_substrings()),
-                |text| matcher.matches_term(text),
+                |text| interruption.is_none_or(|scan| scan.admit_entry(text)) && matcher.matches_term(text),
             ))
         }
         (StoredColumn::Strings(strings), Leaf::Values(conversion, values))
@@ -184,7 +216,7 @@ fn select_stored<'a>(
 pub(crate) fn match_stored(leaf: &Leaf, stored: StoredColumn, candidates: &Bitmap) -> Option<Bitmap> {
     let mut union = None;
     let mut add_selection = |selection: Selection| add_rows(&mut union, selection.find_rows(candidates));
-    if select_stored(leaf, (&stored, None), candidates, &mut add_selection) {
+    if select_stored(leaf, (&stored, None), candidates, None, &mut add_selection) {
         return union;
     }
     Some(match_converted(leaf, stored, candidates))
@@ -315,9 +347,11 @@ impl<'a> GroupReader<'a> {
             }
             _ => {
                 let (stored, postings) = (self.read_column(column)?, self.read_postings(column.id)?);
-                return Ok(
-                    stored.is_none_or(|stored| select_stored(leaf, (&stored, postings), candidates, visit))
-                );
+                let interruption = ScanInterruption::new(self.context.limits);
+                let is_selected = stored.is_none_or(|stored| {
+                    select_stored(leaf, (&stored, postings), candidates, Some(&interruption), visit)
+                });
+                return interruption.check_completeness().map(|()| is_selected);
             }
         };
         self.record_read(selection)?.flatten().into_iter().for_each(visit);
