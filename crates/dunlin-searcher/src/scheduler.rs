@@ -10,7 +10,7 @@
 mod work_in_progress;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use dunlin_core::{Environment, HashMap, MonotonicTime, RequestLimits, Result, fo
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use self::work_in_progress::{WorkClass, WorkInProgress};
+use self::work_in_progress::{MIN_LONG_COST, WorkClass, WorkInProgress};
 use crate::SearcherConfig;
 use crate::isolation::SearchClass;
 use crate::messages::MAX_SEARCH_DURATION;
@@ -46,6 +46,8 @@ const QUEUE_DELAY_LIFETIME: Duration = Duration::from_millis(200);
 const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(4);
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const STANDING_COUNT_PER_CORE: usize = 64;
+/// With fewer slots held and awaited, the cores are not what blocked searches lack.
+const MIN_CONGESTED_SLOTS_PER_CORE: usize = 32;
 /// A search passes through the runtime's queue at least this many times outside its slots.
 const PASSES_PER_SEARCH: u32 = 4;
 const MAX_INLINE_SLOTS_PER_CORE: usize = 256;
@@ -129,6 +131,8 @@ pub(crate) struct Scheduler {
     environment: Environment,
     max_admitted_count: usize,
     state: Mutex<State>,
+    /// The tickets that wait for a view, for bytes or for a peer.
+    blocked_count: AtomicUsize,
 }
 
 /// One admitted search or leaf request.
@@ -140,6 +144,7 @@ pub(crate) struct Ticket {
     /// Set by `admit_work`.
     work_class: OnceLock<WorkClass>,
     is_finished: AtomicBool,
+    blocked_phase_count: AtomicUsize,
     max_leaf_cpu_nanos: AtomicU64,
     /// Of the slots that it holds outside the inline lane, which may last seconds.
     slot_start_times: Mutex<Vec<MonotonicTime>>,
@@ -254,6 +259,7 @@ impl Scheduler {
             environment,
             max_admitted_count: config.max_admitted_searches,
             state: Mutex::new(state),
+            blocked_count: AtomicUsize::new(0),
         })
     }
 
@@ -267,14 +273,23 @@ impl Scheduler {
         self.admit_request(tenant, true)
     }
 
+    /// Whether most searches wait for something other than a core, as on a node with an empty cache.
+    fn is_mostly_blocked(&self, state: &State) -> bool {
+        let slot_count: usize =
+            state.lanes.iter().map(|lane| lane.taken_slot_count + lane.waiter_count).sum();
+        self.blocked_count.load(Ordering::Relaxed) * 2 > state.admitted_count
+            && slot_count < MIN_CONGESTED_SLOTS_PER_CORE * self.environment.get_core_count()
+    }
+
     fn admit_request(self: &Arc<Self>, tenant: u64, is_leaf: bool) -> Result<Ticket> {
         let now = self.environment.get_monotonic_time();
         let mut state = self.state.lock();
         let (lane, mut max_count) = (&state.lanes[Lane::Inline as usize], self.max_admitted_count);
-        if !is_leaf && lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD {
+        let is_exempt = is_leaf || self.is_mostly_blocked(&state);
+        if !is_exempt && lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD {
             max_count = max_count.min(STANDING_COUNT_PER_CORE * self.environment.get_core_count());
         }
-        if !is_leaf && lane.waiter_count > 0 {
+        if !is_exempt && lane.waiter_count > 0 {
             state.work.check_capacity(tenant, Duration::ZERO, false, now)?;
         }
         // One tenant gets at most half of what the others leave, so a new tenant always finds room.
@@ -294,6 +309,7 @@ impl Scheduler {
             scheduler: self.clone(),
             tenant,
             is_leaf,
+            blocked_phase_count: AtomicUsize::new(0),
             max_leaf_cpu_nanos: AtomicU64::new(0),
             slot_start_times: Mutex::default(),
             is_heavy: AtomicBool::new(false),
@@ -321,6 +337,26 @@ impl Scheduler {
             admitted_count: state.admitted_count,
             admission_count: state.admission_count,
             waiter_count: state.lanes.iter().map(|lane| lane.waiter_count).sum(),
+        }
+    }
+}
+
+/// Counts its ticket in `Scheduler::blocked_count`, once for all of its concurrent phases.
+struct BlockedPhase<'a>(&'a Ticket);
+
+impl<'a> BlockedPhase<'a> {
+    fn start(ticket: &'a Ticket) -> Self {
+        if ticket.blocked_phase_count.fetch_add(1, Ordering::Relaxed) == 0 {
+            ticket.scheduler.blocked_count.fetch_add(1, Ordering::Relaxed);
+        }
+        Self(ticket)
+    }
+}
+
+impl Drop for BlockedPhase<'_> {
+    fn drop(&mut self) {
+        if self.0.blocked_phase_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+            self.0.scheduler.blocked_count.fetch_sub(1, Ordering::Relaxed);
         }
     }
 }
@@ -360,8 +396,12 @@ impl Ticket {
             let class = WorkClass { tenant: self.tenant, estimate_magnitude, is_leaf: self.is_leaf };
             let (now, mut state) =
                 (self.scheduler.environment.get_monotonic_time(), self.scheduler.state.lock());
-            let has_short_queue = state.lanes[Lane::Inline as usize].waiter_count > 0;
-            state.work.add_search(class, estimate, has_short_queue, now)?;
+            let min_refused_cost = match state.lanes[Lane::Inline as usize].waiter_count {
+                _ if self.scheduler.is_mostly_blocked(&state) => MAX_SHARING_USED_TIME,
+                0 => MIN_LONG_COST,
+                _ => Duration::ZERO,
+            };
+            state.work.add_search(class, estimate, min_refused_cost, now)?;
             let _ = self.work_class.set(class);
         }
         Ok(())
@@ -418,6 +458,7 @@ impl Ticket {
     pub(crate) async fn measure_phase<T>(&self, phase: Phase, future: impl Future<Output = T>) -> T {
         let environment = &self.scheduler.environment;
         let start_time = environment.get_monotonic_time();
+        let _guard = (!matches!(phase, Phase::Queue)).then(|| BlockedPhase::start(self));
         let output = future.await;
         self.add_phase_time(phase, environment.get_monotonic_time() - start_time);
         output

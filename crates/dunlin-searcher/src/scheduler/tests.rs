@@ -134,6 +134,19 @@ async fn burst_of_one_second_is_admitted_whole_and_refuses_no_other_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn searches_that_wait_for_bytes_refuse_no_other() {
+    let scheduler = &create_scheduler(SearcherConfig::default());
+    let run_cold_search = async || {
+        let ticket = scheduler.admit_search(1)?;
+        ticket.admit_work(MILLISECOND * 50)?;
+        ticket.measure_phase(Phase::Load, scheduler.environment.sleep(Duration::from_secs(4))).await;
+        Result::<()>::Ok(())
+    };
+    let searches = (0..3_000).map(|number| run_later(scheduler, MILLISECOND * 2 * number, run_cold_search()));
+    assert!(join_all(searches).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_tenant_cannot_take_every_admission() {
     let scheduler =
         create_scheduler(SearcherConfig { max_admitted_searches: 16, ..SearcherConfig::default() });

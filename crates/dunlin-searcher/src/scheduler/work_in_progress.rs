@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use dunlin_core::{HashMap, MonotonicTime, Result, format_error};
 
-const MIN_LONG_COST: Duration = Duration::from_millis(10);
+pub(super) const MIN_LONG_COST: Duration = Duration::from_millis(10);
 /// Long searches are expected to wait, so their limit is this many times that of short ones.
 const LONG_LIMIT_FACTOR: u32 = 3;
 /// This long after a refusal, more work than the limit counts as a new burst and not as the same overload.
@@ -97,17 +97,17 @@ impl WorkInProgress {
         ))
     }
 
-    /// Unless `has_short_queue`, the short searches in progress wait for something other than a core, and refuse no other.
+    /// A search that is expected to cost less than `min_refused_cost` is always added.
     pub fn add_search(
         &mut self,
         class: WorkClass,
         estimate: Duration,
-        has_short_queue: bool,
+        min_refused_cost: Duration,
         now: MonotonicTime,
     ) -> Result<()> {
         // An estimate knows nothing of cached results, so only a measurement makes a class costly.
         let cost = self.classes.get(&class).map_or(estimate.min(MIN_LONG_COST), |state| state.cost);
-        if cost >= MIN_LONG_COST || has_short_queue {
+        if cost >= min_refused_cost {
             self.check_capacity(class.tenant, cost, class.is_leaf, now)?;
         }
         if self.classes.len() > MAX_CLASS_COUNT {
