@@ -66,3 +66,19 @@ fn overloaded_store_keeps_goodput_and_refuses_whole_bulks() {
         assert!(report.windows[15..].iter().all(|window| window.bulks.count_failures() == 0), "{report}");
     }
 }
+
+#[test]
+fn searches_do_not_wait_for_the_catalog_while_their_index_gains_shards() {
+    let report = run_checked_load(
+        "--indexers 4 --searchers 3 --surge-factor 1 --services 2 --search-rate 40 --line-rate 200 --bulk-rate 20 \
+         --time-scale 0.06",
+    );
+    assert!(
+        report.plateau_counts[r#"Searcher rpc_calls_total{method="ShardSearchRequest"}"#] > 0.0,
+        "{report}"
+    );
+    assert!(
+        report.windows.iter().all(|window| window.searches.get_percentile(98).as_millis() < 100),
+        "{report}"
+    );
+}
