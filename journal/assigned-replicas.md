@@ -44,10 +44,34 @@ the new merge policy, so it is not the gain of the table alone. Each later row i
 With the simulation's defaults (20 to 150 searchers, 3,000 searches/s, one seed), fill bytes per line went from 916 to 460 with the table and the merge policy, and the part from
 owners from 837 to 202. With read leases and views per shard as well they were 766, of which 206 from owners: units then got more replicas. Simulated segments are tiny, so these bytes are mostly footers.
 
+## Each rule disabled in turn
+
+The same command, at 219ccb7. Differences below about 40 ms are noise.
+
+| Disabled | Ramp and plateau | Scale-in | Decision |
+|---|--:|--:|---|
+| Nothing | 45, 55, 79 | 146, 104, 107 | |
+| Two replicas from 20 requests a second | 176, 123, 159 | 70, 81, 114 | Kept |
+| Moves from overloaded searchers | 76, 31, 31 | 43, 52, 24 | Moves from 20% of a node did harm, since scale-in undid them. They remain, because otherwise a tier that has grown for good would leave its new searchers idle |
+| Moves below 35% of a node | 71, 91, 47 | 82, 51, 52 | The new limit |
+| The less delayed of two replicas | 82, 56, 44 | 69, 111, 95 | No gain shown. Kept, since it is the only relief for one very popular aggregation, which this traffic lacks |
+| Preferring old searchers for replacements | 45, 55, 79 | 127, 105, 106 | No gain shown. Kept, since a simulated move loads kilobytes and a real one tens of megabytes |
+| Views per shard | 49, 49, 31 | 75, 145, 69 | No gain in latency with so few shards and segments. View checks per search are 0.37 with it and 0.41 without |
+
+## On separate machines
+
+The first `tenth` run (165 machines, one run, the first three commits of the table) is optimistic, because the store's disks filled after 60 s and most writes were then refused. It stopped before scale-in. Most plateau
+windows had a p50 of 10 ms and a p99 of 55 to 75 ms. Searchers sent 11.5 packets per search, where d45b8ef sent 21, and the busiest was 37% busy. It showed two faults:
+
+- **From empty caches, searchers loaded about 10 GB in 30 s**, twice the last hour's bytes, and sent 1,700 hedges. A loading searcher looks slow, and the hedge went to a searcher that had to load the same unit. Large searches are now
+  hedged only to replicas. Also delaying the failover from a silent searcher by 150 ms broke the fault test's limit of 300 ms, so that was dropped.
+- **The change of hot services had a p99 of 2.1 s for one 5 s window.** New replicas were assigned within a second, but each had to load about 45 MB and pass as much on, which takes a one-core node 2 to 3 s. So "a new replica serves
+  within 1.5 s" does not hold for large units. These now get up to four replicas as soon as the tier has spare searchers, at the cost of more fill bytes.
+
 ## Views per shard
 
 A root that takes every view of an index plans and sends all its segments, and holds a lease on each shard. For one index with several shards, a replica of each shard now takes its own view.
-Searches of several indexes, with a second pass, with `top_hits` or that wait for writes still send segment lists, and so does any search after a failure. It has no figure of its own.
+Searches of several indexes, with a second pass, with `top_hits` or that wait for writes still send segment lists, and so does any search after a failure.
 
 ## Wrong guesses
 

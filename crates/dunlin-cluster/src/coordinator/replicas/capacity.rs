@@ -13,7 +13,7 @@ use crate::{Member, Replica, Role};
 /// A unit gets a replica for each such share of a searcher that it uses, or for half of the tier's mean utilization.
 const MIN_SHARE_PER_REPLICA: f32 = 0.15;
 /// The lowest limits, as shares of a searcher's cores and of its cache.
-const MIN_CPU_LIMIT: f32 = 0.2;
+const MIN_CPU_LIMIT: f32 = 0.35;
 const MIN_MEMORY_LIMIT: f32 = 0.7;
 /// The limits are at least this many times the tier's mean.
 const IMBALANCE_FACTOR: f32 = 1.3;
@@ -24,7 +24,7 @@ const MAX_TARGET_PRESSURE_RATIO: f32 = 0.8;
 /// The replicas that may start to leave one searcher in one plan. Each makes that searcher send its working set.
 const MAX_MOVE_COUNT: u32 = 1;
 /// Scale-in stops the newest searchers first, so for a replacement they count as having this much more pressure.
-const NEWEST_SEARCHER_PENALTY: f32 = 1.0;
+const NEWEST_SEARCHER_PENALTY: f32 = 0.5;
 /// Nanoseconds. Searchers that all joined within a shorter time get only a part of that penalty.
 const MIN_JOIN_SPAN: u64 = 30_000_000_000;
 
