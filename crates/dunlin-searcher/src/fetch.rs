@@ -1,4 +1,4 @@
-//! Fetches the rows of the winning hits from the homes of their segments.
+//! Fetches the rows of the winning hits from the replicas of their segments.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -245,7 +245,7 @@ impl<'a> Execution<'a> {
     }
 
     /// Chooses among replicas, equally for searches that differ only in their time range. `None` for a
-    /// look-up of identifiers: it costs little CPU, and reads chunks that only a home is likely to have.
+    /// look-up of identifiers: it rarely repeats, so any replica will do.
     pub(crate) fn get_search_hash(&self) -> Option<u64> {
         self.plans.first().filter(|plan| !plan.is_identifier_lookup()).map(|plan| plan.get_routing_hash())
     }

@@ -149,6 +149,8 @@ pub(crate) struct ShardSearchResponse {
     pub sequence: SequenceNumber,
     /// The segments that hold the hits of `result`.
     pub hit_segments: Vec<SegmentTask>,
+    /// 0 for the root's own shard, whose time its ticket already has.
+    pub cpu_time: Duration,
 }
 
 declare_rpc!(321, ShardSearchRequest => Reply<ShardSearchResponse>);

@@ -104,7 +104,7 @@ impl RootSearch<'_> {
                     .await
                     .map_err(AttemptError::into_error)?
             };
-            merged.merge_result(&response.result, Duration::ZERO)?;
+            merged.merge_result(&response.result, response.cpu_time)?;
             Result::<_>::Ok((shard, response.sequence, response.hit_segments))
         };
         let shards = try_join_all(indexes[0].shards.iter().map(|shard| search_shard(*shard)));
@@ -145,6 +145,8 @@ impl SearcherNode {
         let response = Box::pin(self.search_shard(call, &ticket)).await;
         self.load_meter
             .record_cost(&[unit], RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() });
+        let response =
+            response.map(|response| ShardSearchResponse { cpu_time: ticket.get_used_time(), ..response });
         // The root finds the same error on its own views, and handles it there.
         response.map_err(|error| match error.kind {
             ErrorKind::Overloaded => error,
@@ -201,6 +203,7 @@ impl SearcherNode {
                 result,
                 sequence: snapshot.sequences.get_sequence(*shard),
                 hit_segments,
+                cpu_time: Duration::ZERO,
             })
         };
         self.run_with_context(header, serve).await
