@@ -33,6 +33,8 @@ const ARRIVAL_PERIOD: Duration = Duration::from_millis(1_500);
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Balancing proceeds in steps that move one shard in this many, so that few requests wait at any time.
 const SHARDS_PER_MOVE: usize = 32;
+/// A bulk for many indexes waits for any moving shard, so fewer and larger steps delay fewer bulks.
+const MIN_MOVES_PER_STEP: usize = 8;
 const STEP_INTERVAL: Duration = Duration::from_millis(1_900);
 /// The pause after balancing, unless an indexer has no shard at all.
 const REBALANCE_INTERVAL: Duration = Duration::from_secs(30);
@@ -287,7 +289,7 @@ impl ShardPlacer {
         let Some(source_ratio) = self.source_ratio.filter(|_| now - self.change_time >= step_interval) else {
             return;
         };
-        for _ in 0..owners.len().div_ceil(SHARDS_PER_MOVE) {
+        for _ in 0..owners.len().div_ceil(SHARDS_PER_MOVE).max(MIN_MOVES_PER_STEP) {
             let Some((index, target)) = find_move(owners, &weights, &totals, mean, source_ratio) else {
                 self.source_ratio = None;
                 return;

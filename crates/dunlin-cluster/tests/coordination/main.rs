@@ -75,8 +75,6 @@ async fn silent_indexer_loses_only_its_own_shards_and_is_refilled_on_return() {
     assert!(observer.membership.get_state().is_live(victim.id));
     assert_eq!(observer.count_shards(&nodes.indexers), [0, 12, 12]);
     cluster.advance_time(15.0).await;
-    assert!((1..8).contains(&observer.count_shards(&nodes.indexers)[0]), "the shards did not move in steps");
-    cluster.advance_time(15.0).await;
     assert_eq!(observer.count_shards(&nodes.indexers), [8, 8, 8]);
     assert_eq!(victim.get_layout(), observer.get_layout());
 }
