@@ -290,8 +290,8 @@ impl Takeover {
             epoch,
             start: self.log.get_next_position(),
         });
-        // Requests wait for a failover, so its swap is sent twice. Each copy recognises the other's success.
-        let (body, copy_count) = (head.encode()?, if lease_end.is_some() { 2 } else { 1 });
+        // Requests wait for the swap, so it is sent twice. Each copy recognises the other's success.
+        let (body, copy_count) = (head.encode()?, if etag.is_some() { 2 } else { 1 });
         let swaps = (0..copy_count).map(|_| Box::pin(node.swap_head(shard, etag.as_ref(), body.clone())));
         let outcome = select_all(swaps).await.0;
         let SwapOutcome::Swapped(etag) = outcome else { return Ok(None) };
