@@ -39,6 +39,9 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// long before it claims its shards again, since each such claim would restart their takeover.
 const RECLAIM_DELAY: Duration = Duration::from_secs(5);
 
+/// Replaces `release_timeout` for an owner that is ejected as slow, whose commit may take longer than a failover.
+const SLOW_OWNER_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
 struct ClaimedShard {
     shard: Arc<Shard>,
     claim: ClaimedHead,
@@ -207,9 +210,10 @@ impl Takeover {
             self.release_wait.filter(|&(epoch, _)| epoch == head.epoch).unwrap_or((head.epoch, now));
         // Without a leader the assignment may be outdated, as after a pause.
         self.release_wait = membership.has_leader_contact().then_some(release_wait);
+        let is_slow = membership.get_state().get_member(head.writer).is_some_and(|owner| owner.is_slow);
+        let timeout = if is_slow { SLOW_OWNER_RELEASE_TIMEOUT } else { self.node.config.release_timeout };
         self.release_wait.is_some_and(|(_, start_time)| {
-            !membership.get_state().is_live(head.writer)
-                || now - start_time >= self.node.config.release_timeout
+            !membership.get_state().is_live(head.writer) || now - start_time >= timeout
         })
     }
 

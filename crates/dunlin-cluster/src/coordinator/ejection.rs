@@ -62,7 +62,7 @@ const SIGNALS: [Signal; 5] = [
         name: "event loop lag in seconds",
         symptom: Symptom::Backlog,
         get_value: |sample| Some(sample.delays.event_loop_lag.as_secs_f32()),
-        slow_value: 0.025,
+        slow_value: 0.1,
         median_ratio: 5.0,
     },
     Signal {
