@@ -22,3 +22,17 @@ most, and needs four rounds of starting nodes to get there. Shrinking too early 
 
 The rules are tested on synthetic samples only, and no constant has been tuned against a surge with a real scaler. The mean
 over the tier hides one overloaded cell, which is left to the searchers' own spreading of hot indexes.
+
+## Rolling updates
+
+With 8 indexers, an imitated rolling update raised the shards from 64 to 96 for good, and the signal from 8 to 12 at 0% CPU. Both followed the peak number of nodes.
+
+- Only load raises the signal now. Nodes that it did not ask for are not kept, except during a new leader's first 10 s.
+- A higher count must last 5 minutes to add shards, and any drain restarts that time. A plain delay would not do: a slow update keeps extra pods for longer than any delay.
+- A new cluster, or one that more than doubles, gets shards at once, because placements are permanent and its first indexes would share a few shards.
+
+## Overload that shows as timeouts
+
+A saturated tier's demand was estimated from refusals only, so a tier whose searches timed out asked for twice its size, three times over. Searchers now also report
+answers over arrivals. On a synthetic sample of 7.5 times the load and no refusals, 200 nodes ask for 1,500, where the old rule gives 400. On a ramp the signal asks for
+the load that has arrived, and predicts nothing. None of this has run against a real scaler.

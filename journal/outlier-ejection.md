@@ -1,0 +1,54 @@
+# Outlier ejection
+
+## Problem
+
+A node was healthy or dead. One that answered every heartbeat late kept its 8 shards, and most bulks span enough shards to wait for it.
+Among 60 real indexers, killing one slow machine raised ingest from 1.3 to 5.4 M lines/s.
+
+## Decisions
+
+- **Each node measures its own event loop lag** with a 100 ms timer. The figure is the mean wait of a request that arrives at a random time (the sum of
+  squared lags over twice the period), so many short delays count for little. The heartbeat's round trip alone would not do: a searcher's 500 ms
+  heartbeat can lock onto a 500 ms stall cycle and never see it. The other signals are that round trip, the log's upload time and refusals.
+- **Callers' latencies are not reported.** That would be 60 figures in each of 1,500 heartbeats. The round trip stands in for them.
+- **Two symptoms.** Lag at up to 30% CPU is a *stall*: the machine is the cause, so all shards leave at once, without the commit that precedes a
+  [planned move](planned-moves.md). Everything else is a *backlog*, whose cause may be the load or the store: one planned move every 2 s, heaviest shard last,
+  until the indexer is normal.
+- **A heavy shard leaves an ejected indexer at most once in 10 minutes**, so it cannot eject one owner after another. There is no throttle message:
+  admission already refuses the heaviest index first, for as long as the pressure lasts.
+- **Ejections are in the published state, not the leader record.** A new leader adopts that state, and node ids do not outlive a restart, so storing them
+  would only change a format.
+
+## Measured
+
+Simulated time: `dunlin-sim load --searchers 3 --surge-factor 1 --search-rate 20 --services 100 --line-rate 1000 --bulk-rate 30 --disturbance slow-nodes`, 6 indexers.
+A 5 s window has about 150 bulks. No request failed.
+
+| Bulk p99 per window, ms | Undisturbed | While shards move | From 15 s on |
+|---|--:|--:|--:|
+| Before, with no client on the slow node | 305-329 | | 920-1,323 |
+| Ejection alone, with clients on it until `/_ready` fails | 300-319 | 2,782 | 288-313 |
+| With 60 ms log slots and read leases, 3 seeds | | 3,368-3,874 | 315-372 |
+
+The window of the move is worse than the fault itself, since the final commit runs on the slow machine. With 60 indexers, 3 slow ones lose their 24 shards,
+each in one move, and nothing moves when all are slow. Slow prefixes and a narrow store moved no shard (6 indexers, 3 seeds each).
+
+Real processes, one run of a debug build on one machine at a load average of 85 to 100: `dunlin-bench surge --profile local --time-scale 0.25 --indexer-count 5 --line-rate 50000
+--preload-lines 500000 --search-rate 10 --disturbance slow-nodes`. Only the two slow nodes were ejected, and nothing failed. The bulk p99 per 10 s was 347 to 364 ms before the fault, 3,352 and
+2,438 ms in the two windows of the move, and 354 to 357 ms from 16 s on.
+
+**Avoiding a slow shard**, alone: for 5 s after a batch that took over 600 ms, a router sends lines with generated ids to the index's other shards. With one
+index, bulks over 400 ms in the 9 s after the fault fell from 145, 116 and 85 to 77, 66 and 50 of about 600. Bulks that enter through the slow node stay slow, and an
+index with one shard gains nothing.
+
+## What failed
+
+- **The first version ejected searchers that were filling empty caches**: 2 of 20 on real machines. It excused only those above 75% CPU, and counted round trips.
+  A searcher is now ejected only for a stall. The cost: one that loses half its CPU and uses the rest stays in.
+- **A busy indexer was ejected for 25.1 ms of lag**, in a run of real processes that overloaded a shared machine. Lag without idle CPU must now exceed 100 ms.
+- **A stalled indexer with a backlog could not finish its final commits**, in the same run, and a successor waited 18 s. Successors now fence an ejected owner
+  after about 3 s. That overload was not repeated, so the gain is not measured.
+- **Refusals caused by a slow data prefix ejected an indexer that could not commit.** Its shards were unserved for 30 s, and 150 searches failed. Hence the two symptoms.
+- **`/_ready` failed for the whole ejection**, up to 32 minutes after relapses, which would block a rolling update. It now returns after 20 s.
+- **The first test of 60 healthy indexers was not healthy.** Its largest index began on one shard with 8 times an indexer's limit, and that owner refused writes and shed 3 other
+  shards. The test now models 3,000 lines/s per indexer.
