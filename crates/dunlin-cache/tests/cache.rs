@@ -180,3 +180,24 @@ async fn random_faults_never_give_wrong_bytes_and_replay_exactly() {
         assert_eq!(run_random_workload(seed).await, statistics);
     }
 }
+
+#[tokio::test]
+async fn scan_of_unrepeated_chunks_evicts_under_a_tenth_of_the_used_ones() {
+    let (_, cache) = create_cache(32 * MIB, 0, MemoryDisk::default());
+    let chunk = ChunkRange { offset: 0, length: 32 << 10 };
+    let bytes = Bytes::from(vec![0; chunk.length as usize]);
+    let count_misses = |numbers: std::ops::Range<u64>| {
+        let misses =
+            numbers.map(create_segment_id).filter(|segment| cache.get_from_memory(*segment, chunk).is_none());
+        misses.inspect(|segment| drop(cache.insert_in_memory(*segment, 0, bytes.clone()))).count()
+    };
+    // A first scan fills the cache. Each of 800 new chunks, 80% of the capacity, is then used twice.
+    count_misses(10_000..15_000);
+    for number in 0..1_600 {
+        count_misses(number / 2..number / 2 + 1);
+    }
+    count_misses(20_000..30_000);
+    let miss_count = count_misses(0..800);
+    println!("{miss_count} of 800 used chunks were evicted");
+    assert!(miss_count < 80);
+}

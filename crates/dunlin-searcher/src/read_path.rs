@@ -116,6 +116,10 @@ impl SearcherNode {
             return Ok(());
         }
         slot.release();
+        self.reads
+            .loader
+            .budget
+            .record_concurrent_requests(self.scheduler.get_queue_state().admitted_count as u64);
         self.peers.adopt_suspects(operation.get_context().attempt_order);
         self.run_blocked_jobs(operation, blocked, slot.ticket, Splitting::Allowed).await
     }

@@ -35,6 +35,9 @@ const FAULT_DURATION: Duration = Duration::from_secs(30);
 const START_DURATION: Duration = Duration::from_secs(20);
 /// The first lines, which create the indexes, are sent in bulks of this many.
 const CREATION_BULK_LENGTH: usize = 1_000;
+const PRELOAD_BULK_LENGTH: usize = 10_000;
+/// Lets the indexers merge the preloaded lines as those of idle indexes.
+const PRELOAD_MERGE_DURATION: Duration = Duration::from_secs(100);
 
 struct LoadRun {
     cluster: Arc<Cluster>,
@@ -83,6 +86,9 @@ impl LoadRun {
                 return self.report.lock().violations.push(format!("cannot create the indexes: {error}"));
             }
         }
+        if let Err(error) = self.preload_lines().await {
+            return self.report.lock().violations.push(format!("cannot preload: {error}"));
+        }
         futures::join!(
             self.generate_bulks(),
             self.generate_searches(),
@@ -94,12 +100,30 @@ impl LoadRun {
         self.check_line_count().await;
     }
 
+    async fn preload_lines(&self) -> Result<()> {
+        let bulk_count = self.options.preload_lines.div_ceil(PRELOAD_BULK_LENGTH);
+        for remaining_count in (1..=bulk_count).rev() {
+            let fraction = remaining_count as f64 / bulk_count as f64;
+            let hours = if fraction <= 0.6 { fraction / 0.6 } else { 1.0 + (fraction - 0.6) / 0.4 * 719.0 };
+            let traffic =
+                Traffic { line_age_millis: (hours * 3.6e6) as i64, ..self.get_traffic(Duration::ZERO) };
+            let services = (0..PRELOAD_BULK_LENGTH).map(|_| traffic.draw_weighted_service());
+            self.send_bulk(traffic.create_bulk(services)).await?;
+        }
+        if bulk_count > 0 {
+            self.cluster.executor.sleep(PRELOAD_MERGE_DURATION).await;
+        }
+        Ok(())
+    }
+
     fn get_traffic(&self, elapsed: Duration) -> Traffic<'_> {
         let Timeline { plateau_start, plateau_end, .. } = self.timeline;
         Traffic {
             executor: &self.cluster.executor,
             service_count: self.options.services,
             intensity: self.timeline.get_intensity(elapsed),
+            line_age_millis: 0,
+            has_multi_day_searches: self.options.preload_lines > 0,
             hot_rank_offset: usize::from(elapsed > (plateau_start + plateau_end) / 2),
         }
     }
@@ -205,11 +229,14 @@ impl LoadRun {
         self.generate_arrivals(|elapsed| {
             let (run, traffic) = (self.clone(), self.get_traffic(elapsed));
             let load_factor = 1.0 + (self.options.surge_factor - 1.0) * traffic.intensity;
-            let call = traffic.draw_search(1.0 - 1.0 / load_factor);
+            let (call, is_multi_day) = traffic.draw_search(1.0 - 1.0 / load_factor);
             let search = |clients: NodeClients| async move { clients.search.search(call?).await.map(drop) };
             self.report.lock().plateau_search_count += usize::from(self.is_on_plateau(elapsed));
             let request = async move { run.send_request(Role::Searcher, search).await };
-            self.spawn_request(elapsed, |window| &mut window.searches, request);
+            match is_multi_day {
+                true => self.spawn_request(elapsed, |window| &mut window.multi_day_searches, request),
+                false => self.spawn_request(elapsed, |window| &mut window.searches, request),
+            }
             self.options.search_rate * load_factor
         })
         .await

@@ -50,6 +50,10 @@ pub struct LoadOptions {
     /// Before and after the surge.
     #[arg(long, default_value_t = 400.0)]
     pub search_rate: f64,
+    /// Lines written before the load: 60% over the last hour, and the rest over 30 days. With any, one search in 20
+    /// covers several days.
+    #[arg(long, default_value_t = 0)]
+    pub preload_lines: usize,
     /// Multiplies the phases: 60 s normal, 120 s of ramp, 180 s of plateau and 60 s of scale-in.
     #[arg(long, default_value_t = 0.2)]
     pub time_scale: f64,
@@ -114,6 +118,8 @@ impl LoadOptions {
         let indexer = &mut settings.indexer;
         indexer.hot_index_bytes_per_second /= divisor as u64;
         indexer.log.busy_bytes_per_second /= divisor as f64;
+        // Stands for the disk cache that holds the last hour: 60% of the preloaded lines, at up to 100 bytes each.
+        indexer.max_resident_bytes += self.preload_lines * 60 / self.indexers;
         indexer.commit_bytes /= divisor;
         indexer.max_uncommitted_bytes /= divisor;
         indexer.max_unconfirmed_bytes /= divisor;

@@ -36,6 +36,7 @@ impl fmt::Display for Latencies {
 #[derive(Clone, Default)]
 pub struct Window {
     pub searches: Latencies,
+    pub multi_day_searches: Latencies,
     pub bulks: Latencies,
 }
 
@@ -77,8 +78,13 @@ impl fmt::Display for LoadReport {
             writeln!(formatter, "{count:>14.0}{per_search:>12.3}{per_line:>12.3}  {name}")?;
         }
         writeln!(formatter, "\nsecond searches failed   p50 ms   p99 ms    bulks failed   p50 ms   p99 ms")?;
-        for (index, Window { searches, bulks }) in (0..).zip(&self.windows) {
+        for (index, Window { searches, bulks, .. }) in (0..).zip(&self.windows) {
             writeln!(formatter, "{:>6}{searches}{bulks}", (WINDOW_DURATION * index).as_secs())?;
+        }
+        let multi_day =
+            Latencies(self.windows.iter().flat_map(|window| window.multi_day_searches.0.clone()).collect());
+        if !multi_day.0.is_empty() {
+            writeln!(formatter, "   all{multi_day}  multi-day searches, which the windows exclude")?;
         }
         for ShardMove { time, shard, old_machine, new_machine } in &self.shard_moves {
             writeln!(

@@ -26,6 +26,9 @@ pub struct Traffic<'a> {
     pub intensity: f64,
     /// Added to `HOT_RANKS`.
     pub hot_rank_offset: usize,
+    /// Subtracted from the timestamps of new lines.
+    pub line_age_millis: i64,
+    pub has_multi_day_searches: bool,
 }
 
 pub fn format_index_name(service: usize) -> String {
@@ -48,7 +51,7 @@ impl Traffic<'_> {
         (self.service_count as f64 + 1.0).ln()
     }
 
-    fn draw_weighted_service(&self) -> usize {
+    pub fn draw_weighted_service(&self) -> usize {
         (self.executor.draw_f64(0.0..self.get_total_weight()).exp() as usize).min(self.service_count) - 1
     }
 
@@ -85,7 +88,7 @@ impl Traffic<'_> {
             });
             let source = format!(
                 r#"{{"@timestamp":{},"host":"host-{}","trace_id":"{:016x}{:016x}","span_id":"{:016x}","duration":{},"user":{},"message":"request {} {}","pod":"{service:0300}"}}"#,
-                self.get_wall_millis(),
+                self.get_wall_millis() - self.line_age_millis,
                 random.draw_index(0..64),
                 random.draw_u64(),
                 random.draw_u64(),
@@ -101,8 +104,8 @@ impl Traffic<'_> {
         bulk
     }
 
-    /// `added_share` of the searches are those that the surge adds.
-    pub fn draw_search(&self, added_share: f64) -> Result<SearchCall> {
+    /// `added_share` of the searches are those that the surge adds. Also returns whether the search covers days.
+    pub fn draw_search(&self, added_share: f64) -> (Result<SearchCall>, bool) {
         let random = self.executor;
         let service = if random.draw_bool(added_share * HOT_SEARCH_SHARE) {
             self.get_hot_service(random.choose_value(HOT_RANKS))
@@ -112,6 +115,8 @@ impl Traffic<'_> {
             random.draw_index(0..self.service_count)
         };
         let (mut expression, minutes) = (format_index_name(service), random.choose_value([5, 15, 60]));
+        let is_multi_day = self.has_multi_day_searches && random.draw_bool(0.05);
+        let minutes = if is_multi_day { random.choose_value([2, 7, 30]) * 1_440 } else { minutes };
         let range = json!({"range": {"@timestamp": {"gte": self.get_wall_millis() - minutes * 60_000}}});
         let mut filters = vec![range, json!({"match": {"message": random.choose_value(WORDS)}})];
         let (size, aggregations) = match random.draw_index(0..20) {
@@ -139,6 +144,6 @@ impl Traffic<'_> {
             "track_total_hits": true,
             "sort": [{"@timestamp": "desc"}],
         });
-        create_search(&expression, &body)
+        (create_search(&expression, &body), is_multi_day)
     }
 }
