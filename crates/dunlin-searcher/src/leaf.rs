@@ -32,7 +32,7 @@ use crate::delegation::DelegatedJobs;
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, LeafResponse, RequestHeader, SegmentTask};
 use crate::node::SearcherNode;
-use crate::read_path::{JobSet, RequestContext, RoundPlan, SegmentOperation};
+use crate::read_path::{RequestContext, RoundPlan, SegmentOperation, Splitting};
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
 use crate::routing::compute_routing_key;
 use crate::scheduler::{InlineSlot, Lane, Phase, Ticket};
@@ -79,7 +79,7 @@ pub(crate) fn estimate_row_count(entry: &SegmentEntry, time_range: TimeRange) ->
 /// Where to split a segment in which `time_range` starts, ascending.
 ///
 /// The oldest segment of a range is usually the largest, and a moving range cuts it differently each time.
-/// JobSet at `time_range.start` rounded up to successive powers of two gives parts that a later start
+/// Splitting at `time_range.start` rounded up to successive powers of two gives parts that a later start
 /// shares, so only the shortest ones are searched again.
 fn list_split_times(entry: &SegmentEntry, time_range: TimeRange) -> Vec<Timestamp> {
     let searched = time_range.intersect(entry.summary.time_range);
@@ -514,7 +514,7 @@ impl SegmentOperation for Execution<'_> {
         Ok((0..).zip(jobs).filter(|(position, _)| failed.contains(position)).map(|(_, job)| job).collect())
     }
 
-    fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, job_set: JobSet<'_>) -> RoundPlan {
+    fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, splitting: Splitting) -> RoundPlan {
         let may_end_early =
             self.request.aggregations.is_empty() && self.request.track_total_hits != TrackTotalHits::Exact;
         // Fresh segments come from memory, and may make every read of the store unnecessary.
@@ -523,7 +523,7 @@ impl SegmentOperation for Execution<'_> {
             fresh_count @ 1.. if may_end_early => fresh_count,
             _ => blocked.len(),
         };
-        if matches!(job_set, JobSet::Unsplit)
+        if splitting == Splitting::Allowed
             && blocked[..job_count].iter().any(|job| !job.is_recent())
             && let Some(plan) = self.plan_old_round(blocked, may_end_early)
         {

@@ -7,7 +7,6 @@
 use dunlin_core::{MonotonicTime, NodeId, Result, format_error};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
 
 use crate::delegation::DelegatedJobs;
 use crate::messages::{RequestHeader, RequestOrigin};
@@ -34,19 +33,15 @@ pub(crate) enum RoundPlan {
     Load { job_count: usize, max_bytes: u64 },
     /// The jobs name their chunks again, because the read strategy has changed.
     Restart,
-    /// Each batch runs to its end, `concurrency` at a time. With `waits_for_first_batch`, the others start their
-    /// second round only after the first batch has ended, since its hits may make that round unnecessary.
-    Split { batches: Vec<Vec<SegmentJob>>, concurrency: usize, waits_for_first_batch: bool },
+    /// Each batch runs to its end independently, `concurrency` at a time.
+    Split { batches: Vec<Vec<SegmentJob>>, concurrency: usize },
 }
 
-/// The jobs that go through their rounds together.
-#[derive(Clone, Copy)]
-pub(crate) enum JobSet<'a> {
-    /// It may become a [`RoundPlan::Split`].
-    Unsplit,
-    Batch,
-    /// The semaphore has no permits, and is closed when the first batch ends.
-    DependentBatch(&'a Semaphore),
+/// Whether a set of jobs may become a [`RoundPlan::Split`]. Its batches may not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Splitting {
+    Allowed,
+    Forbidden,
 }
 
 /// What a request does with each of its segments. It collects its own results.
@@ -72,7 +67,7 @@ pub(crate) trait SegmentOperation: Sync {
         &self,
         blocked: &mut Vec<SegmentJob>,
         _round_count: u32,
-        _job_set: JobSet<'_>,
+        _splitting: Splitting,
     ) -> RoundPlan {
         RoundPlan::Load { job_count: blocked.len(), max_bytes: MAX_ROUND_BYTES }
     }
@@ -126,7 +121,7 @@ impl SearcherNode {
             .budget
             .record_concurrent_requests(self.scheduler.get_queue_state().admitted_count as u64);
         self.peers.adopt_suspects(operation.get_context().attempt_order);
-        self.run_blocked_jobs(operation, blocked, slot.ticket, JobSet::Unsplit).await
+        self.run_blocked_jobs(operation, blocked, slot.ticket, Splitting::Allowed).await
     }
 
     fn run_blocked_jobs<'a>(
@@ -134,16 +129,16 @@ impl SearcherNode {
         operation: &'a impl SegmentOperation,
         mut blocked: Vec<SegmentJob>,
         ticket: &'a Ticket,
-        job_set: JobSet<'a>,
+        splitting: Splitting,
     ) -> BoxFuture<'a, Result<()>> {
         let context = operation.get_context();
-        let run_locally = move |jobs, job_set| self.run_blocked_jobs(operation, jobs, ticket, job_set);
+        let run_locally = move |jobs, splitting| self.run_blocked_jobs(operation, jobs, ticket, splitting);
         let run_on_parent = move |group| async move {
             let header = RequestHeader {
                 origin: RequestOrigin::Delegation,
                 ..self.create_header(ticket, context.deadline)
             };
-            run_locally(operation.delegate_jobs(header, group).await?, job_set).await
+            run_locally(operation.delegate_jobs(header, group).await?, splitting).await
         };
         Box::pin(async move {
             let mut round_count = 0;
@@ -154,17 +149,10 @@ impl SearcherNode {
                 };
                 if !groups.is_empty() {
                     let delegated = try_join_all(groups.into_iter().map(run_on_parent));
-                    return futures::try_join!(delegated, run_locally(blocked, job_set)).map(drop);
+                    return futures::try_join!(delegated, run_locally(blocked, splitting)).map(drop);
                 }
                 blocked.sort_by_key(|job| job.task_index);
-                let plan = match job_set {
-                    JobSet::DependentBatch(first_batch_end) if round_count == 1 => {
-                        let _ = first_batch_end.acquire().await;
-                        RoundPlan::Restart
-                    }
-                    _ => operation.plan_round(&mut blocked, round_count, job_set),
-                };
-                let _pinned_bytes = match plan {
+                let _pinned_bytes = match operation.plan_round(&mut blocked, round_count, splitting) {
                     RoundPlan::Load { job_count, max_bytes } => {
                         self.reads.run_round(ticket, &mut blocked[..job_count], max_bytes).await
                     }
@@ -172,16 +160,8 @@ impl SearcherNode {
                         blocked.iter_mut().for_each(SegmentJob::clear_missing_chunks);
                         None
                     }
-                    RoundPlan::Split { batches, concurrency, waits_for_first_batch } => {
-                        let first_batch_end = &Semaphore::new(0);
-                        let run_batch = |(batch_index, jobs)| async move {
-                            if batch_index > 0 && waits_for_first_batch {
-                                let job_set = JobSet::DependentBatch(first_batch_end);
-                                return self.run_blocked_jobs(operation, jobs, ticket, job_set).await;
-                            }
-                            run_locally(jobs, JobSet::Batch).await.map(|()| first_batch_end.close())
-                        };
-                        let runs = stream::iter(batches).enumerate().map(run_batch);
+                    RoundPlan::Split { batches, concurrency } => {
+                        let runs = stream::iter(batches).map(|jobs| run_locally(jobs, Splitting::Forbidden));
                         return runs.buffer_unordered(concurrency).try_collect().await;
                     }
                 };
