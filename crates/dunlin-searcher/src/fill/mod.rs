@@ -162,7 +162,8 @@ impl ChunkLoader {
             waits.push(Either::Right(receiver));
             misses[read.source.get_class() as usize].push((*read, sender));
         }
-        for (class, misses) in FillClass::ALL.into_iter().zip(misses).filter(|(_, misses)| !misses.is_empty()) {
+        for (class, misses) in FillClass::ALL.into_iter().zip(misses).filter(|(_, misses)| !misses.is_empty())
+        {
             let byte_count = misses.iter().map(|(read, _)| u64::from(read.chunk.length)).sum();
             let mut misses = misses.into_iter();
             match self.budget.select_batch_bytes(class, byte_count, self.peers.environment.get_core_count()) {
@@ -198,13 +199,16 @@ impl ChunkLoader {
             && let Some((read, sender)) = misses.next()
         {
             // Another load may have ended during the wait for `permit`.
-            if permit.is_some() && let Some(bytes) = self.cache.get_from_memory(read.source.segment, read.chunk) {
+            if permit.is_some()
+                && let Some(bytes) = self.cache.get_from_memory(read.source.segment, read.chunk)
+            {
                 let _ = sender.send(Ok(bytes));
                 continue;
             }
             // A node that is not below the level of `read` skips its parent.
             let level = tree.find_position(&read.source).map(|position| position.level);
-            let load = ChunkRead { level: level.filter(|level| *level < read.level).unwrap_or(TOP_LEVEL), ..read };
+            let load =
+                ChunkRead { level: level.filter(|level| *level < read.level).unwrap_or(TOP_LEVEL), ..read };
             let mut loads = self.loads.lock();
             let senders = loads.entry(load.get_load_key()).or_default();
             if senders.is_empty() {

@@ -13,7 +13,7 @@ use dunlin_core::{Error, ErrorKind, HashSet, format_error};
 use dunlin_protocol::ReadChunksRequest;
 use futures::future::{BoxFuture, Either, join_all, select};
 
-use super::store::Hedge;
+use super::store::{FULL_READ_BYTES, Hedge};
 use super::{ChunkLoader, ChunkRead, FillClass, split_reads};
 use crate::messages::FillRequest;
 
@@ -104,7 +104,7 @@ impl ChunkLoader {
         // A parent that answers probes is late because of its own sources, which a hedge would load further.
         let is_hedged = async {
             self.peers.environment.sleep(OWNER_HEDGE_DELAY).await;
-            self.reserve_hedges(Hedge::AfterDelay, 1)
+            self.reserve_hedges(Hedge::AfterDelay, [FULL_READ_BYTES])
         };
         tokio::select! {
             biased;
@@ -146,8 +146,8 @@ impl ChunkLoader {
 
     /// `batch` is not empty.
     async fn load_from_owner(&self, owner: &Member, batch: &[ChunkRead]) -> FailedLoads {
-        // A node that loads continuously duplicates no read, so the store serves each of its bytes about once.
-        self.reserve_hedges(Hedge::Immediate, 1);
+        // A node that loads continuously duplicates only small reads, so the store serves most bytes once.
+        self.reserve_hedges(Hedge::Immediate, [FULL_READ_BYTES]);
         let (membership, shard) = (&self.peers.membership, batch[0].source.segment.shard);
         let request = ReadChunksRequest {
             chunks: batch.iter().map(|load| (load.source.segment, load.chunk)).collect(),

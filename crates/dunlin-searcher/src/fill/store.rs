@@ -17,15 +17,19 @@ const MAX_GAP_BYTES: u64 = 128 << 10;
 const MAX_RANGE_BYTES: u64 = 4 << 20;
 /// The hedge budget regains one read in this time.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// A smaller read counts as a fraction of one, in proportion to its bytes, but as at least an eighth.
+pub(super) const FULL_READ_BYTES: u64 = 256 << 10;
 
 /// A store read that duplicates another request. The value is the number of reads that the budget allows in a burst,
-/// so immediate hedges leave a reserve for the others.
+/// so each kind leaves a reserve for the next.
 #[derive(Clone, Copy)]
 pub(super) enum Hedge {
     /// Sent with the first attempt, since a search waits for the slowest read of each round.
     Immediate = 96,
+    /// The same for a read of under `FULL_READ_BYTES` of an old segment, such as a footer.
+    SmallOldRead = 128,
     /// Sent because an owner is late.
-    AfterDelay = 128,
+    AfterDelay = 160,
 }
 
 /// A load of a committed chunk, and where it starts in its object.
@@ -39,6 +43,10 @@ impl StoredChunk {
     fn get_end(&self) -> u64 {
         self.offset.saturating_add(self.load.chunk.length.into())
     }
+}
+
+fn get_range_end(chunks: &[StoredChunk]) -> u64 {
+    chunks.iter().map(StoredChunk::get_end).max().unwrap_or_default()
 }
 
 impl ChunkLoader {
@@ -70,16 +78,30 @@ impl ChunkLoader {
                 is_adjacent
             })
             .collect();
-        let is_duplicated = self.reserve_hedges(Hedge::Immediate, ranges.len() as u32);
-        let reads = join_all(ranges.into_iter().map(|range| self.load_range(range, is_duplicated)));
+        let count_bytes = |range: &[StoredChunk]| get_range_end(range) - range[0].offset;
+        let duplicates_all = self.reserve_hedges(Hedge::Immediate, ranges.iter().copied().map(count_bytes));
+        let is_duplicated = |range: &[StoredChunk]| match count_bytes(range) {
+            byte_count if duplicates_all => byte_count <= MAX_RANGE_BYTES / 4,
+            byte_count => {
+                byte_count < FULL_READ_BYTES
+                    && !range[0].load.source.is_recent
+                    && self.reserve_hedges(Hedge::SmallOldRead, [byte_count])
+            }
+        };
+        let reads = join_all(ranges.into_iter().map(|range| self.load_range(range, is_duplicated(range))));
         reads.await.into_iter().flatten().chain(failed).collect()
     }
 
-    /// Takes `read_count` reads from the hedge budget. Returns false, and takes none, if it has fewer.
-    pub(super) fn reserve_hedges(&self, hedge: Hedge, read_count: u32) -> bool {
+    /// Takes reads of `byte_counts` from the hedge budget. Returns false, and takes none, if it has fewer.
+    pub(super) fn reserve_hedges(&self, hedge: Hedge, byte_counts: impl IntoIterator<Item = u64>) -> bool {
+        let charged_bytes: u64 = byte_counts
+            .into_iter()
+            .map(|byte_count| byte_count.clamp(FULL_READ_BYTES / 8, FULL_READ_BYTES))
+            .sum();
         let (now, mut refill_time) =
             (self.peers.environment.get_monotonic_time(), self.hedge_refill_time.lock());
-        let later_time = (*refill_time).max(now) + HEDGE_INTERVAL * read_count;
+        let later_time =
+            (*refill_time).max(now) + HEDGE_INTERVAL.mul_f64(charged_bytes as f64 / FULL_READ_BYTES as f64);
         let is_allowed = later_time - now <= HEDGE_INTERVAL * hedge as u32;
         if is_allowed {
             *refill_time = later_time;
@@ -90,12 +112,11 @@ impl ChunkLoader {
     /// `chunks` are of one object, ascending and not empty.
     async fn load_range(&self, chunks: &[StoredChunk], is_duplicated: bool) -> FailedLoads {
         let StoredChunk { load: first, object, offset: start } = chunks[0];
-        let end = chunks.iter().map(StoredChunk::get_end).max().unwrap_or(start);
+        let end = get_range_end(chunks);
         let key = format_data_key(first.source.segment.shard, object.epoch, object.number);
         let priority = if first.source.is_recent { ReadPriority::High } else { ReadPriority::Normal };
         self.metrics.recent_store_reads.inc_by(first.source.is_recent.into());
-        let options =
-            ReadOptions { priority, is_duplicated: is_duplicated && end - start <= MAX_RANGE_BYTES / 4 };
+        let options = ReadOptions { priority, is_duplicated };
         let range =
             self.store.get_data_range(&key, object.number, start..end, options).await.map_err(|error| {
                 match error.kind {
