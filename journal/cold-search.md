@@ -57,6 +57,38 @@ reach it (1.3 and 1.5 s). The blob service shared its cores with compilers, and 
 Two things are unexplained. Four searchers read 1.1 to 1.3 GB for the filter on a host and a duration, twice what one reads. And their repeated search waits for the store
 again; it probably loads the postings that the first left out, which are then under 48 MB per node.
 
+## Four searchers on an idle machine
+
+`dunlin-bench scale history --indexer-cores 24 --searcher-counts 4` on an idle 32-core AMD EPYC virtual machine. Each run loaded once, and a temporary switch alternated the
+variants between samples, which started 7 s (first run) or 5 s (second) after their searchers.
+
+| Run | Variant | Samples | Median (worst), s | MB read |
+|---|---|--:|--:|--:|
+| Before assigned replicas | Unchanged | 8 | 1.36 (2.13) | 285 to 764 |
+| | Batches wait for the newest one before they read hit columns | 8 | 1.61 (2.59) | 297 to 561 |
+| | The same, with twice the bytes in flight | 8 | 1.58 (1.96) | 290 to 542 |
+| With searches by shard and the first fill budget | Unchanged | 12 | 2.49 (2.86) | 756 to 1,031 |
+| | Small old reads sent twice | 11 | 2.51 (2.80) | 645 to 1,073 |
+| | The same, with no limit on the store's hedges | 11 | 2.43 (3.14) | 792 to 1,131 |
+
+Much of the earlier 3.1 s was the busy machine. There are four dependent rounds: footers (0.3 to 0.7 s, for under 1 MB), columns (0.6 to 1.2 s, 56 to 216 MB per node), hit columns
+for a rare filter (up to 0.5 s) and the fetch (0.3 s). A search sends 1,800 to 5,600 GETs, so each wide round contains a stall.
+
+The extra bytes of the filter on a host and a duration are hit columns: all batches run at once, so none is ruled out by newer hits. Waiting for the newest batch saved a fifth
+of the bytes and no time. It is in the commit "Let the batches of a large scan wait for the newest hits", and was removed.
+
+**The second run found a regression.** Each of about seven shards sent its own request to each node. Every request lacked under 48 MB, so none read as a large scan, and
+seven concurrent requests made the node count as busy for its fill budget. The shards of an index now share the 48 MB, and only requests for recent segments make a node busy.
+A test covers the bytes. The latency has not been measured again.
+
+## Multi-day searches on busy nodes
+
+The baseline sent every round of up to 24 reads twice. The allowance that replaced this is also charged for loads from owners, so a busy node duplicated nothing, and a
+read's p99 went from 277 to 394 ms (`store-hedging.md`). That is the likely cause of the 26% by which d45b8ef is slower on new nodes. Restoring the old rule in the load
+simulation lowered the multi-day p99 only from 585 and 624 ms to 527 and 591, for twice the GETs, so it may not be the whole cause.
+
+Old reads of under 256 KiB now have a reserve in the hedge budget, and are charged by their bytes. `fill-budget.md` has the figures. It has not been compared with the baseline.
+
 ## Not built
 
 A copy of the dictionary in the postings section would let a rare condition leave the codes unread: about 2.5 bytes per line instead of 4, and a further round for a frequent one.

@@ -16,7 +16,7 @@ or the store, under three fill policies and two allowances. "Declined" and "not 
 | Removed (d45b8ef has each) | Why |
 |---|---|
 | Two fill policies, and the prefetch of committed segments | They lost by 3 and 10 times at p99 (`cache-fill.md`). |
-| Previous homes | A join no longer moves keys, and a draining replica is a parent. They were never measured alone. |
+| Previous homes | With assigned replicas, a join moves no keys. They were never measured alone. |
 | Parent bypass | It sent more reads to owners exactly in an overload. It was never measured alone. |
 | Up to three further parents after one fails | Only loads in progress are affected. Later ones find the tree without the suspect. |
 

@@ -168,10 +168,8 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
     let mut answered_total = 0;
     let mut offered_total = 0;
     loop {
-        let admission_count = node.scheduler.get_queue_state().admission_count;
         node.environment.sleep(REPORT_INTERVAL).await;
-        let request_count = node.scheduler.get_queue_state().admission_count - admission_count;
-        node.reads.loader.budget.record_request_rate(request_count / REPORT_INTERVAL.as_secs());
+        node.reads.loader.budget.rotate_request_counts();
         node.remove_expired_points_in_time();
         node.views
             .take_replaced_segments()

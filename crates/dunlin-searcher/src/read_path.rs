@@ -111,15 +111,14 @@ impl SearcherNode {
         jobs: Vec<SegmentJob>,
         slot: &mut InlineSlot<'_>,
     ) -> Result<()> {
+        if !jobs.is_empty() && jobs.iter().all(SegmentJob::is_recent) {
+            self.reads.loader.budget.record_recent_request();
+        }
         let blocked = operation.run_cached_jobs(jobs, slot).await?;
         if blocked.is_empty() {
             return Ok(());
         }
         slot.release();
-        self.reads
-            .loader
-            .budget
-            .record_concurrent_requests(self.scheduler.get_queue_state().admitted_count as u64);
         self.peers.adopt_suspects(operation.get_context().attempt_order);
         self.run_blocked_jobs(operation, blocked, slot.ticket, Splitting::Allowed).await
     }

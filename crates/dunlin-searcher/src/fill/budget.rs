@@ -8,7 +8,7 @@
 //! queue is first in, first out, so no class starves.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -22,28 +22,32 @@ const RECENT_BATCH_BYTES_PER_CORE: u64 = 1 << 20;
 const OLD_BATCH_BYTES_PER_CORE: u64 = 2 << 20;
 /// A load of up to this many bytes in total needs no permit.
 const MAX_SMALL_LOAD_BYTES: u64 = 256 << 10;
-/// A node is busy if it has this many requests in progress, or admitted as many in the last second. Otherwise it has
-/// no searches to protect, and loads without a limit.
+/// A node is busy if it ran this many requests for recent segments alone in this second or the previous one.
+/// Otherwise it has no short searches to protect, and loads without a limit.
 const MIN_BUSY_REQUEST_COUNT: u64 = 5;
 
 pub(super) type FillPermit = OwnedMutexGuard<()>;
 
 #[derive(Default)]
 pub(crate) struct FillBudget {
-    is_node_busy: AtomicBool,
+    /// The requests for recent segments alone, in this second and in the previous one.
+    request_counts: [AtomicU64; 2],
     recent_queue: Arc<Mutex<()>>,
     old_queue: Arc<Mutex<()>>,
 }
 
 impl FillBudget {
-    /// `request_count` is the searches, leaf requests and fetches that the node admitted in the last second.
-    pub(crate) fn record_request_rate(&self, request_count: u64) {
-        self.is_node_busy.store(request_count >= MIN_BUSY_REQUEST_COUNT, Ordering::Relaxed);
+    pub(crate) fn record_recent_request(&self) {
+        self.request_counts[0].fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Applies the budget before the next `record_request_rate`, as a node's first second requires.
-    pub(crate) fn record_concurrent_requests(&self, request_count: u64) {
-        self.is_node_busy.fetch_or(request_count >= MIN_BUSY_REQUEST_COUNT, Ordering::Relaxed);
+    /// Called once a second.
+    pub(crate) fn rotate_request_counts(&self) {
+        self.request_counts[1].store(self.request_counts[0].swap(0, Ordering::Relaxed), Ordering::Relaxed);
+    }
+
+    fn is_node_busy(&self) -> bool {
+        self.request_counts.iter().any(|count| count.load(Ordering::Relaxed) >= MIN_BUSY_REQUEST_COUNT)
     }
 
     /// The size of the batches of a load of `byte_count` bytes. `None` if it needs no permit.
@@ -58,7 +62,7 @@ impl FillBudget {
             FillClass::Recent => RECENT_BATCH_BYTES_PER_CORE,
             FillClass::Old => OLD_BATCH_BYTES_PER_CORE,
         };
-        (byte_count > MAX_SMALL_LOAD_BYTES && self.is_node_busy.load(Ordering::Relaxed))
+        (byte_count > MAX_SMALL_LOAD_BYTES && self.is_node_busy())
             .then_some(bytes_per_core * core_count as u64)
     }
 
@@ -70,5 +74,41 @@ impl FillBudget {
         // An old batch also waits for every recent batch that is queued by now.
         drop(self.recent_queue.lock().await);
         permit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn limits_only_large_committed_loads_of_a_busy_node() {
+        let budget = FillBudget::default();
+        let list_limits =
+            |byte_count| FillClass::ALL.map(|class| budget.select_batch_bytes(class, byte_count, 2));
+        assert_eq!(list_limits(u64::MAX), [None; 3]);
+        (0..MIN_BUSY_REQUEST_COUNT).for_each(|_| budget.record_recent_request());
+        for _ in 0..2 {
+            assert_eq!(list_limits(u64::MAX), [None, Some(2 << 20), Some(4 << 20)]);
+            assert_eq!(list_limits(MAX_SMALL_LOAD_BYTES), [None; 3]);
+            budget.rotate_request_counts();
+        }
+        assert_eq!(list_limits(u64::MAX), [None; 3]);
+    }
+
+    #[tokio::test]
+    async fn old_batch_waits_for_earlier_recent_batches_only() {
+        let budget = FillBudget::default();
+        let first_permit = budget.acquire_permit(FillClass::Recent).await;
+        let mut old_batch = pin!(budget.acquire_permit(FillClass::Old));
+        let mut later_batch = pin!(budget.acquire_permit(FillClass::Recent));
+        assert!(old_batch.as_mut().now_or_never().is_none() && later_batch.as_mut().now_or_never().is_none());
+        drop(first_permit);
+        let old_permit = old_batch.now_or_never();
+        assert!(old_permit.is_some() && later_batch.now_or_never().is_some());
     }
 }

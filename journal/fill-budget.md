@@ -1,0 +1,35 @@
+# The fill budget
+
+## Problem
+
+At `tenth`, a cold start and a scale-in had windows of 2 to 6 s. A one-core node moves about 45 MB/s, and could have 192 MiB of loads in flight. A search that lacked one
+fresh chunk, or nothing, queued behind them. Loads also ran on after their searches had ended.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed 15 MB/s per core | Not built. A new replica on a fast network would need seconds for 100 MB. |
+| A rate adapted by event loop lag | Not built. It is another controller, and a saturated link causes no lag. |
+| One batch in flight per class, for at most 64 ms | Chosen. The rate follows the link, and a slow source cannot block the others. |
+
+Fresh segments and misses of up to 256 KiB never wait. Callers wait before a load is registered, so cancellation needs no code, and no search joins a queued background load.
+
+## Measurements
+
+`dunlin-sim --seed N load --indexers 3 --searchers 3 --surge-factor 4 --search-rate 60 --services 100 --bulk-rate 20 --time-scale 0.15 --memory-cache-mb 256
+--preload-lines 12000000 --megabytes-per-second 45`, with seeds 1 to 3. All figures are p99s in ms.
+
+| Variant | First 5 s | Mean of the 12 later windows | Multi-day |
+|---|--:|--:|--:|
+| No budget | 811, 1,129, 818 | 177, 213, 190 | 321, 338, 346 |
+| Budget | 975, 769, 636 | 179, 166, 172 | 467, 548, 357 |
+| Budget, and small old reads sent twice (chosen) | 642, 705, 633 | 149, 156, 171 | 437, 373, 350 |
+
+The gain is about a fifth, and that of the budget alone is within the noise. Multi-day searches pay for it. The simulation does not reproduce the windows of several seconds, so
+the budget remains to be judged on separate machines. The runs counted every request when they decided whether a node is busy; that throttled a lone 30-day search (`cold-search.md`).
+
+## Old chunks in the cache
+
+A separate tenth of the cache for old chunks was planned and not built. `quick_cache` already resists scans: after a scan of ten times the capacity, all of 800 chunks that
+had been used twice remained. A test keeps that true. A recent chunk that no search has used since it was loaded has no such protection.
