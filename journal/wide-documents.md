@@ -39,8 +39,11 @@ build and "after" has `opt-level = 1`. The mechanisms were measured together, no
 | 16 documents of 5 M numbers | not run | 661 |
 | 8 documents of 2.3 M distinct words | not run | 1,158 |
 
-The first input took 22.6 CPU-seconds before and 10.5 after. No write to another index failed. In a second run of the 89 MiB bulks (700 MB),
-one bulk got a 503 and wrote nothing; its cause was not recorded.
+The first input took 22.6 CPU-seconds before and 10.5 after. No write to another index failed.
+When the indexer was killed right after an 89 MiB bulk, its successor rebuilt those lines with a peak of 585 MB.
+
+In three of four runs, one 89 MiB bulk got a 503 instead of a 429: the router repeated it with 3.6 s left, and the owner delayed it for 4 s. Such
+a batch now waits 2 s, and two further runs had no 503 (802 and 791 MB).
 
 Ordinary lines, in ns per line with `segment_bench`, in three alternated runs. The machine's noise is larger than any difference. The sampling
 is not part of this benchmark; it scans about one line in 400.
@@ -54,5 +57,6 @@ is not part of this benchmark; it scans about one line in 400.
 ## What remains
 
 - Builds do not reserve from the node's memory budget. Their memory is bounded per job, and so grows with the cores: the last row above is four jobs.
+- A search without a field opens every column: 7 s and 1.4 GB on a searcher with 32 cores, for 9 M columns. One field takes 0.7 s.
 - The table of recent paths ignores the index, so one wide document sent to thousands of indexes is underestimated.
 - A segment of 0.1.0 with millions of columns is never merged with others, but is still rewritten whole when a third of its rows are deleted.

@@ -153,7 +153,18 @@ pub(crate) async fn admit_batch(shard: &Shard, batch: &WriteBatch) -> Result<(Re
         + batch.indexes.len() * INDEX_WRITES_BYTES;
     if column_bytes > MAX_UNCHECKED_COLUMN_BYTES {
         let threshold = HEAVIEST_WRITER_PRESSURE - column_bytes as f64 / budget;
-        wait_for_budget(shard, byte_count, threshold).await?;
+        // A router repeats an admitted batch with less than `admission_timeout` left, and must get the refusal in time.
+        let wait = wait_for_budget(shard, byte_count, threshold);
+        node.environment.run_with_timeout(node.config.admission_timeout / 2, wait).await.ok_or_else(
+            || {
+                node.metrics.refused_batches.inc();
+                format_error!(
+                    Overloaded,
+                    "shard {} refuses writes: too many new fields wait for a commit",
+                    shard.id
+                )
+            },
+        )??;
     } else if headroom == Headroom::Low {
         let threshold =
             if batch.is_admitted { HARD_PRESSURE } else { compute_threshold(shard, &summarize_batch(batch)) };

@@ -168,7 +168,8 @@ impl Router {
                 }
                 Ok(BatchResponse::NeedMetadata(uuids)) => attach_metadata(batch.to_mut(), plan, uuids)?,
                 Err(error) if error.kind == ErrorKind::Overloaded => {
-                    if !batch.is_admitted || deadline - self.environment.get_monotonic_time() < MIN_RETRY_TIME
+                    if !batch.is_admitted
+                        || deadline - self.environment.get_monotonic_time() < MIN_RETRY_TIME + backoff
                     {
                         return Err(error);
                     }
