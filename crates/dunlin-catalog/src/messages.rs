@@ -151,3 +151,9 @@ declare_rpc!(205, ReadResourcesRequest => Vec<(String, Bytes)>);
 pub(crate) struct CachedIndexRequest(pub String);
 
 declare_rpc!(206, CachedIndexRequest => Option<(Arc<IndexMetadata>, bool)>);
+
+/// Asks a searcher to include these look-ups in its next batch to shard 0.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RelayedLookupRequest(pub LookupRequest);
+
+declare_rpc!(207, RelayedLookupRequest => LookupResponse);

@@ -68,7 +68,7 @@ pub(crate) struct CompletedRequest {
 
 /// The first half of a schema's SHA-256.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct SchemaKey(u128);
+pub(crate) struct SchemaKey(pub u128);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Schema {
@@ -160,6 +160,29 @@ impl IndexRecord {
             self.pending = Some(Box::new(version));
         }
     }
+}
+
+/// The inverse of [`build_metadata`].
+pub(crate) fn split_metadata(
+    metadata: &IndexMetadata,
+    is_data_stream: bool,
+    schema: SchemaKey,
+) -> (IndexIdentity, IndexVersion) {
+    let IndexMetadata {
+        uuid,
+        name,
+        version,
+        shards,
+        home_shard_count,
+        mapping: _,
+        retention_seconds,
+        id_window_seconds,
+        creation_time,
+    } = metadata.clone();
+    (
+        IndexIdentity { uuid, name, home_shard_count, creation_time, is_data_stream },
+        IndexVersion { number: version, shards, retention_seconds, id_window_seconds, schema },
+    )
 }
 
 pub(crate) fn build_metadata(

@@ -28,8 +28,8 @@ const EXPRESSION_BASE_WEIGHT: u64 = 8;
 pub(super) struct Resolution {
     pub tag: ResultTag,
     pub indexes: Arc<[ResolvedIndex]>,
-    /// Whether the first index is a data stream.
-    pub is_data_stream: bool,
+    /// Whether each of `indexes` is a data stream.
+    pub data_stream_flags: Arc<[bool]>,
 }
 
 #[derive(Clone)]

@@ -9,6 +9,7 @@ use dunlin_core::{HashMap, Result, format_error};
 use tokio::sync::oneshot;
 
 use super::cache::Resolution;
+use super::relays::RELAY_BATCH_INTERVAL;
 use super::{CatalogClient, READ_TIMEOUT};
 use crate::messages::{Lookup, LookupRequest, LookupResponse, LookupResult};
 
@@ -19,9 +20,11 @@ type Waiter = oneshot::Sender<Result<Resolution>>;
 
 /// Creations wait for the log, so they travel apart from reads and many of their batches may be in flight.
 #[derive(Clone, Copy)]
-enum Lane {
+pub(super) enum Lane {
     Read,
     Creation,
+    /// The reads of other nodes. They always go directly to shard 0.
+    Relay,
 }
 
 #[derive(Default)]
@@ -33,9 +36,15 @@ pub(super) struct LookupQueue {
 impl CatalogClient {
     /// The caller applies a timeout.
     pub(super) async fn run_lookup(&self, lookup: Lookup) -> Result<Resolution> {
-        let (lane, max_task_count) = match lookup {
-            Lookup::Creation(..) => (Lane::Creation, 64),
-            _ => (Lane::Read, 2),
+        let lane = if let Lookup::Creation(..) = lookup { Lane::Creation } else { Lane::Read };
+        self.run_lookup_in_lane(lane, lookup).await
+    }
+
+    pub(super) async fn run_lookup_in_lane(&self, lane: Lane, lookup: Lookup) -> Result<Resolution> {
+        let max_task_count = match lane {
+            Lane::Read => 2,
+            Lane::Creation => 64,
+            Lane::Relay => 1,
         };
         let (sender, receiver) = oneshot::channel();
         {
@@ -78,7 +87,12 @@ impl CatalogClient {
                 }
             }
             if !batch.is_empty() {
+                let start_time = self.0.environment.get_monotonic_time();
                 self.send_batch(lane, batch).await;
+                if let Lane::Relay = lane {
+                    let elapsed_time = self.0.environment.get_monotonic_time() - start_time;
+                    self.0.environment.sleep(RELAY_BATCH_INTERVAL.saturating_sub(elapsed_time)).await;
+                }
             }
         }
     }
@@ -93,7 +107,11 @@ impl CatalogClient {
             .iter()
             .zip(&known_resolutions)
             .map(|((lookup, _), known)| (lookup.clone(), known.as_ref().map(|known| known.tag)));
-        let response = self.call_catalog(&LookupRequest(lookups.collect())).await;
+        let request = LookupRequest(lookups.collect());
+        let response = match lane {
+            Lane::Read => self.call_through_relays(request).await,
+            Lane::Creation | Lane::Relay => self.call_catalog(&request).await,
+        };
         if let Lane::Read = lane {
             *self.0.outage_deadline.lock() =
                 response.is_err().then(|| self.0.environment.get_monotonic_time() + READ_TIMEOUT);
@@ -107,10 +125,11 @@ impl CatalogClient {
         for (((lookup, waiters), known), result) in batch.into_iter().zip(known_resolutions).zip(results) {
             let resolution = result.and_then(|LookupResult { tag, indexes }| match (indexes, known) {
                 (Some(indexes), _) => {
-                    let is_data_stream = indexes.first().is_some_and(|index| index.identity.is_data_stream);
+                    let data_stream_flags =
+                        indexes.iter().map(|index| index.identity.is_data_stream).collect();
                     let indexes: Result<Arc<[_]>> =
                         indexes.into_iter().map(|index| cache.insert_index(index, &mappings)).collect();
-                    Ok(Resolution { tag, indexes: indexes?, is_data_stream })
+                    Ok(Resolution { tag, indexes: indexes?, data_stream_flags })
                 }
                 (None, Some(known)) => Ok(Resolution { tag, ..known }),
                 (None, None) => {

@@ -8,6 +8,7 @@ mod administration;
 mod cache;
 mod lookups;
 mod peers;
+mod relays;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 
 use self::cache::CatalogCache;
 use self::lookups::LookupQueue;
+use self::peers::PeerList;
 use crate::messages::{Lookup, Mutation};
 use crate::names::validate_index_name;
 use crate::types::*;
@@ -40,7 +42,8 @@ struct ClientState {
     membership: Membership,
     cache: Mutex<CatalogCache>,
     /// By lane.
-    queues: [Mutex<LookupQueue>; 2],
+    queues: [Mutex<LookupQueue>; 3],
+    peers: Mutex<Arc<PeerList>>,
     /// Set by a batch of reads that timed out, and cleared by one that succeeds.
     outage_deadline: Mutex<Option<MonotonicTime>>,
     growth_request_times: Mutex<HashMap<IndexUuid, MonotonicTime>>,
@@ -54,6 +57,7 @@ impl CatalogClient {
                 membership,
                 cache: Mutex::new(CatalogCache::new()),
                 queues: Default::default(),
+                peers: Mutex::default(),
                 outage_deadline: Mutex::default(),
                 growth_request_times: Mutex::default(),
             }),
@@ -262,7 +266,7 @@ impl CatalogClient {
         Ok(WriteTarget {
             metadata: index.metadata.clone(),
             is_alias: false,
-            is_data_stream: resolution.is_data_stream,
+            is_data_stream: resolution.data_stream_flags[0],
         })
     }
 

@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::{ClusterState, Member, Role, RpcServer};
+use dunlin_core::format_error;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::relays::RELAY_BATCH_INTERVAL;
 use super::{CatalogClient, READ_TIMEOUT};
-use crate::messages::CachedIndexRequest;
+use crate::messages::{CachedIndexRequest, RelayedLookupRequest};
 
 /// The oldest searchers have warm caches, and stay when the tier shrinks.
 const MAX_PEER_COUNT: usize = 128;
@@ -20,23 +22,42 @@ const MAX_DIRECT_SEARCHER_COUNT: usize = 32;
 /// After this long, shard 0 is asked instead.
 const PEER_TIMEOUT: Duration = Duration::from_millis(25);
 
-fn choose_peer<'a>(cluster: &'a ClusterState, name: &str) -> Option<&'a Arc<Member>> {
-    let mut members: Vec<_> = cluster.list_members(Role::Searcher).collect();
-    if members.len() <= MAX_DIRECT_SEARCHER_COUNT {
-        return None;
+#[derive(Default)]
+pub(super) struct PeerList {
+    topology_version: u64,
+    pub searcher_count: usize,
+    /// The oldest searchers that take work, in the order in which they joined.
+    pub members: Vec<Arc<Member>>,
+}
+
+impl PeerList {
+    fn new(cluster: &ClusterState) -> Self {
+        let mut members: Vec<_> = cluster.list_members(Role::Searcher).collect();
+        let searcher_count = members.len();
+        members.retain(|member| member.is_ready() && !member.is_ejected);
+        members.sort_by_cached_key(|member| member.join_number);
+        let members = members.into_iter().take(MAX_PEER_COUNT).cloned().collect();
+        Self { topology_version: cluster.topology_version, searcher_count, members }
     }
-    members.retain(|member| member.is_ready() && !member.is_ejected);
-    if members.len() > MAX_PEER_COUNT {
-        members.select_nth_unstable_by_key(MAX_PEER_COUNT, |member| member.join_number);
+
+    fn choose_peer(&self, name: &str) -> Option<&Arc<Member>> {
+        if self.searcher_count <= MAX_DIRECT_SEARCHER_COUNT {
+            return None;
+        }
+        self.members.iter().max_by_key(|member| xxh3_64_with_seed(name.as_bytes(), member.id.0))
     }
-    members
-        .into_iter()
-        .take(MAX_PEER_COUNT)
-        .max_by_key(|member| xxh3_64_with_seed(name.as_bytes(), member.id.0))
 }
 
 impl CatalogClient {
-    /// Lets other nodes read this client's cache. Every searcher calls it once.
+    pub(super) fn get_peers(&self) -> Arc<PeerList> {
+        let (cluster, mut peers) = (self.0.membership.get_state(), self.0.peers.lock());
+        if peers.topology_version != cluster.topology_version {
+            *peers = Arc::new(PeerList::new(&cluster));
+        }
+        peers.clone()
+    }
+
+    /// Lets other nodes read this client's cache and use it as a relay. Every searcher calls it once.
     pub fn serve_peers(&self, server: &RpcServer) {
         // The client's membership holds the server.
         let state = Arc::downgrade(&self.0);
@@ -50,17 +71,30 @@ impl CatalogClient {
                 Ok(client.get_cached_index(&name).map(|target| (target.metadata, target.is_data_stream)))
             }
         });
+        let state = Arc::downgrade(&self.0);
+        server.register_handler(move |RelayedLookupRequest(request)| {
+            let client = state.upgrade().map(|state| Self(state, None));
+            async move {
+                client
+                    .ok_or_else(|| format_error!(Unavailable, "the relay is shutting down"))?
+                    .relay_lookups(request)
+                    .await
+            }
+        });
     }
 
     /// Caches the index `name` if its peer supplies it in time.
     pub(super) async fn fetch_from_peer(&self, name: &str) -> Option<()> {
         let membership = &self.0.membership;
-        let peer = choose_peer(&membership.get_state(), name)?.clone();
+        let peer = self.get_peers().choose_peer(name)?.clone();
         if peer.id == membership.get_node_id() {
             return None;
         }
         let request = CachedIndexRequest(name.to_owned());
-        let call = membership.get_rpc_client().call(&peer.rpc_address, &request, PEER_TIMEOUT);
+        // A peer that lacks the name waits for a relay's batch.
+        let timeout = PEER_TIMEOUT
+            + if self.choose_relays().is_empty() { Duration::ZERO } else { RELAY_BATCH_INTERVAL };
+        let call = membership.get_rpc_client().call(&peer.rpc_address, &request, timeout);
         let (metadata, is_data_stream) = call.await.ok()??;
         self.0.cache.lock().insert_peer_index(metadata, is_data_stream);
         Some(())

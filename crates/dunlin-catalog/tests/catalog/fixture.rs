@@ -114,7 +114,7 @@ impl Fixture {
     }
 
     /// Makes nodes 0 and 1 the only ready searchers of a large tier too, each with a client that serves peers.
-    pub fn start_peers(&self) -> Vec<CatalogClient> {
+    pub fn start_peers(&self, searcher_count: u64) -> Vec<CatalogClient> {
         let mut state = ClusterState::clone(&self.nodes[0].1.get_state());
         let mut clients = Vec::new();
         for (number, (server, membership, _)) in (0..).zip(&self.nodes[..2]) {
@@ -125,7 +125,7 @@ impl Fixture {
             client.serve_peers(server);
             clients.push(client);
         }
-        for id in (102..140).map(NodeId) {
+        for id in (102..100 + searcher_count).map(NodeId) {
             let member =
                 Member { id, status: MemberStatus::Joining, ..Member::clone(&state.members[&NodeId(100)]) };
             state.members.insert(id, Arc::new(member));

@@ -495,7 +495,7 @@ async fn corrupt_entry_makes_catalog_unavailable_instead_of_hiding_index() {
 #[tokio::test(start_paused = true)]
 async fn peer_answers_uncached_name_until_its_entry_is_found_outdated() {
     let fixture = Fixture::start().await;
-    let peers = fixture.start_peers();
+    let peers = fixture.start_peers(40);
     let index = fixture.client.create_index("logs", Default::default()).await.unwrap();
     let resolve_name = async |client: &dunlin_catalog::CatalogClient| {
         client.resolve_expression("logs", Default::default()).await.unwrap()[0].metadata.clone()
@@ -515,6 +515,55 @@ async fn peer_answers_uncached_name_until_its_entry_is_found_outdated() {
 
     drop(peers);
     assert_eq!(resolve_name(&fixture.create_client()).await, recreated);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_bound_the_request_rate_at_the_catalog() {
+    let fixture = Fixture::start().await;
+    let _relays = fixture.start_peers(200);
+    fixture.create_indexes(&["logs-a", "logs-b"]).await;
+    let start_count = fixture.storage.lock().lease_check_count;
+    let resolve_wildcard = async |delay_millis| {
+        fixture.advance_time(Duration::from_millis(delay_millis)).await;
+        fixture.create_client().resolve_expression("logs-*", Default::default()).await.unwrap().len()
+    };
+    assert_eq!(join_all((0..400).map(resolve_wildcard)).await, [2; 400]);
+    // Each of the two relays sends one batch per 20 ms.
+    let request_count = fixture.storage.lock().lease_check_count - start_count;
+    assert!(request_count <= 42, "shard 0 received {request_count} requests");
+}
+
+#[tokio::test(start_paused = true)]
+async fn relayed_lookups_reflect_every_acknowledged_change() {
+    let fixture = Fixture::start().await;
+    let (relays, client) = (fixture.start_peers(200), fixture.create_client());
+    let assert_current = async |expression: &str, expected_count: usize| {
+        // The relays run on indexers here, so their own look-ups go directly to shard 0.
+        let indexes = client.resolve_expression(expression, Default::default()).await.unwrap();
+        assert_eq!(indexes, relays[0].fetch_expression(expression, Default::default()).await.unwrap());
+        assert_eq!(indexes.len(), expected_count);
+        indexes
+    };
+    assert_current("logs-*", 0).await;
+    fixture.create_indexes(&["logs-a", "logs-b"]).await;
+    let uuid = assert_current("logs-*", 2).await[1].metadata.uuid;
+    let mapping = create_mapping(&[("status", FieldType::Long)]);
+    fixture.client.update_mapping(vec![uuid], mapping.clone(), Bytes::new()).await.unwrap();
+    assert_eq!(*assert_current("logs-*", 2).await[1].metadata.mapping, mapping);
+    for filter in ["first", "second"] {
+        let definition = AliasDefinition { filter: Some(filter.into()), is_write_index: None };
+        let action = AliasAction::Add { indexes: "logs-a".into(), alias: "alias".into(), definition };
+        fixture.client.update_aliases(vec![action]).await.unwrap();
+        assert_eq!(assert_current("alias", 1).await[0].alias_filters, [filter]);
+    }
+    fixture.client.delete_indexes(vec![uuid]).await.unwrap();
+    assert_current("logs-*", 1).await;
+    let result = client.fetch_expression("logs-b", Default::default()).await;
+    assert_eq!(get_error_kind(result), Some(ErrorKind::IndexNotFound));
+
+    drop(relays);
+    fixture.create_indexes(&["logs-c"]).await;
+    assert_eq!(client.resolve_expression("logs-*", Default::default()).await.unwrap().len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
