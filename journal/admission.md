@@ -42,3 +42,36 @@ searcher sees, so the rest waits in the generator and is sent just before its de
 and sockets, which admission does not measure. The same holds on separate machines, where an overloaded searcher waits for bytes, and
 answers time out instead of being refused. Admission by the age of the searches in progress is the next thing to try. It has to tell
 an overload from a failover, during which searches rightly wait 4 s.
+
+## Admission by work in progress
+
+This replaces the limits on the queue's age above. Age lags: at ten times the capacity, 80 s of scans were admitted before the oldest had waited 8 s.
+They then shared the core, so all missed their clients' timeout.
+
+Searches are now grouped by tenant and by the magnitude of their estimate. A group's cost is measured, and admission bounds the sum of the costs in
+progress. The estimate itself cannot serve as the cost: it was about 25 times too low for a wildcard on distinct messages, and it ignores cached results.
+
+`tests/operations/measure_limits.py`, open loop with a 10 s timeout, development builds, one run each. The searcher got 35 to 80% of its core, so goodput is
+answers per CPU-second. One client got 0.9 to 1.2 of the slow searches.
+
+| Searches of 1 s | Twice the capacity | Ten times |
+|---|---|---|
+| 0.1.0, 30 s | 0, and no 429 | 0 |
+| At least four scans per core, which share it, 100 s | 0.52 | 0.03 |
+| At least two, in order of arrival after 250 ms of CPU time, 150 s | 1.08 | 1.04; 1 of 1,351 timed out |
+
+| Searches of about 1 ms, 30 s | One client | Twice that rate: goodput, median latency | Ten times |
+|---|---|---|---|
+| 0.1.0 | 649 | 925, 1.03 s | 798, 3.16 s, at 4,400 requests a second |
+| Now | 1,337 | 732, 0.45 s, and 2% timed out | 956, 0.19 s, at 4,900 |
+
+The cheap rows do not show the target of 80%: they are 55% and 71% of one client's rate. That rate varied from 320 to 1,546 between runs, the versions were
+offered different loads, and the Python generator could not send ten times the capacity. A refusal still parses the search and resolves its indexes.
+
+- **A limit on the node's total** let a tenant with two scans wait twice as long as the others, and would have let one tenant's burst refuse everybody.
+  The limit is now on a tenant's own work times the number of busy tenants.
+- **A burst allowance that was renewed whenever the queue drained** could admit another second of an overload each time. It is now renewed 10 s after the
+  last refusal. That alone left the cheap median at 3.2 s, from 3.5 s. Dividing the limit by 8 after 4 s of refusals brought it to 0.45 s.
+- **Cold searchers on separate machines answered 429 with idle slots.** The standing limit counted searches that waited for bytes. Searches under 250 ms are now
+  never refused while most wait for bytes or peers; only a unit test has checked that. An overload that is bound by the network therefore still ends in timeouts.
+- The adaptive slot count and the standing limit remain. They answer failures on separate machines, where their removal was not tried.

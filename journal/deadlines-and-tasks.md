@@ -18,13 +18,25 @@ one core its own segment kept its timer from firing. Its admission waited in the
 
 300 regular expressions on a million lines, on a development build and one shared core, one run each.
 
-| | 0.1.0 | Now |
-|---|---|---|
-| `timeout=1s` | No answer in 120 s | A 503 after 1.15 s, then 0.02 CPU-seconds |
-| The client disconnects | Not measured | 0.24 CPU-seconds more |
+| | 0.1.0 | Checks between column reads | Also every 32 KiB of a pattern's dictionary scan |
+|---|---|---|---|
+| `timeout=1s` | No answer in 120 s | A 503 after 1.15 s, then 0.02 CPU-seconds | 1.02 s, then 0.02 |
+| The client disconnects | Not measured | 0.24 CPU-seconds more | 0.01 |
 
-That misses the aim of 10 ms between checks, and of 100 ms until the CPU is free. These patterns overflow the lazy DFA, and the likely cause is that
-one of them on one row group then takes over 100 ms. Stopping sooner needs a check inside the scan of a dictionary.
+Merging and finalizing aggregations, writing a response, and patterns on converted values or on few candidates have no check inside them.
+
+The cost to an ordinary search, together with the memory budget and the new admission: two clusters of each version, alternating every 50 searches of
+100 hits and a histogram, on development builds at a load average of 60. The new one averages 1.9% more, and two copies of one version differ by up to 6%.
+No release build was timed.
+
+| Round | Before, µs of CPU | After |
+|---|---|---|
+| 1 | 2,823, 2,714 | 2,879, 2,782 |
+| 2 | 1,513, 1,517 | 1,486, 1,476 |
+| 3 | 1,333, 1,355 | 1,339, 1,425 |
+| 4 | 1,338, 1,393 | 1,428, 1,435 |
+
+An earlier comparison showed 2 to 6% more in each of six rounds, but its new binary had been built with the tests' features.
 
 ## What went wrong
 
