@@ -9,6 +9,9 @@ use std::sync::Arc;
 use dunlin_core::NodeId;
 use serde::{Deserialize, Serialize};
 
+/// A unit has at most this many replicas that its load does not call for.
+pub const MAX_STANDBY_COUNT: usize = 4;
+
 /// Identifies a set of segments that are placed together. Only searchers know which segments those are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UnitKey(pub u64);

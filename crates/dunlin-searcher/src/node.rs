@@ -121,7 +121,13 @@ impl SearcherNode {
             node.serve_shard_search(&request).await
         });
         self.register_handler(server, |node, request: WorkingSetRequest| async move {
-            Ok(node.reads.working_set.list_chunks(request.unit, request.max_bytes))
+            let mut segments = node.reads.working_set.list_chunks(request.unit, request.max_bytes);
+            for (source, chunks) in &mut segments {
+                chunks.retain(|chunk| {
+                    node.reads.loader.cache.get_from_memory(source.segment, *chunk).is_some()
+                });
+            }
+            Ok(segments)
         });
         self.register_handler(server, |node, request: OpenPointInTimeRequest| async move {
             node.open_point_in_time(&request).await

@@ -168,7 +168,9 @@ impl SegmentReads {
                 let mut chunks = CachedChunks { segment, pinned: &job.pinned, cache, borrowed, read_ranges };
                 chunks.read_ranges.get_mut().push(job.entry.summary.footer);
                 let result = read(&reader, &chunks);
-                self.working_set.record_reads(job.source, chunks.read_ranges.get_mut());
+                if result.is_ok() {
+                    self.working_set.record_reads(job.source, chunks.read_ranges.into_inner());
+                }
                 result
             }
             None => {

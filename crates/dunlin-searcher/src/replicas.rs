@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_cluster::{Replica, ReplicaReport, ReplicaState, UnitKey};
+use dunlin_cluster::{MAX_STANDBY_COUNT, Replica, ReplicaReport, ReplicaState, UnitKey};
 use dunlin_core::MonotonicTime;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -20,26 +20,29 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// replicas report to an old report that still includes it.
 const SURGE_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const SURGE_DURATION: Duration = Duration::from_secs(3);
-const MAX_LOADING_UNIT_COUNT: usize = 2;
+/// For all moved and standby replicas together. A one-core searcher is saturated at about 50 MB/s.
+const PACED_BYTES_PER_CORE_SECOND: f64 = 12e6;
 /// Bounds what a new replica loads before it serves, as a share of the cache.
 const CACHE_SHARE_DIVISOR: u64 = 8;
 /// Searches on both nodes wait behind at most one such batch.
-const BATCH_BYTES: u64 = 512 << 10;
+const BATCH_BYTES: u64 = 192 << 10;
+const SURGE_BATCH_BYTES: u64 = 512 << 10;
 
 pub(crate) struct LocalReplicas {
     node: Arc<SearcherNode>,
     /// The units that this node has loaded and that the table still lists as `Loading` on it.
     loaded_units: Mutex<BTreeSet<UnitKey>>,
     unit_loaded: Notify,
-    loading_permits: Semaphore,
+    /// Has one permit, so that paced units take turns.
+    pacer: Semaphore,
 }
 
 impl LocalReplicas {
     /// Runs until it is dropped.
     pub(crate) async fn run_tasks(node: Arc<SearcherNode>) {
         let (loaded_units, unit_loaded) = Default::default();
-        let loading_permits = Semaphore::new(MAX_LOADING_UNIT_COUNT * node.environment.get_core_count());
-        let replicas = Arc::new(Self { node, loaded_units, unit_loaded, loading_permits });
+        let pacer = Semaphore::new(1);
+        let replicas = Arc::new(Self { node, loaded_units, unit_loaded, pacer });
         futures::join!(replicas.send_reports(), replicas.load_assigned_units());
     }
 
@@ -111,7 +114,6 @@ impl LocalReplicas {
 
     /// Loads the working set of a serving replica. A chunk that fails is loaded by the first search that needs it.
     async fn load_unit(self: Arc<Self>, unit: UnitKey) {
-        let _permit = self.loading_permits.acquire().await;
         let (peers, loader) = (&self.node.peers, &self.node.reads.loader);
         let sibling = (peers
             .topology
@@ -128,8 +130,23 @@ impl LocalReplicas {
             for (source, chunks) in peers.call_peer(&sibling, &request).await.unwrap_or_default() {
                 reads.extend(chunks.into_iter().map(|chunk| ChunkRead::new(source, chunk)));
             }
-            for batch in split_reads(&reads, BATCH_BYTES) {
+            reads.retain(|read| loader.cache.get_from_memory(read.source.segment, read.chunk).is_none());
+            let is_surge = peers.membership.get_state().assignment.units.get(&unit).is_some_and(|replicas| {
+                replicas.len() > MAX_STANDBY_COUNT
+                    && replicas.iter().all(|replica| replica.state != ReplicaState::Draining)
+            });
+            let bytes_per_second = PACED_BYTES_PER_CORE_SECOND * peers.environment.get_core_count() as f64;
+            for batch in split_reads(&reads, if is_surge { SURGE_BATCH_BYTES } else { BATCH_BYTES }) {
+                if !is_surge {
+                    let _permit = self.pacer.acquire().await;
+                    let byte_count: f64 = batch.iter().map(|read| f64::from(read.chunk.length)).sum();
+                    peers.environment.sleep(Duration::from_secs_f64(byte_count / bytes_per_second)).await;
+                }
                 loader.load_chunks(batch).await;
+                // A full cache evicts a chunk that has had no hit once 3% of its capacity has been inserted after it.
+                batch
+                    .iter()
+                    .for_each(|read| drop(loader.cache.get_from_memory(read.source.segment, read.chunk)));
             }
         }
         self.node.metrics.loaded_replicas.inc();

@@ -14,6 +14,10 @@ use crate::fill::SegmentSource;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A chunk is forgotten after this many intervals without a read.
 const MAX_IDLE_INTERVAL_COUNT: u8 = 9;
+/// A new replica loads only chunks with this many reads, the last within this many intervals. Most chunks that
+/// fetches read are never read again, and would only evict others.
+const MIN_LISTED_READ_COUNT: u16 = 2;
+const MAX_LISTED_IDLE_INTERVAL_COUNT: u8 = 3;
 const MAX_CHUNK_COUNT: usize = 500_000;
 
 #[derive(Default)]
@@ -40,7 +44,9 @@ struct State {
 pub(crate) struct WorkingSet(Mutex<State>);
 
 impl WorkingSet {
-    pub(crate) fn record_reads(&self, source: SegmentSource, chunks: &[ChunkRange]) {
+    pub(crate) fn record_reads(&self, source: SegmentSource, mut chunks: Vec<ChunkRange>) {
+        chunks.sort_unstable_by_key(|range| range.offset);
+        chunks.dedup();
         let State { segments, chunk_count, .. } = &mut *self.0.lock();
         if *chunk_count >= MAX_CHUNK_COUNT {
             return;
@@ -49,7 +55,7 @@ impl WorkingSet {
         let segment = segments.entry(source.segment).or_insert_with(create_segment);
         segment.source = source;
         for range in chunks {
-            let chunk = segment.chunks.entry(*range).or_insert_with(|| {
+            let chunk = segment.chunks.entry(range).or_insert_with(|| {
                 *chunk_count += 1;
                 segment.byte_count += u64::from(range.length);
                 ChunkUse::default()
@@ -70,7 +76,7 @@ impl WorkingSet {
             state.expiry_time = now;
             state.segments.retain(|_, segment| {
                 segment.chunks.retain(|_, chunk| {
-                    chunk.read_count /= 2;
+                    chunk.read_count -= chunk.read_count / 4;
                     chunk.idle_interval_count += 1;
                     chunk.idle_interval_count <= MAX_IDLE_INTERVAL_COUNT
                 });
@@ -93,6 +99,10 @@ impl WorkingSet {
         for segment in state.segments.values().filter(|segment| segment.source.placement.unit == unit) {
             chunks.extend(segment.chunks.iter().map(|(range, chunk)| (&segment.source, *range, chunk)));
         }
+        chunks.retain(|(_, _, chunk)| {
+            chunk.read_count >= MIN_LISTED_READ_COUNT
+                && chunk.idle_interval_count <= MAX_LISTED_IDLE_INTERVAL_COUNT
+        });
         chunks.sort_by_key(|(_, _, chunk)| (Reverse(chunk.read_count), chunk.idle_interval_count));
         let mut byte_count = 0;
         chunks.retain(|(_, range, _)| {

@@ -12,7 +12,8 @@ use dunlin_core::{MonotonicTime, NodeId};
 
 use self::capacity::{Capacity, Demand};
 use crate::{
-    AssignmentTable, Member, MemberStatus, Replica, ReplicaReport, ReplicaState, Role, UnitKey, UnitLoad,
+    AssignmentTable, MAX_STANDBY_COUNT, Member, MemberStatus, Replica, ReplicaReport, ReplicaState, Role,
+    UnitKey, UnitLoad,
 };
 
 mod capacity;
@@ -22,6 +23,8 @@ mod tests;
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 /// The minimum time between plans after an urgent report or a change of members.
 const URGENT_PLAN_INTERVAL: Duration = Duration::from_millis(100);
+/// For this long after a drain, no replica moves for load and no standby is added: its target may drain next.
+const SCALE_IN_SETTLING_TIME: Duration = Duration::from_secs(20);
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// The time constant of a unit's smoothed load.
 const LOAD_WINDOW: Duration = Duration::from_secs(5);
@@ -33,7 +36,6 @@ const MIN_REPLICATED_RATE: f32 = 20.0;
 /// `MAX_STANDBY_COUNT` replicas in advance, as far as the tier has a searcher for each such replica.
 const MIN_STANDBY_RATE: f32 = 5.0;
 const MIN_STANDBY_BYTES_PER_CORE: f32 = 16e6;
-const MAX_STANDBY_COUNT: usize = 4;
 /// Replicas are dropped once this many times the load has needed fewer for `SHRINK_DELAY`.
 const SHRINK_MARGIN: f32 = 1.5;
 const SHRINK_DELAY: Duration = Duration::from_secs(10);
@@ -103,7 +105,7 @@ pub(super) struct ReplicaPlanner {
     reports: BTreeMap<NodeId, (ReplicaReport, MonotonicTime)>,
     histories: BTreeMap<UnitKey, UnitHistory>,
     plan_time: MonotonicTime,
-    rebalance_time: MonotonicTime,
+    next_rebalance_time: MonotonicTime,
     is_plan_urgent: bool,
 }
 
@@ -140,14 +142,18 @@ impl ReplicaPlanner {
         // The largest units choose their searchers first.
         let mut ordered: Vec<_> = units.iter_mut().zip(self.histories.values_mut()).collect();
         ordered.sort_by(|first, second| second.1.load.busy_cores.total_cmp(&first.1.load.busy_cores));
-        let may_rebalance = now - self.rebalance_time >= PLAN_INTERVAL;
-        if may_rebalance {
-            self.rebalance_time = now;
+        if members
+            .values()
+            .any(|member| member.role == Role::Searcher && member.status == MemberStatus::Draining)
+        {
+            self.next_rebalance_time = now + SCALE_IN_SETTLING_TIME;
         }
-        let is_draining =
-            |member: &Arc<Member>| member.role == Role::Searcher && member.status == MemberStatus::Draining;
-        // One unit in each interval, and none during scale-in.
-        let mut may_add_standby = may_rebalance && !members.values().any(is_draining);
+        let may_rebalance = now >= self.next_rebalance_time;
+        if may_rebalance {
+            self.next_rebalance_time = now + PLAN_INTERVAL;
+        }
+        // One unit in each interval.
+        let mut may_add_standby = may_rebalance;
         for ((key, listed), history) in ordered {
             charge_replicas(&mut capacity, history, listed, -1.0);
             let mut replicas = listed.to_vec();

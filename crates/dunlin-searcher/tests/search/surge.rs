@@ -46,11 +46,13 @@ async fn new_replica_loads_from_its_sibling_before_it_serves() {
         (TestCluster::start(2, SearcherConfig::default()).await, create_index(1, &[1]));
     cluster.assign_replicas(&index, [(0, ReplicaState::Serving)]);
     cluster.add_segment(&index, 1, 5_000, Residence::StoreOnly).await;
-    cluster.assert_search(&[&index]).await;
+    for _ in 0..2 {
+        cluster.assert_search(&[&index]).await;
+    }
     cluster.assign_replicas(&index, [(0, ReplicaState::Draining), (1, ReplicaState::Loading)]);
     search_from_all(&cluster, &index, 2).await;
     cluster.sleep_millis(200).await;
-    assert_eq!(cluster.list_statuses(|status| status.search_count), [5, 0]);
+    assert_eq!(cluster.list_statuses(|status| status.search_count), [6, 0]);
     cluster.assign_replicas(&index, [(1, ReplicaState::Serving)]);
     cluster.assert_search(&[&index]).await;
     let status = cluster.searchers[1].get_status();

@@ -51,6 +51,7 @@ pub(super) struct Capacity {
     mean_core_count: f32,
     mean_utilization: f32,
     memory_limit_bytes: f32,
+    cache_bytes: f32,
 }
 
 impl Capacity {
@@ -77,6 +78,7 @@ impl Capacity {
             mean_core_count: core_count / searchers.len().max(1) as f32,
             mean_utilization: busy_cores / core_count,
             memory_limit_bytes: MIN_MEMORY_LIMIT * cache_bytes.max(1) as f32,
+            cache_bytes: cache_bytes as f32,
             searchers,
         }
     }
@@ -153,7 +155,10 @@ impl Capacity {
             return None;
         }
         let target = self.choose_searcher(replicas, demand, false)?;
-        if self.compute_pressure(&self.searchers[&target], demand) > MAX_TARGET_PRESSURE_RATIO * pressure {
+        // A move into a full cache would only evict other units.
+        if self.searchers[&target].demand.bytes + demand.bytes > self.cache_bytes
+            || self.compute_pressure(&self.searchers[&target], demand) > MAX_TARGET_PRESSURE_RATIO * pressure
+        {
             return None;
         }
         self.searchers.get_mut(&source)?.move_count += 1;
