@@ -68,6 +68,17 @@ windows had a p50 of 10 ms and a p99 of 55 to 75 ms. Searchers sent 11.5 packets
 - **The change of hot services had a p99 of 2.1 s for one 5 s window.** New replicas were assigned within a second, but each had to load about 45 MB and pass as much on, which takes a one-core node 2 to 3 s. So "a new replica serves
   within 1.5 s" does not hold for large units. These now get up to four replicas as soon as the tier has spare searchers, at the cost of more fill bytes.
 
+The second run (9daa068, full length, one run) had neither correction. No search failed, plateau windows had a p99 of 50 to 65 ms, and new searchers did 84% of the work. But **the surge p99 was 290 ms, worse than
+d45b8ef's 219 ms**, the worst window was 1.7 s, and fills were 885 bytes per line. Most slow searches were in scale-in, where the 20 remaining searchers, with 11 GB of cache, received 34 GB at up to 70 MB/s each. We had assumed that loading
+before serving is free. Four changes followed together, from reading the code against those figures, so none has a figure of its own:
+
+- Replacements loaded every chunk that had been read once in 90 s, mostly by a fetch. They now load only those that were read twice and are still cached.
+- They loaded at full speed, which saturates one core. They are now paced at 12 MB/s per core.
+- A full cache keeps new entries in 3% of its capacity until their first hit, so it could evict a replica's chunks before it served. They now count as hit.
+- Full caches count as overload, so the planner could move units back to searchers that drained next. It now moves nothing for load during scale-in.
+
+By the end of the run the last hour alone nearly fills those 20 caches, and a fetch that misses loads about 3 MB to return 110 KB. Letting the owner return the rows is what we would try next.
+
 ## Views per shard
 
 A root that takes every view of an index plans and sends all its segments, and holds a lease on each shard. For one index with several shards, a replica of each shard now takes its own view.
