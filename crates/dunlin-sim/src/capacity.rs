@@ -27,6 +27,9 @@ pub struct Capacity {
     /// The slowest machine's CPU speed, relative to the fastest one's. Each machine draws its own.
     #[arg(long, default_value_t = 0.75)]
     pub min_cpu_speed: f64,
+    /// An indexer has 2 cores, and a searcher has 1.
+    #[arg(long, default_value = "2")]
+    pub coordinator_cores: std::num::NonZeroUsize,
 }
 
 impl Capacity {

@@ -89,7 +89,11 @@ impl Process {
     ) -> Arc<Self> {
         let (id, mut core_count) = (executor.create_process(), executor.choose_value([1, 2, 4]));
         if let Some(capacity) = capacity {
-            core_count = if role == Role::Searcher { 1 } else { 2 };
+            core_count = match role {
+                Role::Coordinator => capacity.coordinator_cores.get(),
+                Role::Indexer => 2,
+                Role::Searcher => 1,
+            };
             executor.limit_cpu(id, executor.draw_f64(capacity.min_cpu_speed..1.0), core_count as u32);
         }
         Arc::new(Self {
