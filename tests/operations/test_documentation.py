@@ -1,4 +1,4 @@
-"""The manual lists exactly the flags that a node has."""
+"""The manual lists exactly the flags that a node has, and every cited page exists."""
 
 import re
 import subprocess
@@ -15,3 +15,9 @@ def test_configuration_page_lists_every_flag_of_a_node() -> None:
     first_cells = " ".join(re.findall(r"^\| (`--[^|]*)", page, re.MULTILINE))
     assert "--role" in flags
     assert set(re.findall(r"--[a-z-]+", first_cells)) == flags
+
+
+def test_every_cited_page_exists() -> None:
+    command = ["git", "grep", "-IohE", r"(journal|docs)/[a-z0-9-]+\.md"]
+    paths = set(subprocess.check_output(command, cwd=REPOSITORY, text=True).split())
+    assert [path for path in paths if not (REPOSITORY / path).exists()] == []
