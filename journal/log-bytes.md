@@ -40,6 +40,9 @@ With lines that small, a record's rows mattered: about 26 bytes of sequence numb
 The plan was 70 ms. But separate machines had measured a p99 of 354 ms at 35 ms, which is 77 ms above this table. By extrapolation 70 ms gives 412 ms, over the
 target of 400, and 60 ms gives 397. The difference is about 30 bytes per line. Below 1 MB/s of log, where copies are cheap, the interval falls with the rate to 35 ms.
 
+That extrapolation left no margin. On separate machines 60 ms gave 379 to 432 ms in the 10 s windows before the hot services changed, and 3.3 copies. The default is
+therefore 50 ms: users notice the latency, and not the 50 bytes per line. `surge-runs.md` has the later runs.
+
 ## Each change alone
 
 One run each of `dunlin-sim load --time-scale 0.35 --searchers 3 --surge-factor 1 --search-rate 20 --services 100 --line-rate 3000 --bulk-rate 30`. Bytes are per line.
