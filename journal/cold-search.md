@@ -79,7 +79,9 @@ of the bytes and no time. It is in the commit "Let the batches of a large scan w
 
 **The second run found a regression.** Each of about seven shards sent its own request to each node. Every request lacked under 48 MB, so none read as a large scan, and
 seven concurrent requests made the node count as busy for its fill budget. The shards of an index now share the 48 MB, and only requests for recent segments make a node busy.
-A test covers the bytes. The latency has not been measured again.
+That recovered only part of the bytes. A debug build with half the lines on two searchers, at a load average of 110, took 1.5 to 2.1 s in four samples and read 137 to 267 MB per
+node, against 71 to 191 in the first run and 189 to 258 in the second. The probable remainder is that each shard's request reads its own likely hits, and is not ruled out by
+the other shards' hits. The full size has not been measured again.
 
 ## Multi-day searches on busy nodes
 
