@@ -13,9 +13,9 @@ renew their ownership lease. Moving their shards did not help, since a successor
 | **Alternate slots between two prefixes** | Slots are cumulative, so half of them are enough. Nothing waits for detection. | A takeover needs both prefixes. |
 | Alternate between all four | Fewer slots are lost before detection. | Every takeover needs all four, and waits for the slowest of four seals and four listings. Not built. |
 
-The protocol's model is unchanged, by this argument. A skipped slot is an upload that never arrives. A stream counts as sealed once both markers exist, and a writer that sees
+The protocol's rules are unchanged, by this argument. A skipped slot is an upload that never arrives. A stream counts as sealed once both markers exist, and a writer that sees
 one stops early, which it may always do. Listings were never atomic: they must show only the slot that truncation keeps, and that exists throughout. The seeded
-simulation runs the real code with both stripes.
+simulation runs the real code with both stripes, and `dunlin-model` later gained their interleaved listings (`ownership-model.md`).
 
 Probes alternate too. A stripe whose last successful probe is 500 ms older than the other's is skipped, which restores the full slot rate.
 
@@ -29,6 +29,11 @@ One run each of `dunlin-sim load --time-scale 0.35 --searchers 3 --surge-factor 
 | Two prefixes | 0 | 0 | 321-363 ms, from the first window | 0 |
 
 With real processes on one busy machine, `dunlin-bench faults --scenarios slow-log-prefix` failed none of 15,719 requests, and the slowest took 0.47 s.
+
+## A missed caller
+
+A successor polls the seal marker of a live owner, which cannot release once it is sealed. That poll still read only stripe 0. With a marker in stripe 1 alone, as after
+a crash between the two PUTs, the takeover took 32.3 s of simulated time. A slow stripe 0 also blocked the poll of the head. It now reads both, and waits 300 ms for the second.
 
 ## Costs
 

@@ -16,6 +16,7 @@ use dunlin_core::{CpuPriority, Epoch, MonotonicTime, NodeId, Result, ShardId, Ta
 use dunlin_log::{LogRecord, LogWriter, ReplayTarget, StreamReplay};
 use dunlin_store::{ETag, ReadOptions, SwapOutcome, layout};
 use futures::future::{join_all, select_all, try_join, try_join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::admission::{INDEX_WRITES_BYTES, OPERATION_BYTES};
 use crate::format::checkpoint::{StoredCheckpoint, fetch_checkpoints};
@@ -41,6 +42,9 @@ const RECLAIM_DELAY: Duration = Duration::from_secs(5);
 
 /// Replaces `release_timeout` for an owner that is ejected as slow, whose commit may take longer than a failover.
 const SLOW_OWNER_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The wait for a stream's second stripe after the first had no seal marker. The head is not polled meanwhile.
+const SECOND_STRIPE_TIMEOUT: Duration = Duration::from_millis(300);
 
 struct ClaimedShard {
     shard: Arc<Shard>,
@@ -217,13 +221,21 @@ impl Takeover {
         })
     }
 
-    /// An owner that was sealed during a short pause is live again, but can never release the shard.
-    async fn is_owner_sealed(&self, head: &Head) -> Result<bool> {
+    /// An owner that was sealed during a short pause is live again, but can never release the shard. A marker in
+    /// either stripe ends its stream. A failed read counts as no marker, since the caller polls.
+    async fn is_owner_sealed(&self, head: &Head) -> bool {
         let Some(reference) = head.streams.last().filter(|_| self.node.membership.has_leader_contact())
         else {
-            return Ok(false);
+            return false;
         };
-        Ok(self.node.store.get_object(&layout::format_seal_key(reference.stream, 0)).await?.is_some())
+        let has_marker = |stripe| async move {
+            let key = layout::format_seal_key(reference.stream, stripe);
+            matches!(self.node.store.get_object(&key).await, Ok(Some(_)))
+        };
+        let mut reads: FuturesUnordered<_> = layout::list_stripes(reference.stream).map(has_marker).collect();
+        reads.next().await == Some(true)
+            || self.node.environment.run_with_timeout(SECOND_STRIPE_TIMEOUT, reads.next()).await
+                == Some(Some(true))
     }
 
     /// Returns `None` if the head has to be read again.
@@ -232,7 +244,7 @@ impl Takeover {
         let is_prepared = self.prepared_head.is_some();
         let ObtainedHead { head, etag, committed_state } = self.obtain_head().await?;
         self.pages.retain(|object, _| head.pages.contains(object));
-        if !((self.may_fence_owner(&head) || self.is_owner_sealed(&head).await?)
+        if !((self.may_fence_owner(&head) || self.is_owner_sealed(&head).await)
             && node.is_assigned(self.shard))
         {
             return fetch_pages(&node.store, &split_history(&node, &head).0, &mut self.pages)

@@ -5,16 +5,15 @@ use std::time::Duration;
 use dunlin_core::{ErrorKind, ShardId};
 use dunlin_indexer::IndexerConfig;
 use dunlin_protocol::*;
+use dunlin_store::layout::{self, ParsedKey};
 
 use crate::harness::*;
 
+/// The number of streams that have a seal marker in any stripe.
 fn count_seals(cluster: &Cluster) -> usize {
-    cluster
-        .list_keys("log-")
-        .iter()
-        .filter(|key| key.ends_with("/sealed"))
-        .count()
-        .div_ceil(dunlin_store::layout::STRIPE_COUNT)
+    let keys = cluster.list_keys("log-");
+    let streams = keys.iter().filter_map(|key| Some(key.strip_suffix("/sealed")?.split_once('/')?.1));
+    streams.collect::<std::collections::BTreeSet<_>>().len()
 }
 
 #[tokio::test(start_paused = true)]
@@ -224,6 +223,53 @@ async fn keeps_sealed_stream_until_every_shard_has_left_it() {
     cluster.assert_lines(&index, 3).await;
     cluster.sleep_seconds(100.0).await;
     cluster.assert_no_garbage().await;
+}
+
+/// Node 0 owns shard 1, and has logged one line in the returned stream.
+async fn start_with_one_line(index: &std::sync::Arc<IndexMetadata>) -> (Cluster, dunlin_core::StreamId) {
+    let cluster = Cluster::start(3, 2, IndexerConfig::default()).await;
+    cluster.write_documents(index, &create_lines(0..1)).await;
+    let key = cluster.list_keys("log-").remove(0);
+    let Some(ParsedKey::Slot { stream, .. }) = layout::parse_key(&key) else { panic!("{key} is not a slot") };
+    (cluster, stream)
+}
+
+/// An earlier successor crashed between the two markers. One ends the live owner's stream, so it cannot release.
+#[tokio::test(start_paused = true)]
+async fn successor_awaits_no_release_from_an_owner_with_one_seal_marker() {
+    for stripe in 0..layout::STRIPE_COUNT {
+        let index = create_index(1, 1);
+        let (cluster, stream) = start_with_one_line(&index).await;
+        cluster.get_node(0).backend.set_rule(|method, _| (method == Method::Put).then_some(Fault::Lose));
+        cluster.store.put_object(&layout::format_seal_key(stream, stripe), vec!["x".into()]).await.unwrap();
+        cluster.sleep_seconds(2.0).await;
+        let start_time = cluster.get_time();
+        cluster.assign_all_shards(1);
+        cluster.assert_lines(&index, 1).await;
+        let duration = cluster.get_time() - start_time;
+        assert!(duration < Duration::from_secs(10), "stripe {stripe}: the takeover took {duration:?}");
+    }
+}
+
+/// The owner's uploads are too slow for an offer, so the successor polls the head and the seal markers.
+#[tokio::test(start_paused = true)]
+async fn slow_log_prefix_does_not_delay_the_claim_of_a_released_shard() {
+    for stripe in 0..layout::STRIPE_COUNT {
+        let index = create_index(1, 1);
+        let (cluster, stream) = start_with_one_line(&index).await;
+        let delays = [("data-".to_owned(), 2), (layout::format_stripe_prefix(stream, stripe), 20)];
+        for (node_index, (prefix, seconds)) in delays.into_iter().enumerate() {
+            cluster.get_node(node_index).backend.set_rule(move |_, key| {
+                key.starts_with(&prefix).then_some(Fault::Delay(Duration::from_secs(seconds)))
+            });
+        }
+        let start_time = cluster.get_time();
+        cluster.assign_shard(ShardId(1), 1);
+        cluster.assert_lines(&index, 1).await;
+        let duration = cluster.get_time() - start_time;
+        assert!(duration < Duration::from_secs(8), "stripe {stripe}: the move took {duration:?}");
+        assert_eq!(count_seals(&cluster), 0);
+    }
 }
 
 /// A slow release gets the whole stream sealed, and the old owner takes its other shards again.
