@@ -5,6 +5,8 @@
 //! with each other. Any node may stop forever, which covers crashes and pauses. An upload or a swap takes
 //! effect at any time after it was sent, and its sender may never learn of it.
 //!
+//! `is_sealed` means that every stripe has its marker. Until then a probe may read a stripe without one.
+//!
 //! Leases protect only reads, and have their own model in [`leases`].
 
 pub mod leases;
@@ -25,6 +27,7 @@ pub enum Defect {
     FenceAboveOtherFences,
     ListBeforeSeal,
     ListFromUnwrittenSlot,
+    ListOneStripe,
     DeleteHighestSlot,
     DeleteWithoutOwnershipCheck,
     DeleteFences,
@@ -44,6 +47,8 @@ pub struct OwnershipModel {
     /// The first slots of stream 0 that hold only other shards' records. Their deletion changes no head here.
     pub foreign_slot_count: u8,
     pub list_page_size: u8,
+    /// 1 or 2. Slot `n` is in stripe `n % stripe_count`, and the stripes' list pages are read in any order.
+    pub stripe_count: u8,
     pub defect: Option<Defect>,
 }
 

@@ -54,9 +54,10 @@ pub enum Phase {
     Sealing {
         stream: u8,
     },
+    /// `next_slots` is by stripe, and `None` for one that is fully listed.
     Listing {
         stream: u8,
-        next_slot: u8,
+        next_slots: [Option<u8>; 2],
         highest_slot: u8,
     },
     /// `fenced_slots` is a bit set of the slots that this node has seen to be fences.

@@ -22,18 +22,22 @@ impl OwnershipModel {
                     slot.is_data() || target.is_sweepable || self.has_defect(Defect::ListFromUnwrittenSlot)
                 };
                 let last_start = target.slots.iter().rposition(may_have_held_data).unwrap_or(1);
-                next_states.extend((1..=last_start as u8).map(|next_slot| {
+                let lists_second_stripe = self.stripe_count > 1 && !self.has_defect(Defect::ListOneStripe);
+                next_states.extend((1..=last_start as u8).map(|first_slot| {
+                    let next_slots = [Some(first_slot), lists_second_stripe.then_some(first_slot)];
                     state.apply_change(|next| {
                         next.streams[usize::from(stream)].is_sealed |=
                             !self.has_defect(Defect::ListBeforeSeal);
-                        next.nodes[index].phase = Phase::Listing { stream, next_slot, highest_slot: 0 };
+                        next.nodes[index].phase = Phase::Listing { stream, next_slots, highest_slot: 0 };
                     })
                 }));
             }
-            Phase::Listing { stream, next_slot, highest_slot } => {
-                next_states.push(state.apply_change(|next| {
-                    next.nodes[index].phase = self.read_list_page(state, stream, next_slot, highest_slot);
-                }));
+            Phase::Listing { stream, next_slots, highest_slot } => {
+                let phases = (0..self.stripe_count).filter_map(|stripe| {
+                    self.read_list_page(state, (stream, next_slots, highest_slot), stripe)
+                });
+                next_states
+                    .extend(phases.map(|phase| state.apply_change(|next| next.nodes[index].phase = phase)));
             }
             Phase::Fencing { stream, highest_slot, fenced_slots } => {
                 self.add_fence_steps(state, index, (stream, highest_slot, fenced_slots), next_states);
@@ -61,20 +65,28 @@ impl OwnershipModel {
         }
     }
 
-    /// A page is atomic, but objects are written and deleted between pages.
-    fn read_list_page(&self, state: &State, stream: u8, next_slot: u8, highest_slot: u8) -> Phase {
+    /// A page is atomic, but objects are written and deleted between pages. Returns `None` if `stripe` is fully listed.
+    fn read_list_page(
+        &self,
+        state: &State,
+        progress: (u8, [Option<u8>; 2], u8),
+        stripe: u8,
+    ) -> Option<Phase> {
+        let (stream, mut next_slots, highest_slot) = progress;
         let slots = &state.streams[usize::from(stream)].slots;
-        let mut present_slots =
-            (next_slot..MAX_SLOT_COUNT as u8).filter(|&slot| slots[usize::from(slot)] != Slot::Empty);
+        let mut present_slots = (next_slots[usize::from(stripe)]?..MAX_SLOT_COUNT as u8)
+            .filter(|&slot| slot % self.stripe_count == stripe && slots[usize::from(slot)] != Slot::Empty);
         let page: Vec<u8> = present_slots.by_ref().take(self.list_page_size.into()).collect();
         let is_counted = |slot: &&u8| {
             slots[usize::from(**slot)].is_data() || self.has_defect(Defect::FenceAboveOtherFences)
         };
-        let highest_slot = page.iter().rfind(is_counted).copied().unwrap_or(highest_slot);
-        match (page.last(), present_slots.next()) {
-            (Some(last_slot), Some(_)) => Phase::Listing { stream, next_slot: last_slot + 1, highest_slot },
-            _ => Phase::Fencing { stream, highest_slot, fenced_slots: 0 },
-        }
+        let highest_slot = page.iter().rfind(is_counted).map_or(highest_slot, |&slot| slot.max(highest_slot));
+        next_slots[usize::from(stripe)] =
+            present_slots.next().and(page.last()).map(|last_slot| last_slot + 1);
+        Some(match next_slots {
+            [None, None] => Phase::Fencing { stream, highest_slot, fenced_slots: 0 },
+            _ => Phase::Listing { stream, next_slots, highest_slot },
+        })
     }
 
     /// Fences are sent together, so they land in any order. A listing that shows a slot filled tells a successor

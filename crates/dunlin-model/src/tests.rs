@@ -5,15 +5,26 @@ use crate::*;
 fn create_checker(
     slot_counts: [u8; 3],
     foreign_slot_count: u8,
+    stripe_count: u8,
     defect: Option<Defect>,
 ) -> CheckerBuilder<OwnershipModel> {
-    let model = OwnershipModel { window: 2, slot_counts, foreign_slot_count, list_page_size: 1, defect };
+    let model = OwnershipModel {
+        window: 2,
+        slot_counts,
+        foreign_slot_count,
+        list_page_size: 1,
+        stripe_count,
+        defect,
+    };
     model.checker().threads(std::thread::available_parallelism().map_or(1, usize::from))
 }
 
-fn check_protocol(slot_counts: [u8; 3], foreign_slot_count: u8) {
-    let checker = create_checker(slot_counts, foreign_slot_count, None).spawn_dfs().join();
-    println!("{slot_counts:?} slots, {foreign_slot_count} foreign: {} states", checker.unique_state_count());
+fn check_protocol(slot_counts: [u8; 3], foreign_slot_count: u8, stripe_count: u8) {
+    let checker = create_checker(slot_counts, foreign_slot_count, stripe_count, None).spawn_dfs().join();
+    println!(
+        "{slot_counts:?} slots, {foreign_slot_count} foreign, {stripe_count} stripes: {} states",
+        checker.unique_state_count()
+    );
     checker.assert_no_discovery(NO_LOST_WRITE);
     checker.assert_no_discovery(NO_MISSING_OBJECT);
     if slot_counts[0] > 1 && slot_counts[1] > 0 {
@@ -23,20 +34,22 @@ fn check_protocol(slot_counts: [u8; 3], foreign_slot_count: u8) {
 
 #[test]
 fn two_writers_lose_no_acknowledged_record() {
-    check_protocol([2, 1, 0], 0);
+    check_protocol([2, 1, 0], 0, 2);
 }
 
 #[test]
 fn truncation_by_other_shards_loses_no_acknowledged_record() {
-    check_protocol([4, 0, 0], 3);
+    check_protocol([4, 0, 0], 3, 1);
+    check_protocol([3, 0, 0], 2, 2);
 }
 
 #[test]
 #[ignore = "takes several minutes of CPU time"]
 fn larger_models_lose_no_acknowledged_record() {
-    check_protocol([4, 1, 0], 0);
-    check_protocol([4, 1, 0], 3);
-    check_protocol([2, 1, 1], 0);
+    check_protocol([4, 1, 0], 0, 1);
+    check_protocol([4, 1, 0], 3, 1);
+    check_protocol([4, 0, 0], 3, 2);
+    check_protocol([2, 1, 1], 0, 2);
 }
 
 #[test]
@@ -47,6 +60,7 @@ fn removing_any_rule_violates_a_property() {
         (FenceAboveOtherFences, [2, 0, 0], 0),
         (ListBeforeSeal, [4, 0, 0], 3),
         (ListFromUnwrittenSlot, [4, 0, 0], 3),
+        (ListOneStripe, [4, 0, 0], 3),
         (DeleteHighestSlot, [3, 0, 0], 2),
         (DeleteWithoutOwnershipCheck, [4, 0, 0], 3),
         (DeleteFences, [1, 1, 0], 0),
@@ -57,7 +71,7 @@ fn removing_any_rule_violates_a_property() {
         (ClaimForgetsEarlierStreams, [1, 0, 0], 0),
         (SweepNamedStream, [1, 0, 0], 0),
     ] {
-        let builder = create_checker(slot_counts, foreign_slot_count, Some(defect));
+        let builder = create_checker(slot_counts, foreign_slot_count, 2, Some(defect));
         let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         let violation = [NO_LOST_WRITE, NO_MISSING_OBJECT]
             .into_iter()
