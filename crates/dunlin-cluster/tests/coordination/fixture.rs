@@ -89,9 +89,11 @@ async fn report_load(environment: Environment, membership: Membership, load: Arc
                     .unwrap_or(&ShardLoad { shard, bytes_per_second: 0 }),
             );
         }
-        report.shards.retain(|load| !membership.list_departing_shards().contains(&load.shard));
+        let departing_shards = membership.list_departing_shards();
+        report.shards.retain(|load| !departing_shards.contains(&load.shard));
         membership.report_load(report);
-        environment.sleep(Duration::from_millis(250)).await;
+        let plan_change = membership.wait_until(|_| membership.list_departing_shards() != departing_shards);
+        environment.run_with_timeout(Duration::from_millis(250), plan_change).await;
     }
 }
 

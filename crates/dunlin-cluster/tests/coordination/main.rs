@@ -223,8 +223,7 @@ async fn joining_adds_shards_draining_moves_them_and_restart_keeps_their_count()
     assert_eq!(nodes.searchers[0].get_layout().0, [old_owners, vec![Some(nodes.indexers[3].id); 8]].concat());
 
     nodes.indexers[0].membership.set_status(MemberStatus::Draining);
-    // Its next load report shows that it has released the shards.
-    cluster.advance_time(0.4).await;
+    cluster.advance_time(0.1).await;
     assert_eq!(nodes.searchers[0].count_shards(&nodes.indexers)[0], 0);
     assert!(nodes.searchers[0].membership.get_state().is_live(nodes.indexers[0].id));
     nodes.indexers[0].membership.leave().await;
