@@ -57,6 +57,8 @@ pub struct IndexerConfig {
     pub view_lease: Duration,
     /// Between checks for expired segments, sparse bundles and deletable objects.
     pub maintenance_interval: Duration,
+    /// A segment is rewritten when it has had any deleted row for this long.
+    pub expunge_delay: Duration,
     /// A bundle is rewritten when it has been under half live for this long.
     pub sparse_bundle_delay: Duration,
     /// A bundle is rewritten when it has held any dropped segment for this long.
@@ -93,6 +95,7 @@ impl Default for IndexerConfig {
             release_timeout: Duration::from_secs(30),
             view_lease: limits::VIEW_LEASE,
             maintenance_interval: Duration::from_secs(15),
+            expunge_delay: Duration::from_secs(86_400),
             sparse_bundle_delay: Duration::from_secs(600),
             bundle_purge_delay: Duration::from_secs(3_600),
             sweep_interval: Duration::from_secs(900),

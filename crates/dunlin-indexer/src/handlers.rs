@@ -5,9 +5,9 @@ use std::sync::Arc;
 use dunlin_cluster::RpcServer;
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::{
-    ChangeIndexesRequest, CheckAdmissionRequest, GetRequest, ReadChunksRequest, ReadLeaseRequest,
-    RefreshRequest, RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest, ViewRequirement, ViewResponse,
-    WriteBatch,
+    ChangeIndexesRequest, CheckAdmissionRequest, ExpungeDeletesRequest, GetRequest, ReadChunksRequest,
+    ReadLeaseRequest, RefreshRequest, RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest,
+    ViewRequirement, ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -48,6 +48,9 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     });
     register_handler(node, server, |node, request: RefreshRequest| async move {
         node.wait_for_shard(request.shard).await?.reveal_acknowledged_writes().await
+    });
+    register_handler(node, server, |node, request: ExpungeDeletesRequest| async move {
+        node.wait_for_shard(request.shard).await?.expunge_deletes(&request.indexes).await
     });
     register_handler(node, server, |node, request: ChangeIndexesRequest| async move {
         node.wait_for_shard(request.shard).await?.change_indexes(request.changes).await

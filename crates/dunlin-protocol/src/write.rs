@@ -213,6 +213,15 @@ pub struct RefreshRequest {
 
 declare_rpc!(102, RefreshRequest => ());
 
+/// Answered once no committed segment of `indexes` has a row whose deletion was acknowledged before it arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpungeDeletesRequest {
+    pub shard: ShardId,
+    pub indexes: Vec<IndexUuid>,
+}
+
+declare_rpc!(103, ExpungeDeletesRequest => ());
+
 /// Whether a shard is far enough below its limits that writes need no [`CheckAdmissionRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Headroom {

@@ -7,11 +7,14 @@ use std::time::Duration;
 use dunlin_cluster::{Member, Role};
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{IndexUuid, Result, ShardId};
-use dunlin_protocol::{RefreshRequest, ShardStatus, ShardStatusRequest};
+use dunlin_protocol::{
+    ExpungeDeletesRequest, IndexMetadata, RefreshRequest, ShardStatus, ShardStatusRequest,
+};
 use futures::future::{join_all, try_join_all};
 
 use crate::Router;
 
+const EXPUNGE_TIMEOUT: Duration = Duration::from_secs(3_600);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -40,6 +43,23 @@ impl Router {
         let calls = requests
             .values()
             .map(|request| self.membership.call_shard_owner(request.shard, request, deadline));
+        try_join_all(calls).await.map(drop)
+    }
+
+    /// Returns once the segments of `indexes` have no row that was deleted before the call. Take `indexes` from
+    /// `CatalogClient::describe_indexes`.
+    pub async fn expunge_deletes(&self, indexes: &[&IndexMetadata]) -> Result<()> {
+        let deadline = self.environment.get_monotonic_time() + EXPUNGE_TIMEOUT;
+        let mut indexes_by_shard = BTreeMap::<ShardId, Vec<IndexUuid>>::new();
+        for index in indexes {
+            index
+                .shards
+                .iter()
+                .for_each(|&shard| indexes_by_shard.entry(shard).or_default().push(index.uuid));
+        }
+        let calls = indexes_by_shard.into_iter().map(|(shard, indexes)| async move {
+            self.membership.call_shard_owner(shard, &ExpungeDeletesRequest { shard, indexes }, deadline).await
+        });
         try_join_all(calls).await.map(drop)
     }
 

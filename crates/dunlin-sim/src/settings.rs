@@ -46,6 +46,7 @@ impl Settings {
         let indexer = IndexerConfig {
             view_lease: LONG_VIEW_LEASE,
             maintenance_interval: Duration::from_secs(3),
+            expunge_delay: Duration::from_secs(10),
             sparse_bundle_delay: Duration::from_secs(5),
             bundle_purge_delay: Duration::from_secs(15),
             sweep_interval: Duration::from_secs(15),

@@ -22,6 +22,7 @@ pub(crate) enum Key {
     Catalog(Box<str>),
     DeferredDeletes(IndexUuid),
     Checkpoint(ObjectId),
+    ExpungeTime(IndexUuid, SegmentId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +45,8 @@ pub(crate) enum Value {
     DeferredDeletes(Vec<RowAddress>),
     /// A bitmap of the buffers of a [`super::checkpoint::Checkpoint`] that are in no segment yet.
     Checkpoint(Bytes),
+    /// When the segment is rewritten without its deleted rows. The entry may outlive the segment.
+    ExpungeTime(Timestamp),
 }
 
 /// What an object waits for. The times are values of [`super::head::Head::served_time`].

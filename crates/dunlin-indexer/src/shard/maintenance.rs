@@ -94,14 +94,17 @@ impl Shard {
         let now = self.node.get_time();
         let state = &mut *self.state.lock();
         state.forget_expired_entries(now);
+        let mut indexes_with_deletes = Vec::new();
         for index in state.indexes.values_mut() {
             self.unload_idle_id_hashes(index);
-            if index.segments.len() > 1
-                || index.segments.iter().any(|live| live.segment.get_deleted_count() > 0)
-            {
+            if index.segments.iter().any(|live| live.segment.get_deleted_count() > 0) {
+                indexes_with_deletes.push(index.uuid);
+            }
+            if index.segments.len() > 1 {
                 state.merge_candidates.add_index(index.uuid);
             }
         }
+        self.schedule_expunges(state, &indexes_with_deletes);
         self.merge_signal.notify_one();
     }
 

@@ -114,7 +114,7 @@ impl Shard {
 
     /// Plans the merges of one candidate index and marks their inputs. `None` if there is no candidate.
     fn plan_next_index(&self) -> Option<Vec<Merge>> {
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         let uuid = state.merge_candidates.take_next()?;
         let Some(index) = state.indexes.get_mut(&uuid) else { return Some(Vec::new()) };
         let context = MergeContext {
@@ -123,14 +123,22 @@ impl Shard {
             max_bytes: self.node.config.max_merge_bytes,
             now: self.node.clock.get_arrival_time(),
         };
-        let plans = plan_merges(
-            index
-                .segments
-                .iter()
-                .filter(|live| !live.is_merging && !live.is_expired)
+        let is_expunge_due = |live: &&LiveSegment| {
+            live.segment.get_deleted_count() > 0
+                && state
+                    .expunge_times
+                    .get(&(uuid, live.segment.get_id()))
+                    .is_some_and(|&time| time <= context.now)
+        };
+        let segments = index.segments.iter().filter(|live| !live.is_merging && !live.is_expired);
+        let mut plans = plan_merges(
+            segments
+                .clone()
+                .filter(|live| !is_expunge_due(live))
                 .map(|live| (&live.segment, live.is_refresh_output)),
             &context,
         );
+        plans.extend(segments.filter(is_expunge_due).map(|live| vec![live.segment.get_id()]));
         let create_merge = |inputs: Vec<SegmentId>| {
             let mut byte_count = 0;
             for &id in &inputs {

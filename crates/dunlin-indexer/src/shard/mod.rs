@@ -5,6 +5,7 @@
 mod announce;
 mod batch_refresh;
 mod commit;
+mod expunge;
 mod get;
 pub(crate) mod history;
 pub(crate) mod id_hashes;

@@ -21,7 +21,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Epoch, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, SegmentId, SequenceNumber};
+use dunlin_core::{
+    Epoch, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, SegmentId, SequenceNumber, Timestamp,
+};
 use dunlin_log::LogPosition;
 use dunlin_protocol::{ObjectId, SegmentEntry};
 use parking_lot::Mutex;
@@ -98,6 +100,8 @@ pub(crate) struct ShardState {
     pub catalog: BTreeMap<Box<str>, Bytes>,
     /// Whether the catalog service has read the entries, and so keeps them itself.
     pub is_catalog_loaded: bool,
+    /// When each segment with deleted rows is rewritten without them.
+    pub expunge_times: BTreeMap<(IndexUuid, SegmentId), Timestamp>,
     /// The keys, other than those of segments, that the next commit writes.
     pub changed_keys: BTreeSet<Key>,
     /// The segments that the next commit writes or removes.
@@ -132,6 +136,7 @@ impl ShardState {
             tombstones: HashMap::default(),
             catalog: BTreeMap::new(),
             is_catalog_loaded: false,
+            expunge_times: BTreeMap::new(),
             changed_keys: BTreeSet::new(),
             changed_segments: BTreeMap::new(),
             uploaded_objects: Vec::new(),
@@ -195,6 +200,9 @@ impl ShardState {
             (Key::Catalog(key), Value::Catalog(bytes)) => {
                 drop(self.catalog.insert(key.clone(), bytes.clone()))
             }
+            (&Key::ExpungeTime(uuid, id), &Value::ExpungeTime(time)) => {
+                self.expunge_times.insert((uuid, id), time);
+            }
             (Key::DeferredDeletes(uuid), Value::DeferredDeletes(rows)) => {
                 self.indexes.entry(*uuid).and_modify(|index| index.deferred_deletes.clone_from(rows));
             }
@@ -216,6 +224,9 @@ impl ShardState {
             Key::DeferredDeletes(uuid) => {
                 let rows = &self.get_writable_index(*uuid)?.deferred_deletes;
                 (!rows.is_empty()).then(|| Value::DeferredDeletes(rows.clone()))
+            }
+            &Key::ExpungeTime(uuid, id) => {
+                self.expunge_times.get(&(uuid, id)).copied().map(Value::ExpungeTime)
             }
             Key::Segment(_) | Key::Object(_) | Key::Checkpoint(_) => None,
         }

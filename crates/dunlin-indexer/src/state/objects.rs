@@ -158,6 +158,10 @@ impl ObjectTable {
         std::mem::take(&mut self.changed_objects).into_iter().filter_map(create_change).collect()
     }
 
+    pub(crate) fn get_snapshot_count(&self) -> u64 {
+        self.snapshot_count
+    }
+
     pub(crate) fn is_snapshot_confirmed(&self, snapshot_number: u64) -> bool {
         self.confirmed_count >= snapshot_number
     }
