@@ -3,7 +3,7 @@
 use http::Method;
 
 use crate::admin::{aliases, data_streams, indexes, lifecycle, settings, templates};
-use crate::read::{fields, get, point_in_time, scroll, search, tasks};
+use crate::read::{analyze, fields, get, point_in_time, scroll, search, tasks};
 use crate::security::Access::{self, Authenticated, ClusterAdmin, Monitor, Public};
 use crate::security::{Privileges, keys};
 use crate::status::{cat, cluster, handshakes, metrics, statistics};
@@ -14,6 +14,7 @@ use crate::write::{bulk, delete_by_query, document, otlp};
 
 const ANY: Access = Access::Index(Privileges::ANY);
 const READ: Access = Access::Index(Privileges::READ);
+const CREATE_DOC: Access = Access::Index(Privileges::CREATE_DOC);
 const WRITE: Access = Access::Index(Privileges::WRITE);
 const READ_WRITE: Access = Access::Index(Privileges::READ_WRITE);
 const ADMIN: Access = Access::Index(Privileges::ADMIN);
@@ -81,17 +82,17 @@ macro_rules! define_endpoints {
 
 pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET|POST "/{index}?/_search", READ, BODY, [DSL, SEARCH, RESOLVE, &["scroll"]] => search::serve_search;
-    POST|PUT "/{index}?/_bulk", WRITE, BODY, [WRITING, SOURCE] => bulk::serve_bulk;
+    POST|PUT "/{index}?/_bulk", CREATE_DOC, BODY, [WRITING, SOURCE] => bulk::serve_bulk;
     GET|POST "/{index}?/_msearch", READ, BODY, [DSL, SEARCH, RESOLVE, &["max_concurrent_searches"]] => search::serve_multi_search;
     GET|POST "/{index}?/_count", READ, BODY, [DSL, SEARCH, RESOLVE] => search::serve_count;
-    POST "/_otlp?/v1/logs", WRITE, BODY, [&["refresh"]] => otlp::serve_logs;
+    POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [&["refresh"]] => otlp::serve_logs;
     GET "/_ready", Public, NO_BODY, [] => cluster::serve_readiness;
     GET "/metrics", Public, NO_BODY, [] => metrics::serve_metrics;
     GET "/_ui/{name}?", Public, NO_BODY, [] => web_page::serve_asset;
 
-    POST "/{index}/_doc", WRITE, BODY, [WRITING, CONDITION] => document::serve_index;
-    POST|PUT "/{index}/_doc/{name}", WRITE, BODY, [WRITING, CONDITION] => document::serve_index;
-    POST|PUT "/{index}/_create/{name}", WRITE, BODY, [WRITING, CONDITION] => document::serve_create;
+    POST "/{index}/_doc", CREATE_DOC, BODY, [WRITING, CONDITION] => document::serve_index;
+    POST|PUT "/{index}/_doc/{name}", CREATE_DOC, BODY, [WRITING, CONDITION] => document::serve_index;
+    POST|PUT "/{index}/_create/{name}", CREATE_DOC, BODY, [WRITING, CONDITION] => document::serve_create;
     POST "/{index}/_update/{name}", WRITE, BODY, [WRITING, CONDITION, SOURCE, &["retry_on_conflict"]] => document::serve_update;
     DELETE "/{index}/_doc/{name}", WRITE, NO_BODY, [WRITING, CONDITION] => document::serve_delete;
     POST "/{index}/_delete_by_query", READ_WRITE, BODY, [DELETING, RESOLVE] => delete_by_query::serve_delete_by_query;
@@ -114,11 +115,12 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     DELETE "/{index}", ADMIN, NO_BODY, [RESOLVE] => indexes::serve_deletion;
     GET|POST "/{index}?/_refresh", ANY, NO_BODY, [RESOLVE] => indexes::serve_refresh;
     GET|POST "/{index}?/_flush", ADMIN, NO_BODY, [RESOLVE, MERGING] => indexes::serve_refresh;
-    POST "/{index}?/_forcemerge", ADMIN, NO_BODY, [RESOLVE, MERGING] => indexes::serve_refresh;
+    POST "/{index}?/_forcemerge", ADMIN, NO_BODY, [RESOLVE, MERGING] => indexes::serve_force_merge;
     GET "/_resolve/index/{index}", ANY, NO_BODY, [RESOLVE] => indexes::serve_resolution;
     GET "/{index}?/_mapping", READ, NO_BODY, [RESOLVE, LISTING] => fields::serve_mapping;
     PUT|POST "/{index}/_mapping", ADMIN, BODY, [RESOLVE] => indexes::serve_mapping_update;
     GET|POST "/{index}?/_field_caps", READ, BODY, [RESOLVE, &["fields", "include_unmapped", "include_empty_fields"]] => fields::serve_field_caps;
+    GET|POST "/{index}?/_analyze", READ, BODY, [] => analyze::serve_analysis;
     GET "/{index}?/_settings/{name}?", READ, NO_BODY, [RESOLVE, LISTING] => settings::serve_listing;
     PUT "/{index}?/_settings", ADMIN, BODY, [RESOLVE, &["flat_settings"]] => settings::serve_update;
     GET "/{index}?/_stats/{name}?", READ, NO_BODY, [RESOLVE, &["level", "forbid_closed_indices"]] => statistics::serve_statistics;
@@ -132,7 +134,7 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     POST "/_aliases", ADMIN, BODY, [] => aliases::serve_actions;
 
     GET "/_data_stream/{index}?", ANY, NO_BODY, [RESOLVE, LISTING] => data_streams::serve_listing;
-    PUT "/_data_stream/{index}", WRITE, NO_BODY, [] => data_streams::serve_creation;
+    PUT "/_data_stream/{index}", CREATE_DOC, NO_BODY, [] => data_streams::serve_creation;
     DELETE "/_data_stream/{index}", ADMIN, NO_BODY, [RESOLVE] => data_streams::serve_deletion;
     GET "/_data_stream/{index}/_lifecycle", ANY, NO_BODY, [RESOLVE, LISTING] => data_streams::serve_listing;
     PUT "/_data_stream/{index}/_lifecycle", ADMIN, BODY, [RESOLVE] => data_streams::serve_lifecycle_update;
@@ -173,10 +175,11 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET "/_security/_authenticate", Authenticated, NO_BODY, [] => keys::serve_identity;
     GET "/_security/api_key", ClusterAdmin, NO_BODY, [&["id", "name"]] => keys::serve_listing;
     POST|PUT "/_security/api_key", ClusterAdmin, BODY, [&["refresh"]] => keys::serve_creation;
+    PUT "/_security/api_key/{name}", ClusterAdmin, BODY, [] => keys::serve_update;
     DELETE "/_security/api_key", ClusterAdmin, BODY, [] => keys::serve_invalidation;
 
     // The paths of Elasticsearch 6, which rsyslog uses by default.
-    POST "/{index}/{type}", WRITE, BODY, [WRITING, CONDITION] => document::serve_typed_index;
-    POST|PUT "/{index}/{type}/_bulk", WRITE, BODY, [WRITING, SOURCE] => bulk::serve_bulk;
-    POST|PUT "/{index}/{type}/{id}", WRITE, BODY, [WRITING, CONDITION] => document::serve_typed_index;
+    POST "/{index}/{type}", CREATE_DOC, BODY, [WRITING, CONDITION] => document::serve_typed_index;
+    POST|PUT "/{index}/{type}/_bulk", CREATE_DOC, BODY, [WRITING, SOURCE] => bulk::serve_bulk;
+    POST|PUT "/{index}/{type}/{id}", CREATE_DOC, BODY, [WRITING, CONDITION] => document::serve_typed_index;
 };

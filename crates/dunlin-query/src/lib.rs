@@ -26,6 +26,7 @@ pub use highlight::Highlighter;
 pub use matcher::{MAX_AUTOMATON_BYTES, MAX_PATTERN_CHARACTERS, MAX_QUERY_AUTOMATON_BYTES};
 pub use partial::{MAX_AGGREGATION_BYTES, PartialResult};
 pub use plan::SearchPlan;
+pub use plan::field::is_tokenized_field;
 pub use request::*;
 pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};
 pub use result::*;

@@ -250,6 +250,31 @@ fn visit_word(mut word: &str, mut offset: usize, visit: &mut dyn FnMut(Range<usi
     }
 }
 
+/// The name that Lucene's standard tokenizer gives to the type of `token`.
+pub fn classify_token(token: &str) -> &'static str {
+    let get_word_break = |character| CodePointMapData::<WordBreak>::new().get(character);
+    let get_script = |character| CodePointMapData::<Script>::new().get(character);
+    let has_only = |predicate: &dyn Fn(char) -> bool| {
+        token.chars().all(|character| {
+            predicate(character)
+                || matches!(get_word_break(character), WordBreak::Extend | WordBreak::Format | WordBreak::ZWJ)
+        })
+    };
+    let has_any =
+        |classes: &[WordBreak]| token.contains(|character| classes.contains(&get_word_break(character)));
+    match token.chars().next().map(get_script) {
+        _ if has_only(&|character| get_script(character) == Script::Hangul) => "<HANGUL>",
+        _ if has_only(&|character| get_word_break(character) == WordBreak::Katakana) => "<KATAKANA>",
+        _ if has_any(&[WordBreak::ALetter, WordBreak::HebrewLetter, WordBreak::Katakana]) => "<ALPHANUM>",
+        _ if token.ends_with('\u{20e3}') => "<EMOJI>",
+        _ if has_any(&[WordBreak::Numeric]) => "<NUM>",
+        _ if token.starts_with(is_southeast_asian) => "<SOUTHEAST_ASIAN>",
+        Some(Script::Han) => "<IDEOGRAPHIC>",
+        Some(Script::Hiragana) => "<HIRAGANA>",
+        _ => "<EMOJI>",
+    }
+}
+
 /// Letters of the scripts without spaces, such as Thai and Khmer, whose runs are single tokens.
 fn is_southeast_asian(character: char) -> bool {
     CodePointMapData::<LineBreak>::new().get(character) == LineBreak::ComplexContext

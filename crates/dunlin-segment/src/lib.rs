@@ -24,7 +24,7 @@ mod read;
 mod section;
 mod shapes;
 
-pub use analyzer::{append_lowercase, tokenize};
+pub use analyzer::{append_lowercase, classify_token, tokenize};
 pub use bitmap::Bitmap;
 pub use build::{
     BuiltSegment, GroupLimits, InputRow, MergeInput, MergeRowMap, MergeStep, MergedSegment, StreamingMerge,

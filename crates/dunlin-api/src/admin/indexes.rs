@@ -138,7 +138,26 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
     Ok(Reply::create_acknowledgement())
 }
 
-/// Also `_flush` and `_forcemerge`: an acknowledged write is already durable, and merges need no request.
+/// Without `only_expunge_deletes` it only refreshes, since merges need no request.
+pub(crate) async fn serve_force_merge(request: &Request<'_>) -> Result<Reply> {
+    if !request.read_flag("only_expunge_deletes")? {
+        return serve_refresh(request).await;
+    }
+    if request.find_parameter("wait_for_completion").is_some() && !request.read_flag("wait_for_completion")? {
+        return Err(format_error!(
+            Unsupported,
+            "[wait_for_completion=false] is not supported with [only_expunge_deletes]"
+        ));
+    }
+    // The refresh has a short timeout, so an unavailable shard is reported in seconds.
+    let reply = serve_refresh(request).await?;
+    let indexes = request.describe_indexes().await?;
+    let indexes: Vec<_> = indexes.iter().map(|index| &*index.metadata).collect();
+    request.api.get_clients()?.router.expunge_deletes(&indexes).await?;
+    Ok(reply)
+}
+
+/// Also `_flush`: an acknowledged write is already durable.
 pub(crate) async fn serve_refresh(request: &Request<'_>) -> Result<Reply> {
     let indexes = request.describe_indexes().await?;
     let shards: Vec<_> = indexes.iter().flat_map(|index| index.metadata.shards.iter().copied()).collect();

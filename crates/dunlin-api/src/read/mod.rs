@@ -1,5 +1,6 @@
 //! Endpoints that read documents.
 
+pub(crate) mod analyze;
 pub(crate) mod contexts;
 pub(crate) mod fields;
 pub(crate) mod get;

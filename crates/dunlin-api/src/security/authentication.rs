@@ -149,7 +149,11 @@ impl KeyCache {
             name: record.name.clone(),
             permissions: record.permissions.clone(),
             limits: record.limits,
-            usage: keys.get(id).map(|key| key.principal.usage.clone()).unwrap_or_default(),
+            usage: keys
+                .get(id)
+                .filter(|key| key.record.limits == record.limits)
+                .map(|key| key.principal.usage.clone())
+                .unwrap_or_default(),
         });
         let key = Arc::new(CachedKey { generation, record, principal });
         keys.insert(id.to_owned(), key.clone());

@@ -2,10 +2,10 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
-use dunlin_catalog::ResourceCondition;
-use dunlin_core::{Result, format_error, matches_wildcard};
+use dunlin_catalog::{CatalogClient, ResourceCondition};
+use dunlin_core::{Result, Timestamp, format_error, matches_wildcard};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
-use dunlin_dsl::json::Node;
+use dunlin_dsl::json::{Node, ObjectReader};
 use dunlin_dsl::parse_duration;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -20,8 +20,9 @@ use crate::transport::{Reply, Request};
 
 const MAX_GRANT_COUNT: usize = 256;
 const MAX_KEY_BODY_BYTES: usize = 64 << 10;
-const INDEX_PRIVILEGES: [(&str, Privileges); 4] = [
+const INDEX_PRIVILEGES: [(&str, Privileges); 5] = [
     ("read", Privileges::READ),
+    ("create_doc", Privileges::CREATE_DOC),
     ("write", Privileges::WRITE),
     ("admin", Privileges::ADMIN),
     ("all", Privileges::ADMIN),
@@ -39,6 +40,41 @@ fn generate_random_text(length: usize) -> Result<String> {
     Ok(URL_SAFE_NO_PAD.encode(bytes))
 }
 
+fn check_body_length(request: &Request) -> Result<()> {
+    if request.body.len() > MAX_KEY_BODY_BYTES {
+        return Err(format_error!(
+            LimitExceeded,
+            "the API key exceeds the limit of {MAX_KEY_BODY_BYTES} bytes"
+        ));
+    }
+    Ok(())
+}
+
+/// Applies `expiration`, `limits` and `metadata` to `record`. A limit that `body` omits keeps its value.
+fn take_attributes(body: &mut ObjectReader, now: Timestamp, mut record: KeyRecord) -> Result<KeyRecord> {
+    if let Some(node) = body.take_node("expiration") {
+        let lifetime = node.locate_error(parse_duration(node.read_text()?))?;
+        record.expiration_time = Some(now.saturating_add(lifetime.as_nanos().try_into().unwrap_or(i64::MAX)));
+    }
+    if let Some(node) = body.take_node("limits") {
+        let mut limits = json!(record.limits);
+        for (name, value) in node.read_members()? {
+            limits[name] = convert_to_value(value)?;
+        }
+        record.limits = serde_json::from_value(limits).map_err(|error| node.create_invalid_error(error))?;
+    }
+    if let Some(metadata) = body.take_value("metadata", convert_to_value)? {
+        record.metadata = metadata.to_string();
+    }
+    Ok(record)
+}
+
+/// Makes every node reload its cached keys within `REVOCATION_DELAY`.
+async fn replace_generation(catalog: &CatalogClient) -> Result<()> {
+    let ((namespace, key), generation) = (GENERATION_RESOURCE, generate_random_text(KEY_ID_LENGTH)?);
+    catalog.put_resource(namespace, key, generation.into(), ResourceCondition::None).await
+}
+
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
     if request.api.config.cluster_secret.is_none() {
         return Err(format_error!(
@@ -46,31 +82,20 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
             "API keys restrict nothing in a cluster without --cluster-secret"
         ));
     }
-    if request.body.len() > MAX_KEY_BODY_BYTES {
-        return Err(format_error!(
-            LimitExceeded,
-            "the API key exceeds the limit of {MAX_KEY_BODY_BYTES} bytes"
-        ));
-    }
+    check_body_length(request)?;
     let (id, secret) = (generate_random_text(KEY_ID_LENGTH)?, generate_random_text(KEY_SECRET_LENGTH)?);
-    let now = request.get_wall_time();
     let record = request.read_body_with(|body| {
-        let lifetime =
-            body.take_value("expiration", |node| node.locate_error(parse_duration(node.read_text()?)))?;
-        let read_limits = |node: Node| {
-            serde_json::from_value(convert_to_value(node)?).map_err(|error| node.create_invalid_error(error))
-        };
-        Ok(KeyRecord {
+        let record = KeyRecord {
             name: body.require_node("name")?.read_string()?,
             secret_hash: hash_secret(secret.as_bytes()),
-            creation_time: now,
-            expiration_time: lifetime
-                .map(|time| now.saturating_add(time.as_nanos().try_into().unwrap_or(i64::MAX))),
+            creation_time: request.get_wall_time(),
+            expiration_time: None,
             is_invalidated: false,
             permissions: read_permissions(body.require_node("role_descriptors")?)?,
-            limits: body.take_value("limits", read_limits)?.unwrap_or_default(),
-            metadata: body.take_value("metadata", convert_to_value)?.unwrap_or(json!({})).to_string(),
-        })
+            limits: Default::default(),
+            metadata: "{}".to_owned(),
+        };
+        take_attributes(body, record.creation_time, record)
     })?;
     let value = KEY_FORMAT.encode_record(&record)?.into();
     request.get_catalog()?.put_resource(KEY_NAMESPACE, &id, value, ResourceCondition::None).await?;
@@ -79,6 +104,33 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
         response["expiration"] = (time / NANOSECONDS_PER_MILLISECOND).into();
     }
     Ok(Reply::from_json(response))
+}
+
+/// Privileges cannot change, since a key's scrolls and points in time are authorized only when they are opened.
+pub(crate) async fn serve_update(request: &Request<'_>) -> Result<Reply> {
+    check_body_length(request)?;
+    let (catalog, id, now) = (request.get_catalog()?, request.get_name(), request.get_wall_time());
+    let stored_value = catalog.get_resource(KEY_NAMESPACE, id).await?;
+    let stored_value = stored_value.ok_or_else(|| format_error!(NotFound, "no API key has the id [{id}]"))?;
+    let record: KeyRecord = KEY_FORMAT.decode_record(&stored_value)?;
+    if record.is_invalidated || record.expiration_time.is_some_and(|time| time <= now) {
+        return Err(format_error!(InvalidArgument, "API key [{id}] has expired or was invalidated"));
+    }
+    let record = request.read_body_with(|body| match body.take_node("role_descriptors") {
+        Some(roles) if read_permissions(roles)? != record.permissions => Err(format_error!(
+            Unsupported,
+            "[role_descriptors] of an API key cannot be changed; create another key"
+        )),
+        _ => take_attributes(body, now, record),
+    })?;
+    let value = KEY_FORMAT.encode_record(&record)?;
+    let is_updated = value != stored_value;
+    // The condition prevents overwriting a concurrent invalidation.
+    catalog.put_resource(KEY_NAMESPACE, id, value.into(), ResourceCondition::Equals(stored_value)).await?;
+    // Also without a change: the request may repeat one that failed between the two steps.
+    replace_generation(catalog).await?;
+    request.api.environment.sleep(REVOCATION_DELAY).await;
+    Ok(Reply::from_json(json!({"updated": is_updated})))
 }
 
 /// Anything that Dunlin cannot enforce, such as a `query` or a finer privilege, is refused.
@@ -189,10 +241,7 @@ pub(crate) async fn serve_invalidation(request: &Request<'_>) -> Result<Reply> {
     });
     try_join_all(invalidations).await?;
     // Also if every key was invalid before: the request may repeat one that failed between the two steps.
-    let (namespace, key) = GENERATION_RESOURCE;
-    catalog
-        .put_resource(namespace, key, generate_random_text(KEY_ID_LENGTH)?.into(), ResourceCondition::None)
-        .await?;
+    replace_generation(catalog).await?;
     if !keys.is_empty() {
         request.api.environment.sleep(REVOCATION_DELAY).await;
     }

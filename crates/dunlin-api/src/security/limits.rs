@@ -19,7 +19,7 @@ const MAX_WRITE_DELAY: Duration = Duration::from_secs(1);
 const SHARING_DURATION: Duration = Duration::from_secs(30);
 
 /// Fields are stored by position, and are named as in the API.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct KeyLimits {
     pub max_indexes: u32,
@@ -56,7 +56,7 @@ impl Default for KeyLimits {
     }
 }
 
-/// It outlives reloads of its key.
+/// It outlives reloads of its key, unless the limits change: work charged at a lower rate would still delay the key.
 #[derive(Default)]
 pub(super) struct KeyUsage {
     searches: RateLimiter,
@@ -107,7 +107,7 @@ impl Principal {
         (!self.is_cluster_admin()).then(|| {
             Arc::new(IndexQuota {
                 key_name: self.name.clone(),
-                expression: self.list_patterns(Privileges::WRITE).collect::<Vec<_>>().join(","),
+                expression: self.list_patterns(Privileges::CREATE_DOC).collect::<Vec<_>>().join(","),
                 max_index_count: self.limits.max_indexes,
             })
         })

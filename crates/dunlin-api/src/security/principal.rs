@@ -16,14 +16,17 @@ impl Privileges {
     /// Every grant includes it, so it allows what any privilege allows: learning that the index exists.
     pub const ANY: Self = Self(0);
     pub const READ: Self = Self(1);
-    /// Writing and deleting documents, which may create the index.
+    /// Adding documents, which may create the index.
+    pub const CREATE_DOC: Self = Self(8);
+    /// Also replacing and deleting documents. It includes `CREATE_DOC` without storing that bit.
     pub const WRITE: Self = Self(2);
     pub const READ_WRITE: Self = Self(3);
     /// Also creating and deleting the index, and changing its mapping, settings and aliases.
     pub const ADMIN: Self = Self(7);
 
     pub fn includes(self, other: Self) -> bool {
-        self.0 & other.0 == other.0
+        let implied_bits = if self.0 & Self::WRITE.0 == 0 { 0 } else { Self::CREATE_DOC.0 };
+        (self.0 | implied_bits) & other.0 == other.0
     }
 
     pub(super) fn join(self, other: Self) -> Self {
@@ -31,7 +34,8 @@ impl Privileges {
     }
 
     pub(super) fn list_names(self) -> Vec<&'static str> {
-        let names = [(Self::READ, "read"), (Self::WRITE, "write"), (Self::ADMIN, "admin")];
+        let write_name = if self.includes(Self::WRITE) { "write" } else { "create_doc" };
+        let names = [(Self::READ, "read"), (Self::CREATE_DOC, write_name), (Self::ADMIN, "admin")];
         names.into_iter().filter(|&(privileges, _)| self.includes(privileges)).map(|(_, name)| name).collect()
     }
 }
@@ -53,7 +57,10 @@ pub enum Access {
 
 impl Access {
     pub(crate) fn get_max_body_bytes(self) -> usize {
-        if self == Self::Index(Privileges::WRITE) { MAX_BODY_BYTES } else { MAX_QUERY_BODY_BYTES }
+        match self {
+            Self::Index(Privileges::CREATE_DOC | Privileges::WRITE) => MAX_BODY_BYTES,
+            _ => MAX_QUERY_BODY_BYTES,
+        }
     }
 
     pub(crate) fn get_privileges(self) -> Privileges {
@@ -73,13 +80,13 @@ pub(crate) enum ClusterPrivilege {
     Admin,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub pattern: String,
     pub privileges: Privileges,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Permissions {
     pub cluster: ClusterPrivilege,
     pub grants: Vec<Grant>,

@@ -45,7 +45,9 @@ impl ApiMetrics {
     pub fn count_refusal(&self, access: Access) {
         let counter = match access {
             Access::Index(Privileges::READ) => &self.refused_reads,
-            Access::Index(Privileges::WRITE | Privileges::READ_WRITE) => &self.refused_writes,
+            Access::Index(Privileges::CREATE_DOC | Privileges::WRITE | Privileges::READ_WRITE) => {
+                &self.refused_writes
+            }
             _ => return,
         };
         counter.inc();

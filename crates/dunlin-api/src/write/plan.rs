@@ -9,8 +9,8 @@ use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
 use dunlin_core::{Error, Result, Timestamp, format_error};
 use dunlin_dsl::SourceFilter;
-use dunlin_protocol::{IndexMetadata, StoredDocument};
-use dunlin_router::{BulkOutcome, BulkWrite, GetItem, TargetName, WriteItem, WrittenDocument};
+use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
+use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
 use crate::index_names::evaluate_name;
@@ -190,22 +190,38 @@ impl WritePlan {
 
     fn refuse_unauthorized_items(&mut self, request: &Request) {
         let BulkWrite { items, targets, .. } = &mut self.write;
-        let check_target =
-            |target: &TargetName| request.principal.check_privileges(&target.name, Privileges::WRITE);
+        // Returns whether stored documents may be changed too.
+        let check_target = |TargetName { name, .. }: &TargetName| match request
+            .principal
+            .has_privileges(name, Privileges::WRITE)
+        {
+            true => Ok(true),
+            false => request.principal.check_privileges(name, Privileges::CREATE_DOC).map(|()| false),
+        };
         let target_results: Vec<_> = targets.iter().map(check_target).collect();
         let mut actions = self.actions.iter_mut().filter(|action| action.refusal.is_none());
         items.retain_mut(|item| {
             let (Some(action), name) = (actions.next(), &targets[item.target].name) else { return false };
-            let result = target_results[item.target].clone().and_then(|()| match action.source_filter {
-                Some(_) => request.principal.check_privileges(name, Privileges::READ),
-                None => Ok(()),
-            });
+            let result =
+                target_results[item.target].clone().and_then(|can_change| match action.source_filter {
+                    _ if !can_change && !is_append(item) => {
+                        request.principal.check_privileges(name, Privileges::WRITE)
+                    }
+                    Some(_) => request.principal.check_privileges(name, Privileges::READ),
+                    None => Ok(()),
+                });
             action.refusal = result
                 .err()
                 .map(|error| Box::new(Refusal { index: Some(name.clone()), id: item.id.take(), error }));
             action.refusal.is_none()
         });
     }
+}
+
+/// Whether `item` leaves every stored document unchanged.
+fn is_append(item: &WriteItem) -> bool {
+    matches!((&item.action, &item.id), (ItemAction::Create, _) | (ItemAction::Index, None))
+        && item.condition == WriteCondition::None
 }
 
 impl CompletedWrite {

@@ -86,6 +86,16 @@ pub(super) fn create_option_error(name: &str, option: &str) -> dunlin_core::Erro
     format_error!(Unsupported, "field [{name}] is declared with [{option}], which is not supported")
 }
 
+/// Whether a search compares the strings of the field `name` by their tokens. Fails unless it is text or a keyword.
+pub fn is_tokenized_field(mapping: &Mapping, name: &str) -> Result<bool> {
+    match FieldResolver::new(mapping).resolve_name(name)?.first().map(|(_, class)| class) {
+        Some(FieldClass::Undeclared { has_keyword_strings, .. }) => Ok(!has_keyword_strings),
+        Some(FieldClass::Text { .. }) => Ok(true),
+        Some(FieldClass::Typed(Conversion::Keyword { .. })) => Ok(false),
+        _ => Err(format_error!(InvalidArgument, "field [{name}] is not a searchable text or keyword field")),
+    }
+}
+
 pub(crate) struct FieldResolver<'a> {
     mapping: &'a Mapping,
     /// Receives every declaration that was used, for the cache key.

@@ -15,6 +15,8 @@ async fn serves_administration_endpoints() {
         reads_and_writes_through_aliases,
         reports_declared_and_stored_fields,
         reports_statistics_and_tables,
+        expunges_deleted_documents,
+        analyzes_text,
     );
 }
 
@@ -186,4 +188,53 @@ async fn reports_statistics_and_tables(client: Client) {
         )
         .await;
     assert_eq!(list_keys(&client.fetch_json("GET /_nodes/_all/http", "").await["nodes"]).len(), 3);
+}
+
+async fn expunges_deleted_documents(client: Client) {
+    client.write_numbers("expunged", 0..100).await;
+    assert_eq!(client.count_documents("expunged").await, 100);
+    client.fetch_json("DELETE /expunged/_doc/7", "").await;
+    let fetch_counts =
+        async || client.fetch_json("GET /expunged/_stats", "").await["_all"]["total"]["docs"].clone();
+    assert_eq!(fetch_counts().await, json!({"count": 99, "deleted": 1}));
+    let request_line = "POST /expunged/_forcemerge?only_expunge_deletes=true";
+    client
+        .assert_error(&format!("{request_line}&wait_for_completion=false"), "", 400, "wait_for_completion")
+        .await;
+    client.fetch_json(request_line, "").await;
+    assert_eq!(fetch_counts().await, json!({"count": 99, "deleted": 0}));
+}
+
+async fn analyzes_text(client: Client) {
+    let tokens = &client
+        .fetch_json("POST /_analyze", json!({"text": ["😀 java.io.IOException", "10.0.0.1:80"]}))
+        .await["tokens"];
+    for (pointer, expected) in [
+        ("/token", json!(["😀", "java.io.ioexception", "10.0.0.1", "80"])),
+        ("/start_offset", json!([0, 3, 23, 32])),
+        ("/end_offset", json!([2, 22, 31, 34])),
+        ("/type", json!(["<EMOJI>", "<ALPHANUM>", "<NUM>", "<NUM>"])),
+        ("/position", json!([0, 1, 2, 3])),
+    ] {
+        assert_eq!(collect_values(tokens, pointer), expected);
+    }
+    let properties = json!({"host": {"type": "keyword"}, "size": {"type": "long"}, "title": {"type": "text", "analyzer": "english"}});
+    client.fetch_json("PUT /analyzed", json!({"mappings": {"properties": properties}})).await;
+    for (field, expected) in
+        [("host", json!(["Web-1"])), ("message", json!(["web", "1"])), ("message.keyword", json!(["Web-1"]))]
+    {
+        let response =
+            client.fetch_json("GET /analyzed/_analyze", json!({"field": field, "text": "Web-1"})).await;
+        assert_eq!(collect_values(&response["tokens"], "/token"), expected);
+    }
+    for (body, fragment) in [
+        (json!({}), "text"),
+        (json!({"text": "a", "field": "size"}), "size"),
+        (json!({"text": "a", "field": "title"}), "english"),
+        (json!({"text": "a", "analyzer": "english"}), "english"),
+        (json!({"text": "a", "tokenizer": "ngram"}), "tokenizer"),
+        (json!({"text": "a ".repeat(10_001)}), "10000 tokens"),
+    ] {
+        client.assert_error("POST /analyzed/_analyze", body, 400, fragment).await;
+    }
 }

@@ -88,9 +88,12 @@ async fn checks_every_endpoint_against_every_kind_of_key() {
         ["", "Bearer wrong", &wrong_secret].map(|value| administrator.with_header("authorization", value));
     let cluster_administrator = create_key(&administrator, json!({"cluster": ["admin"]}), json!({})).await.0;
     let mut tenants = vec![(monitor, None)];
-    for (name, privileges) in
-        [("read", Privileges::READ), ("write", Privileges::WRITE), ("admin", Privileges::ADMIN)]
-    {
+    for (name, privileges) in [
+        ("read", Privileges::READ),
+        ("create_doc", Privileges::CREATE_DOC),
+        ("write", Privileges::WRITE),
+        ("admin", Privileges::ADMIN),
+    ] {
         tenants.push((create_tenant(&administrator, "acme-*", name).await, Some(privileges)));
     }
 
@@ -103,6 +106,13 @@ async fn checks_every_endpoint_against_every_kind_of_key() {
             let status = call_endpoint(stranger, method, &pattern, "rival-logs").await.status;
             assert_eq!(status, if access == Access::Public { 200 } else { 401 }, "{method} {pattern}");
         }
+        // With an id and without `op_type=create`, these replace a document.
+        let access = match (method, pattern.as_str()) {
+            ("POST" | "PUT", "/{index}/_doc/{name}") | ("PUT", "/{index}/{type}/{id}") => {
+                Access::Index(Privileges::WRITE)
+            }
+            _ => access,
+        };
         for (tenant, privileges) in &tenants {
             let is_allowed = match access {
                 Access::Public | Access::Authenticated => true,
@@ -166,6 +176,8 @@ async fn isolates_and_limits_tenants() {
         limits_indexes_after_deletions,
         limits_open_scrolls,
         limits_rates,
+        restricts_create_doc_to_new_documents,
+        updates_limits_on_every_node,
     );
 }
 
@@ -193,7 +205,7 @@ async fn accepts_each_header_form(administrator: Client) {
     let header = format!("ApiKey {}", key["encoded"].as_str().unwrap());
     administrator.with_header("authorization", &header).assert_error("GET /", "", 401, "expired").await;
     for role in [
-        create_role("forms", "create_doc"),
+        create_role("forms", "manage"),
         json!({"indices": [{"names": "a", "privileges": "read", "query": "{}"}]}),
         json!({}),
     ] {
@@ -406,4 +418,80 @@ async fn exclusions_match_only_visible_names() {
     assert_eq!(administrator.count_documents("acme-*,-rival*").await, 1);
     let query = json!({"query": {"match_all": {}}});
     assert_eq!(tenant.fetch_json("POST /acme-*,-readable/_delete_by_query", query).await["deleted"], 1);
+}
+
+async fn restricts_create_doc_to_new_documents(administrator: Client) {
+    administrator.write_numbers("append-logs", 0..1).await;
+    let role = json!({"indices": [
+        {"names": ["append-*"], "privileges": ["create_doc", "read"]},
+        {"names": ["mutable"], "privileges": ["write", "read"]},
+    ]});
+    let shipper = create_key(&administrator, role, json!({"max_indexes": 2})).await.0;
+    let body = r#"{"index":{}}
+{}
+{"create":{"_id":"new"}}
+{}
+{"index":{"_id":"other","op_type":"create"}}
+{}
+{"create":{"_id":"0"}}
+{}
+{"index":{"_id":"0"}}
+{}
+{"update":{"_id":"0"}}
+{"doc":{"number":1},"doc_as_upsert":true}
+{"delete":{"_id":"0"}}
+"#;
+    let response = shipper.fetch_json("POST /append-logs/_bulk", body).await;
+    assert_eq!(list_item_statuses(&response), json!([201, 201, 201, 409, 403, 403, 403]));
+    for (request_line, body) in [
+        ("PUT /append-logs/_doc/0", json!({})),
+        ("PUT /append-logs/events/0", json!({})),
+        ("PUT /append-logs/_doc/0?version=9&version_type=external", json!({})),
+        ("POST /append-logs/_update/0", json!({"doc": {"number": 1}})),
+        ("DELETE /append-logs/_doc/0", json!({})),
+        ("POST /append-logs/_delete_by_query", json!({"query": {"match_all": {}}})),
+        ("DELETE /append-logs", json!({})),
+    ] {
+        shipper.assert_error(request_line, body, 403, "write").await;
+    }
+    assert_eq!(shipper.fetch_json("GET /append-logs/_source/0", "").await, json!({"number": 0}));
+    assert_eq!(shipper.count_documents("append-logs").await, 4);
+    let receipt = shipper.fetch_json("POST /append-second/_doc", "{}").await;
+    let request_line = format!("PUT /append-second/_create/{}", receipt["_id"].as_str().unwrap());
+    shipper.assert_error(&request_line, "{}", 409, "version_conflict").await;
+    shipper.assert_error("POST /append-third/_doc", "{}", 400, "max_indexes").await;
+    let identity = shipper.fetch_json("GET /_security/_authenticate", "").await;
+    assert_eq!(
+        collect_values(&identity["role_descriptors"]["key"]["indices"], "/privileges"),
+        json!([["read", "create_doc"], ["read", "write"]])
+    );
+}
+
+async fn updates_limits_on_every_node(administrator: Client) {
+    let (role, limits) =
+        (create_role("updated", "write"), json!({"write_bytes_per_second": 1, "max_indexes": 7}));
+    let (tenant, key) = create_key(&administrator, role.clone(), limits).await;
+    let document = json!({"message": "x".repeat(10_000)});
+    for node in (0..3).map(|node_number| tenant.with_node(node_number)) {
+        node.fetch_json("POST /updated/_doc", &document).await;
+        node.assert_error("POST /updated/_doc", &document, 429, "write_bytes_per_second").await;
+    }
+    let request_line = format!("PUT /_security/api_key/{}", key["id"].as_str().unwrap());
+    let update = json!({"limits": {"write_bytes_per_second": 1_000_000}, "role_descriptors": {"role": role}});
+    assert_eq!(administrator.fetch_json(&request_line, &update).await, json!({"updated": true}));
+    for node in (0..3).map(|node_number| tenant.with_node(node_number)) {
+        node.fetch_json("POST /updated/_doc", &document).await;
+        assert_eq!(node.fetch_json("GET /_security/_authenticate", "").await["limits"]["max_indexes"], 7);
+    }
+    assert_eq!(administrator.fetch_json(&request_line, &update).await, json!({"updated": false}));
+    for (body, fragment) in [
+        (json!({"limits": {"unknown_limit": 1}}), "unknown_limit"),
+        (json!({"limits": {"max_indexes": -1}}), "limits"),
+        (json!({"role_descriptors": {"role": create_role("*", "read")}}), "role_descriptors"),
+    ] {
+        administrator.assert_error(&request_line, body, 400, fragment).await;
+    }
+    administrator.assert_error("PUT /_security/api_key/absent", &update, 404, "absent").await;
+    administrator.fetch_json("DELETE /_security/api_key", json!({"ids": [key["id"]]})).await;
+    administrator.assert_error(&request_line, &update, 400, "invalidated").await;
 }
