@@ -89,3 +89,7 @@ From 2,050 lines/s on a shard a line is merged once. An hour at 880 lines/s has 
 
 The cost is 2.7 times the segments per search. For an index with few lines and hundreds of searches a second, eager merges would be cheaper in total. The policy
 ignores that, because an owner that grants read leases no longer sees the search rate.
+
+One full `tenth` run on separate machines (9daa068, which also has assigned replicas and read leases) **missed both aims**. Merges per line fell from 3.1 to 1.77, commit bytes from 284
+to 244 (aim: 170), and fills from owners from 579 to 357. Fills between searchers rose from 396 to 515, so the total was 885 (target: 350). Why lines were merged more often
+than in the simulation has not been examined. Two candidates are preloaded lines that become an hour old, and indexes whose shards each take under 2,050 lines/s.
