@@ -103,7 +103,10 @@ pub fn check_search(body: &[u8]) {
 
 pub fn check_query_string(text: &[u8]) {
     let options = json!({"query": String::from_utf8_lossy(text), "fields": ["message", "level"]});
-    for syntax in ["query_string", "simple_query_string"] {
+    let fragment_options = json!({"query": options["query"], "match_fragments": true});
+    for (syntax, options) in
+        [("query_string", &options), ("simple_query_string", &options), ("query_string", &fragment_options)]
+    {
         let body = json!({"query": {syntax: options}, "size": 2, "highlight": {"fields": {"message": {}}}});
         check_search_of(body.to_string().as_bytes(), &SAMPLE_INDEX.mapping, &SAMPLE_INDEX.segment);
     }

@@ -1,7 +1,7 @@
 //! With `match_fragments`, recognizes pasted text that has characters of Lucene's syntax, such as a URL or `main()`.
 //!
 //! Invariant: an operator, a field name, and a term, phrase, range or regular expression that is followed by
-//! whitespace or `)` keep their meaning.
+//! whitespace or `)` keep their meaning. The exceptions are terms such as `App\Http` and `users?id=7`.
 
 use super::lucene_lexer::{Token, WHITESPACE, read_token};
 
@@ -15,6 +15,12 @@ pub(super) fn find_pasted_text(input: &str, follows_colon: bool) -> Option<&str>
         Ok(Token::Colon) => !rest.starts_with(':'),
         Ok(Token::Term(">" | ">=" | "<" | "<=")) if rest.starts_with('"') => true,
         Ok(Token::Term(text)) if has_literal_backslash(text) => false,
+        // The end of a URL, as in `users?id=7`. As a wildcard pattern it could match no token.
+        Ok(Token::Term(text))
+            if !follows_colon && !text.contains(['*', '\\']) && text.contains('?') && text.contains('=') =>
+        {
+            false
+        }
         Ok(Token::Term(name)) if rest.starts_with(':') => !follows_colon && may_name_field(name, &rest[1..]),
         Ok(_) => rest.is_empty() || rest.starts_with(WHITESPACE) || rest.starts_with([')', '^', '~']),
         // An unclosed phrase and a field's malformed range stay errors.

@@ -180,7 +180,15 @@ impl TimeParser {
     pub fn parse_prefix(&mut self, text: &str) -> Option<Timestamp> {
         // Every format has `H:MM:` in its first 24 bytes.
         text.as_bytes().windows(5).take(20).find(|bytes| matches!(bytes, [b'0'..=b'9', b':', _, _, b':']))?;
-        [self.format_index].into_iter().chain(0..TIME_FORMATS.len()).find_map(|index| {
+        // A failed parse allocates its error, so the separator after the first field selects the formats to try.
+        let separator = text.bytes().find(|byte| !byte.is_ascii_alphanumeric())?;
+        let may_match = |&index: &usize| match TIME_FORMATS[index].as_bytes() {
+            [_, b'a' | b'b', expected, ..] => {
+                *expected == separator && text.as_bytes()[0].is_ascii_alphabetic()
+            }
+            format => format[2] == separator && text.as_bytes()[0].is_ascii_digit(),
+        };
+        [self.format_index].into_iter().chain(0..TIME_FORMATS.len()).filter(may_match).find_map(|index| {
             self.parse_with_format(TIME_FORMATS[index], text).inspect(|_| self.format_index = index)
         })
     }
