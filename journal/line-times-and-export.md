@@ -33,3 +33,4 @@ User and system time of the command alone, in ms: release build, one run each, o
 | `search --oldest-first --until` | 53 | 41 |
 
 An access log line tried 14 formats at each of four words, and every failure builds an error. The separator after the first field now selects the formats.
+An access log then took 1.4 times syslog's CPU in place of 6.7 (767 and 542 ms for 100,000 lines, in a debug build).
