@@ -3,22 +3,22 @@
 use std::time::Duration;
 
 use dunlin_core::limits::MAX_RESULT_WINDOW;
-use dunlin_core::{Result, Timestamp, format_error};
+use dunlin_core::{Result, Timestamp, format_error, matches_wildcard};
 use dunlin_query::{BoolQuery, HitContent, Query, SearchRequest, SortField, SortKey, TrackTotalHits};
 
 use crate::aggregation::{AggregationFormat, take_aggregations};
-use crate::hit_options::HitOptions;
+use crate::hit_options::{FieldOrigin, FieldRequest, HitOptions};
 use crate::json::{Json, Node, ObjectReader};
 use crate::literal::read_duration;
 use crate::parameters::{Parameters, apply_parameters, find_parameter, read_flag};
 use crate::query::QueryParser;
 use crate::sort::{assign_fraction_orders, take_sort};
 use crate::source_filter::SourceFilter;
+use crate::value_format::ValueFormat;
 
 const UNSUPPORTED_KEYS: &[&str] = &[
     "script_fields",
     "runtime_mappings",
-    "collapse",
     "rescore",
     "suggest",
     "explain",
@@ -123,6 +123,11 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
         from,
         size,
         track_total_hits: take_total_tracking(object, writes_total_as_integer, is_scroll)?,
+        collapse_field: object
+            .take_node("collapse")
+            .filter(|node| !node.is_disabled())
+            .map(read_collapse_field)
+            .transpose()?,
         track_scores: object.take_flag("track_scores")?,
         ..SearchRequest::default()
     };
@@ -159,6 +164,15 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
     }
     check_paging(&request, is_scroll, point_in_time.is_some())?;
     let mut hit_options = HitOptions::take_from(&parser, object, SourceFilter::from_parameters(parameters))?;
+    if let Some(field) = &request.collapse_field
+        && !hit_options.fields.iter().any(|other| {
+            matches_wildcard(&other.format.field, field) && other.origin != FieldOrigin::StoredFields
+        })
+    {
+        hit_options
+            .fields
+            .push(FieldRequest { format: ValueFormat::new(field), origin: FieldOrigin::DocValueFields });
+    }
     hit_options.sort_formats = sort_formats;
     hit_options.sort_keys = request.sort.iter().map(|field| field.key.clone()).collect();
     let aggregations;
@@ -197,7 +211,13 @@ pub(crate) fn take_window(object: &mut ObjectReader, default_size: u32, limit: u
 }
 
 fn check_paging(request: &SearchRequest, is_scroll: bool, has_point_in_time: bool) -> Result<()> {
+    let is_only_sort_key = |name: &String| matches!(&request.sort[..], [SortField { key: SortKey::Field(key), .. }] if key == name);
     let conflicts = [
+        (is_scroll && request.collapse_field.is_some(), "cannot use `collapse` in a scroll context"),
+        (
+            request.search_after.is_some() && !request.collapse_field.as_ref().is_none_or(is_only_sort_key),
+            "collapse field and sort field must be the same when use `collapse` in conjunction with `search_after`",
+        ),
         (is_scroll && request.size == 0, "[size] cannot be [0] in a scroll context"),
         (is_scroll && request.from > 0, "using [from] is not allowed in a scroll context"),
         (is_scroll && request.search_after.is_some(), "[search_after] cannot be used in a scroll context"),
@@ -251,6 +271,22 @@ fn read_point_in_time(node: Node) -> Result<PointInTimeReference> {
             id: object.require_node("id")?.read_string()?,
             keep_alive: object.take_value("keep_alive", read_duration)?,
         })
+    })
+}
+
+fn read_collapse_field(node: Node) -> Result<String> {
+    node.read_object_with(|object| {
+        if let Some(node) = object.take_node("inner_hits") {
+            return Err(node.create_unsupported_error("[inner_hits] in [collapse]"));
+        }
+        object.ignore_keys(&["max_concurrent_group_searches"]);
+        let field = object.require_node("field")?.read_string()?;
+        if field.is_empty() || field.contains('*') {
+            return Err(
+                node.create_invalid_error(format_args!("[field] must name one field, found [{field}]"))
+            );
+        }
+        Ok(field)
     })
 }
 

@@ -74,8 +74,7 @@ fn create_terms(field: &str, min_doc_count: u64, children: Vec<Aggregation>) -> 
         missing: (min_doc_count == 0).then(|| Literal::from_text("unknown")),
         ..create_source(field)
     };
-    let terms =
-        TermsAggregation { source, size: 10, min_doc_count, order: Vec::new(), include: None, exclude: None };
+    let terms = TermsAggregation { min_doc_count, ..TermsAggregation::new(source) };
     create_aggregation(AggregationKind::Terms(terms), children)
 }
 

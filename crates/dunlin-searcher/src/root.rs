@@ -5,6 +5,7 @@
 //! caller that allows partial results.
 
 mod by_shard;
+mod nested_terms;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -286,9 +287,11 @@ impl RootSearch<'_> {
                 Arc::make_mut(&mut request).statistics = Some(statistics);
             }
             let mut result =
-                self.run_pass(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
+                self.run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
             if let Some(request) = request.create_mixed_request(&result).map(Arc::new) {
-                result = self.run_pass(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
+                result = self
+                    .run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart)
+                    .await?;
             }
             let (mut rows, excluded_count) = (Vec::new(), excluded.len());
             let fetch =

@@ -1,10 +1,11 @@
-//! `terms`, `histogram`, `date_histogram`, `filters` and `composite`.
+//! `terms`, `multi_terms`, `rare_terms`, `histogram`, `date_histogram`, `filters` and `composite`.
 
+use dunlin_core::limits::MAX_BUCKETS;
 use dunlin_core::{Result, Timestamp};
 use dunlin_query::{
     AggregationKind, BucketOrder, CalendarUnit, CompositeAggregation, CompositeSource, CompositeSourceKind,
     DateHistogramAggregation, DateRounding, HistogramAggregation, HistogramBounds, Interval, SortOrder,
-    TermFilter, TermsAggregation,
+    TermFilter, TermsAggregation, ValueSource,
 };
 
 use super::{AggregationReader, Layout, ParsedAggregation};
@@ -13,20 +14,80 @@ use crate::literal::{DateOptions, parse_duration, read_duration};
 use crate::sort::read_order;
 use crate::value_format::ValueFormat;
 
+const MAX_RARE_DOC_COUNT: u32 = 100;
+
 impl AggregationReader<'_, '_> {
-    pub(super) fn read_terms(&mut self) -> Result<ParsedAggregation> {
+    /// Reads the options that `terms` and `multi_terms` share.
+    fn take_terms_options(&mut self, source: ValueSource) -> Result<TermsAggregation> {
         // Counts are exact, so nothing depends on how shards would have been asked.
         self.object.ignore_keys(&["shard_size", "shard_min_doc_count", "execution_hint", "collect_mode"]);
-        let terms = TermsAggregation {
-            source: self.take_source()?,
+        Ok(TermsAggregation {
             size: self.object.take_value("size", Node::read_positive_integer)?.unwrap_or(10),
             min_doc_count: self.object.take_integer("min_doc_count")?.unwrap_or(1),
             order: self.take_bucket_order()?,
+            ..TermsAggregation::new(source)
+        })
+    }
+
+    fn take_term_filters(&mut self, terms: TermsAggregation) -> Result<AggregationKind> {
+        Ok(AggregationKind::Terms(TermsAggregation {
             include: self.object.take_value("include", |node| read_term_filter(node, &self.dates))?,
             exclude: self.object.take_value("exclude", |node| read_term_filter(node, &self.dates))?,
-        };
+            ..terms
+        }))
+    }
+
+    pub(super) fn read_terms(&mut self) -> Result<ParsedAggregation> {
+        let source = self.take_source()?;
+        let terms = self.take_terms_options(source)?;
         let shows_count_error = self.object.take_flag("show_term_doc_count_error")?;
-        Ok((AggregationKind::Terms(terms), Layout::Terms { shows_count_error }))
+        Ok((self.take_term_filters(terms)?, Layout::Terms { shows_count_error }))
+    }
+
+    pub(super) fn read_multi_terms(&mut self) -> Result<ParsedAggregation> {
+        let node = self.object.require_node("terms")?;
+        let (mut sources, mut formats) = (Vec::new(), Vec::new());
+        for element in node.iterate_elements() {
+            self.parser.count_clauses(1)?;
+            element.read_object_with(|object| {
+                let mut reader = AggregationReader::new(self.parser, object, self.name, self.depth);
+                sources.push(reader.take_source()?);
+                formats.push(reader.value_format);
+                Ok(())
+            })?;
+        }
+        if sources.len() < 2 {
+            return Err(node.create_invalid_error(format_args!(
+                "[multi_terms] needs at least 2 [terms], found {}",
+                sources.len()
+            )));
+        }
+        let options = self.take_terms_options(sources.remove(0))?;
+        let shows_count_error = self.object.take_flag("show_term_doc_count_error")?;
+        Ok((
+            AggregationKind::Terms(TermsAggregation { extra_sources: sources, ..options }),
+            Layout::MultiTerms { shows_count_error, sources: formats },
+        ))
+    }
+
+    pub(super) fn read_rare_terms(&mut self) -> Result<ParsedAggregation> {
+        // Counts are exact, so there are no false positives for `precision` to bound.
+        self.object.ignore_keys(&["precision"]);
+        let max_doc_count: u32 =
+            self.object.take_value("max_doc_count", Node::read_positive_integer)?.unwrap_or(1);
+        if max_doc_count > MAX_RARE_DOC_COUNT {
+            return Err(self.object.node.create_invalid_error(format_args!(
+                "[max_doc_count] must be at most {MAX_RARE_DOC_COUNT}, found [{max_doc_count}]"
+            )));
+        }
+        let terms = TermsAggregation {
+            // One more than the limit, so that a longer list is refused and not truncated.
+            size: MAX_BUCKETS as u32 + 1,
+            order: vec![BucketOrder { path: "_count".to_owned(), order: SortOrder::Ascending }],
+            max_doc_count: Some(max_doc_count.into()),
+            ..TermsAggregation::new(self.take_source()?)
+        };
+        Ok((self.take_term_filters(terms)?, Layout::Plain))
     }
 
     fn take_bucket_order(&mut self) -> Result<Vec<BucketOrder>> {

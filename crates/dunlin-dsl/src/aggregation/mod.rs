@@ -37,6 +37,10 @@ pub(crate) enum Layout {
     Terms {
         shows_count_error: bool,
     },
+    MultiTerms {
+        shows_count_error: bool,
+        sources: Vec<ValueFormat>,
+    },
     Histogram {
         is_keyed: bool,
     },
@@ -157,6 +161,8 @@ fn read_body(
         let mut reader = AggregationReader::new(parser, object, name, depth);
         let aggregation = match type_name {
             "terms" => reader.read_terms(),
+            "multi_terms" => reader.read_multi_terms(),
+            "rare_terms" => reader.read_rare_terms(),
             "date_histogram" => reader.read_date_histogram(),
             "histogram" => reader.read_histogram(),
             "filters" => reader.read_filters(),

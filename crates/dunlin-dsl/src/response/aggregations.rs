@@ -53,7 +53,9 @@ impl ResponseWriter<'_> {
 
     fn write_bucket_content(&mut self, format: &AggregationFormat, bucket: &Bucket) -> Result<()> {
         self.json.write_separator().write_raw(r#""doc_count":"#).write_integer(bucket.doc_count);
-        if let Layout::Terms { shows_count_error: true } = format.layout {
+        if let Layout::Terms { shows_count_error: true }
+        | Layout::MultiTerms { shows_count_error: true, .. } = format.layout
+        {
             self.json.write_raw(r#","doc_count_error_upper_bound":0"#);
         }
         self.write_aggregations(&format.children, &bucket.children)
@@ -69,7 +71,7 @@ impl ResponseWriter<'_> {
             Layout::Histogram { is_keyed }
             | Layout::Ranges { is_keyed, .. }
             | Layout::Filters { is_keyed, .. } => *is_keyed,
-            Layout::Terms { .. } => {
+            Layout::Terms { .. } | Layout::MultiTerms { .. } => {
                 self.json.write_key("doc_count_error_upper_bound").write_raw("0");
                 self.json.write_key("sum_other_doc_count").write_integer(other_doc_count);
                 false
@@ -95,6 +97,9 @@ impl ResponseWriter<'_> {
             match (&format.layout, &bucket.key) {
                 (Layout::Composite { sources }, BucketKey::Composite(values)) => {
                     self.write_composite_key("key", sources, values)
+                }
+                (Layout::MultiTerms { sources, .. }, BucketKey::Composite(values)) => {
+                    self.write_multi_terms_key(sources, values)
                 }
                 (layout, BucketKey::Value(value)) => {
                     let is_text_first = matches!(layout, Layout::Histogram { .. });
@@ -132,6 +137,31 @@ impl ResponseWriter<'_> {
         }
     }
 
+    fn write_multi_terms_key(&mut self, sources: &[ValueFormat], values: &[Value]) {
+        self.json.write_key("key").write_raw("[");
+        for (format, value) in sources.iter().zip(values) {
+            let mut text = String::new();
+            let is_formatted = format_key_value(format, value, &self.select_date_format(format), &mut text);
+            self.json.write_separator();
+            match value {
+                Value::Boolean(value) => _ = self.json.write_boolean(*value),
+                _ if is_formatted => _ = self.json.write_string(&text),
+                _ => self.write_key_value(value, None, format),
+            }
+        }
+        let text = self.format_multi_terms_key(sources, values);
+        self.json.write_raw(r#"],"key_as_string":"#).write_string(&text);
+    }
+
+    pub(super) fn format_multi_terms_key(&self, sources: &[ValueFormat], values: &[Value]) -> String {
+        let format_part = |(format, value)| {
+            let mut text = String::new();
+            format_key_value(format, value, &self.select_date_format(format), &mut text);
+            text
+        };
+        sources.iter().zip(values).map(format_part).collect::<Vec<_>>().join("|")
+    }
+
     fn write_composite_key(&mut self, key: &str, sources: &[(String, ValueFormat)], values: &[Value]) {
         self.json.write_key(key).write_raw("{");
         for ((name, format), value) in sources.iter().zip(values) {
@@ -155,7 +185,6 @@ pub(super) fn format_bucket_key(
     text: &mut String,
 ) -> bool {
     text.clear();
-    let (number_format, zone) = (&format.value_format.number_format, &format.value_format.zone);
     let value = match (key, &format.layout) {
         (BucketKey::Value(value), _) => value,
         (BucketKey::Index(index), Layout::Filters { names, .. }) => {
@@ -168,6 +197,17 @@ pub(super) fn format_bucket_key(
         }
         (BucketKey::Composite(_), _) => return false,
     };
+    format_key_value(&format.value_format, value, date_format, text)
+}
+
+/// As [`format_bucket_key`], for one value. `text` is empty.
+fn format_key_value(
+    format: &ValueFormat,
+    value: &Value,
+    date_format: &DateFormat,
+    text: &mut String,
+) -> bool {
+    let (number_format, zone) = (&format.number_format, &format.zone);
     match (value, number_format) {
         (Value::Date(time) | Value::DateNanos(time), _) => date_format.write_date(text, *time, zone),
         (Value::Boolean(value), _) => text.push_str(if *value { "true" } else { "false" }),
@@ -195,11 +235,11 @@ fn get_typed_name<'a>(
     field_type: Option<FieldType>,
 ) -> &'a str {
     match (format.type_name.as_str(), result) {
-        ("terms", AggregationResult::Buckets { buckets, .. }) => {
+        (type_name @ ("terms" | "rare_terms"), AggregationResult::Buckets { buckets, .. }) => {
             let has_key = |test: fn(&Value) -> bool| {
                 buckets.iter().any(|bucket| matches!(&bucket.key, BucketKey::Value(value) if test(value)))
             };
-            match field_type {
+            let terms_name = match field_type {
                 _ if has_key(|value| matches!(value, Value::String(_) | Value::Ip(_))) => "sterms",
                 _ if has_key(|value| matches!(value, Value::Float(_))) => "dterms",
                 Some(
@@ -212,6 +252,11 @@ fn get_typed_name<'a>(
                     "sterms"
                 }
                 _ => "lterms",
+            };
+            match (type_name, terms_name) {
+                ("terms", _) => terms_name,
+                (_, "lterms") => "lrareterms",
+                _ => "srareterms",
             }
         }
         ("percentiles", _) if matches!(format.layout, Layout::Percentiles { is_hdr: true, .. }) => {

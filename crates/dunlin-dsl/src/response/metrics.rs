@@ -2,7 +2,7 @@
 
 use dunlin_core::{FieldType, Result};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
-use dunlin_query::{AggregationResult, Hit, Stats, TotalHits, Value};
+use dunlin_query::{AggregationResult, BucketKey, Hit, Stats, TotalHits, Value};
 
 use super::aggregations::format_bucket_key;
 use super::hits::{HitList, write_value};
@@ -37,11 +37,18 @@ impl ResponseWriter<'_> {
                 let source =
                     find_bucket_source(siblings, path).ok_or_else(|| create_mismatch_error(&format.name))?;
                 let date_format = self.select_date_format(&source.value_format);
-                self.json.write_key("keys").write_strings(keys.iter().map(|key| {
+                let format_key = |key: &BucketKey| {
+                    if let (Layout::MultiTerms { sources, .. }, BucketKey::Composite(values)) =
+                        (&source.layout, key)
+                    {
+                        return self.format_multi_terms_key(sources, values);
+                    }
                     let mut text = String::new();
                     format_bucket_key(source, key, &date_format, &mut text);
                     text
-                }));
+                };
+                let texts: Vec<String> = keys.iter().map(format_key).collect();
+                self.json.write_key("keys").write_strings(texts.iter());
             }
             (AggregationResult::Stats(stats), _) => self.write_stats(format, stats),
             (

@@ -92,7 +92,21 @@ fn errors_name_the_cause_and_path() {
             "failed to parse date field [x]",
             "query.range.t.gt",
         ),
-        (json!({"collapse": {"field": "a"}}), "[collapse] is not supported", "collapse"),
+        (
+            json!({"collapse": {"field": "a", "inner_hits": {}}}),
+            "[inner_hits] in [collapse] is not supported",
+            "collapse.inner_hits",
+        ),
+        (
+            json!({"aggs": {"a": {"multi_terms": {"terms": [{"field": "a"}]}}}}),
+            "at least 2 [terms], found 1",
+            "aggs.a.multi_terms.terms",
+        ),
+        (
+            json!({"aggs": {"a": {"rare_terms": {"field": "a", "max_doc_count": 101}}}}),
+            "[max_doc_count] must be at most 100",
+            "aggs.a.rare_terms",
+        ),
         (json!({"sizes": 1}), "parameter [sizes]", "sizes"),
         (json!({"sort": ["a"], "search_after": [1, 2]}), "2 value(s) but sort has 1", "search_after"),
         (json!({"aggs": {"x": {"avg": {"script": "1"}}}}), "[script] is not supported", "aggs.x.avg.script"),

@@ -19,6 +19,7 @@ use super::state::{BucketState, CollectContext, State};
 use crate::partial::{PartialAggregation, PartialBucket, PartialStats, normalize_counts};
 use crate::plan::aggregation::{AggregationPlan, MetricKind, Operation};
 use crate::plan::node::Node;
+use crate::request::nested_terms::extend_path_hash;
 use crate::{BucketKey, Value};
 
 /// In a row group of at least this many rows, the searches for the first buckets' ends overlap their cache misses.
@@ -28,6 +29,7 @@ const MAX_PREFETCHED_BUCKETS: usize = 24;
 const MAX_TERM_METRIC_COUNT: usize = 8;
 
 pub(crate) struct Collector<'a> {
+    plan: &'a AggregationPlan,
     reader: Reader<'a>,
     children: Vec<Collector<'a>>,
     partition: Partition,
@@ -199,6 +201,25 @@ fn convert_states(collectors: &mut [Collector], states: Vec<State>) -> Vec<Parti
         .collect()
 }
 
+/// The buckets of the only child of `parent`, with the key of `parent` prepended to theirs.
+fn join_child_keys(mut parent: PartialBucket) -> Vec<PartialBucket> {
+    let (BucketKey::Value(prefix), Some(PartialAggregation::Buckets(mut buckets))) =
+        (parent.key, parent.children.pop())
+    else {
+        return Vec::new();
+    };
+    for bucket in &mut buckets {
+        let suffix = match &mut bucket.key {
+            BucketKey::Value(value) => std::slice::from_mut(value),
+            BucketKey::Composite(values) => &mut values[..],
+            BucketKey::Index(_) => &mut [],
+        };
+        let values = std::iter::once(prefix.clone()).chain(suffix.iter_mut().map(std::mem::take)).collect();
+        bucket.key = BucketKey::Composite(values);
+    }
+    buckets
+}
+
 impl<'a> Collector<'a> {
     fn new(plan: &'a AggregationPlan, segment: SegmentId) -> Self {
         let reader = match &plan.operation {
@@ -220,6 +241,7 @@ impl<'a> Collector<'a> {
         };
         let children = plan.children.iter().map(|plan| Self::new(plan, segment)).collect();
         Self {
+            plan,
             reader,
             children,
             partition: Partition::default(),
@@ -259,6 +281,31 @@ impl<'a> Collector<'a> {
         let (children, partition) = (&mut self.children[..], &mut self.partition);
         match &mut self.reader {
             Reader::Skip => Ok(()),
+            Reader::Keys(_)
+                if self
+                    .plan
+                    .parent_hashes
+                    .as_ref()
+                    .is_some_and(|hashes| hashes.binary_search(&context.path_hash).is_err()) =>
+            {
+                Ok(())
+            }
+            Reader::Keys(reader) if self.plan.hashes_keys => {
+                let (old_size, parent_hash) = (reader.get_memory_size(), context.path_hash);
+                let (mut parts, mut part_rows) = (Vec::new(), Vec::new());
+                reader.split_rows(rows, true, partition, |id, row_count, part| {
+                    parts.push((id, row_count, part_rows.len()..part_rows.len() + part.len()));
+                    part_rows.extend_from_slice(part);
+                    Ok(())
+                })?;
+                for (id, row_count, range) in parts {
+                    context.path_hash = extend_path_hash(parent_hash, &reader.get_keys()[id as usize]);
+                    let states = state.add_to_bucket(id.into(), row_count, context)?;
+                    collect_rows(children, states, Rows::List(&part_rows[range]), context)?;
+                }
+                context.path_hash = parent_hash;
+                context.account_growth(old_size, reader.get_memory_size())
+            }
             Reader::Keys(reader) => {
                 let old_size = reader.get_memory_size();
                 let has_only_floats = children
@@ -417,7 +464,12 @@ impl<'a> Collector<'a> {
                     doc_count,
                     children: convert_states(&mut self.children, children),
                 };
-                PartialAggregation::Buckets(entries.into_iter().map(convert_bucket).collect())
+                let buckets = entries.into_iter().map(convert_bucket);
+                PartialAggregation::Buckets(if self.plan.joins_child_keys {
+                    buckets.flat_map(join_child_keys).collect()
+                } else {
+                    buckets.collect()
+                })
             }
             _ => PartialAggregation::Empty,
         }

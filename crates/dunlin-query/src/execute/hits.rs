@@ -1,6 +1,7 @@
 //! Collects the best hits of a segment.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow, RangeBounds};
 
 use dunlin_core::{
@@ -14,7 +15,7 @@ use super::leaf::match_stored;
 use super::rows::Rows;
 use crate::conversion::Conversion;
 use crate::partial::TopHits;
-use crate::partial::hit_order::compute_doc_value;
+use crate::partial::hit_order::{collapse_hits, compute_doc_value};
 use crate::plan::aggregation::{HitPlan, SortColumn, convert_to_sort_value};
 use crate::plan::node::{Leaf, ValueRanges};
 use crate::{Hit, SortKey, SortMode, SortOrder, Value};
@@ -63,11 +64,46 @@ impl HitList {
     /// Keeps the best `limit` hits, of at least that many.
     fn truncate_hits(&mut self, plan: &HitPlan) {
         let order = plan.get_order();
+        if plan.is_collapsed {
+            self.hits.sort_by(|left, right| order.compare_hits(left, right));
+            collapse_hits(&mut self.hits, plan.limit);
+            self.is_full = self.hits.len() == plan.limit;
+            return;
+        }
         if !self.hits.is_sorted_by(|left, right| order.compare_hits(left, right).is_le()) {
             self.hits.select_nth_unstable_by(plan.limit - 1, |left, right| order.compare_hits(left, right));
         }
         self.hits.truncate(plan.limit);
         self.is_full = true;
+    }
+
+    /// Returns whether the list was truncated.
+    #[inline]
+    fn add_hit(&mut self, plan: &HitPlan, hit: &Hit) -> bool {
+        self.hits.push(hit.clone());
+        let needs_truncation = self.hits.len() >= if self.is_full { 2 * plan.limit } else { plan.limit };
+        if needs_truncation {
+            self.truncate_hits(plan);
+        }
+        needs_truncation
+    }
+
+    /// Adds `hit` unless `best_hits` has a better one for its collapse key. Returns whether the list was truncated.
+    fn add_collapsed_hit(&mut self, plan: &HitPlan, hit: &Hit, best_hits: &mut BTreeMap<Value, Hit>) -> bool {
+        match best_hits.get_mut(hit.get_collapse_key()) {
+            Some(best) if plan.get_order().compare_hits(best, hit).is_lt() => return false,
+            Some(best) => best.clone_from(hit),
+            None => drop(best_hits.insert(hit.get_collapse_key().clone(), hit.clone())),
+        }
+        self.hits.push(hit.clone());
+        if self.hits.len() < 2 * plan.limit && (self.is_full || best_hits.len() < plan.limit) {
+            return false;
+        }
+        self.truncate_hits(plan);
+        if best_hits.len() > 2 * plan.limit {
+            best_hits.clear();
+        }
+        true
     }
 
     pub fn get_hit_count(&self) -> usize {
@@ -91,6 +127,9 @@ impl HitList {
         let order = plan.get_order();
         // Hits that were collected in order cost one comparison each.
         self.hits.sort_unstable_by(|left, right| order.compare_hits(left, right));
+        if plan.is_collapsed {
+            collapse_hits(&mut self.hits, plan.limit);
+        }
         self.hits.truncate(plan.limit);
         self.hits.shrink_to(self.hits.len() + 1);
         TopHits { hits: self.hits, max_score: self.max_score }
@@ -129,7 +168,11 @@ impl HitPlan {
 
     /// The timestamps that can beat `limit` matching rows, the worst of which is somewhere in `time_range`.
     pub fn find_times_up_to(&self, time_range: TimeRange) -> TimeRange {
-        if self.needs_every_score() || self.search_after.is_some() || self.scroll_after.is_some() {
+        if self.needs_every_score()
+            || self.is_collapsed
+            || self.search_after.is_some()
+            || self.scroll_after.is_some()
+        {
             return TimeRange::ALL;
         }
         let is_ascending = self.get_order().tie_order == SortOrder::Ascending;
@@ -207,6 +250,8 @@ pub(crate) struct HitReader<'a> {
     first_row: u32,
     /// Reused for every row, and cloned only for those that are kept.
     candidate: Hit,
+    /// By collapse key, the best hit so far. It only spares work, so it may lack any key.
+    best_hits: BTreeMap<Value, Hit>,
     buffer: Vec<u8>,
 }
 
@@ -275,6 +320,7 @@ impl<'a> HitReader<'a> {
                 score: None,
                 sort_values,
             },
+            best_hits: BTreeMap::new(),
             buffer: Vec::new(),
         }
     }
@@ -435,7 +481,11 @@ impl<'a> HitReader<'a> {
         if plan.is_led_by_time || rows.count_rows() <= row_count / PREFILTER_DIVISOR {
             return self.visit_candidates(list, rows, scores);
         }
-        if plan.search_after.is_none() && plan.scroll_after.is_none() && self.find_ordered_keys().is_some() {
+        if !plan.is_collapsed
+            && plan.search_after.is_none()
+            && plan.scroll_after.is_none()
+            && self.find_ordered_keys().is_some()
+        {
             return self.collect_ordered_hits(list, rows, scores, row_count);
         }
         // Each part tightens the bound for the next. Parts grow geometrically, so each has about `limit` candidates.
@@ -515,9 +565,12 @@ impl<'a> HitReader<'a> {
             if list.get_worst_hit(plan).is_none_or(|worst| order.compare_hits(candidate, worst).is_lt())
                 && plan.follows_cursor(candidate)
             {
-                list.hits.push(candidate.clone());
-                if list.hits.len() >= if list.is_full { 2 * plan.limit } else { plan.limit } {
-                    list.truncate_hits(plan);
+                let is_truncated = if plan.is_collapsed {
+                    list.add_collapsed_hit(plan, candidate, &mut self.best_hits)
+                } else {
+                    list.add_hit(plan, candidate)
+                };
+                if is_truncated {
                     accepted_times =
                         plan.find_accepted_times(list.get_worst_hit(plan).map(|hit| hit.timestamp));
                 }

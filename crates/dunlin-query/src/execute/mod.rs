@@ -40,6 +40,7 @@ use crate::plan::Scoring;
 use crate::plan::aggregation::{AggregationPlan, Operation};
 use crate::plan::node::{BoundField, Node};
 use crate::plan::tokenless::format_field_key;
+use crate::request::nested_terms::ROOT_PATH_HASH;
 use crate::*;
 
 /// A search that can stop early first asks for the chunks of this many row groups, then for all others.
@@ -325,6 +326,7 @@ impl SearchPlan {
                 if let (0, row_count @ 1..) = (reader.miss_count, live_rows.count_ones()) {
                     let mut context = CollectContext {
                         scores: Scores::Constant(0.0),
+                        path_hash: ROOT_PATH_HASH,
                         used_bytes: &mut used_bytes,
                         reserve_memory,
                     };
@@ -381,7 +383,12 @@ impl SearchPlan {
                 &mut collectors,
                 &mut states,
                 rows,
-                &mut CollectContext { scores, used_bytes: &mut used_bytes, reserve_memory },
+                &mut CollectContext {
+                    scores,
+                    path_hash: ROOT_PATH_HASH,
+                    used_bytes: &mut used_bytes,
+                    reserve_memory,
+                },
             )?;
             if needs_hits && hit_count > 0 {
                 let rows =
@@ -393,6 +400,7 @@ impl SearchPlan {
             result.hits = hit_list.into_top_hits(&self.hits);
             let context = &mut CollectContext {
                 scores: Scores::Constant(0.0),
+                path_hash: ROOT_PATH_HASH,
                 used_bytes: &mut used_bytes,
                 reserve_memory,
             };

@@ -13,6 +13,8 @@ const MAX_UNRESERVED_BYTES: usize = 1 << 20;
 /// What every collector of a segment shares.
 pub(crate) struct CollectContext<'a> {
     pub scores: Scores<'a>,
+    /// Of the keys of the enclosing `terms` buckets, if the plan has `parent_hashes`.
+    pub path_hash: u64,
     pub used_bytes: &'a mut usize,
     /// Raises the reservation to `used_bytes`.
     pub reserve_memory: &'a mut dyn FnMut(usize) -> Result<()>,

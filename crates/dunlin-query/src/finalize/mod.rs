@@ -20,7 +20,10 @@ use crate::*;
 pub const MAX_RESULT_VALUES: usize = 32 * MAX_BUCKETS;
 
 impl PartialResult {
-    pub fn finalize(self, request: &SearchRequest) -> Result<SearchResult> {
+    pub fn finalize(mut self, request: &SearchRequest) -> Result<SearchResult> {
+        if request.collapse_field.is_some() {
+            self.hits.hits.iter_mut().for_each(|hit| hit.sort_values.truncate(request.sort.len()));
+        }
         let total = match request.track_total_hits {
             TrackTotalHits::Disabled => None,
             TrackTotalHits::Exact => Some(TotalHits { value: self.total, is_lower_bound: false }),
@@ -252,7 +255,8 @@ impl Finalizer<'_> {
                 if candidates.len() > buckets.len() {
                     candidates.sort_by_key(|candidate| candidate.key);
                 }
-                candidates.retain(|candidate| candidate.doc_count >= terms.min_doc_count);
+                let accepted_counts = terms.min_doc_count..=terms.max_doc_count.unwrap_or(u64::MAX);
+                candidates.retain(|candidate| accepted_counts.contains(&candidate.doc_count));
                 let count_order = [BucketOrder { path: "_count".to_owned(), order: SortOrder::Descending }];
                 let order = if terms.order.is_empty() { &count_order[..] } else { &terms.order };
                 candidates = self.select_candidates(aggregation, candidates, order, terms.size as usize)?;

@@ -4,6 +4,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use dunlin_core::{convert_to_milliseconds, find_millisecond_start};
 
@@ -89,6 +90,12 @@ pub(crate) fn compare_with_missing(
     }
 }
 
+/// Keeps the first of the sorted `hits` for each collapse key, and at most `limit` in all.
+pub(crate) fn collapse_hits(hits: &mut Vec<Hit>, limit: usize) {
+    let mut keys = BTreeSet::new();
+    hits.retain(|hit| keys.len() < limit && keys.insert(hit.get_collapse_key().clone()));
+}
+
 pub(crate) fn compute_doc_value(shard: dunlin_core::ShardId, sequence: u64) -> u64 {
     u64::from(shard.0) << SEQUENCE_BITS | sequence
 }
@@ -97,6 +104,10 @@ impl Hit {
     /// The `_doc` sort value.
     pub fn get_doc_value(&self) -> u64 {
         compute_doc_value(self.segment.shard, self.sequence.0)
+    }
+
+    pub(crate) fn get_collapse_key(&self) -> &Value {
+        self.sort_values.last().unwrap_or(&Value::Missing)
     }
 
     fn get_doc_key(&self) -> DocKey {

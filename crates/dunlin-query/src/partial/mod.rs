@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 pub(crate) use distinct::DistinctSketch;
 use dunlin_core::{Error, Result, format_error};
-use hit_order::{HitOrder, compare_with_missing};
+use hit_order::{HitOrder, collapse_hits, compare_with_missing};
 pub(crate) use quantiles::QuantileSketch;
 use serde::{Deserialize, Serialize};
 pub(crate) use sum::PartialStats;
@@ -99,7 +99,13 @@ impl PartialResult {
     /// Adds `other`, a result of the same `request` on other segments.
     pub fn merge(&mut self, other: &Self, request: &SearchRequest) -> Result<()> {
         self.total += other.total;
-        self.hits.merge(&other.hits, HitOrder::new(&request.sort), request.get_hit_limit());
+        let (order, limit) = (HitOrder::new(&request.sort), request.get_hit_limit());
+        if request.collapse_field.is_some() {
+            self.hits.merge(&other.hits, order, usize::MAX);
+            collapse_hits(&mut self.hits.hits, limit);
+        } else {
+            self.hits.merge(&other.hits, order, limit);
+        }
         let mut added_bytes = merge_lists(&mut self.aggregations, &other.aggregations, &request.aggregations);
         self.term_lists.resize(self.term_lists.len().max(other.term_lists.len()), PartialAggregation::Empty);
         for (terms, others) in self.term_lists.iter_mut().zip(&other.term_lists) {

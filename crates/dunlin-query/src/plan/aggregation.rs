@@ -18,6 +18,18 @@ use crate::*;
 pub(crate) struct AggregationPlan {
     pub operation: Operation,
     pub children: Vec<AggregationPlan>,
+    /// See [`TermsAggregation::parent_hashes`].
+    pub parent_hashes: Option<Vec<u64>>,
+    /// Each key extends the path hash for `children`.
+    pub hashes_keys: bool,
+    /// For `multi_terms`: the only child is the next source, whose buckets replace those of this one.
+    pub joins_child_keys: bool,
+}
+
+impl AggregationPlan {
+    fn new(operation: Operation, children: Vec<Self>) -> Self {
+        Self { operation, children, parent_hashes: None, hashes_keys: false, joins_child_keys: false }
+    }
 }
 
 pub(crate) enum Operation {
@@ -147,6 +159,8 @@ pub(crate) struct HitPlan {
     /// Hits are ordered by time first, so a segment is read from one end until enough are found.
     pub is_led_by_time: bool,
     pub has_scores: bool,
+    /// Only the best hit for each value of the last column is kept.
+    pub is_collapsed: bool,
     pub limit: usize,
     pub search_after: Option<Vec<Value>>,
     pub scroll_after: Option<Hit>,
@@ -169,6 +183,10 @@ pub(crate) fn convert_to_sort_value(value: &mut Value) {
     if let Value::Boolean(boolean) = *value {
         *value = Value::Integer(boolean.into());
     }
+}
+
+fn has_parent_hashes(plans: &[AggregationPlan]) -> bool {
+    plans.iter().any(|plan| plan.parent_hashes.is_some() || has_parent_hashes(&plan.children))
 }
 
 fn read_sort_literal(conversion: &Conversion, literal: &Literal) -> Result<Value> {
@@ -261,6 +279,7 @@ impl Compiler<'_> {
             sort,
             columns,
             is_derived,
+            is_collapsed: false,
             limit,
             search_after: None,
             scroll_after: None,
@@ -268,7 +287,9 @@ impl Compiler<'_> {
     }
 
     pub fn compile_request_hits(&mut self, request: &SearchRequest) -> Result<HitPlan> {
-        let mut plan = self.compile_hits(&request.sort, &[], request.get_hit_limit())?;
+        let mut plan =
+            self.compile_hits(&request.sort, request.collapse_field.as_slice(), request.get_hit_limit())?;
+        plan.is_collapsed = request.collapse_field.is_some();
         let read_value = |((literal, key), column): ((&Option<Literal>, &SortField), &Option<SortColumn>)| {
             let conversion = match (column, &key.key) {
                 (Some(column), _) => column.field.get_conversion(),
@@ -308,6 +329,27 @@ impl Compiler<'_> {
         Ok((field, missing))
     }
 
+    /// `operation` is that of the first source of `terms`. Each other source becomes a level between it and `children`.
+    pub fn compile_terms_levels(
+        &mut self,
+        terms: &TermsAggregation,
+        operation: Operation,
+        mut children: Vec<AggregationPlan>,
+    ) -> Result<AggregationPlan> {
+        let hashes_keys = terms.parent_hashes.is_some() && has_parent_hashes(&children);
+        let mut joins_child_keys = false;
+        for source in terms.extra_sources.iter().rev() {
+            let operation = self.compile_terms(&TermsAggregation::new(source.clone()))?;
+            children = vec![AggregationPlan {
+                hashes_keys,
+                joins_child_keys,
+                ..AggregationPlan::new(operation, children)
+            }];
+            joins_child_keys = true;
+        }
+        Ok(AggregationPlan { hashes_keys, joins_child_keys, ..AggregationPlan::new(operation, children) })
+    }
+
     pub fn compile_terms(&mut self, terms: &TermsAggregation) -> Result<Operation> {
         let (field, missing) = self.compile_source(&terms.source, Usage::Keys)?;
         let transform = KeyTransform::Terms {
@@ -322,9 +364,17 @@ impl Compiler<'_> {
             let operation = self
                 .compile_operation(&aggregation.kind)
                 .map_err(|error| error.add_context(format_args!("aggregation [{}]", aggregation.name)))?;
-            Ok(AggregationPlan { operation, children: self.compile_aggregations(&aggregation.children)? })
+            let children = self.compile_aggregations(&aggregation.children)?;
+            let AggregationKind::Terms(terms) = &aggregation.kind else {
+                return Ok(AggregationPlan::new(operation, children));
+            };
+            let plan = self.compile_terms_levels(terms, operation, children)?;
+            Ok(AggregationPlan { parent_hashes: terms.parent_hashes.clone(), ..plan })
         };
-        aggregations.iter().map(compile_aggregation).collect()
+        // Trailing aggregations that collect nothing are omitted, so that their parent may only count.
+        let collects_rows = |aggregation: &Aggregation| !matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.parent_hashes.as_ref().is_some_and(Vec::is_empty));
+        let plan_count = aggregations.iter().rposition(collects_rows).map_or(0, |index| index + 1);
+        aggregations[..plan_count].iter().map(compile_aggregation).collect()
     }
 
     fn compile_operation(&mut self, kind: &AggregationKind) -> Result<Operation> {

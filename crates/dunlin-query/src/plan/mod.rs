@@ -175,8 +175,10 @@ impl SearchPlan {
             request.post_filter.as_ref().map(|query| compiler.compile_query(query)).transpose()?;
         let hits = compiler.compile_request_hits(&request)?;
         let aggregations = compiler.compile_aggregations(&request.aggregations)?;
-        let compile_term_list =
-            |terms| Ok(AggregationPlan { operation: compiler.compile_terms(terms)?, children: Vec::new() });
+        let compile_term_list = |terms| {
+            let operation = compiler.compile_terms(terms)?;
+            compiler.compile_terms_levels(terms, operation, Vec::new())
+        };
         let term_lists: Vec<_> =
             request.collect_zero_count_terms().into_iter().map(compile_term_list).collect::<Result<_>>()?;
 

@@ -25,7 +25,7 @@ pub struct ValueSource {
 /// Each variant names its [`AggregationResult`](crate::AggregationResult).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AggregationKind {
-    /// `Buckets`.
+    /// `terms`, `multi_terms` and `rare_terms`: `Buckets`.
     Terms(TermsAggregation),
     /// `Buckets` with `Date` keys.
     DateHistogram(DateHistogramAggregation),
@@ -103,6 +103,30 @@ pub struct TermsAggregation {
     pub order: Vec<BucketOrder>,
     pub include: Option<TermFilter>,
     pub exclude: Option<TermFilter>,
+    /// For `multi_terms`: the sources after the first. With any, keys are `Composite`.
+    pub extra_sources: Vec<ValueSource>,
+    /// For `rare_terms`.
+    pub max_doc_count: Option<u64>,
+    /// Sorted. Rows are collected only if the keys of the enclosing `terms` buckets have one of these hashes.
+    /// See [`SearchRequest::apply_selection`](super::SearchRequest::apply_selection).
+    pub parent_hashes: Option<Vec<u64>>,
+}
+
+impl TermsAggregation {
+    /// With Elasticsearch's defaults.
+    pub fn new(source: ValueSource) -> Self {
+        Self {
+            source,
+            size: 10,
+            min_doc_count: 1,
+            order: Vec::new(),
+            include: None,
+            exclude: None,
+            extra_sources: Vec::new(),
+            max_doc_count: None,
+            parent_hashes: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -14,6 +14,8 @@ use crate::partial::hit_order::HitOrder;
 /// The values of one `terms` or `ids` query.
 pub const MAX_TERM_COUNT: usize = 65_536;
 
+const MAX_MULTI_TERMS_SOURCES: usize = 16;
+
 macro_rules! require {
     ($condition:expr, $kind:ident, $($argument:tt)+) => {
         match $condition {
@@ -371,7 +373,12 @@ impl Validator {
     ) -> Result<()> {
         self.count_clauses(aggregations.len(), depth)?;
         for aggregation in aggregations {
-            self.check_aggregations(&aggregation.children, Some(&aggregation.kind), depth + 1)?;
+            // Each source of `multi_terms` is one level of the plan.
+            let level_count = match &aggregation.kind {
+                AggregationKind::Terms(terms) => (1 + terms.extra_sources.len()).min(MAX_MULTI_TERMS_SOURCES),
+                _ => 1,
+            };
+            self.check_aggregations(&aggregation.children, Some(&aggregation.kind), depth + level_count)?;
             self.check_aggregation(aggregation, parent, depth)
                 .map_err(|error| error.add_context(format_args!("aggregation [{}]", aggregation.name)))?;
         }
@@ -390,6 +397,13 @@ impl Validator {
         match kind {
             AggregationKind::Terms(terms) => {
                 require!(terms.size > 0, InvalidArgument, "[size] must be greater than 0");
+                let source_count = 1 + terms.extra_sources.len();
+                require!(
+                    source_count <= MAX_MULTI_TERMS_SOURCES,
+                    LimitExceeded,
+                    "[terms] has {source_count} fields, more than the limit of {MAX_MULTI_TERMS_SOURCES}"
+                );
+                self.count_clauses(terms.extra_sources.len(), depth)?;
                 for filter in terms.include.iter().chain(&terms.exclude) {
                     match filter {
                         TermFilter::Regexp(pattern) => TermMatcher::check_regexp(pattern)?,

@@ -4,6 +4,7 @@ mod aggregation;
 mod checks;
 mod clause_list;
 mod display;
+pub(crate) mod nested_terms;
 mod query;
 mod weight;
 
@@ -32,6 +33,8 @@ pub struct SearchRequest {
     pub search_after: Option<Vec<Option<Literal>>>,
     /// For a scroll: only hits that follow this one, the last of the previous page, ties included.
     pub scroll_after: Option<crate::Hit>,
+    /// Only the best hit for each value of this field is kept. In a partial result, that value is a hit's last sort value.
+    pub collapse_field: Option<String>,
     pub track_total_hits: TrackTotalHits,
     /// Computes scores although `sort` does not use them.
     pub track_scores: bool,
@@ -151,6 +154,7 @@ impl Default for SearchRequest {
             size: 10,
             search_after: None,
             scroll_after: None,
+            collapse_field: None,
             track_total_hits: TrackTotalHits::UpTo(10_000),
             track_scores: false,
             aggregations: Vec::new(),

@@ -52,7 +52,9 @@ fn weigh_aggregations(aggregations: &[Aggregation]) -> usize {
             AggregationKind::Filter(query) => weigh_query(query),
             AggregationKind::Filters { filters, .. } => filters.iter().map(weigh_query).sum(),
             AggregationKind::Range { ranges, .. } => ranges.len(),
-            AggregationKind::Terms(terms) => terms.size as usize / ITEMS_PER_CLAUSE,
+            AggregationKind::Terms(terms) if terms.max_doc_count.is_none() => {
+                terms.extra_sources.len() + terms.size as usize / ITEMS_PER_CLAUSE
+            }
             AggregationKind::Composite(composite) => composite.size as usize / ITEMS_PER_CLAUSE,
             _ => 0,
         };

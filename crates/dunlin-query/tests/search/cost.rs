@@ -22,14 +22,7 @@ fn terms_of_many_distinct_values_are_estimated_to_cost_more() {
     let reader = Arc::new(reader);
     let estimate_cost = |field: &str, reader: Option<_>| {
         let source = ValueSource { field: field.to_owned(), missing: None };
-        let terms = TermsAggregation {
-            source,
-            size: 10,
-            min_doc_count: 1,
-            order: Vec::new(),
-            include: None,
-            exclude: None,
-        };
+        let terms = TermsAggregation::new(source);
         let aggregation = Aggregation {
             name: "terms".to_owned(),
             kind: AggregationKind::Terms(terms),

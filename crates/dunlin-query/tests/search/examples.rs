@@ -78,12 +78,12 @@ fn create_time_histogram(
 
 fn create_terms(field: &str, include: Option<TermFilter>, children: Vec<Aggregation>) -> Aggregation {
     let terms = TermsAggregation {
-        source: create_source(field),
         size: 1_000,
         min_doc_count: 1,
         order: Vec::new(),
         include,
         exclude: None,
+        ..TermsAggregation::new(create_source(field))
     };
     create_aggregation("terms", AggregationKind::Terms(terms), children)
 }

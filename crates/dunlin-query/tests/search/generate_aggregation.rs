@@ -64,7 +64,7 @@ impl RequestGenerator<'_> {
                     order: self.generate_order(),
                     include: self.generate_term_filter(&source.field),
                     exclude: self.generate_term_filter(&source.field),
-                    source,
+                    ..TermsAggregation::new(source)
                 })
             }
             3..5 => {

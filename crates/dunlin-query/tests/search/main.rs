@@ -5,6 +5,7 @@ mod examples;
 mod generate_aggregation;
 mod generate_data;
 mod generate_request;
+mod grouping;
 mod harness;
 mod oracle_aggregation;
 mod oracle_pipeline;

@@ -44,6 +44,7 @@ impl RootSearch<'_> {
             && self.request.kind == RequestKind::Search
             && !(self.options.wait_for_writes
                 || self.request.needs_statistics()
+                || super::nested_terms::starts_breadth_first(self.request)
                 || has_top_hits(&self.request.aggregations))
     }
 

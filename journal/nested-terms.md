@@ -1,0 +1,39 @@
+# Nested terms, multi_terms, rare_terms and collapse
+
+## Problem
+
+Counts are exact, so one pass holds a bucket for every combination of keys. Four nested `terms` over 5 M lines have nearly one
+combination per line, and exceeded the 256 MiB limit although the response has 2,500 leaves.
+
+## Options
+
+- Truncating each segment's list, as `shard_size` does, makes counts inexact. Not built.
+- One pass per level, with the union of the selected keys as `include`. The union of 500 third-level keys covers most lines
+  under each parent, so the last level could still overflow. Not built.
+- **One pass per level, with the hashes of the selected key paths** (chosen). A child `terms` skips the rows of any parent that
+  was not selected. The filter is on the child, so the parent's counts, order and `sum_other_doc_count` need no correction.
+
+Four or more levels always run this way. Two or three try one pass first, so that searches which fitted keep their one round trip
+and their cached results. The price is the failed attempt, in the last row of the table.
+
+`multi_terms` is a chain of `terms` collectors whose keys are joined at the end of each segment. `rare_terms` is `terms` by ascending
+count with a maximum. `collapse` keeps the best `from + size` distinct keys in each hit list. Those lists merge exactly, and the worst
+hit still rules out segments. The two bounds that count rows and not keys (`estimate_worst_value`, `find_times_up_to`) are off for it.
+
+## Measurements
+
+Searcher CPU in milliseconds, as the range of three uncached runs. One searcher, a development build (`opt-level = 1`), and a busy
+machine (load about 100 on 32 cores), so only the ratios mean much. The lines have four independent, skewed fields: 40 services,
+500 hosts, 2,000 paths and 200,000 users. The first service's whole subtree of the four-level result was checked against a count in Python.
+
+| Search | 10,000 lines | 5 M lines |
+|---|---|---|
+| `terms` service 10, host 10, path 5, user 5 | 11 to 13 | 1,094 to 1,990 |
+| `terms` service, host | 3.7 to 4.3 | 167 to 359 |
+| `multi_terms` service, host | 6.5 to 7.1 | 245 to 383 |
+| `terms` user | 1.8 to 2.1 | 483 to 587 |
+| `rare_terms` user | 7.0 to 7.6 | 498 to 615 |
+| Newest 10 | 1.1 to 2.7 | 1.6 to 13 |
+| Newest 10, collapsed by host | 2.2 to 3.6 | 3.4 to 4.0 |
+| Newest 100, collapsed by service: the list never fills, so every line is read | 2.5 to 2.8 | 969 to 1,359 |
+| `terms` host 10, path 5, user 5: one pass is tried first | 16 to 24 | 14,233 to 16,123 |
