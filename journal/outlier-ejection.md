@@ -51,4 +51,5 @@ index with one shard gains nothing.
 - **Refusals caused by a slow data prefix ejected an indexer that could not commit.** Its shards were unserved for 30 s, and 150 searches failed. Hence the two symptoms.
 - **`/_ready` failed for the whole ejection**, up to 32 minutes after relapses, which would block a rolling update. It now returns after 20 s.
 - **The first test of 60 healthy indexers was not healthy.** Its largest index began on one shard with 8 times an indexer's limit, and that owner refused writes and shed 3 other
-  shards. The test now models 3,000 lines/s per indexer.
+  shards. The test then modelled 3,000 lines/s per indexer. After later changes no shard moves at the full rate, so that rate is tested again.
+- **A shed shard went to another slow indexer**, which was ejected one sample later. Outliers of the last two samples now get no shed shard.

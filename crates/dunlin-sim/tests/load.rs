@@ -23,10 +23,9 @@ fn narrow_links_make_bulks_queue() {
     assert!(get_median(&narrow) > 2 * get_median(&wide), "{wide}{narrow}");
 }
 
-/// The disturbance lasts from second 27 to second 54. The largest index starts on one shard with 13% of the lines,
-/// and the modelled line rate keeps that within one indexer's limits.
+/// The disturbance lasts from second 27 to second 54.
 const SIXTY_INDEXERS: &str = "--indexers 60 --searchers 2 --surge-factor 1 --services 200 --search-rate 2 \
-    --line-rate 300 --bulk-rate 20 --time-scale 0.15 --modelled-indexer-line-rate 3000";
+    --line-rate 300 --bulk-rate 20 --time-scale 0.15";
 
 #[test]
 fn no_shard_moves_while_indexers_are_all_healthy_or_all_slow() {
@@ -36,13 +35,26 @@ fn no_shard_moves_while_indexers_are_all_healthy_or_all_slow() {
 
 #[test]
 fn only_shards_of_slow_indexers_move_and_each_moves_once() {
-    let report = run_checked_load(&format!("{SIXTY_INDEXERS} --disturbance slow-nodes"));
+    let report = check_moves_from_slow_indexers("");
+    // The largest index starts on one shard with 13% of the lines, and is refused until it gains shards.
+    assert!(report.error_counts.keys().all(|error| error.contains("refuses writes")), "{report}");
+    assert!(report.windows[1..].iter().all(|window| window.bulks.count_failures() == 0), "{report}");
+}
+
+#[test]
+fn slow_indexers_fail_no_request_if_the_largest_index_fits_one_shard() {
+    let report = check_moves_from_slow_indexers("--modelled-indexer-line-rate 3000");
+    assert!(report.error_counts.is_empty(), "{report}");
+}
+
+fn check_moves_from_slow_indexers(arguments: &str) -> LoadReport {
+    let report = run_checked_load(&format!("{SIXTY_INDEXERS} --disturbance slow-nodes {arguments}"));
     let moves = &report.shard_moves;
     let shards: BTreeSet<_> = moves.iter().map(|shard_move| shard_move.shard).collect();
     let sources: BTreeSet<_> = moves.iter().map(|shard_move| shard_move.old_machine).collect();
-    assert!(report.error_counts.is_empty(), "{report}");
     assert_eq!((moves.len(), shards.len(), sources.len()), (24, 24, 3), "{report}");
     assert!(moves.iter().all(|shard_move| !sources.contains(&shard_move.new_machine)), "{report}");
+    report
 }
 
 #[test]

@@ -119,6 +119,11 @@ impl OutlierDetector {
         record.symptom.filter(|_| record.outlier_bits.count_ones() >= CONFIRMATION_SAMPLE_COUNT)
     }
 
+    /// Whether the member was an outlier in one of the last two samples, confirmed or not.
+    pub fn is_recent_outlier(&self, id: NodeId) -> bool {
+        self.records.get(&id).is_some_and(|record| record.outlier_bits & 0b11 != 0)
+    }
+
     /// Called once a second with the tier's ready members. Returns whether it changed any of them.
     pub fn update_ejections(&mut self, samples: &mut [HealthSample], now: MonotonicTime) -> bool {
         let medians =

@@ -104,6 +104,7 @@ fn list_indexers<'a>(
                 cpu_utilization: *cpu_utilization,
                 queue_pressure: load.queue_pressure,
                 symptom: outliers.get_symptom(member.id).filter(|_| member.is_ejected),
+                is_recent_outlier: outliers.is_recent_outlier(member.id),
                 shards: &load.shards,
             })
         })

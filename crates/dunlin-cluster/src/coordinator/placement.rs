@@ -53,6 +53,7 @@ pub(super) struct IndexerLoad<'a> {
     pub queue_pressure: f32,
     /// Set while it is ejected and still an outlier.
     pub symptom: Option<Symptom>,
+    pub is_recent_outlier: bool,
     /// The shards that it serves.
     pub shards: &'a [ShardLoad],
 }
@@ -233,6 +234,10 @@ impl ShardPlacer {
     ) {
         let weights = self.compute_weights(owners.len());
         let mut totals = Totals::new(owners, indexers, &weights);
+        // An outlier may be ejected a moment later, and the shard would then move twice.
+        for indexer in indexers.iter().filter(|indexer| indexer.is_recent_outlier) {
+            totals.0.remove(&indexer.member.id);
+        }
         let heavy_weight = HEAVY_SHARD_RATIO * weights.iter().sum::<f64>() / weights.len() as f64;
         self.heavy_shed_times.retain(|_, time| now - *time < HEAVY_SHED_INTERVAL);
         let mut shards: Vec<_> = (0..owners.len())
