@@ -60,7 +60,7 @@ async fn new_replica_loads_from_its_sibling_before_it_serves() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn owner_sees_a_bounded_rate_of_checks() {
+async fn owner_that_grants_leases_sees_a_bounded_rate_of_checks() {
     let mut cluster = TestCluster::start(24, SearcherConfig::default()).await;
     let index = create_index(1, &[1]);
     cluster.add_segment(&index, 1, 10, Residence::Fresh).await;
