@@ -57,7 +57,7 @@ Checks per search on the plateau, renewals included, with 4,000 services:
 - A forced advance waits for a silent holder until its lease ends: up to 1.3 s, or 1.8 s at a slow owner. That holder then gets no lease on the shard for 10 s.
 - Five forced advances in 2 s suspend the shard's leases for 10 s, whichever index caused them. Its searches then check as before.
 - An owner that runs for 100 ms of every 500 ms still sets the p99 until it is ejected.
-- At 1,500 searchers the p99 was 0.5 to 5 s with or without pacing. The owner of shard 0 got 13,000 catalog requests a second, which is the probable cause.
+- At 1,500 searchers the p99 was 0.5 to 5 s with or without pacing. The catalog was suspected; `catalog-relays.md` has the causes.
 
 ## Checks
 
