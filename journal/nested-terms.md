@@ -37,3 +37,10 @@ machine (load about 100 on 32 cores), so only the ratios mean much. The lines ha
 | Newest 10, collapsed by host | 2.2 to 3.6 | 3.4 to 4.0 |
 | Newest 100, collapsed by service: the list never fills, so every line is read | 2.5 to 2.8 | 969 to 1,359 |
 | `terms` host 10, path 5, user 5: one pass is tried first | 16 to 24 | 14,233 to 16,123 |
+
+On 5 M lines the previous build refused the first search after 17,123 to 18,506 ms, and the last after 13,634 to 17,300 ms. It took 273 to
+345 ms for service and host, 574 to 976 for user, and 2.2 to 3.8 for the newest 10. The builds ran one after the other, not alternately,
+so this rules out only a large slowdown.
+
+Of 1,500 random searches sent to OpenSearch 3.5 too, with `collapse`, four levels and both aggregations mixed in, 6 differed. All had
+`-2.0|ann` against `-2|ann` in `key_as_string`, on an undeclared field with some fractions. Dunlin infers no type for such a field.

@@ -80,6 +80,7 @@ class AggregationGenerator(QueryGenerator):
         generators: list[Callable[[], Json]] = [
             self.generate_terms,
             self.generate_terms,
+            self.random.choice([self.generate_multi_terms, self.generate_rare_terms]),
             self.generate_date_histogram,
             self.generate_histogram,
             lambda: self.generate_ranges(depth),
@@ -111,6 +112,21 @@ class AggregationGenerator(QueryGenerator):
             )
         # With every term in its shard result, OpenSearch is exact too.
         return {"terms": {"field": field, "shard_size": 100_000, **options}}
+
+    def generate_multi_terms(self) -> Json:
+        parts = [self.generate_terms()["terms"] for _ in range(self.random.randint(2, 3))]
+        sources = [{key: part[key] for key in ("field", "missing") if key in part} for part in parts]
+        # An undeclared whole number has no ".0" in Dunlin's `key_as_string`.
+        if not self.index.is_declared:
+            sources = [{"field": "status"} if source["field"] == "took" else source for source in sources]
+        options = {
+            key: parts[0][key] for key in ("size", "shard_size", "order", "min_doc_count") if key in parts[0]
+        }
+        return {"multi_terms": {"terms": sources, **options}}
+
+    def generate_rare_terms(self) -> Json:
+        field = self.random.choice([self.choose_keyword_field(), "status"])
+        return {"rare_terms": {"field": field, "max_doc_count": self.random.choice([1, 5, 100])}}
 
     def generate_volume_aggregation(self) -> Json:
         """Grafana's log volume, which also lists the terms that no matching document has."""
