@@ -44,3 +44,5 @@ so this rules out only a large slowdown.
 
 Of 1,500 random searches sent to OpenSearch 3.5 too, with `collapse`, four levels and both aggregations mixed in, 6 differed. All had
 `-2.0|ann` against `-2|ann` in `key_as_string`, on an undeclared field with some fractions. Dunlin infers no type for such a field.
+Of 2,000 more, 3 differed, all in a metric below a nested `rare_terms`. In each, OpenSearch's own `terms` gives Dunlin's value; in one, its
+`rare_terms` reports a cardinality of 7 where its `terms` reports 2. The generator now avoids both cases.

@@ -34,6 +34,9 @@ class AggregationGenerator(QueryGenerator):
             aggregation = aggregations[name] = self.generate_buckets(depth)
             kind = next(iter(aggregation))
             aggregation["aggs"] = self.generate_aggregations(depth + 1) if self.random.random() < 0.4 else {}
+            # Below a nested `rare_terms`, OpenSearch's results can contradict those below its own `terms`.
+            if kind == "rare_terms" and depth > 0:
+                aggregation["aggs"] = {}
             if kind in ("terms", "histogram", "date_histogram") and self.random.random() < 0.5:
                 metric = self.random.choice(["avg", "sum", "max"])
                 aggregation["aggs"]["m"] = {metric: {"field": "took"}}
