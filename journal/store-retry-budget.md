@@ -24,6 +24,12 @@ Under one shared read limit, the budget alone lowers the throttled reads from 66
 
 It did nothing for the simulation's narrow store: 2,420 bulks failed against 2,432, with 1,445 hedges against 1,567.
 
+## After an outage
+
+In `dunlin-bench faults`, searches still failed 10 s after a store outage had ended, and service resumed after 8.4 s against a target of 5. Reads that had failed waited for the floor of one
+retry a second. They held their prefix's read permits meanwhile, so few first attempts refilled the budget. A retry is now free once an attempt has succeeded and none has failed for 1 s.
+One failure ends that, so a prefix that keeps failing or throttling gets no more requests than before.
+
 ## Hedges on a narrow store
 
 Two sources of hedges remained. Head swaps were exempt, and every upload that was pending for 3 s counted as lost, so it used the floor every 3 s. Now hedges of heads have a budget (their retries stay exempt),

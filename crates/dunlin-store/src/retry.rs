@@ -160,6 +160,11 @@ impl Retrier {
             if now - wake_time > PAUSE_THRESHOLD {
                 deadline = deadline + (now - wake_time);
             }
+            if let (Some((_, result)), Some(budget)) = (&completion, plan.retry_budget) {
+                let is_answered =
+                    |result: &BackendResult<T>| !result.as_ref().is_err_and(BackendError::is_retryable);
+                budget.record_outcome(result.as_ref().is_some_and(is_answered), now);
+            }
             match completion {
                 Some((_, Some(Err(error)))) if error.is_retryable() => {
                     if let (BackendError::Throttled, Some(budget)) = (&error, plan.budget) {
@@ -189,7 +194,9 @@ impl Retrier {
                 None => {
                     let is_retry = attempts.is_empty();
                     let is_allowed = if is_retry {
-                        plan.has_exempt_retries || charge_repeat(true, now)
+                        plan.has_exempt_retries
+                            || plan.retry_budget.is_some_and(|budget| budget.has_recovered(now))
+                            || charge_repeat(true, now)
                     } else {
                         attempts.len() < MAX_CONCURRENT_ATTEMPTS
                             && !is_throttled(now)

@@ -1,7 +1,8 @@
 //! Limits the retries and hedges that this node sends to one destination. See `journal/store-retry-budget.md`.
 //!
 //! Invariant: apart from a bounded burst, they are at most a tenth of the first attempts, in requests and in
-//! bytes. Beyond that, one a second replaces a failed or lost attempt.
+//! bytes. Beyond that, one a second replaces a failed or lost attempt, and any failed one is repeated once the
+//! destination has recovered.
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ const MAX_BURST_REQUESTS: f64 = 10.0;
 const MAX_BURST_BYTES: f64 = 24e6;
 const INITIAL_BYTES: f64 = 3e6;
 const FLOOR_INTERVAL: Duration = Duration::from_secs(1);
+const RECOVERY_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct RetryBudget(Mutex<State>);
 
@@ -21,6 +23,8 @@ struct State {
     request_count: f64,
     byte_count: f64,
     repeat_time: Option<MonotonicTime>,
+    failure_time: MonotonicTime,
+    has_success_since_failure: bool,
 }
 
 impl Default for RetryBudget {
@@ -29,6 +33,8 @@ impl Default for RetryBudget {
             request_count: MAX_BURST_REQUESTS,
             byte_count: INITIAL_BYTES,
             repeat_time: None,
+            failure_time: MonotonicTime::default(),
+            has_success_since_failure: false,
         }))
     }
 }
@@ -38,6 +44,20 @@ impl RetryBudget {
         let mut state = self.0.lock();
         state.request_count = MAX_BURST_REQUESTS.min(state.request_count + REPEAT_FRACTION);
         state.byte_count = MAX_BURST_BYTES.min(state.byte_count + byte_count as f64 * REPEAT_FRACTION);
+    }
+
+    pub(crate) fn record_outcome(&self, is_success: bool, now: MonotonicTime) {
+        let mut state = self.0.lock();
+        state.has_success_since_failure = is_success;
+        if !is_success {
+            state.failure_time = now;
+        }
+    }
+
+    /// Whether the last attempt succeeded, and none has failed for `RECOVERY_PERIOD`.
+    pub(crate) fn has_recovered(&self, now: MonotonicTime) -> bool {
+        let state = self.0.lock();
+        state.has_success_since_failure && now - state.failure_time >= RECOVERY_PERIOD
     }
 
     /// Returns whether a request of `byte_count` bytes may be repeated at `now`.

@@ -224,6 +224,18 @@ async fn repeats_in_a_data_prefix_are_a_tenth_of_first_attempts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn requests_that_failed_in_an_outage_are_all_retried_after_it() {
+    let (store, backend) = create_store((0..1_000).map(|_| Fault::Fail(BackendError::Throttled)));
+    let end_outage = async {
+        Environment::create_seeded(2).sleep(Duration::from_secs(10)).await;
+        backend.faults.lock().clear();
+    };
+    let puts = join_all((0..100).map(|_| store.put_object("data-0/k", create_body("x"))));
+    let (results, ()) = futures::join!(puts, end_outage);
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn queued_reads_are_served_by_priority_and_bounded() {
     let environment = Environment::create_seeded(4);
     let store = create_cloud_store(&environment, &MemoryBackend::new());
