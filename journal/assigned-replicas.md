@@ -77,12 +77,16 @@ before serving is free. Four changes followed together, from reading the code ag
 - A full cache keeps new entries in 3% of its capacity until their first hit, so it could evict a replica's chunks before it served. They now count as hit.
 - Full caches count as overload, so the planner could move units back to searchers that drained next. It now moves nothing for load during scale-in.
 
-By the end of the run the last hour alone nearly fills those 20 caches, and a fetch that misses loads about 3 MB to return 110 KB. Letting the owner return the rows is what we would try next.
+Two further runs had the standby replicas, the hedge rule and the fill budget, but not those four changes. The window with the change of hot services had a p99 of 624 ms in one and no peak in the other. The first
+had a surge p99 of 86 ms and 890 fill bytes per line, but a worst window of 8.7 s and 17 searches that timed out. The second, with slow nodes, had 71 ms, 9.2 s and 233 failed searches. Late in the first run's scale-in the remaining searchers received only 20 to 35 MB/s, so we suspect a standing queue in the fill budget.
+
+By the end of a run the last hour alone nearly fills those 20 caches, and a fetch that misses loads about 3 MB to return 110 KB. Letting the owner return the rows is what we would try next.
 
 ## Views per shard
 
 A root that takes every view of an index plans and sends all its segments, and holds a lease on each shard. For one index with several shards, a replica of each shard now takes its own view.
 Searches of several indexes, with a second pass, with `top_hits` or that wait for writes still send segment lists, and so does any search after a failure.
+So do searches of more than an hour: with views per shard, a cold 30-day search took 2.49 s, not 1.36 s, because each searcher got one request per shard and planned its reads apart for each.
 
 ## Wrong guesses
 

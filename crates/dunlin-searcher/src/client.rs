@@ -245,7 +245,13 @@ impl SearchClient {
         };
         let attempt = async || {
             let topology = self.peers.topology.get_topology();
-            let unit = select_root_unit(&topology, &metadata, &preference);
+            // The root of a longer range caches a long view of every shard, so one unit's replicas take all of those.
+            let fixed_preference = ReplicaPreference { local_node: None, search_hash: 0, random };
+            let unit = select_root_unit(
+                &topology,
+                &metadata,
+                if is_recent { &preference } else { &fixed_preference },
+            );
             let Ranking { members, warm_count } = topology.rank_searchers(unit, &preference);
             let roots = self.order_candidates(members, warm_count);
             let call_root = |root| {

@@ -24,6 +24,7 @@ use crate::peers::AttemptError;
 use crate::placement::{Placement, compute_time_range};
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
+use crate::reading::RECENT_SPAN;
 use crate::scheduler::{InlineSlot, Phase, Ticket};
 use crate::units::compute_shard_unit;
 use crate::views::SnapshotRequest;
@@ -38,9 +39,11 @@ fn has_top_hits(aggregations: &[Aggregation]) -> bool {
 }
 
 impl RootSearch<'_> {
+    /// Older segments are spread over all searchers, each of which would get one request per shard.
     pub(super) fn can_search_by_shard(&self) -> bool {
         matches!(self.indexes, [index] if index.shards.len() > 1)
             && self.ticket.get_class() == SearchClass::Ordinary
+            && self.time_range.start >= self.node.environment.get_wall_time().saturating_sub(RECENT_SPAN)
             && self.request.kind == RequestKind::Search
             && !(self.options.wait_for_writes
                 || self.request.needs_statistics()

@@ -1,6 +1,7 @@
 //! Which searchers run a search's segments, and how many requests that takes.
 
-use dunlin_searcher::SearcherConfig;
+use dunlin_query::{Literal, Predicate, Query, RangeBound};
+use dunlin_searcher::{SearchIndex, SearchTarget, SearcherConfig};
 
 use crate::cluster::*;
 
@@ -66,9 +67,20 @@ async fn each_shard_of_an_index_is_searched_on_a_view_of_its_replica() {
         let segment = cluster.add_segment(&index, shard, 40, Residence::Fresh).await;
         cluster.delete_error(&index, segment);
     }
-    cluster.assert_search(&[&index]).await;
+    let mut call = create_call(&[&index]);
+    let start = cluster.environment.get_wall_time() - 3_600_000_000_000;
+    let value = Literal {
+        time_range: Some(dunlin_core::TimeRange { start, end: start }),
+        ..Literal::from_text("now-1h")
+    };
+    let lower = Some(RangeBound { value, is_inclusive: true, is_normalized: false });
+    let range = Query::from_predicate(dunlin_core::TIMESTAMP_FIELD, Predicate::Range { lower, upper: None });
+    call.target = SearchTarget::Indexes(vec![SearchIndex { metadata: index.clone(), filter: Some(range) }]);
+    let answer = read_answer(&cluster.client.search(call).await.unwrap());
     assert_eq!(cluster.list_statuses(|status| status.executed_segment_count), [1; 4]);
     let shard_counts: Vec<_> =
         cluster.owner.lock().view_requests.iter().map(|request| request.shards.len()).collect();
     assert_eq!(shard_counts, [1; 4]);
+    assert_eq!(answer, read_answer(&cluster.client.search(create_call(&[&index])).await.unwrap()));
+    cluster.assert_search(&[&index]).await;
 }
