@@ -41,13 +41,34 @@ Real processes, one run of a debug build on one machine at a load average of 85 
 index, bulks over 400 ms in the 9 s after the fault fell from 145, 116 and 85 to 77, 66 and 50 of about 600. Bulks that enter through the slow node stay slow, and an
 index with one shard gains nothing.
 
+## A stalled indexer with a backlog
+
+In a `tenth` run on real machines, 712 bulks and 197 searches failed, nearly all for two shards of the throttled indexer. It was ejected after 5.1 s. Its successors waited
+1.8 s for a release that never came, fenced it only because it then reported the store unreachable, and served after 4.0 to 4.3 s. The sum exceeds the timeouts of 8 and 8.5 s. Two changes:
+
+- **Successors fence a slow owner at once if it keeps no shard.** The wait for a release protects the other shards of the owner's stream, and there are none. This is the
+  failover path, so the seal, the fences and both leases are unchanged. The ownership lease already overlaps the replay, and cannot start before the seal.
+- **An indexer is ejected after 3 consecutive stalls**, instead of 5 outlying samples of 8. The cost: a machine that stalls for only 3 s now causes a failover.
+
+Simulated time, with the command above and `--time-scale 0.12 --byte-cost-nanos N`. Each figure is the p99 of the worst window in ms, for seeds 0, 1 and 2.
+
+| N | Bulks before | Bulks after | Searches before | Searches after |
+|--:|--:|--:|--:|--:|
+| 20 (default) | 4,498, 4,445, 4,821 | 2,183, 2,651, 2,196 | 3,212, 3,622, 3,271 | 2,392, 2,492, 1,707 |
+| 2,000 | 6,662, 6,868, 5,332 | 2,110, 3,079, 3,439 | 6,508, 7,353, 4,349 | 2,623, 2,318, 1,868 |
+| 3,000 | 5,640, 6,797, 6,497 | 2,613, 2,702, 2,379 | 4,692, 6,882, 5,968 | 3,594, 5,940, 2,778 |
+| 4,000 | 4 failed, 11 failed, 3,331 | 3,373, 3,281, 3,331 | 7,973, 1 failed, 5,453 | 4,282, 6,544, 5,453 |
+
+No request failed after the changes. They were not measured separately, nor on real machines. In three runs (3,000 with seeds 1 and 2, 4,000 with seed 0) the shards were reassigned at
+the same time as before, which suggests that the fence gives most of the gain.
+
 ## What failed
 
 - **The first version ejected searchers that were filling empty caches**: 2 of 20 on real machines. It excused only those above 75% CPU, and counted round trips.
   A searcher is now ejected only for a stall. The cost: one that loses half its CPU and uses the rest stays in.
 - **A busy indexer was ejected for 25.1 ms of lag**, in a run of real processes that overloaded a shared machine. Lag without idle CPU must now exceed 100 ms.
-- **A stalled indexer with a backlog could not finish its final commits**, in the same run, and a successor waited 18 s. Successors now fence an ejected owner
-  after about 3 s. That overload was not repeated, so the gain is not measured.
+- **A stalled indexer with a backlog could not finish its final commits**, in the same run, and a successor waited 18 s. Successors then fenced an ejected owner
+  after about 3 s. That was still too long, and now applies only to an owner that keeps other shards.
 - **Refusals caused by a slow data prefix ejected an indexer that could not commit.** Its shards were unserved for 30 s, and 150 searches failed. Hence the two symptoms.
 - **`/_ready` failed for the whole ejection**, up to 32 minutes after relapses, which would block a rolling update. It now returns after 20 s.
 - **The first test of 60 healthy indexers was not healthy.** Its largest index began on one shard with 8 times an indexer's limit, and that owner refused writes and shed 3 other

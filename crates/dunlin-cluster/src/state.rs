@@ -112,6 +112,14 @@ impl ClusterState {
         self.get_member(id).is_some_and(|member| member.is_live())
     }
 
+    /// Whether a successor should wait for `owner` to release a shard, instead of fencing it. A slow member without
+    /// assigned shards loses nothing to a fence, and its final commits may take longer than a failover.
+    pub fn is_release_expected(&self, owner: NodeId) -> bool {
+        self.get_member(owner).is_some_and(|member| {
+            member.is_live() && (!member.is_slow || self.shard_owners.contains(&Some(owner)))
+        })
+    }
+
     pub fn get_shard_count(&self) -> usize {
         self.shard_owners.len()
     }

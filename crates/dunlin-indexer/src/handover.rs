@@ -36,12 +36,12 @@ pub(crate) struct HandoverOffer {
 
 declare_rpc!(130, HandoverRequest => Option<HandoverOffer>);
 
-/// `None` if `owner` makes no offer in time, or stops being a live member.
+/// `None` if `owner` makes no offer in time, or is no longer expected to release `shard`.
 pub(crate) async fn request_offer(node: &Node, owner: &Member, shard: ShardId) -> Option<HandoverOffer> {
     let (membership, request) = (&node.membership, HandoverRequest { shard });
     tokio::select! {
         biased;
-        _ = membership.wait_until(|cluster| !cluster.is_live(owner.id)) => None,
+        _ = membership.wait_until(|cluster| !cluster.is_release_expected(owner.id)) => None,
         offer = membership.get_rpc_client().call(&owner.rpc_address, &request, OFFER_TIMEOUT * 2) => offer.ok()?,
     }
 }

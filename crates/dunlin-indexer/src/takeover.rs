@@ -40,7 +40,7 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// long before it claims its shards again, since each such claim would restart their takeover.
 const RECLAIM_DELAY: Duration = Duration::from_secs(5);
 
-/// Replaces `release_timeout` for an owner that is ejected as slow, whose commit may take longer than a failover.
+/// Replaces `release_timeout` for an owner that is ejected as slow and keeps other shards.
 const SLOW_OWNER_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The wait for a stream's second stripe after the first had no seal marker. The head is not polled meanwhile.
@@ -217,7 +217,7 @@ impl Takeover {
         let is_slow = membership.get_state().get_member(head.writer).is_some_and(|owner| owner.is_slow);
         let timeout = if is_slow { SLOW_OWNER_RELEASE_TIMEOUT } else { self.node.config.release_timeout };
         self.release_wait.is_some_and(|(_, start_time)| {
-            !membership.get_state().is_live(head.writer) || now - start_time >= timeout
+            !membership.get_state().is_release_expected(head.writer) || now - start_time >= timeout
         })
     }
 

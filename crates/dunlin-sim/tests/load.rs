@@ -47,6 +47,16 @@ fn slow_indexers_fail_no_request_if_the_largest_index_fits_one_shard() {
     assert!(report.error_counts.is_empty(), "{report}");
 }
 
+#[test]
+fn backlogged_slow_indexer_is_replaced_well_before_requests_time_out() {
+    let report = run_checked_load(
+        "--searchers 3 --surge-factor 1 --search-rate 20 --services 100 --line-rate 1000 --bulk-rate 30 --time-scale 0.12 --disturbance slow-nodes --byte-cost-nanos 2000",
+    );
+    assert!(report.error_counts.is_empty() && report.shard_moves.len() == 8, "{report}");
+    // Simulated time. Waiting for the slow owner's release takes it over 6 s.
+    assert!(report.windows.iter().all(|window| window.bulks.get_percentile(99).as_secs() < 5), "{report}");
+}
+
 fn check_moves_from_slow_indexers(arguments: &str) -> LoadReport {
     let report = run_checked_load(&format!("{SIXTY_INDEXERS} --disturbance slow-nodes {arguments}"));
     let moves = &report.shard_moves;

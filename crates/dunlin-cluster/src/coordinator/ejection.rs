@@ -20,6 +20,9 @@ const MEMBERS_PER_EJECTION: usize = 10;
 const MAX_REMAINING_UTILIZATION: f32 = 0.9;
 /// A member is confirmed as an outlier if it was one in the last sample, and in this many of the last 8.
 const CONFIRMATION_SAMPLE_COUNT: u32 = 5;
+/// An indexer is also confirmed after this many consecutive stalls, since its shards have no other server and their
+/// requests must outlast both the detection and the takeover.
+const STALL_CONFIRMATION_SAMPLE_COUNT: u32 = 3;
 /// An ejected member returns once it has been normal for this long. Each relapse doubles it.
 const FIRST_RETURN_DELAY: Duration = Duration::from_secs(30);
 /// It is ready for clients again after this long, however often it has relapsed: that moves no data, and a node that
@@ -100,6 +103,8 @@ pub(super) struct HealthSample<'a> {
 struct HealthRecord {
     /// One bit per sample, the last one lowest.
     outlier_bits: u8,
+    /// The same for the samples in which an indexer's symptom was a stall.
+    stall_bits: u8,
     /// Of the last sample.
     symptom: Option<Symptom>,
     /// The last outlying sample, or the last change of `ejection_count`.
@@ -116,7 +121,10 @@ impl OutlierDetector {
     /// `None` unless the member is a confirmed outlier.
     pub fn get_symptom(&self, id: NodeId) -> Option<Symptom> {
         let record = self.records.get(&id)?;
-        record.symptom.filter(|_| record.outlier_bits.count_ones() >= CONFIRMATION_SAMPLE_COUNT)
+        record.symptom.filter(|_| {
+            record.outlier_bits.count_ones() >= CONFIRMATION_SAMPLE_COUNT
+                || record.stall_bits.trailing_ones() >= STALL_CONFIRMATION_SAMPLE_COUNT
+        })
     }
 
     /// Whether the member was an outlier in one of the last two samples, confirmed or not.
@@ -145,11 +153,14 @@ impl OutlierDetector {
             let cause = slow_signals.find(|(signal, value, median)| *value > signal.median_ratio * median);
             let mut record = old_records.remove(&id).unwrap_or(HealthRecord {
                 outlier_bits: 0,
+                stall_bits: 0,
                 symptom: None,
                 reset_time: now,
             });
             record.symptom = cause.filter(|_| !is_tier_slow).map(|(signal, ..)| signal.symptom);
             record.outlier_bits = record.outlier_bits << 1 | u8::from(record.symptom.is_some());
+            let is_stalled_indexer = role == Role::Indexer && record.symptom == Some(Symptom::Stall);
+            record.stall_bits = record.stall_bits << 1 | u8::from(is_stalled_indexer);
             if cause.is_some() {
                 record.reset_time = now;
             } else if !is_ejected && now - record.reset_time >= RELAPSE_RETENTION {
@@ -247,6 +258,14 @@ mod tests {
         assert!(tier.run_samples(1, 0) == 1 && !tier.members[0].is_slow);
         tier.run_samples(2_400, 0);
         assert_eq!(tier.members[0].ejection_count, 0);
+    }
+
+    #[test]
+    fn ejects_only_an_indexer_after_three_consecutive_stalls() {
+        let mut tier = Tier::new(Role::Indexer, 6, 0.2);
+        assert_eq!([tier.run_samples(1, 1), tier.run_samples(1, 0), tier.run_samples(2, 1)], [0, 0, 0]);
+        assert_eq!(tier.run_samples(1, 1), 1);
+        assert_eq!(Tier::new(Role::Searcher, 6, 0.2).run_samples(4, 1), 0);
     }
 
     #[test]
