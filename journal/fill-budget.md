@@ -29,6 +29,13 @@ Fresh segments and misses of up to 256 KiB never wait. Callers wait before a loa
 The gain is about a fifth, and that of the budget alone is within the noise. Multi-day searches pay for it. The simulation does not reproduce the windows of several seconds, so
 the budget remains to be judged on separate machines. The runs counted every request when they decided whether a node is busy; that throttled a lone 30-day search (`cold-search.md`).
 
+## On separate machines: removed
+
+The budget was added in 7ddc056. Two `tenth` runs with it (4fb4ba8) had first windows of 3.3 and 4.4 s, and last windows of 7.9 and 8.4 s, with 10 s timeouts in both. The run
+before it (9daa068) had 2.1 and 1.4 s, and no failure. Other changes landed between them, but the slow searches had waited 4 to 10 s for loads while their nodes received only 20
+to 35 MB/s, against up to 70 before. A limit on demand misses does not make them fewer: it only moves their queue, and one batch at a time leaves the link idle for a round trip
+after each. Pacing remains only where nobody waits, in the loading of replacement replicas. `surge-runs.md` has the runs after the removal.
+
 ## Old chunks in the cache
 
 A separate tenth of the cache for old chunks was planned and not built. `quick_cache` already resists scans: after a scan of ten times the capacity, all of 800 chunks that

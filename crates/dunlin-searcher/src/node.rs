@@ -175,7 +175,6 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
     let mut offered_total = 0;
     loop {
         node.environment.sleep(REPORT_INTERVAL).await;
-        node.reads.loader.budget.rotate_request_counts();
         node.remove_expired_points_in_time();
         node.views
             .take_replaced_segments()

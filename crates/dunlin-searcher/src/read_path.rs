@@ -111,9 +111,6 @@ impl SearcherNode {
         jobs: Vec<SegmentJob>,
         slot: &mut InlineSlot<'_>,
     ) -> Result<()> {
-        if !jobs.is_empty() && jobs.iter().all(SegmentJob::is_recent) {
-            self.reads.loader.budget.record_recent_request();
-        }
         let blocked = operation.run_cached_jobs(jobs, slot).await?;
         if blocked.is_empty() {
             return Ok(());

@@ -1,4 +1,4 @@
-//! Loads chunks for which no search waits, one batch at a time, so that the fill budget serves searches in between.
+//! Loads chunks for which no search waits, slowly enough to leave the network to those for which one does.
 //!
 //! Invariant: one task drains the queue, and it runs exactly while `is_running`.
 
@@ -11,8 +11,10 @@ use dunlin_core::{ChunkRange, HashSet, MonotonicTime, SegmentId};
 use super::{ChunkLoader, ChunkRead};
 
 const MAX_QUEUED_BYTES: u64 = 64 << 20;
-/// Per core. Other loads wait behind one batch at most.
+/// Per core. Other traffic of either node waits behind one batch at most.
 const BATCH_BYTES: u64 = 384 << 10;
+/// A batch is followed by a pause of its own duration, so the rate follows the network and the load of both nodes.
+const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// By then a chunk's segment may have been merged away, or its key may have moved again.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(5);
 
@@ -65,12 +67,14 @@ impl ChunkLoader {
         let environment = &self.peers.environment;
         let batch_bytes = BATCH_BYTES * environment.get_core_count() as u64;
         loop {
-            let batch = self.background.lock().take_batch(batch_bytes, environment.get_monotonic_time());
+            let start_time = environment.get_monotonic_time();
+            let batch = self.background.lock().take_batch(batch_bytes, start_time);
             if batch.is_empty() {
                 return;
             }
             // A chunk that fails is loaded again by the next search that needs it.
             self.load_chunks(&batch).await;
+            environment.sleep((environment.get_monotonic_time() - start_time).min(MAX_PAUSE)).await;
         }
     }
 }

@@ -2,15 +2,13 @@
 //!
 //! Invariants: every chunk is verified before it is cached or returned. A load has a level, the position
 //! of this node in the chunk's tree, and waits only for loads of a lower level on other nodes, so nodes
-//! that disagree about the tree cannot deadlock. A load that has passed the `budget` outlives its caller.
+//! that disagree about the tree cannot deadlock. A load outlives the search that started it.
 
 mod background;
-mod budget;
 mod sources;
 mod store;
 mod tree;
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,14 +17,13 @@ use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId};
 use dunlin_protocol::SegmentLocation;
 use dunlin_segment::verify_chunk;
 use dunlin_store::Store;
-use futures::future::{Either, join_all, maybe_done};
+use futures::future::{Either, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use self::background::BackgroundQueue;
-use self::budget::{FillBudget, FillPermit, MAX_PERMIT_DURATION};
 use self::sources::list_sources;
 use self::tree::FillTree;
 use crate::node::receive_result;
@@ -88,7 +85,6 @@ impl ChunkRead {
 }
 
 type LoadKey = (SegmentId, ChunkRange, u32);
-type ChunkSender = oneshot::Sender<Result<Bytes>>;
 
 pub(crate) struct FillMetrics {
     pub peer_bytes: Counter,
@@ -103,8 +99,7 @@ pub(crate) struct ChunkLoader {
     store: Store,
     pub cache: ByteCache,
     /// One sender for each waiting search, which admission bounds.
-    loads: Mutex<HashMap<LoadKey, Vec<ChunkSender>>>,
-    pub budget: FillBudget,
+    loads: Mutex<HashMap<LoadKey, Vec<oneshot::Sender<Result<Bytes>>>>>,
     background: Mutex<BackgroundQueue>,
     /// The time at which the hedge budget is full again.
     hedge_refill_time: Mutex<MonotonicTime>,
@@ -138,7 +133,6 @@ impl ChunkLoader {
             store,
             cache,
             loads: Mutex::default(),
-            budget: FillBudget::default(),
             background: Mutex::default(),
             hedge_refill_time: Mutex::default(),
             metrics,
@@ -151,7 +145,8 @@ impl ChunkLoader {
 
     /// Returns one result for each of `reads`. A segment that no longer exists is `SegmentUnavailable`.
     pub(crate) async fn load_chunks(self: &Arc<Self>, reads: &[ChunkRead]) -> Vec<Result<Bytes>> {
-        let mut misses = FillClass::ALL.map(|_| Vec::new());
+        let mut tree = self.create_tree();
+        let mut new_loads = FillClass::ALL.map(|class| (class, Vec::new()));
         let mut waits = Vec::with_capacity(reads.len());
         for read in reads {
             if let Some(bytes) = self.cache.get_from_memory(read.source.segment, read.chunk) {
@@ -160,21 +155,19 @@ impl ChunkLoader {
             }
             let (sender, receiver) = oneshot::channel();
             waits.push(Either::Right(receiver));
-            misses[read.source.get_class() as usize].push((*read, sender));
-        }
-        for (class, misses) in FillClass::ALL.into_iter().zip(misses).filter(|(_, misses)| !misses.is_empty())
-        {
-            let byte_count = misses.iter().map(|(read, _)| u64::from(read.chunk.length)).sum();
-            let mut misses = misses.into_iter();
-            match self.budget.select_batch_bytes(class, byte_count, self.peers.environment.get_core_count()) {
-                None => self.start_loads(class, &mut misses, u64::MAX, None),
-                Some(batch_bytes) => {
-                    while misses.len() > 0 {
-                        let permit = self.budget.acquire_permit(class).await;
-                        self.start_loads(class, &mut misses, batch_bytes, Some(permit));
-                    }
-                }
+            // A node that is not below the level of `read` skips its parent.
+            let level = tree.find_position(&read.source).map(|position| position.level);
+            let level = level.filter(|level| *level < read.level).unwrap_or(TOP_LEVEL);
+            let load = ChunkRead { level, ..*read };
+            let mut loads = self.loads.lock();
+            let senders = loads.entry(load.get_load_key()).or_default();
+            if senders.is_empty() {
+                new_loads[load.source.get_class() as usize].1.push(load);
             }
+            senders.push(sender);
+        }
+        for (class, loads) in new_loads.into_iter().filter(|(_, loads)| !loads.is_empty()) {
+            self.peers.environment.spawn_task(self.clone().run_loads(class, loads));
         }
         let mut results = Vec::with_capacity(waits.len());
         for wait in waits {
@@ -184,50 +177,6 @@ impl ChunkLoader {
             });
         }
         results
-    }
-
-    /// Takes from `misses` until the loads that it starts for them reach `max_bytes`.
-    fn start_loads(
-        self: &Arc<Self>,
-        class: FillClass,
-        misses: &mut impl Iterator<Item = (ChunkRead, ChunkSender)>,
-        max_bytes: u64,
-        permit: Option<FillPermit>,
-    ) {
-        let (mut tree, mut new_loads, mut byte_count) = (self.create_tree(), Vec::new(), 0);
-        while byte_count < max_bytes
-            && let Some((read, sender)) = misses.next()
-        {
-            // Another load may have ended during the wait for `permit`.
-            if permit.is_some()
-                && let Some(bytes) = self.cache.get_from_memory(read.source.segment, read.chunk)
-            {
-                let _ = sender.send(Ok(bytes));
-                continue;
-            }
-            // A node that is not below the level of `read` skips its parent.
-            let level = tree.find_position(&read.source).map(|position| position.level);
-            let load =
-                ChunkRead { level: level.filter(|level| *level < read.level).unwrap_or(TOP_LEVEL), ..read };
-            let mut loads = self.loads.lock();
-            let senders = loads.entry(load.get_load_key()).or_default();
-            if senders.is_empty() {
-                byte_count += u64::from(load.chunk.length);
-                new_loads.push(load);
-            }
-            senders.push(sender);
-        }
-        if new_loads.is_empty() {
-            return;
-        }
-        let loader = self.clone();
-        self.peers.environment.spawn_task(async move {
-            let mut completion = pin!(maybe_done(loader.run_loads(class, new_loads)));
-            if let Some(_permit) = permit {
-                loader.peers.environment.run_with_timeout(MAX_PERMIT_DURATION, completion.as_mut()).await;
-            }
-            completion.await;
-        });
     }
 
     async fn read_from_disk(&self, read: &ChunkRead) -> Option<Bytes> {
@@ -259,7 +208,7 @@ impl ChunkLoader {
     }
 
     /// Completes every one of `loads`.
-    async fn run_loads(&self, class: FillClass, loads: Vec<ChunkRead>) {
+    async fn run_loads(self: Arc<Self>, class: FillClass, loads: Vec<ChunkRead>) {
         let load_from_disk = async |load: ChunkRead| {
             let Some(bytes) = self.read_from_disk(&load).await else { return Some(load) };
             let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
