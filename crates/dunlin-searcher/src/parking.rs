@@ -92,7 +92,9 @@ impl ShardChecker {
             let is_expired = environment.get_monotonic_time() >= deadline;
             // A short timeout of one search says nothing about the shard.
             if !is_expired || timeout >= VIEW_TIMEOUT {
-                self.begin_outage(shard, attempt_time, &cause);
+                // A slow owner may have answered other checks while this one was pending.
+                let start_time = if is_expired { attempt_time } else { environment.get_monotonic_time() };
+                self.begin_outage(shard, start_time, &cause);
             }
             if is_expired {
                 return Err(create_error(arrival_time, &cause));

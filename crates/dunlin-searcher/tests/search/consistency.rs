@@ -170,6 +170,32 @@ async fn refuses_or_labels_a_search_without_a_confirmed_view() {
     });
 }
 
+/// One check fails after 4 s at a slow owner. The shard then gives no view for 6 s, which is below `VIEW_TIMEOUT`.
+#[tokio::test(start_paused = true)]
+async fn slow_check_before_a_failover_does_not_shorten_the_wait_of_later_searches() {
+    let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
+    let index = create_index(1, &[1]);
+    cluster.add_segment(&index, 1, 70, Residence::OwnerAndStore).await;
+    let set_unavailable = |is_unavailable| {
+        cluster.owner.lock().shards.entry(ShardId(1)).or_default().is_unavailable = is_unavailable
+    };
+    set_unavailable(true);
+    cluster.owner.lock().view_delay = Duration::from_secs(4);
+    let recover_shard = async {
+        cluster.sleep_millis(3_000).await;
+        cluster.owner.lock().view_delay = Duration::ZERO;
+        cluster.sleep_millis(7_000).await;
+        set_unavailable(false);
+    };
+    let search_after_delay = async {
+        cluster.sleep_millis(9_000).await;
+        cluster.assert_search(&[&index]).await;
+    };
+    let (result, (), ()) =
+        futures::join!(cluster.client.search(create_call(&[&index])), recover_shard, search_after_delay);
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Unavailable);
+}
+
 #[tokio::test(start_paused = true)]
 async fn refuses_or_labels_a_search_that_times_out() {
     let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
