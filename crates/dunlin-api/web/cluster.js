@@ -126,7 +126,7 @@ function renderTiles(nodes, shards, scaling) {
   const tiles = {
     Searchers: describeTier("searcher"),
     Indexers: describeTier("indexer"),
-    Cells: [formatCount(new Set(nodes.map((node) => node.cell).filter(Boolean)).size), "of searchers"],
+    Replicas: [formatCount(nodes.reduce((sum, node) => sum + Number(node.replicas), 0)), "on searchers"],
     Shards: [`${shards.filter((shard) => shard.state === "STARTED").length} of ${shards.length}`, "started"],
     Lines: [formatCompact(sumShards("docs")), `${formatBytes(sumShards("store"))} in segments`],
     "Awaiting refresh": [formatCompact(sumShards("unsearchable")), "durable writes"],
