@@ -1,4 +1,4 @@
-//! A stored segment of format version 1, which every release must read and merge.
+//! A stored segment of each format version, which every release must read and merge.
 
 use dunlin_core::codec::{decode_message, encode_message};
 use dunlin_core::{Epoch, Mapping, SegmentSummary, SequenceNumber};
@@ -7,7 +7,11 @@ use dunlin_segment::{BuiltSegment, GroupLimits, MergeInput, Number, merge_segmen
 use crate::generator::{Document, Value, build_documents, make_segment_id};
 use crate::oracle::check_segment;
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/segment-v1.bin");
+const NEWEST_VERSION: u16 = 2;
+
+fn format_fixture_path(version: u16) -> String {
+    format!("{}/tests/fixtures/segment-v{version}.bin", env!("CARGO_MANIFEST_DIR"))
+}
 
 /// The fixture's content, which uses every encoding. It must never change.
 fn make_document(row: u64) -> Document {
@@ -69,10 +73,14 @@ fn make_document(row: u64) -> Document {
 }
 
 #[test]
-fn reads_and_merges_the_stored_segment() {
+fn reads_and_merges_the_stored_segments() {
+    (1..=NEWEST_VERSION).for_each(check_fixture);
+}
+
+fn check_fixture(version: u16) {
     let documents: Vec<_> = (0..300).map(make_document).collect();
     let (summary, bytes): (SegmentSummary, Vec<u8>) =
-        decode_message(&std::fs::read(FIXTURE_PATH).unwrap()).unwrap();
+        decode_message(&std::fs::read(format_fixture_path(version)).unwrap()).unwrap();
     let segment = BuiltSegment { summary, bytes: bytes.into() };
     let mut rng = fastrand::Rng::with_seed(1);
     check_segment(&segment, &documents, &mut rng);
@@ -83,7 +91,7 @@ fn reads_and_merges_the_stored_segment() {
 }
 
 #[test]
-#[ignore = "writes the fixture of a new format version, after FIXTURE_PATH is changed"]
+#[ignore = "writes the fixture of a new format version, after NEWEST_VERSION is raised"]
 fn write_fixture() {
     let documents: Vec<_> = (0..300).map(make_document).collect();
     let segment = build_documents(
@@ -91,7 +99,7 @@ fn write_fixture() {
         &documents,
         GroupLimits { max_rows: 150, max_source_bytes: 1 << 20, chunk_bytes: 4_096 },
     );
-    let mut file = std::fs::File::create_new(FIXTURE_PATH).unwrap();
+    let mut file = std::fs::File::create_new(format_fixture_path(NEWEST_VERSION)).unwrap();
     std::io::Write::write_all(&mut file, &encode_message(&(&segment.summary, &segment.bytes[..])).unwrap())
         .unwrap();
 }
