@@ -125,7 +125,8 @@ def read_fixture(path: Path) -> tuple[dict[str, bytes], str]:
 
 
 def write_fixture(cluster: Cluster, path: Path) -> None:
-    cluster.variables["DUNLIN_SHARDS_PER_INDEXER"] = "2"
+    # The catalog's shard, that of `logs-app`, and one whose last commit holds a checkpoint.
+    cluster.variables["DUNLIN_SHARDS_PER_INDEXER"] = "3"
     blob_service = cluster.start_blob_service()
     nodes = _, indexer, searcher = cluster.start_nodes("coordinator", "indexer", "searcher")
     client, key = cluster.create_client(searcher), cluster.create_key(searcher, "logs-*")

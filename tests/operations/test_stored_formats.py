@@ -18,7 +18,7 @@ RELEASED_FIXTURE_HASHES = {
     "bucket-v1.zip": "82cea12e79b392528b80217d11a418208dc53620a088cc078a67790796b8ef83",
     "segment-v1-escapes.bin": "240d41b9ead6f39f9583f4cb348a95d1ce84156d177bd72185a8e3f679cba3bc",
     "segment-v1.bin": "9bc6ba8632ba3b1f279bfb3c957cfb66bdf5ce9c00076e2b8fdd2e40a9e588f0",
-    "bucket-v2.zip": "ce55b56f6bc50af3eb685172b24d732764a143a72058ed2513d5a8c2d685c9fa",
+    "bucket-v2.zip": "7175cd13634b3093a8c829fb2ee96784f40ef4bcb51bf6ea1bdd76dd4408c0b5",
     "segment-v2.bin": "3502139bed8e6cd9a23830b464f762364720cb5fced64cf7a3566d872077fcfb",
 }
 
