@@ -178,3 +178,74 @@ Since e6072c5 most simulated searches ask for 3,900 hits instead of 10,000, beca
 - That the bucket ends without garbage was checked on 09079ac only.
 - The prefix check has no generated ids or multi-shard index, does not check partial results, and does not prove that the returned hits are the top ones.
 - No metric counts replicas, so their use is inferred from the search rate, and no defect was put into that code.
+
+# The third check
+
+A model that wrote none of the changes after d45b8ef checked them: read leases, the 1.8 s ownership lease, log stripes, renamed uploads, whole-bulk admission, the `Closing` phase,
+ejection, views per shard, unconfirmed views and catalog relays. It also wrote the fixes below, which nobody else has reviewed.
+
+## Runs
+
+All ran on one shared 32-core machine, at a load average of 7 to 110, and several at once. No run of real processes lost a write, gave a wrong answer or read a deleted object.
+
+| Build | Faults used | Seconds | Faults | Operations | Deleted data objects | Garbage |
+|---|---|--:|--:|--:|--:|---|
+| 6846305 | Seed 1, 20 kinds | 790 | 23 | 211,918 | 702 | Not awaited |
+| 4fb4ba8 | 12 kinds, with the prefix check | 440 | 18 | 109,622 | 53 | Not awaited |
+| 4fb4ba8 | Slow prefixes | 111 | 2 | 30,022 | 225 | None after 439 idle seconds |
+| 98643cc without 0b262fc | 8 kinds, with the prefix and API checks | 332 | 9 | 77,181 | 11 | Not awaited |
+| 98643cc | Seed 1 again, up to its store outage and slow searcher | 601 | 18 | 156,819 | 500 | Not awaited |
+| e4b0e70 | 7 kinds | 199 | 7 | 50,770 | 8 | Not awaited |
+
+The two runs with the prefix check idled for less than the deletion delay, and so report `NoGarbage`. The first of them idled too briefly even for the final reads: its cluster had stopped, so it reports
+`FinalReadIsComplete` and has no result of the API check. The second completed both.
+
+| Simulation build | Seeds | Failed |
+|---|---|--:|
+| 4fb4ba8 | 0 to 2,999 | 0 |
+| c05be20 | 3,000 to 5,999 | 0 |
+| 8f7f6de | 6,000 to 7,999, and 50 for each of the 12 scenarios | 0 |
+| 8e3cb33, whose simulation equals that of e4b0e70 | 8,000 to 12,999 | **1** |
+
+**Seed 12734 fails `NoDefect`, and is not fixed.** It has stopping clocks. The catalog's owner was paused for 11.6 s and replaced, and an index was created meanwhile. A deletion of that name, with `ignore_unavailable`,
+waited at the paused node. It was acknowledged, but the index remained, so an alias of that name was then refused. By the timeline, the node woke with a lease that seemed valid, resolved the name to no index, and deleted none.
+`docs/guarantees.md` lists such an outdated name under its clock assumption. A fix would confirm ownership with a probe before a mutation's names are resolved. The check was left as it is.
+
+## Findings
+
+Reading found no way to break P1 to P8. The stripes' argument relied on listings that are out of slot order, which the model never produced; it now does (`ownership-model.md`). Four defects cost availability.
+Each has a test that fails without its fix.
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A successor polled only stripe 0 for a live owner's seal marker. A marker in stripe 1 alone left the shard unserved for 32 s. | Reading | ae9290c |
+| An ejected indexer's shard went to another slow indexer, and moved twice. | The test of 60 indexers | Outliers get no shed shard |
+| After a store outage, failed reads were retried at one a second. Service resumed after 8.4 s, against a target of 5, and searches failed for 10 s. | The first run | 64cb847. The same faults then resumed after 0.6 s, on a less busy machine. |
+| A shard's outage was dated from the start of a check that its slow owner had held. During that owner's failover, 23 searches failed or were partial after under 1 s of waiting. | The second run | 8e3cb33 |
+
+These remain open:
+
+- **View checks have no rate limit without leases.** Five forced advances in 2 s suspend a shard's leases for all its indexes. With no leases at all, one `dunlin-sim load --time-scale 0.15` had 1.42 checks per search
+  instead of 0.38, and plateau windows with a p99 of 8 to 11 ms instead of 6 to 8. So it is harmless at 150 searchers; larger tiers were not measured.
+- An indexer that dies while one of its log prefixes is slow cannot be taken over (`log-stripes.md`).
+- In two scenarios that pause an indexer, the slowest bulk of 50 seeds took 4.12 and 4.33 s, against a target of 4.
+- A searcher with 29 cores reached 1,981 MB in the first run. The check's limit is 2 GB, and earlier builds reached 1,890 MB.
+- Searches of the overload's indexes, with tens of millions of lines on 8 MB caches, took up to 24 s in the run on 98643cc, against 7.8 s in the first, which had fewer lines. This was not investigated.
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| `paused_owner_acknowledges_and_reveals_nothing` | As strict as the promises. It no longer forbids an ordinary view in the 0.9 s after the successor's first acknowledgement, which P3 allows. It still forbids one that waits for writes, and any after the successor's first view. A new test covers `refresh=wait_for` at an owner that cannot see its seal marker. |
+| `owner_sees_a_bounded_rate_of_checks` | **Weaker.** Its mock owner now grants leases. Without them it gets 12,024 requests against the limit of 1,200. The test's name and `docs/guarantees.md` now say so. |
+| The drain's limit, from 0.1 to 0.4 s | Weaker, and restored. Only the fixture reported late. The removed assertion that 8 shards return in steps follows a measured design change (`planned-moves.md`). |
+| The tests of 60 indexers at an eleventh of the modelled line rate | Weaker, and restored, except that 429s are allowed in the first 5 s, before the largest index has spread. The lower rate remains as a test that allows none. |
+| `count_seals` | It counted two streams with one marker each as one. It now counts streams. |
+| The simulation's checks, and the fault test | Only additions. |
+| The surge's targets | The limits equal the specified ones. Some exemptions are lenient: `slow-data-prefix` has no target for failed searches, `stalls` none for the acknowledgement p99, and `one-limit` exempts search latency and 429s for most of the surge. |
+
+## Not covered
+
+- A store outage or a partition that lasts longer than the view lease, on real processes. The bucket was checked for garbage only after two faults.
+- Catalog relays start at 193 searchers, so no fault run or seed reaches them. They were only read.
+- `remove_safety_rules.py` was not run again, apart from checking that its patches apply.
