@@ -114,14 +114,19 @@ class Cluster:
 
     directory: Path
     is_secured: bool = True
+    # If false, no certificate is created, so `openssl` is not needed and the API is plain HTTP.
+    has_certificate: bool = True
     host: str = field(default_factory=lambda: f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1")
     secret: str = field(default_factory=secrets.token_hex)
     store_url: str = ""
     variables: dict[str, str] = field(default_factory=dict)
     nodes: list[Node] = field(default_factory=list)
+    context: ssl.SSLContext | None = None
 
     def __enter__(self) -> Self:
         self.directory.mkdir(parents=True, exist_ok=True)
+        if not self.has_certificate:
+            return self
         command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=dunlin"]
         command += ["-addext", f"subjectAltName=IP:{self.host}", "-addext", "basicConstraints=CA:FALSE"]
         command += ["-keyout", "key.pem", "-out", "certificate.pem"]
@@ -146,7 +151,8 @@ class Cluster:
         variables = {"PATH": os.environ["PATH"], "DUNLIN_STORE": self.store_url, **self.variables}
         if self.is_secured and role != "blob":
             variables["DUNLIN_CLUSTER_SECRET"] = self.secret
-            variables |= {"DUNLIN_TLS_CERT": "certificate.pem", "DUNLIN_TLS_KEY": "key.pem"}
+            if self.has_certificate:
+                variables |= {"DUNLIN_TLS_CERT": "certificate.pem", "DUNLIN_TLS_KEY": "key.pem"}
         return variables
 
     def start_blob_service(self, profile: str = "none") -> Node:
@@ -185,7 +191,7 @@ class Cluster:
 
     def create_key(self, node: Node, pattern: str, limits: Mapping[str, int] = {}) -> str:
         """Returns the `Authorization` header of a new key with every privilege on `pattern`."""
-        roles = {"role": {"indices": [{"names": [pattern], "privileges": ["all"]}]}}
+        roles = {"role": {"indices": [{"names": pattern.split(","), "privileges": ["all"]}]}}
         body = {"name": pattern, "role_descriptors": roles, "limits": limits}
         return f"ApiKey {self.create_client(node).fetch_json('POST /_security/api_key', body)['encoded']}"
 

@@ -1,0 +1,205 @@
+"""The scenarios of `measure_limits.py` that read."""
+
+import asyncio
+import json
+import random
+import socket
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+from limit_harness import OVERLOAD_SECONDS, Harness, Scenario
+from measure_isolation import create_bulk, create_pattern_search, create_search
+from secured_cluster import format_bulk
+
+CLIENT_TIMEOUT_SECONDS = 10
+MAX_CONNECTION_COUNT = 4_000
+
+
+def write_lines(harness: Harness, line_count: int) -> None:
+    for _ in range(line_count // 100_000):
+        assert harness.write_bulk(create_bulk(100_000)) == {201: 100_000}
+
+
+def measure_request(harness: Harness, request_line: str, body: object = b"") -> None:
+    start_time = time.monotonic()
+    response = harness.reader.send_request(request_line, body)
+    print(
+        f"  {request_line}: {response.status}, {len(response.body)} bytes, {time.monotonic() - start_time:.2f} s",
+        json.loads(response.body)["error"]["reason"] if response.status != 200 else "",
+    )
+
+
+def measure_remaining_cpu(harness: Harness) -> None:
+    """The second period shows the CPU time that the bystander needs."""
+    samples = []
+    for seconds in (0, 2, 2):
+        time.sleep(seconds)
+        samples.append(sum(searcher.read_cpu_seconds() for searcher in harness.searchers))
+    print(
+        f"  CPU in the next 2 s: {samples[1] - samples[0]:.2f} s; in the 2 s after: {samples[2] - samples[1]:.2f} s"
+    )
+
+
+def send_unread_search(harness: Harness, body: object) -> socket.socket:
+    host, port = harness.searchers[0].address.split(":")
+    connection = socket.create_connection((host, int(port)))
+    connection.sendall(format_search(harness, body))
+    return connection
+
+
+def format_search(harness: Harness, body: object) -> bytes:
+    text = json.dumps(body)
+    headers = f"Host: localhost\r\nAuthorization: {harness.authorization}\r\nContent-Length: {len(text)}"
+    return f"POST /logs/_search HTTP/1.1\r\n{headers}\r\n\r\n{text}".encode()
+
+
+def measure_large_documents(harness: Harness, is_compressible: bool) -> None:
+    document_count = 3_000 if is_compressible else 1_000
+    for start in range(0, document_count, 20):
+        lines: list[object] = []
+        for number in range(start, start + 20):
+            text = "word " * 200_000 if is_compressible else random.randbytes(500_000).hex()
+            lines += [{"index": {"_id": str(number)}}, {"n": number, "text": text}]
+        harness.write_bulk(format_bulk(*lines))
+    harness.start_measurement()
+    for parameters in ("_source=false", "_source=n", "_source=true"):
+        measure_request(harness, f"POST /logs/_search?size=10000&{parameters}")
+        measure_request(
+            harness, f"POST /logs/_mget?{parameters}", {"ids": list(map(str, range(document_count)))}
+        )
+
+
+def measure_field_caps(harness: Harness) -> None:
+    for start in range(0, 3_000, 100):
+        actions = {number: {"index": {"_index": f"service-{number}"}} for number in range(start, start + 100)}
+        harness.write_bulk(
+            "".join(
+                format_bulk(action, {f"f{number}_{field}": 1 for field in range(7)})
+                for number, action in actions.items()
+            )
+        )
+    for start in range(0, 600_000, 20_000):
+        documents = ({"n": 1, "widgets": {f"w{key}": {"name": "a"}}} for key in range(start, start + 20_000))
+        harness.write_bulk("".join(format_bulk({"index": {}}, document) for document in documents))
+    harness.start_measurement()
+    measure_request(harness, "GET /service-*/_field_caps?fields=*")
+    measure_request(harness, "GET /service-*/_field_caps?fields=*&include_unmapped=true")
+    measure_request(harness, "GET /logs/_field_caps?fields=*")
+
+
+def measure_unread_responses(harness: Harness) -> None:
+    harness.write_bulk(format_bulk({"index": {}}, {"text": "word " * 400}) * 10_000)
+    harness.start_measurement()
+    connections = []
+    for _ in range(150):
+        connections.append(send_unread_search(harness, {"size": 10_000}))
+        connections[-1].recv(12, socket.MSG_PEEK)
+    print(" ", Counter(connection.recv(12)[9:] for connection in connections))
+    measure_request(harness, "POST /logs/_search?size=10")
+    for connection in connections:
+        connection.close()
+    measure_request(harness, "POST /logs/_search?size=10000")
+
+
+def measure_timeout(harness: Harness) -> None:
+    write_lines(harness, 1_000_000)
+    patterns = [
+        {"regexp": {"message.keyword": f".*[a-f].{{{14 + number % 20}}}[0-9].{{{number // 20}}}"}}
+        for number in range(300)
+    ]
+    body = {"query": {"bool": {"should": patterns}}, "track_total_hits": True}
+    # Merges make the segments large.
+    time.sleep(15)
+    harness.start_measurement()
+    measure_request(harness, "POST /logs/_search", create_pattern_search(1))
+    measure_request(harness, "POST /logs/_search?timeout=1s", body)
+    measure_remaining_cpu(harness)
+    with send_unread_search(harness, body):
+        time.sleep(2)
+    measure_remaining_cpu(harness)
+
+
+async def send_open_loop(
+    harness: Harness, create_body: Callable[[], object], rate: float
+) -> list[tuple[int, float]]:
+    """Returns the status and the latency of each search. Status 0 is a timeout, and -1 a lack of connections."""
+    host, port = harness.searchers[0].address.split(":")
+    idle_connections: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
+    outcomes: list[tuple[int, float]] = []
+    tasks: set[asyncio.Task[None]] = set()
+
+    async def send_search() -> None:
+        send_time = time.monotonic()
+        reader, writer = (
+            idle_connections.pop() if idle_connections else await asyncio.open_connection(host, port)
+        )
+        try:
+            async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
+                writer.write(format_search(harness, create_body()))
+                head = await reader.readuntil(b"\r\n\r\n")
+                await reader.readexactly(int(head.split(b"content-length: ")[1].split()[0]))
+            if b"connection: close" in head:
+                writer.close()
+            else:
+                idle_connections.append((reader, writer))
+            outcomes.append((int(head[9:12]), time.monotonic() - send_time))
+        except TimeoutError:
+            writer.close()
+            outcomes.append((0, CLIENT_TIMEOUT_SECONDS))
+
+    start_time = time.monotonic()
+    for index in range(int(rate * OVERLOAD_SECONDS)):
+        if (delay := start_time + index / rate - time.monotonic()) > 0 or index % 64 == 0:
+            await asyncio.sleep(delay)
+        if len(tasks) >= MAX_CONNECTION_COUNT:
+            outcomes.append((-1, 0))
+            continue
+        tasks.add(task := asyncio.create_task(send_search()))
+        task.add_done_callback(tasks.remove)
+    await asyncio.gather(*tasks)
+    return outcomes
+
+
+def measure_overload(
+    harness: Harness, line_count: int, create_body: Callable[[], object], factor: int
+) -> object:
+    """The peak rate is per CPU-second of the searcher, without the bystander. Goodput is per second, beside it."""
+    write_lines(harness, line_count)
+    client, [searcher] = harness.reader, harness.searchers
+    # The first period lets merges finish and warms the cache.
+    for seconds in (20, 10):
+        start_time, start_cpu_seconds, search_count = time.monotonic(), searcher.read_cpu_seconds(), 0
+        while time.monotonic() < start_time + seconds:
+            search_count += client.send_request("POST /logs/_search", create_body()).status == 200
+    peak_rate = search_count / (searcher.read_cpu_seconds() - start_cpu_seconds)
+    print(f"  one client: {peak_rate:.2f} searches per CPU-second")
+    harness.start_measurement()
+    outcomes = asyncio.run(send_open_loop(harness, create_body, peak_rate * factor))
+    counts = Counter(status for status, _ in outcomes)
+    goodput = counts[200] / (time.monotonic() - harness.start_time)
+    return f"goodput {goodput:.1f}/s, {goodput / peak_rate:.0%} of the peak; {dict(counts)}"
+
+
+def create_slow_search() -> object:
+    pattern = f"*request*user*{random.randrange(100)}*{random.randrange(100)}*"
+    return {"query": {"wildcard": {"message.keyword": pattern}}, "track_total_hits": True}
+
+
+def define_overload(line_count: int, create_body: Callable[[], object], factor: int) -> Scenario:
+    return Scenario(
+        lambda harness: measure_overload(harness, line_count, create_body, factor), searcher_count=1
+    )
+
+
+READ_SCENARIOS = {
+    "large-documents": Scenario(partial(measure_large_documents, is_compressible=True)),
+    "large-random-documents": Scenario(partial(measure_large_documents, is_compressible=False)),
+    "field-caps": Scenario(measure_field_caps),
+    "unread-responses": Scenario(measure_unread_responses),
+    "timeout": Scenario(measure_timeout),
+    "slow-overload-2x": define_overload(5_000_000, create_slow_search, 2),
+    "slow-overload": define_overload(5_000_000, create_slow_search, 10),
+    "cheap-overload": define_overload(1_000_000, create_search, 10),
+}
