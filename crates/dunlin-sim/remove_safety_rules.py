@@ -71,14 +71,14 @@ RULES = [
     Rule("deduplication", "indexer", "state.senders.get(&batch.id.sender)", "None", ("NoDuplicate",)),
     Rule(
         "token-check",
-        "searcher",
+        "views",
         "request.session.get_sequence(shard)",
         "SequenceNumber(0)",
         ("Consistency",),
     ),
     Rule(
         "placement-check",
-        "searcher",
+        "views",
         "update.metadata_version > request.indexes[index as usize].version",
         "false",
         STALE_READ,
@@ -92,7 +92,7 @@ RULES = [
     ),
     Rule(
         "no-cached-view",
-        "searcher",
+        "views",
         "segments: @@SegmentList::default()@@",
         "self.views.peek(&create_key(&index)).filter(|base| base.sequence >= session_sequence)"
         ".map(|base| base.segments).unwrap_or_default()",
@@ -107,22 +107,22 @@ RULES = [
         "start_time + Duration::from_millis(20)",
         STALE_READ,
     ),
-    Rule("lease-generation", "searcher", "lease.generation >= entry.minimum_generation", "true", STALE_READ),
+    Rule("lease-generation", "views", "lease.generation >= entry.minimum_generation", "true", STALE_READ),
     Rule(
         "lease-expiry",
-        "searcher",
+        "views",
         "now < lease.end_time && wall_time < lease.end_wall_time",
         "true",
         STALE_READ,
     ),
     Rule(
         "lease-sequence",
-        "searcher",
+        "views",
         "Some((base.version.epoch, base.sequence)) == generation",
         "generation.is_some()",
         STALE_READ,
     ),
-    Rule("lease-token", "searcher", "cached_sequence >= session_sequence", "true", ("Consistency",)),
+    Rule("lease-token", "views", "cached_sequence >= session_sequence", "true", ("Consistency",)),
     Rule(
         "lease-release",
         "indexer",

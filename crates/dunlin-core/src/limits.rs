@@ -38,6 +38,8 @@ pub const CLOCK_DRIFT_FACTOR: f64 = 1.1;
 pub const WRITE_TIMEOUT: Duration = Duration::from_millis(8_500);
 /// A search that has no confirmed view after this long is incomplete.
 pub const VIEW_TIMEOUT: Duration = Duration::from_secs(8);
+/// The timeout of a search that sets none or a longer one.
+pub const MAX_SEARCH_DURATION: Duration = Duration::from_secs(3_600);
 
 /// The `index.id_window` of an index that sets none.
 pub const DEFAULT_ID_WINDOW_SECONDS: u32 = 900;

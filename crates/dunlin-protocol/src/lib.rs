@@ -30,7 +30,7 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
 /// Implements [`Rpc`]: `declare_rpc!(100, Request => Response)`.
 #[macro_export]
 macro_rules! declare_rpc {
-    ($method:literal, $request:ty => $response:ty) => {
+    ($method:expr, $request:ty => $response:ty) => {
         impl $crate::Rpc for $request {
             const METHOD: u16 = $method;
             const NAME: &str = stringify!($request);

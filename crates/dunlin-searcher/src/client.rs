@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_catalog::{CatalogClient, ResolvedIndex};
 use dunlin_cluster::{Member, Membership, Role};
 use dunlin_core::limits::VIEW_TIMEOUT;
@@ -11,19 +12,19 @@ use dunlin_core::{
 };
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::SearchRequest;
+use dunlin_views::{Resolved, StaleIndex};
 use futures::future::join_all;
 
-use crate::bounded_cache::{BoundedCache, MemorySize, create_cache};
+use crate::config::RECENT_SPAN;
 use crate::filters::{add_filter, combine_filters, match_any};
 use crate::messages::{
-    ChangePointInTimeRequest, OpenPointInTimeRequest, Resolved, RootRequest, RootResponse, RootTarget,
-    StaleIndex,
+    ChangePointInTimeRequest, OpenPointInTimeRequest, RootRequest, RootResponse, RootTarget,
 };
 use crate::node::SearcherNode;
 use crate::peers::{AttemptError, Hedging, Peers};
-use crate::placement::compute_time_range;
-use crate::point_in_time::{PointInTimeId, create_missing_error, rank_holders, validate_keep_alive};
-use crate::reading::RECENT_SPAN;
+use crate::pinned::PointInTimeId;
+use crate::point_in_time::{create_missing_error, rank_holders, validate_keep_alive};
+use crate::routing::compute_time_range;
 use crate::routing::{hash_search_shape, select_root_unit};
 use crate::tasks::{TaskDescription, TasksRequest, send_tasks_request};
 use crate::topology::{Ranking, ReplicaPreference};
@@ -37,8 +38,6 @@ const MAX_RESOLUTION_COUNT: usize = 16;
 /// The searchers that are asked for a point in time whose first holders are gone.
 const MAX_SUCCESSOR_COUNT: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-
-impl MemorySize for Vec<NodeId> {}
 
 /// Sends searches to searchers. Clones share their state.
 #[derive(Clone)]
@@ -76,8 +75,8 @@ impl SearchClient {
         Self {
             peers,
             catalog,
-            logged_versions: Arc::new(create_cache(1 << 18)),
-            located_holders: Arc::new(create_cache(1 << 20)),
+            logged_versions: Arc::new(create_cache(1 << 18, |_| 0)),
+            located_holders: Arc::new(create_cache(1 << 20, |_| 0)),
             local_node,
         }
     }

@@ -2,6 +2,12 @@
 
 use std::time::Duration;
 
+use dunlin_core::Timestamp;
+use dunlin_scheduler::SchedulerConfig;
+
+/// A search that reaches no further back than this is expected not to wait for the store.
+pub(crate) const RECENT_SPAN: Timestamp = 65 * 60 * 1_000_000_000;
+
 /// Every searcher and indexer of a cluster should have the same settings. A difference costs cache hits,
 /// never a right answer.
 #[derive(Clone, Debug)]
@@ -24,11 +30,7 @@ pub struct SearcherConfig {
     /// The bytes of segments older than the last hour that one search loads and pins at a time. A search that
     /// lacks more than one core's share reads as few bytes as it can.
     pub old_round_bytes_per_core: u64,
-    /// Searches and leaf requests in progress on one node, parked ones included.
-    pub max_admitted_searches: usize,
-    /// The expected CPU time per core of the short searches in progress, above which further ones are refused. Long
-    /// searches get three times as much. A burst that lasts no longer than this is admitted whole.
-    pub max_queue_delay: Duration,
+    pub scheduler: SchedulerConfig,
     /// A short request is hedged after at least this time, or its peer is probed if that has sent nothing. If the probe has no answer
     /// after twice this time, its requests are hedged and it is avoided until it answers.
     pub probe_delay: Duration,
@@ -52,8 +54,7 @@ impl Default for SearcherConfig {
             min_distributed_segment_rows: 30_000,
             partition_rows: 1_000_000,
             old_round_bytes_per_core: 48 << 20,
-            max_admitted_searches: 16_384,
-            max_queue_delay: Duration::from_secs(1),
+            scheduler: SchedulerConfig::default(),
             probe_delay: Duration::from_millis(40),
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,

@@ -12,12 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Member;
+use dunlin_scheduler::{SearchClass, Ticket};
 
-use crate::bounded_cache::MemorySize;
-use crate::isolation::SearchClass;
 use crate::node::SearcherNode;
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob};
-use crate::scheduler::Ticket;
 
 /// A job waits for a busy parent as long as its bytes would take from there, at 10 MB/s.
 const DELAY_PER_MISSING_BYTE: Duration = Duration::from_nanos(100);
@@ -27,8 +25,6 @@ pub(crate) struct DelegatedJobs {
     pub parent: Arc<Member>,
     pub jobs: Vec<SegmentJob>,
 }
-
-impl MemorySize for u64 {}
 
 impl SearcherNode {
     /// Removes from `blocked` the jobs that other nodes should run, and queues the loads that are due.

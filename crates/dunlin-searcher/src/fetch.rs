@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use dunlin_core::{HashMap, MonotonicTime, Result, SegmentId, format_error};
 use dunlin_query::SearchResult;
+use dunlin_scheduler::{InlineSlot, Lane, SearchClass, Ticket};
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::delegation::DelegatedJobs;
 use crate::hit_rows::read_rows;
-use crate::isolation::SearchClass;
 use crate::leaf::is_segment_failure;
 use crate::load_meter::RequestCost;
 use crate::messages::{FetchRequest, FetchResponse, FetchTask, RequestHeader};
@@ -20,7 +20,6 @@ use crate::peers::AttemptError;
 use crate::placement::Placement;
 use crate::read_path::{RequestContext, SegmentOperation};
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
-use crate::scheduler::{InlineSlot, Lane, Ticket};
 use crate::{HitContent, HitRow};
 
 /// More rows of one segment than this are decoded on the CPU pool.

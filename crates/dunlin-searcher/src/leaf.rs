@@ -14,28 +14,27 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{
-    Error, ErrorKind, HashMap, HashSet, RequestLimits, ReservationPart, Result, SegmentId, SequenceNumber,
-    TimeRange, Timestamp, format_error,
+    Error, ErrorKind, HashMap, HashSet, RequestLimits, ReservationPart, Result, SequenceNumber, TimeRange,
+    Timestamp, format_error,
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, SegmentLocation};
 use dunlin_query::{
     HitMode, PartialResult, ReadStrategy, RequestKind, SearchPlan, SearchRequest, SegmentContext,
     TrackTotalHits,
 };
+use dunlin_scheduler::{InlineSlot, Lane, Phase, Ticket};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::bounded_cache::{BoundedCache, MemorySize};
 use crate::delegation::DelegatedJobs;
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, LeafResponse, RequestHeader, SegmentTask};
-use crate::node::SearcherNode;
+use crate::node::{ResultCache, ResultKey, SearcherNode};
 use crate::read_path::{RequestContext, RoundPlan, SegmentOperation, Splitting};
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
 use crate::routing::compute_routing_key;
-use crate::scheduler::{InlineSlot, Lane, Phase, Ticket};
 use crate::units::mix_hashes;
 
 /// A segment that is expected to take longer runs on the CPU pool, where it cannot delay I/O.
@@ -52,17 +51,6 @@ const FIRST_ROUND_BYTES: u64 = 8 << 20;
 const MIN_PART_ROWS: u64 = 16_384;
 /// The shortest part, 8.6 s, is about the interval at which dashboards refresh.
 const MIN_PART_BITS: u32 = 33;
-
-/// A segment, the sequence number of its last delete, and the plan's key for it. For a whole leaf request, the first
-/// segment and a hash of the keys of all.
-pub(crate) type ResultKey = (SegmentId, SequenceNumber, u128);
-pub(crate) type ResultCache = BoundedCache<ResultKey, Arc<PartialResult>>;
-
-impl MemorySize for Arc<PartialResult> {
-    fn get_heap_size(&self) -> usize {
-        self.get_memory_size()
-    }
-}
 
 fn get_delete_sequence(entry: &SegmentEntry) -> SequenceNumber {
     entry.deletes.as_ref().map(|deletes| deletes.sequence).unwrap_or_default()

@@ -7,8 +7,6 @@
 //! owns nothing: every cache and every routing decision affects speed only.
 
 mod api;
-mod bounded_cache;
-mod checks;
 mod client;
 mod compression;
 mod config;
@@ -17,15 +15,13 @@ mod fetch;
 mod fill;
 mod filters;
 mod hit_rows;
-mod isolation;
 mod leaf;
-mod leases;
 mod load_meter;
 mod messages;
 mod metrics;
 mod node;
-mod parking;
 mod peers;
+mod pinned;
 mod placement;
 mod point_in_time;
 mod prefetch;
@@ -34,17 +30,17 @@ mod reading;
 mod replicas;
 mod root;
 mod routing;
-mod scheduler;
+mod running;
+mod searcher;
 mod tasks;
 mod topology;
 mod units;
-mod views;
 mod working_set;
 
 pub use api::*;
 pub use client::SearchClient;
 pub use config::SearcherConfig;
-pub use node::Searcher;
 pub use point_in_time::MAX_KEEP_ALIVE;
+pub use searcher::Searcher;
 pub use tasks::{TaskDescription, TasksRequest};
 pub use units::compute_shard_unit;

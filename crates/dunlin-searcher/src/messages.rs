@@ -3,35 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use dunlin_cluster::{Member, UnitKey};
 use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId, TimeRange};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
+use dunlin_scheduler::SearchClass;
+use dunlin_views::Resolved;
 use serde::{Deserialize, Serialize};
 
-use crate::fill::{ChunkRead, SegmentSource};
-use crate::isolation::SearchClass;
-use crate::point_in_time::{PinnedSnapshot, PointInTimeId};
+use crate::fill::SegmentSource;
+use crate::peers::Reply;
+use crate::pinned::{PinnedSnapshot, PointInTimeId};
 use crate::units::SegmentPlacement;
 use crate::{HitContent, HitRow, SearchOptions, SearchResponse};
-
-/// The timeout of a search that sets none or a longer one.
-pub(crate) const MAX_SEARCH_DURATION: Duration = Duration::from_secs(3_600);
-
-/// Every response of a searcher carries its load.
-#[derive(Serialize, Deserialize)]
-pub struct Reply<T> {
-    pub queue_delay_micros: u32,
-    /// From the arrival of the request to this reply. The rest of a round trip is the network and the event loops.
-    pub service_micros: u32,
-    pub body: Result<T>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PingRequest;
-
-declare_rpc!(301, PingRequest => Reply<()>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum RootTarget {
@@ -46,21 +30,6 @@ pub(crate) struct RootRequest {
     pub options: SearchOptions,
     /// The unit whose segments the receiver searches itself. `None` for a point in time.
     pub unit: Option<UnitKey>,
-}
-
-/// An index whose catalog entry is older than a view says.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct StaleIndex {
-    /// An index into the request's indexes.
-    pub index: u32,
-    /// `None` if the index was deleted.
-    pub current_version: Option<u64>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Resolved<T> {
-    Current(T),
-    Stale(Vec<StaleIndex>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -182,14 +151,6 @@ pub(crate) struct PrefetchRequest {
 }
 
 declare_rpc!(309, PrefetchRequest => Reply<()>);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct FillRequest {
-    pub reads: Vec<ChunkRead>,
-}
-
-// One result for each chunk, in order.
-declare_rpc!(305, FillRequest => Reply<Vec<Result<Bytes>>>);
 
 /// From a new replica: asks which chunks of `unit` searches have recently read, up to `max_bytes`.
 #[derive(Serialize, Deserialize)]

@@ -4,13 +4,13 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use dunlin_core::{Environment, MonotonicTime};
+use dunlin_scheduler::Phase;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 
-use crate::placement::compute_time_range;
-use crate::scheduler::Phase;
-use crate::tasks::SearchTask;
+use crate::routing::compute_time_range;
+use crate::running::SearchTask;
 
 const SLOW_SEARCH_DURATION: Duration = Duration::from_millis(150);
 const SLOW_LOG_INTERVAL: Duration = Duration::from_millis(10);

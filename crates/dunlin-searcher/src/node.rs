@@ -1,39 +1,27 @@
-//! A searcher: its shared state, its RPC handlers, its load reports and draining.
+//! The state that all requests on a searcher share. Each kind of request adds its methods in its own module.
 
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
-use dunlin_cache::ByteCache;
-use dunlin_catalog::CatalogClient;
-use dunlin_cluster::{LoadReport, Member, MemberStatus, Membership, Role, RpcServer};
-use dunlin_core::{Environment, Result, SegmentId, TaskGuard, format_error};
+use dunlin_cache::BoundedCache;
+use dunlin_cluster::Member;
+use dunlin_core::{Environment, Result, SegmentId, SequenceNumber};
 use dunlin_protocol::Rpc;
+use dunlin_query::PartialResult;
+use dunlin_scheduler::{Isolation, Scheduler};
+use dunlin_views::ViewCache;
 
-use dunlin_store::Store;
-use tokio::sync::oneshot;
-
-use crate::bounded_cache::{BoundedCache, create_cache};
-use crate::fill::ChunkLoader;
-use crate::isolation::Isolation;
-use crate::leaf::ResultCache;
+use crate::SearcherConfig;
 use crate::load_meter::LoadMeter;
-use crate::messages::*;
 use crate::metrics::SearchMetrics;
-use crate::peers::{AttemptError, Peers};
-use crate::point_in_time::PointsInTime;
-use crate::reading::{SegmentJob, SegmentReads};
-use crate::replicas::LocalReplicas;
-use crate::scheduler::Scheduler;
-use crate::tasks::{SearchTasks, TasksRequest};
-use crate::views::ViewCache;
-use crate::{SearchClient, SearcherConfig, SearcherStatus};
+use crate::peers::{AttemptError, Peers, Reply};
+use crate::pinned::PointsInTime;
+use crate::reading::SegmentReads;
+use crate::running::SearchTasks;
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// The queue delay that the coordinator is told is full load.
-const TOLERABLE_QUEUE_DELAY: Duration = Duration::from_millis(50);
-/// Draining ends once no search has arrived or run for this long, which exceeds the spread of a membership change.
-const DRAIN_QUIET_PERIOD: Duration = Duration::from_millis(1_500);
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// A segment, the sequence number of its last delete, and the plan's key for it. For a whole leaf request, the first
+/// segment and a hash of the keys of all.
+pub(crate) type ResultKey = (SegmentId, SequenceNumber, u128);
+pub(crate) type ResultCache = BoundedCache<ResultKey, Arc<PartialResult>>;
 
 pub(crate) struct SearcherNode {
     pub environment: Environment,
@@ -70,216 +58,6 @@ impl SearcherNode {
             Ok(Box::pin(serve).await?)
         } else {
             self.peers.call_peer(member, request).await
-        }
-    }
-
-    fn register_handler<T, R, F>(self: &Arc<Self>, server: &RpcServer, serve: fn(Arc<Self>, R) -> F)
-    where
-        R: Rpc<Response = Reply<T>>,
-        F: Future<Output = Result<T>> + Send + 'static,
-        T: 'static,
-    {
-        let node = Arc::downgrade(self);
-        server.register_handler(move |request: R| {
-            let node = upgrade_node(&node);
-            async move {
-                let node = node?;
-                let start_time = node.environment.get_monotonic_time();
-                let body = serve(node.clone(), request).await;
-                let [queue_delay_micros, service_micros] =
-                    [node.scheduler.get_queue_delay(), node.environment.get_monotonic_time() - start_time]
-                        .map(|duration| duration.as_micros().try_into().unwrap_or(u32::MAX));
-                Ok(Reply { queue_delay_micros, service_micros, body })
-            }
-        });
-    }
-
-    fn register_handlers(self: &Arc<Self>, server: &RpcServer) {
-        self.views.register_handler(server);
-        self.register_handler(server, |_, _: PingRequest| async { Ok(()) });
-        self.register_handler(server, |node, request: RootRequest| async move {
-            node.serve_root_request(&request).await
-        });
-        self.register_handler(server, |node, request: TasksRequest| async move {
-            Ok(node.serve_tasks_request(&request))
-        });
-        self.register_handler(server, |node, request: LeafRequest| async move {
-            node.serve_leaf_request(&request).await
-        });
-        self.register_handler(server, |node, request: FetchRequest| async move {
-            node.serve_fetch_request(request).await
-        });
-        self.register_handler(server, |node, request: FillRequest| async move {
-            Ok(node.reads.loader.load_chunks(&request.reads).await)
-        });
-        self.register_handler(server, |node, request: PrefetchRequest| async move {
-            let wall_time = node.environment.get_wall_time();
-            node.reads.prefetch_segment(&SegmentJob::new(0, &request.segment, wall_time)).await;
-            Ok(())
-        });
-        self.register_handler(server, |node, request: ShardSearchRequest| async move {
-            node.serve_shard_search(&request).await
-        });
-        self.register_handler(server, |node, request: WorkingSetRequest| async move {
-            let mut segments = node.reads.working_set.list_chunks(request.unit, request.max_bytes);
-            for (source, chunks) in &mut segments {
-                chunks.retain(|chunk| {
-                    node.reads.loader.cache.get_from_memory(source.segment, *chunk).is_some()
-                });
-            }
-            Ok(segments)
-        });
-        self.register_handler(server, |node, request: OpenPointInTimeRequest| async move {
-            node.open_point_in_time(&request).await
-        });
-        self.register_handler(server, |node, request: ChangePointInTimeRequest| async move {
-            node.change_points_in_time(&request)
-        });
-    }
-
-    fn get_status(&self) -> SearcherStatus {
-        let (queue, loader) = (self.scheduler.get_queue_state(), &self.reads.loader);
-        let cache = loader.cache.get_statistics();
-        SearcherStatus {
-            admitted_count: queue.admitted_count as u64,
-            queued_count: queue.waiter_count as u64,
-            queue_delay: self.scheduler.get_queue_delay(),
-            search_count: self.metrics.searches.get(),
-            refused_count: self.metrics.refusals.get(),
-            chunk_cache_memory_bytes: cache.memory_bytes,
-            chunk_cache_disk_bytes: cache.disk_bytes,
-            result_cache_bytes: self.results.as_ref().map_or(0, |results| results.weight()),
-            result_cache_hit_count: self.metrics.result_cache_hits.get(),
-            executed_segment_count: self.metrics.executed_segments.get(),
-            bytes_from_peers: loader.metrics.peer_bytes.get(),
-            bytes_from_owners: loader.metrics.owner_bytes.get(),
-            bytes_from_store: loader.metrics.store_bytes.get(),
-            point_in_time_count: self.points_in_time.lock().len() as u64,
-        }
-    }
-}
-
-fn upgrade_node(node: &Weak<SearcherNode>) -> Result<Arc<SearcherNode>> {
-    node.upgrade().ok_or_else(|| format_error!(Unavailable, "the searcher has stopped"))
-}
-
-/// Waits for the result of a background task, which ends without one only when the node stops.
-pub(crate) async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {
-    receiver.await.unwrap_or_else(|_| Err(format_error!(Unavailable, "the searcher has stopped")))
-}
-
-/// Reports the load, expires points in time and drops replaced segments.
-async fn run_periodic_work(node: Arc<SearcherNode>) {
-    let mut previous = SearcherStatus::default();
-    let mut answered_total = 0;
-    let mut offered_total = 0;
-    loop {
-        node.environment.sleep(REPORT_INTERVAL).await;
-        node.remove_expired_points_in_time();
-        node.views
-            .take_replaced_segments()
-            .into_iter()
-            .for_each(|segment| node.reads.remove_segment(segment));
-        let status = node.get_status();
-        let refused_count = status.refused_count - previous.refused_count;
-        let offered_count = node.metrics.arrivals.get() - offered_total;
-        offered_total += offered_count;
-        let answered_count = node.metrics.answered_searches.get() - answered_total;
-        answered_total += answered_count;
-        node.peers.membership.report_load(LoadReport {
-            unanswered_fraction: offered_count.saturating_sub(answered_count) as f32
-                / offered_count.max(1) as f32,
-            queue_pressure: status.queue_delay.div_duration_f32(TOLERABLE_QUEUE_DELAY),
-            refused_fraction: refused_count as f32 / offered_count.max(1) as f32,
-            ..LoadReport::default()
-        });
-        node.metrics.admitted.set(status.admitted_count as i64);
-        node.metrics.queue_delay_seconds.set(status.queue_delay.as_secs_f64());
-        previous = status;
-    }
-}
-
-/// Serves until it is dropped.
-pub struct Searcher {
-    node: Arc<SearcherNode>,
-    client: SearchClient,
-    _tasks: [TaskGuard; 2],
-}
-
-impl Searcher {
-    /// Registers the handlers. The caller then sets the member's status to `Ready`.
-    pub fn start(
-        environment: &Environment,
-        store: Store,
-        cache: ByteCache,
-        membership: Membership,
-        catalog: CatalogClient,
-        server: &RpcServer,
-        config: SearcherConfig,
-    ) -> Self {
-        let local_member =
-            Arc::new(Member::new(membership.get_node_id(), Role::Searcher, server.get_address().clone()));
-        let peers = Peers::new(environment, membership, &config);
-        let loader = ChunkLoader::new(peers.clone(), store, cache);
-        let node = Arc::new(SearcherNode {
-            environment: environment.clone(),
-            local_member,
-            scheduler: Scheduler::new(environment.clone(), &config),
-            isolation: Isolation::new(environment),
-            tasks: SearchTasks::default(),
-            views: ViewCache::new(peers.clone(), &config),
-            reads: SegmentReads::new(loader, &config, environment.get_core_count()),
-            results: (config.result_cache_bytes > 0).then(|| create_cache(config.result_cache_bytes)),
-            seen_searches: create_cache(4 << 20),
-            prefetch_counts: create_cache(1 << 20),
-            delegation_costs: create_cache(1 << 20),
-            load_meter: LoadMeter::default(),
-            points_in_time: PointsInTime::default(),
-            metrics: SearchMetrics::new(environment),
-            peers: peers.clone(),
-            config,
-        });
-        node.register_handlers(server);
-        node.views.announcement_handler.get_or_init(|| crate::prefetch::create_announcement_handler(&node));
-        let client = SearchClient::create_for_node(peers, catalog, Arc::downgrade(&node));
-        let _tasks = [
-            environment.spawn_guarded_task(run_periodic_work(node.clone())),
-            environment.spawn_guarded_task(LocalReplicas::run_tasks(node.clone())),
-        ];
-        Self { _tasks, node, client }
-    }
-
-    pub fn get_client(&self) -> SearchClient {
-        self.client.clone()
-    }
-
-    pub fn get_status(&self) -> SearcherStatus {
-        self.node.get_status()
-    }
-
-    /// Sets the member's status to `Draining` and returns once its replicas are replaced and its searches have
-    /// finished, or after 15 s. A search that is cut off later is repeated by its client on another searcher.
-    pub async fn drain(&self) {
-        let SearcherNode { environment, scheduler, peers, .. } = &*self.node;
-        peers.membership.set_status(MemberStatus::Draining);
-        // Once now, in case the drain is cut short, and once at its end, for those opened or extended meanwhile.
-        self.node.hand_over_points_in_time().await;
-        let start_time = environment.get_monotonic_time();
-        let (mut quiet_since, mut admission_count) = (start_time, 0);
-        loop {
-            let (now, queue) = (environment.get_monotonic_time(), scheduler.get_queue_state());
-            if queue.admitted_count > 0 || queue.admission_count != admission_count {
-                (quiet_since, admission_count) = (now, queue.admission_count);
-            }
-            let has_replicas =
-                peers.membership.get_state().assignment.count_replicas(self.node.local_member.id) > 0;
-            if now - quiet_since >= DRAIN_QUIET_PERIOD
-                && !(has_replicas && peers.membership.has_leader_contact())
-                || now - start_time >= DRAIN_TIMEOUT
-            {
-                return self.node.hand_over_points_in_time().await;
-            }
-            environment.sleep(DRAIN_QUIET_PERIOD / 10).await;
         }
     }
 }

@@ -9,17 +9,18 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_cluster::{Member, Membership};
+use dunlin_core::limits::MAX_SEARCH_DURATION;
 use dunlin_core::{Environment, Error, ErrorKind, HashMap, MonotonicTime, NodeId, Result, format_error};
-use dunlin_protocol::Rpc;
+use dunlin_protocol::{Rpc, declare_rpc};
 use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::future::{FutureExt, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use serde::{Deserialize, Serialize};
 
 use crate::SearcherConfig;
-use crate::messages::{FillRequest, MAX_SEARCH_DURATION, PingRequest, Reply};
 use crate::topology::TopologyTracker;
 
 /// The delay of a peer that is avoided decays, so that it is tried again.
@@ -46,6 +47,23 @@ const REQUESTS_PER_SLOW_HEDGE: u32 = 16;
 const MAX_HEDGE_CREDIT: u32 = 50 * REQUESTS_PER_SLOW_HEDGE;
 /// The number of nodes that one request is offered to.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// The method of requests for chunks.
+pub(crate) const FILL_METHOD: u16 = 305;
+
+/// Every response of a searcher carries its load.
+#[derive(Serialize, Deserialize)]
+pub struct Reply<T> {
+    pub queue_delay_micros: u32,
+    /// From the arrival of the request to this reply. The rest of a round trip is the network and the event loops.
+    pub service_micros: u32,
+    pub body: Result<T>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PingRequest;
+
+declare_rpc!(301, PingRequest => Reply<()>);
 
 /// When a request is also sent to the next node, although the first has not stopped answering.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -277,7 +295,7 @@ impl Peers {
             let transit_time =
                 (now - start_time).saturating_sub(Duration::from_micros(reply.service_micros.into()));
             // The transit time of chunks is mostly their own transfer.
-            if R::METHOD != FillRequest::METHOD {
+            if R::METHOD != FILL_METHOD {
                 peer.record_delay(transit_time + Duration::from_micros(reply.queue_delay_micros.into()), now);
             }
             peer.is_suspect = false;

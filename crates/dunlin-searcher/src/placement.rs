@@ -10,23 +10,14 @@ use dunlin_cluster::{Member, UnitKey};
 use dunlin_core::{SegmentId, TimeRange};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::SearchRequest;
+use dunlin_views::Snapshot;
 
+use crate::config::RECENT_SPAN;
 use crate::messages::SegmentTask;
 use crate::node::SearcherNode;
 use crate::peers::Hedging;
-use crate::reading::RECENT_SPAN;
 use crate::topology::{Ranking, ReplicaPreference, Topology};
 use crate::units::{PlacementRules, compute_fetch_placement};
-use crate::views::Snapshot;
-
-/// No row of `indexes` outside this range affects the result.
-pub(crate) fn compute_time_range(request: &SearchRequest, indexes: &[Arc<IndexMetadata>]) -> TimeRange {
-    let groups = indexes
-        .chunk_by(|first, second| request.stringless_fields.is_empty() && first.mapping == second.mapping);
-    groups.fold(TimeRange::EMPTY, |range, group| {
-        range.extend(request.select_index(&group[0].name).get_time_range(&group[0].mapping))
-    })
-}
 
 /// Tasks that run on one node.
 pub(crate) struct TaskGroup {

@@ -6,23 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use dunlin_cluster::{Member, MemberStatus, Role};
-use dunlin_core::codec::RecordFormat;
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{Error, HashMap, MonotonicTime, NodeId, Result, TaskGuard, Timestamp, format_error};
-use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::{Query, SearchRequest};
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use dunlin_core::{Error, Result, Timestamp, format_error};
+use dunlin_protocol::ViewRequirement;
+use dunlin_views::{Resolved, SnapshotRequest};
 
-use crate::filters::add_filter;
-use crate::messages::{ChangePointInTimeRequest, OpenPointInTimeRequest, OpenPointInTimeResponse, Resolved};
+use crate::messages::{ChangePointInTimeRequest, OpenPointInTimeRequest, OpenPointInTimeResponse};
 use crate::node::SearcherNode;
+use crate::pinned::{HeldPointInTime, PinnedSnapshot, PointInTimeId};
 use crate::topology::Topology;
 use crate::units::mix_hashes;
-use crate::views::{Snapshot, SnapshotRequest};
 
 pub const MAX_KEEP_ALIVE: Duration = Duration::from_secs(86_400);
 /// Per holder.
@@ -31,52 +25,6 @@ const MAX_POINT_IN_TIME_COUNT: usize = 2_000;
 const MAX_PINNED_SEGMENT_COUNT: usize = 1_000_000;
 /// Searchers that joined within this time of one another count as equally old.
 const GENERATION_GAP: Duration = Duration::from_secs(20);
-const ID_FORMAT: RecordFormat = RecordFormat { name: "point in time id", magic: *b"DLPT", version: 1 };
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PointInTimeId {
-    pub number: u64,
-    pub holders: Vec<NodeId>,
-}
-
-impl PointInTimeId {
-    pub(crate) fn encode(&self) -> Result<String> {
-        Ok(URL_SAFE_NO_PAD.encode(ID_FORMAT.encode_record(self)?))
-    }
-
-    pub(crate) fn decode(text: &str) -> Result<Self> {
-        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|error| error.to_string());
-        bytes
-            .and_then(|bytes| ID_FORMAT.decode_record(&bytes).map_err(|error| error.message))
-            .map_err(|cause| format_error!(InvalidArgument, "invalid point in time id: {cause}"))
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PinnedSnapshot {
-    pub indexes: Vec<Arc<IndexMetadata>>,
-    pub snapshot: Snapshot,
-    filter: Option<Query>,
-}
-
-impl PinnedSnapshot {
-    pub(crate) fn apply_filter(&self, request: &SearchRequest) -> SearchRequest {
-        add_filter(request.clone(), self.filter.clone())
-    }
-
-    fn count_segments(&self) -> usize {
-        self.snapshot.parts.iter().map(|part| part.segments.len()).sum()
-    }
-}
-
-pub(crate) struct HeldPointInTime {
-    pinned: Arc<PinnedSnapshot>,
-    holders: Vec<NodeId>,
-    expiry_time: MonotonicTime,
-    _renewal: TaskGuard,
-}
-
-pub(crate) type PointsInTime = Mutex<HashMap<u64, HeldPointInTime>>;
 
 pub(crate) fn create_missing_error(number: u64) -> Error {
     format_error!(

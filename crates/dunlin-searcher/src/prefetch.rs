@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use dunlin_cluster::Member;
 use dunlin_protocol::Rpc;
+use dunlin_views::AnnouncementHandler;
 
 use crate::leaf::Execution;
-use crate::messages::{LeafRequest, PrefetchRequest, Reply, SegmentTask};
+use crate::messages::{LeafRequest, PrefetchRequest, SegmentTask};
 use crate::node::SearcherNode;
+use crate::peers::Reply;
 use crate::placement::Placement;
 use crate::units::{SegmentPlacement, compute_shard_unit};
-use crate::views::AnnouncementHandler;
 
 /// The searches that a replica repeats on one announced segment.
 const TRIAL_COUNT: u32 = 6;

@@ -5,6 +5,7 @@
 //! fails. No slot is held while a job waits for chunks or for a peer.
 
 use dunlin_core::{MonotonicTime, NodeId, Result, format_error};
+use dunlin_scheduler::{InlineSlot, Ticket};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -12,7 +13,6 @@ use crate::delegation::DelegatedJobs;
 use crate::messages::{RequestHeader, RequestOrigin};
 use crate::node::SearcherNode;
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob};
-use crate::scheduler::{InlineSlot, Ticket};
 
 /// A [`RequestHeader`] on its receiver, without the fields that the [`Ticket`] holds.
 #[derive(Clone, Copy)]

@@ -8,23 +8,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_cache::ByteCache;
+use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_core::{
     ChunkRange, Error, HashMap, HashSet, Result, SegmentId, TimeRange, Timestamp, format_error,
 };
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
+use dunlin_scheduler::{Phase, Ticket};
 use dunlin_segment::{ChunkSource, ReadError, ReadResult, SegmentReader};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use typed_arena::Arena;
 
-use crate::SearcherConfig;
-use crate::bounded_cache::{BoundedCache, MemorySize, create_cache};
+use crate::config::{RECENT_SPAN, SearcherConfig};
 use crate::fill::{ChunkLoader, ChunkRead, SegmentSource, split_reads};
 use crate::messages::SegmentTask;
-use crate::scheduler::{Phase, Ticket};
 use crate::working_set::WorkingSet;
 
-/// A search that reaches no further back than this is expected not to wait for the store.
-pub(crate) const RECENT_SPAN: Timestamp = 65 * 60 * 1_000_000_000;
 /// The chunks that one search loads and pins in one round, unless a single segment needs more.
 pub(crate) const MAX_ROUND_BYTES: u64 = 48 << 20;
 /// A larger round of recent segments is queued apart, so that it delays no search that lacks only a few chunks.
@@ -32,12 +30,6 @@ const MAX_SMALL_ROUND_BYTES: u64 = 2 << 20;
 const PREFETCH_BATCH_BYTES: u64 = 768 << 10;
 /// The rounds of all searches on a node, per core, for each class of rounds.
 const PINNED_KIB_PER_CORE: usize = 64 << 10;
-
-impl MemorySize for Arc<SegmentReader> {
-    fn get_heap_size(&self) -> usize {
-        self.get_memory_size()
-    }
-}
 
 /// The state of one segment's read between rounds.
 #[derive(Clone)]
@@ -142,9 +134,9 @@ impl SegmentReads {
         Arc::new(Self {
             loader,
             working_set: WorkingSet::default(),
-            readers: create_cache(config.reader_cache_bytes),
+            readers: create_cache(config.reader_cache_bytes, |reader| reader.get_memory_size()),
             pinned_kib: [(); 3].map(|()| Semaphore::new(PINNED_KIB_PER_CORE * core_count)),
-            prefetched: create_cache(8 << 20),
+            prefetched: create_cache(8 << 20, |_| 0),
             max_pinned_kib: PINNED_KIB_PER_CORE * core_count,
         })
     }

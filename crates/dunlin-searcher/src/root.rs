@@ -13,24 +13,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::UnitKey;
+use dunlin_core::limits::MAX_SEARCH_DURATION;
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{
     Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, TimeRange, format_error,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
 use dunlin_query::{PartialResult, RequestKind, SearchRequest, SearchResult, StringlessField};
+use dunlin_scheduler::{InlineSlot, Phase, Ticket};
+use dunlin_views::{Resolved, Snapshot, SnapshotRequest};
 use futures::future::{maybe_done, try_join_all};
 
 use crate::leaf::{Execution, is_segment_failure};
 use crate::load_meter::RequestCost;
-use crate::messages::{MAX_SEARCH_DURATION, Resolved, RootRequest, RootResponse, RootTarget, SegmentTask};
+use crate::messages::{RootRequest, RootResponse, RootTarget, SegmentTask};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
-use crate::placement::{Placement, TaskGroup, compute_time_range};
+use crate::placement::{Placement, TaskGroup};
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
-use crate::scheduler::{InlineSlot, Phase, Ticket};
-use crate::views::{Snapshot, SnapshotRequest};
+use crate::routing::compute_time_range;
 use crate::{SearchOptions, SearchResponse, ShardFailure};
 
 /// The root's own segments are the newest. If they finish within this time, their hits spare the leaves work.

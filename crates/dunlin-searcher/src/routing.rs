@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dunlin_cluster::UnitKey;
+use dunlin_core::TimeRange;
 use dunlin_core::codec::encode_message;
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{Aggregation, AggregationKind, FieldQuery, Predicate, Query, SearchRequest};
@@ -65,4 +66,13 @@ pub(crate) fn select_root_unit(
         (shards.len(), is_local, mix_hashes(preference.search_hash, shards[0].0))
     };
     units.chunk_by(UnitKey::eq).max_by_key(compute_score).map(|shards| shards[0]).unwrap_or_default()
+}
+
+/// No row of `indexes` outside this range affects the result.
+pub(crate) fn compute_time_range(request: &SearchRequest, indexes: &[Arc<IndexMetadata>]) -> TimeRange {
+    let groups = indexes
+        .chunk_by(|first, second| request.stringless_fields.is_empty() && first.mapping == second.mapping);
+    groups.fold(TimeRange::EMPTY, |range, group| {
+        range.extend(request.select_index(&group[0].name).get_time_range(&group[0].mapping))
+    })
 }

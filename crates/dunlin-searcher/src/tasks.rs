@@ -3,27 +3,25 @@
 //! Invariant: however a search ends, its entry is removed and it is logged if it was slow. Ending it drops its future,
 //! which cancels its calls to other nodes.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Role;
-use dunlin_core::{Error, ErrorKind, HashMap, NodeId, Result, format_error, hash_tenant};
-use dunlin_protocol::{IndexMetadata, declare_rpc};
-use dunlin_query::SearchRequest;
+use dunlin_core::{Error, ErrorKind, NodeId, Result, format_error, hash_tenant};
+use dunlin_protocol::declare_rpc;
+use dunlin_views::Resolved;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture, join_all};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::messages::{Reply, Resolved, RootRequest, RootResponse, RootTarget};
+use crate::messages::{RootRequest, RootResponse, RootTarget};
 use crate::node::SearcherNode;
 use crate::peers::Peers;
+use crate::peers::Reply;
 use crate::routing::compute_routing_key;
-use crate::scheduler::Ticket;
+use crate::running::SearchTask;
 use crate::units::compute_shard_unit;
 
-const MAX_QUERY_TEXT_BYTES: usize = 1_000;
 const MAX_LISTED_INDEX_COUNT: usize = 10;
 /// A node lists its oldest tasks.
 const MAX_LISTED_TASK_COUNT: usize = 100;
@@ -55,25 +53,6 @@ pub struct TaskDescription {
 }
 
 declare_rpc!(340, TasksRequest => Reply<Vec<TaskDescription>>);
-
-pub(crate) struct SearchTask {
-    pub ticket: Ticket,
-    pub tenant: Option<String>,
-    pub indexes: Vec<Arc<IndexMetadata>>,
-    pub request: Arc<SearchRequest>,
-    number: u64,
-    abort_handle: AbortHandle,
-}
-
-pub(crate) type SearchTasks = Mutex<HashMap<u64, Arc<SearchTask>>>;
-
-impl SearchTask {
-    pub(crate) fn format_query(&self) -> String {
-        let mut cursor = std::io::Cursor::new([0; MAX_QUERY_TEXT_BYTES]);
-        let suffix = if write!(cursor, "{}", self.request.query).is_ok() { "" } else { "..." };
-        String::from_utf8_lossy(&cursor.get_ref()[..cursor.position() as usize]).into_owned() + suffix
-    }
-}
 
 struct TaskRegistration<'a> {
     node: &'a SearcherNode,

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_cache::ByteCache;
-use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId};
-use dunlin_protocol::SegmentLocation;
+use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId, format_error};
+use dunlin_protocol::{SegmentLocation, declare_rpc};
 use dunlin_segment::verify_chunk;
 use dunlin_store::Store;
 use futures::future::{Either, join_all};
@@ -26,8 +26,7 @@ use tokio::sync::oneshot;
 use self::background::BackgroundQueue;
 use self::sources::list_sources;
 use self::tree::FillTree;
-use crate::node::receive_result;
-use crate::peers::Peers;
+use crate::peers::{FILL_METHOD, Peers, Reply};
 use crate::units::SegmentPlacement;
 
 /// The level of a load that has no parent.
@@ -82,6 +81,19 @@ impl ChunkRead {
     fn get_load_key(&self) -> LoadKey {
         (self.source.segment, self.chunk, self.level)
     }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FillRequest {
+    pub reads: Vec<ChunkRead>,
+}
+
+// One result for each chunk, in order.
+declare_rpc!(FILL_METHOD, FillRequest => Reply<Vec<Result<Bytes>>>);
+
+/// Waits for the result of a background task, which ends without one only when the node stops.
+async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {
+    receiver.await.unwrap_or_else(|_| Err(format_error!(Unavailable, "the searcher has stopped")))
 }
 
 type LoadKey = (SegmentId, ChunkRange, u32);

@@ -14,8 +14,7 @@ use dunlin_protocol::ReadChunksRequest;
 use futures::future::{BoxFuture, Either, join_all, select};
 
 use super::store::{FULL_READ_BYTES, Hedge};
-use super::{ChunkLoader, ChunkRead, FillClass, split_reads};
-use crate::messages::FillRequest;
+use super::{ChunkLoader, ChunkRead, FillClass, FillRequest, split_reads};
 
 /// Bounds the time for which one response occupies the I/O thread of either side.
 const MAX_BATCH_BYTES: u64 = 2 << 20;

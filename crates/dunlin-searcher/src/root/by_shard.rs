@@ -11,23 +11,23 @@ use std::time::Duration;
 use dunlin_core::{ErrorKind, HashSet, Result, ShardId, format_error};
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
 use dunlin_query::{Aggregation, AggregationKind, RequestKind};
+use dunlin_scheduler::{InlineSlot, Phase, SearchClass, Ticket};
+use dunlin_views::{Resolved, SnapshotRequest};
 use futures::future::try_join_all;
 
 use super::{RootSearch, run_distributed};
 use crate::SearchResponse;
-use crate::isolation::SearchClass;
+use crate::config::RECENT_SPAN;
 use crate::leaf::Execution;
 use crate::load_meter::RequestCost;
-use crate::messages::{Resolved, ShardSearchRequest, ShardSearchResponse};
+use crate::messages::{ShardSearchRequest, ShardSearchResponse};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
-use crate::placement::{Placement, compute_time_range};
+use crate::placement::Placement;
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
-use crate::reading::RECENT_SPAN;
-use crate::scheduler::{InlineSlot, Phase, Ticket};
+use crate::routing::compute_time_range;
 use crate::units::compute_shard_unit;
-use crate::views::SnapshotRequest;
 
 /// A longer wait for a view is left to the root, so that it does not look like a slow replica.
 pub(super) const SHARD_VIEW_TIMEOUT: Duration = Duration::from_secs(1);

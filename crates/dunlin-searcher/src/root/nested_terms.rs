@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use dunlin_core::{Error, ErrorKind, Result, ShardId};
 use dunlin_query::{SearchRequest, SearchResult};
+use dunlin_scheduler::InlineSlot;
 
 use super::{Outcome, RootSearch};
 use crate::placement::Placement;
-use crate::scheduler::InlineSlot;
 
 /// With this many levels, one pass is not tried. See `journal/nested-terms.md`.
 const MIN_BREADTH_FIRST_LEVELS: usize = 4;

@@ -8,4 +8,5 @@ mod faults;
 mod owner;
 mod placement;
 mod points_in_time;
+mod structure;
 mod surge;

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use dunlin_cluster::RpcServer;
+use dunlin_cache::{BoundedCache, create_cache};
+use dunlin_cluster::{Membership, RpcServer};
 use dunlin_core::limits::{OWNERSHIP_LEASE, VIEW_TIMEOUT};
 use dunlin_core::{
-    Error, HashSet, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, SessionToken, ShardId,
-    Timestamp, format_error,
+    Environment, Error, HashSet, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, SessionToken,
+    ShardId, Timestamp, format_error,
 };
 use dunlin_protocol::{
     IndexMetadata, IndexView, IndexViewRequest, InvalidateLeaseRequest, ReadLeaseRequest, RenewLeaseRequest,
@@ -26,14 +27,9 @@ use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::SearcherConfig;
-use crate::bounded_cache::{BoundedCache, MemorySize, create_cache};
 use crate::checks::{CheckClass, CheckResult};
 use crate::leases::{LeaseTable, ReadLease, ViewKey};
-use crate::messages::{Resolved, StaleIndex};
 use crate::parking::ShardChecker;
-use crate::peers::Peers;
-use crate::units::hash_index;
 
 const MINUTE: Timestamp = 60_000_000_000;
 /// A view reaches back by the first of these that covers its search, so ranges that move share one view.
@@ -49,8 +45,23 @@ const REPLACED_RETENTION: Duration = Duration::from_secs(5);
 const MAX_REPLACED_COUNT: usize = 100_000;
 
 /// Descending by the end of the time range.
-pub(crate) type SegmentList = Arc<[Arc<SegmentEntry>]>;
-pub(crate) type AnnouncementHandler = Box<dyn Fn(IndexUuid, &Arc<SegmentEntry>) + Send + Sync>;
+pub type SegmentList = Arc<[Arc<SegmentEntry>]>;
+pub type AnnouncementHandler = Box<dyn Fn(IndexUuid, &Arc<SegmentEntry>) + Send + Sync>;
+
+/// An index whose catalog entry is older than a view says.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StaleIndex {
+    /// An index into the request's indexes.
+    pub index: u32,
+    /// `None` if the index was deleted.
+    pub current_version: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Resolved<T> {
+    Current(T),
+    Stale(Vec<StaleIndex>),
+}
 
 #[derive(Clone)]
 struct CachedView {
@@ -64,15 +75,9 @@ struct CachedView {
     memory_size: usize,
 }
 
-impl MemorySize for CachedView {
-    fn get_heap_size(&self) -> usize {
-        self.memory_size
-    }
-}
-
 /// The segments of one index on one shard.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SnapshotPart {
+pub struct SnapshotPart {
     /// An index into the search's indexes.
     pub index: u32,
     pub shard: ShardId,
@@ -84,13 +89,13 @@ pub(crate) struct SnapshotPart {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Snapshot {
+pub struct Snapshot {
     pub parts: Vec<SnapshotPart>,
     /// The sequence number of each shard's view.
     pub sequences: SessionToken,
 }
 
-pub(crate) struct SnapshotRequest<'a> {
+pub struct SnapshotRequest<'a> {
     pub indexes: &'a [Arc<IndexMetadata>],
     pub start_time: Timestamp,
     pub session: &'a SessionToken,
@@ -102,9 +107,10 @@ pub(crate) struct SnapshotRequest<'a> {
     pub may_use_lease: bool,
 }
 
-pub(crate) struct ViewCache {
-    peers: Arc<Peers>,
-    pub checker: Arc<ShardChecker>,
+pub struct ViewCache {
+    environment: Environment,
+    membership: Membership,
+    checker: Arc<ShardChecker>,
     views: BoundedCache<ViewKey, CachedView>,
     leases: LeaseTable,
     leased_view_count: Counter,
@@ -122,7 +128,7 @@ fn quantize_start_time(start_time: Timestamp, now: Timestamp, index: IndexUuid) 
     };
     // The phase keeps all indexes from needing full views at the same moment.
     let (step, earliest) = (span / 4, now.saturating_sub(span));
-    let phase = (hash_index(index) >> 1) as Timestamp % step;
+    let phase = (index.0 >> 1) as Timestamp % step;
     earliest.saturating_sub(earliest.saturating_sub(phase).rem_euclid(step))
 }
 
@@ -141,7 +147,7 @@ fn create_index_request(
 async fn run_lease_renewals(cache: Weak<ViewCache>, shard: ShardId, signal: Arc<Notify>) {
     let mut event_number = None;
     while let Some(cache) = cache.upgrade() {
-        let environment = cache.peers.environment.clone();
+        let environment = cache.environment.clone();
         let keys = cache.leases.select_renewed_views(shard, environment.get_monotonic_time());
         if keys.is_empty() {
             return;
@@ -156,27 +162,34 @@ async fn run_lease_renewals(cache: Weak<ViewCache>, shard: ShardId, signal: Arc<
 }
 
 impl ViewCache {
-    pub(crate) fn new(peers: Arc<Peers>, config: &SearcherConfig) -> Arc<Self> {
+    pub fn new(
+        environment: &Environment,
+        membership: &Membership,
+        cache_bytes: u64,
+        min_leased_check_rate: f64,
+        view_lease: Duration,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            checker: ShardChecker::new(peers.clone()),
+            checker: ShardChecker::new(environment, membership),
             announcement_handler: OnceLock::new(),
-            leases: LeaseTable::new(config.min_leased_check_rate),
-            leased_view_count: peers.environment.register_metric(
+            leases: LeaseTable::new(min_leased_check_rate),
+            leased_view_count: environment.register_metric(
                 "leased_views",
                 "Shard views searched under a read lease",
                 Counter::default(),
             ),
-            peers,
-            views: create_cache(config.view_cache_bytes),
-            view_lease: config.view_lease,
+            environment: environment.clone(),
+            membership: membership.clone(),
+            views: create_cache(cache_bytes, |view| view.memory_size),
+            view_lease,
             replaced_segments: Mutex::default(),
         })
     }
 
-    pub(crate) fn register_handler(self: &Arc<Self>, server: &RpcServer) {
+    pub fn register_handler(self: &Arc<Self>, server: &RpcServer) {
         let cache = Arc::downgrade(self);
         server.register_handler(move |InvalidateLeaseRequest { holder, shard, minimum_generation }| {
-            let cache = cache.upgrade().filter(|cache| cache.peers.membership.get_node_id() == holder);
+            let cache = cache.upgrade().filter(|cache| cache.membership.get_node_id() == holder);
             let cache =
                 cache.ok_or_else(|| format_error!(Unavailable, "searcher {holder} is not at this address"));
             std::future::ready(cache.map(|cache| cache.leases.invalidate_leases(shard, minimum_generation)))
@@ -184,16 +197,13 @@ impl ViewCache {
     }
 
     /// Checks every shard without a read lease with its owner, waiting through a failover.
-    pub(crate) async fn acquire_snapshot(
-        self: &Arc<Self>,
-        request: SnapshotRequest<'_>,
-    ) -> Resolved<Snapshot> {
+    pub async fn acquire_snapshot(self: &Arc<Self>, request: SnapshotRequest<'_>) -> Resolved<Snapshot> {
         let mut shards = BTreeMap::<ShardId, Vec<u32>>::new();
         for (index, metadata) in (0..).zip(request.indexes) {
             metadata.shards.iter().for_each(|shard| shards.entry(*shard).or_default().push(index));
         }
         // The checks of one owner's shards share a request.
-        let cluster = self.peers.membership.get_state();
+        let cluster = self.membership.get_state();
         let get_owner = |shard: &ShardId| cluster.shard_owners.get(usize::from(shard.0));
         let owner_count = match shards.len() {
             1 => 1,
@@ -223,7 +233,7 @@ impl ViewCache {
         request: &SnapshotRequest<'_>,
         request_share: f64,
     ) -> Resolved<(SequenceNumber, Vec<SnapshotPart>)> {
-        let environment = &self.peers.environment;
+        let environment = &self.environment;
         let (now, wall_time) = (environment.get_monotonic_time(), environment.get_wall_time());
         let create_key = |index: &u32| {
             let uuid = request.indexes[*index as usize].uuid;
@@ -337,7 +347,7 @@ impl ViewCache {
         keys: &[ViewKey],
         known_event_number: Option<u64>,
     ) -> Option<(u64, Duration)> {
-        let (environment, membership) = (&self.peers.environment, &self.peers.membership);
+        let (environment, membership) = (&self.environment, &self.membership);
         let owner = membership.get_state().get_shard_owner(shard).cloned()?;
         let bases: Vec<_> = keys.iter().map(|key| self.views.get(key)).collect();
         let view = ShardViewRequest {
@@ -377,7 +387,7 @@ impl ViewCache {
     ) -> Option<CheckResult> {
         let check = ShardViewRequest { requirement: ViewRequirement::Unconfirmed, ..check.clone() };
         let attempt = self.checker.check_with_owner(CheckClass::Unconfirmed, &check);
-        self.peers.environment.run_with_timeout(timeout.min(UNCONFIRMED_VIEW_TIMEOUT * 5 / 4), attempt).await
+        self.environment.run_with_timeout(timeout.min(UNCONFIRMED_VIEW_TIMEOUT * 5 / 4), attempt).await
     }
 
     /// Returns the segments after `update`, or `None` if the index was deleted.
@@ -442,15 +452,15 @@ impl ViewCache {
     }
 
     /// Returns the segments that merges have replaced and that searches are unlikely to read again.
-    pub(crate) fn take_replaced_segments(&self) -> Vec<SegmentId> {
-        let (now, mut queue) = (self.peers.environment.get_monotonic_time(), self.replaced_segments.lock());
+    pub fn take_replaced_segments(&self) -> Vec<SegmentId> {
+        let (now, mut queue) = (self.environment.get_monotonic_time(), self.replaced_segments.lock());
         std::iter::from_fn(|| queue.pop_front_if(|(time, _)| *time <= now)).map(|(_, id)| id).collect()
     }
 
     /// Keeps the objects of `snapshot` in the store for as long as the future is polled. A failed renewal
     /// is not reported: if an object is then deleted, reading it fails.
-    pub(crate) async fn renew_leases(&self, snapshot: &Snapshot) -> std::convert::Infallible {
-        let environment = &self.peers.environment;
+    pub async fn renew_leases(&self, snapshot: &Snapshot) -> std::convert::Infallible {
+        let environment = &self.environment;
         loop {
             environment.sleep(self.view_lease / 5).await;
             let mut shards = BTreeMap::<ShardId, Vec<_>>::new();
@@ -463,10 +473,7 @@ impl ViewCache {
             let renewals = shards.into_iter().map(|(shard, mut objects)| async move {
                 objects.sort_unstable();
                 objects.dedup();
-                self.peers
-                    .membership
-                    .call_shard_owner(shard, &RenewLeaseRequest { shard, objects }, deadline)
-                    .await
+                self.membership.call_shard_owner(shard, &RenewLeaseRequest { shard, objects }, deadline).await
             });
             join_all(renewals).await;
         }

@@ -9,32 +9,30 @@ use quick_cache::{OptionsBuilder, Weighter};
 /// The key, the table slot and the allocation headers of an entry.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
-pub(crate) trait MemorySize {
-    /// The bytes that the value holds on the heap.
-    fn get_heap_size(&self) -> usize {
-        0
-    }
-}
-
-impl MemorySize for () {}
-
-impl MemorySize for u32 {}
-
+/// Weighs an entry with a function that returns the bytes that its value holds on the heap.
 #[derive(Clone)]
-pub(crate) struct MemoryWeighter;
+pub struct MemoryWeighter<V>(fn(&V) -> usize);
 
-impl<K, V: MemorySize> Weighter<K, V> for MemoryWeighter {
+impl<K, V> Weighter<K, V> for MemoryWeighter<V> {
     fn weight(&self, _: &K, value: &V) -> u64 {
-        value.get_heap_size() as u64 + ENTRY_OVERHEAD_BYTES
+        self.0(value) as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
 
-pub(crate) type BoundedCache<K, V> = Cache<K, V, MemoryWeighter, FixedState>;
+pub type BoundedCache<K, V> = Cache<K, V, MemoryWeighter<V>, FixedState>;
 
-pub(crate) fn create_cache<K: Eq + Hash, V: MemorySize + Clone>(capacity_bytes: u64) -> BoundedCache<K, V> {
+pub fn create_cache<K: Eq + Hash, V: Clone>(
+    capacity_bytes: u64,
+    get_heap_size: fn(&V) -> usize,
+) -> BoundedCache<K, V> {
     // An entry must fit in one shard, and the library's default shard count depends on the machine.
     let shard_count = 1 << (capacity_bytes >> 24).clamp(1, 8).ilog2();
     let options = OptionsBuilder::new().shards(shard_count).weight_capacity(capacity_bytes).build();
     let options = options.expect("weight_capacity is set");
-    Cache::with_options(options, MemoryWeighter, FixedState::default(), DefaultLifecycle::default())
+    Cache::with_options(
+        options,
+        MemoryWeighter(get_heap_size),
+        FixedState::default(),
+        DefaultLifecycle::default(),
+    )
 }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
 
-use crate::scheduler::Ticket;
+use crate::scheduler::{SearchClass, Ticket};
 
 /// In the units of [`SearchRequest::estimate_weight`]: about 8 patterns, 256 clauses or 4,096 hits or buckets.
 const MAX_ORDINARY_WEIGHT: usize = 256;
@@ -30,22 +30,7 @@ const MAX_ORDINARY_WEIGHT: usize = 256;
 const MAX_ORDINARY_RESULT_BYTES: usize = 4 << 20;
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) enum SearchClass {
-    Ordinary,
-    Heavy,
-}
-
-impl SearchClass {
-    pub(crate) fn get_cpu_priority(self) -> CpuPriority {
-        match self {
-            Self::Ordinary => CpuPriority::Foreground,
-            Self::Heavy => CpuPriority::Background,
-        }
-    }
-}
-
-pub(crate) struct Isolation {
+pub struct Isolation {
     environment: Environment,
     /// The time until which each tenant's `terms` searches are heavy.
     demotion_end_times: Mutex<HashMap<u64, MonotonicTime>>,
@@ -59,7 +44,7 @@ fn has_terms_aggregation(aggregations: &[Aggregation]) -> bool {
 }
 
 impl Isolation {
-    pub(crate) fn new(environment: &Environment) -> Self {
+    pub fn new(environment: &Environment) -> Self {
         let help = "Searches and leaf requests that ran at low priority because of their size";
         Self {
             environment: environment.clone(),
@@ -76,7 +61,7 @@ impl Isolation {
 
     /// Called between the steps of a search, with the size of its result so far. An error ends an ordinary search,
     /// which [`Self::run_search`] then restarts.
-    pub(crate) fn check_result_size(
+    pub fn check_result_size(
         &self,
         ticket: &Ticket,
         request: &SearchRequest,
@@ -98,7 +83,7 @@ impl Isolation {
     }
 
     /// Awaits the search that `start_ordinary` returns, or polls that of `start_heavy` on the background pool.
-    pub(crate) async fn run_search<T: Send + 'static, F: Future<Output = Result<T>>>(
+    pub async fn run_search<T: Send + 'static, F: Future<Output = Result<T>>>(
         &self,
         ticket: &Ticket,
         request: &SearchRequest,
@@ -119,7 +104,7 @@ impl Isolation {
         self.run_heavy_search(ticket, start_heavy()).await
     }
 
-    pub(crate) async fn run_heavy_search<T: Send + 'static>(
+    pub async fn run_heavy_search<T: Send + 'static>(
         &self,
         ticket: &Ticket,
         search: BoxFuture<'static, Result<T>>,
@@ -171,14 +156,14 @@ mod tests {
     use dunlin_query::{BoolQuery, CaseMode, Predicate, Query};
 
     use super::*;
-    use crate::SearcherConfig;
+    use crate::SchedulerConfig;
     use crate::scheduler::Scheduler;
 
     #[tokio::test(start_paused = true)]
     async fn runs_a_search_with_many_patterns_as_heavy_and_wakes_it() {
         let environment = Environment::create_seeded(1);
         let (isolation, scheduler) =
-            (Isolation::new(&environment), Scheduler::new(environment.clone(), &SearcherConfig::default()));
+            (Isolation::new(&environment), Scheduler::new(environment.clone(), &SchedulerConfig::default()));
         for (pattern_count, expected_class) in [(3, "ordinary"), (20, "heavy")] {
             let pattern = Predicate::Wildcard { pattern: "a*b".into(), case_mode: CaseMode::Sensitive };
             let should = vec![Query::from_predicate("message", pattern); pattern_count];

@@ -14,14 +14,42 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use dunlin_core::{Environment, HashMap, MonotonicTime, RequestLimits, Result, format_error};
+use dunlin_core::limits::MAX_SEARCH_DURATION;
+use dunlin_core::{CpuPriority, Environment, HashMap, MonotonicTime, RequestLimits, Result, format_error};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use self::work_in_progress::{MIN_LONG_COST, WorkClass, WorkInProgress};
-use crate::SearcherConfig;
-use crate::isolation::SearchClass;
-use crate::messages::MAX_SEARCH_DURATION;
+
+#[derive(Clone, Debug)]
+pub struct SchedulerConfig {
+    /// Searches and leaf requests in progress on one node, parked ones included.
+    pub max_admitted_searches: usize,
+    /// The expected CPU time per core of the short searches in progress, above which further ones are refused. Long
+    /// searches get three times as much. A burst that lasts no longer than this is admitted whole.
+    pub max_queue_delay: Duration,
+}
+
+impl Default for SchedulerConfig {
+    fn default() -> Self {
+        Self { max_admitted_searches: 16_384, max_queue_delay: Duration::from_secs(1) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum SearchClass {
+    Ordinary,
+    Heavy,
+}
+
+impl SearchClass {
+    pub fn get_cpu_priority(self) -> CpuPriority {
+        match self {
+            Self::Ordinary => CpuPriority::Foreground,
+            Self::Heavy => CpuPriority::Background,
+        }
+    }
+}
 
 /// A search that has used 1 ms of CPU time runs after new searches that arrive up to 20 ms later.
 const DEADLINE_FACTOR: u32 = 20;
@@ -54,7 +82,7 @@ const MAX_INLINE_SLOTS_PER_CORE: usize = 256;
 
 /// Where work runs. The lanes have separate slots, so a long scan never holds up a short search.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub enum Lane {
     Inline,
     Pool,
     /// Takes the place of both for a heavy search.
@@ -63,7 +91,7 @@ pub(crate) enum Lane {
 
 /// What a search spends time on. Concurrent parts of one search add up.
 #[derive(Clone, Copy)]
-pub(crate) enum Phase {
+pub enum Phase {
     View,
     Queue,
     Load,
@@ -127,7 +155,7 @@ struct State {
     time_since_yield: Duration,
 }
 
-pub(crate) struct Scheduler {
+pub struct Scheduler {
     environment: Environment,
     max_admitted_count: usize,
     state: Mutex<State>,
@@ -136,7 +164,7 @@ pub(crate) struct Scheduler {
 }
 
 /// One admitted search or leaf request.
-pub(crate) struct Ticket {
+pub struct Ticket {
     scheduler: Arc<Scheduler>,
     tenant: u64,
     is_leaf: bool,
@@ -156,13 +184,13 @@ pub(crate) struct Ticket {
 }
 
 /// The right to use one core. The time for which it is held is charged to its ticket.
-pub(crate) struct Slot<'a> {
+pub struct Slot<'a> {
     ticket: &'a Ticket,
     lane: Lane,
     start_time: MonotonicTime,
 }
 
-pub(crate) struct QueueState {
+pub struct QueueState {
     pub admitted_count: usize,
     /// Cumulative.
     pub admission_count: u64,
@@ -250,7 +278,7 @@ impl LaneState {
 }
 
 impl Scheduler {
-    pub(crate) fn new(environment: Environment, config: &SearcherConfig) -> Arc<Self> {
+    pub fn new(environment: Environment, config: &SchedulerConfig) -> Arc<Self> {
         let work = WorkInProgress::new(config.max_queue_delay, environment.get_core_count());
         let mut state = State { work, ..State::default() };
         state.lanes.iter_mut().for_each(|lane| lane.slot_count = environment.get_core_count());
@@ -264,12 +292,12 @@ impl Scheduler {
     }
 
     /// Admits a search of `tenant`, or refuses it with `Overloaded` before it has cost anything.
-    pub(crate) fn admit_search(self: &Arc<Self>, tenant: u64) -> Result<Ticket> {
+    pub fn admit_search(self: &Arc<Self>, tenant: u64) -> Result<Ticket> {
         self.admit_request(tenant, false)
     }
 
     /// Admits part of a search that a root has admitted. Refusing it would waste the other parts.
-    pub(crate) fn admit_leaf_request(self: &Arc<Self>, tenant: u64) -> Result<Ticket> {
+    pub fn admit_leaf_request(self: &Arc<Self>, tenant: u64) -> Result<Ticket> {
         self.admit_request(tenant, true)
     }
 
@@ -322,7 +350,7 @@ impl Scheduler {
     }
 
     /// How long short searches have recently waited for a core. A long scan is not due when it is enqueued.
-    pub(crate) fn get_queue_delay(&self) -> Duration {
+    pub fn get_queue_delay(&self) -> Duration {
         let (now, state) = (self.environment.get_monotonic_time(), self.state.lock());
         let delays = state.lanes.iter().map(|lane| lane.queue_delay);
         delays
@@ -331,7 +359,7 @@ impl Scheduler {
             .sum()
     }
 
-    pub(crate) fn get_queue_state(&self) -> QueueState {
+    pub fn get_queue_state(&self) -> QueueState {
         let state = self.state.lock();
         QueueState {
             admitted_count: state.admitted_count,
@@ -380,7 +408,7 @@ impl Drop for PendingSlot<'_> {
 
 impl Ticket {
     /// `timeout` counts from the admission.
-    pub(crate) fn with_timeout(mut self, timeout: Option<Duration>) -> Self {
+    pub fn with_timeout(mut self, timeout: Option<Duration>) -> Self {
         if let Some(timeout) = timeout
             && let Some(limits) = Arc::get_mut(&mut self.limits)
         {
@@ -390,7 +418,7 @@ impl Ticket {
     }
 
     /// Refuses the search if too much work like it is in progress. Only a ticket's first call has any effect.
-    pub(crate) fn admit_work(&self, estimate: Duration) -> Result<()> {
+    pub fn admit_work(&self, estimate: Duration) -> Result<()> {
         if self.work_class.get().is_none() {
             let estimate_magnitude = estimate.as_micros().max(1).ilog2();
             let class = WorkClass { tenant: self.tenant, estimate_magnitude, is_leaf: self.is_leaf };
@@ -408,43 +436,43 @@ impl Ticket {
     }
 
     /// Its CPU time then counts as the cost of searches like it.
-    pub(crate) fn mark_finished(&self) {
+    pub fn mark_finished(&self) {
         self.is_finished.store(true, Ordering::Relaxed);
     }
 
     /// The time in slots that are still held, which [`Self::get_used_time`] lacks.
-    pub(crate) fn get_held_slot_time(&self) -> Duration {
+    pub fn get_held_slot_time(&self) -> Duration {
         let now = self.scheduler.environment.get_monotonic_time();
         self.slot_start_times.lock().iter().map(|start_time| now - *start_time).sum()
     }
 
     /// Includes the leaves that have finished.
-    pub(crate) fn get_total_cpu_time(&self) -> Duration {
+    pub fn get_total_cpu_time(&self) -> Duration {
         self.get_used_time() + self.get_phase_time(Phase::LeafCpu)
     }
 
-    pub(crate) fn set_class(&self, class: SearchClass) {
+    pub fn set_class(&self, class: SearchClass) {
         self.is_heavy.store(class == SearchClass::Heavy, Ordering::Relaxed);
     }
 
-    pub(crate) fn get_class(&self) -> SearchClass {
+    pub fn get_class(&self) -> SearchClass {
         if self.is_heavy.load(Ordering::Relaxed) { SearchClass::Heavy } else { SearchClass::Ordinary }
     }
 
-    pub(crate) fn get_tenant(&self) -> u64 {
+    pub fn get_tenant(&self) -> u64 {
         self.tenant
     }
 
     /// The time for which this ticket has held slots.
-    pub(crate) fn get_used_time(&self) -> Duration {
+    pub fn get_used_time(&self) -> Duration {
         self.get_phase_time(Phase::Cpu)
     }
 
-    pub(crate) fn get_phase_time(&self, phase: Phase) -> Duration {
+    pub fn get_phase_time(&self, phase: Phase) -> Duration {
         Duration::from_nanos(self.phase_times[phase as usize].load(Ordering::Relaxed))
     }
 
-    pub(crate) fn add_leaf_cpu_time(&self, cpu_time: Duration) {
+    pub fn add_leaf_cpu_time(&self, cpu_time: Duration) {
         if !cpu_time.is_zero() {
             self.add_phase_time(Phase::LeafCpu, cpu_time);
             self.max_leaf_cpu_nanos.fetch_max(cpu_time.as_nanos() as u64, Ordering::Relaxed);
@@ -455,7 +483,7 @@ impl Ticket {
         self.phase_times[phase as usize].fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
     }
 
-    pub(crate) async fn measure_phase<T>(&self, phase: Phase, future: impl Future<Output = T>) -> T {
+    pub async fn measure_phase<T>(&self, phase: Phase, future: impl Future<Output = T>) -> T {
         let environment = &self.scheduler.environment;
         let start_time = environment.get_monotonic_time();
         let _guard = (!matches!(phase, Phase::Queue)).then(|| BlockedPhase::start(self));
@@ -464,7 +492,7 @@ impl Ticket {
         output
     }
 
-    pub(crate) async fn acquire_slot(&self, lane: Lane) -> Slot<'_> {
+    pub async fn acquire_slot(&self, lane: Lane) -> Slot<'_> {
         self.replace_slot(lane, None).await
     }
 
@@ -552,30 +580,30 @@ impl Drop for Ticket {
 }
 
 /// Keeps an inline slot across consecutive steps of a search. Release it before waiting for anything else.
-pub(crate) struct InlineSlot<'a> {
+pub struct InlineSlot<'a> {
     pub ticket: &'a Ticket,
     slot: Option<Slot<'a>>,
 }
 
 impl<'a> InlineSlot<'a> {
-    pub(crate) fn new(ticket: &'a Ticket) -> Self {
+    pub fn new(ticket: &'a Ticket) -> Self {
         Self { ticket, slot: None }
     }
 
     /// Returns once the search may compute for another step.
-    pub(crate) async fn acquire(&mut self) {
+    pub async fn acquire(&mut self) {
         if self.slot.as_ref().is_none_or(|slot| slot.get_elapsed_time() >= SLICE_DURATION) {
             self.slot = Some(self.ticket.replace_slot(Lane::Inline, self.slot.take()).await);
         }
     }
 
-    pub(crate) fn release(&mut self) {
+    pub fn release(&mut self) {
         self.slot = None;
     }
 }
 
 impl Slot<'_> {
-    pub(crate) fn get_elapsed_time(&self) -> Duration {
+    pub fn get_elapsed_time(&self) -> Duration {
         self.ticket.scheduler.environment.get_monotonic_time() - self.start_time
     }
 }

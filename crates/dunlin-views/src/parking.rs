@@ -7,8 +7,11 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use dunlin_cluster::Membership;
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{Error, ErrorKind, HashMap, MonotonicTime, SequenceNumber, ShardId, format_error};
+use dunlin_core::{
+    Environment, Error, ErrorKind, HashMap, MonotonicTime, SequenceNumber, ShardId, format_error,
+};
 use dunlin_protocol::{ShardViewRequest, ViewRequirement};
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -16,7 +19,6 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 
 use crate::checks::{CheckBatcher, CheckClass, CheckResult};
-use crate::peers::Peers;
 
 /// How long a search waits for a shard that has already given no view for `VIEW_TIMEOUT`.
 const LONG_OUTAGE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -35,14 +37,20 @@ struct Outage {
 }
 
 pub(crate) struct ShardChecker {
-    peers: Arc<Peers>,
+    environment: Environment,
+    membership: Membership,
     pub batcher: Arc<CheckBatcher>,
     outages: Mutex<HashMap<ShardId, Outage>>,
 }
 
 impl ShardChecker {
-    pub(crate) fn new(peers: Arc<Peers>) -> Arc<Self> {
-        Arc::new(Self { batcher: CheckBatcher::new(peers.clone()), peers, outages: Mutex::default() })
+    pub(crate) fn new(environment: &Environment, membership: &Membership) -> Arc<Self> {
+        Arc::new(Self {
+            batcher: CheckBatcher::new(environment, membership),
+            environment: environment.clone(),
+            membership: membership.clone(),
+            outages: Mutex::default(),
+        })
     }
 
     /// Gets a view from the shard's owner, waiting for one for at most `timeout` and `VIEW_TIMEOUT`.
@@ -52,7 +60,7 @@ impl ShardChecker {
         check: &ShardViewRequest,
         timeout: Duration,
     ) -> CheckResult {
-        let (shard, environment) = (check.shard, &self.peers.environment);
+        let (shard, environment) = (check.shard, &self.environment);
         let arrival_time = environment.get_monotonic_time();
         let deadline = arrival_time + timeout.min(VIEW_TIMEOUT);
         let create_error = |since: MonotonicTime, cause: &Error| {
@@ -108,7 +116,7 @@ impl ShardChecker {
 
     /// Makes one attempt, which ends when the shard is assigned to another node.
     pub(crate) async fn check_with_owner(&self, class: CheckClass, check: &ShardViewRequest) -> CheckResult {
-        let (shard, membership) = (check.shard, &self.peers.membership);
+        let (shard, membership) = (check.shard, &self.membership);
         let owner = membership.get_state().get_shard_owner(shard).cloned();
         let owner = owner.ok_or_else(|| format_error!(Unavailable, "shard {shard} has no owner"))?;
         tokio::select! {
@@ -119,7 +127,7 @@ impl ShardChecker {
     }
 
     fn begin_outage(self: &Arc<Self>, shard: ShardId, start_time: MonotonicTime, cause: &Error) {
-        let environment = &self.peers.environment;
+        let environment = &self.environment;
         self.outages.lock().entry(shard).or_insert_with(|| {
             let (sender, receiver) = oneshot::channel();
             environment.spawn_task(probe_until_recovered(Arc::downgrade(self), shard).map(|()| drop(sender)));
@@ -141,7 +149,7 @@ async fn probe_until_recovered(checker: Weak<ShardChecker>, shard: ShardId) {
         indexes: Vec::new(),
     };
     while let Some(checker) = checker.upgrade() {
-        let Peers { environment, membership, .. } = &*checker.peers;
+        let ShardChecker { environment, membership, .. } = &*checker;
         let (batcher, deadline) = (&checker.batcher, environment.get_monotonic_time() + VIEW_TIMEOUT);
         let attempt =
             |owner| async move { batcher.check_view(&owner, CheckClass::MayRefresh, check.clone()).await };

@@ -6,7 +6,7 @@ use super::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
-fn create_scheduler(config: SearcherConfig) -> Arc<Scheduler> {
+fn create_scheduler(config: SchedulerConfig) -> Arc<Scheduler> {
     Scheduler::new(Environment::create_seeded(1), &config)
 }
 
@@ -46,7 +46,7 @@ async fn run_later<T>(scheduler: &Scheduler, delay: Duration, future: impl Futur
 
 #[tokio::test(start_paused = true)]
 async fn bystander_does_not_wait_behind_a_busy_tenant() {
-    let scheduler = create_scheduler(SearcherConfig::default());
+    let scheduler = create_scheduler(SchedulerConfig::default());
     let busy = join_all((0..200).map(|_| run_search(&scheduler, 1, 1)));
     let bystander = run_later(&scheduler, MILLISECOND * 20, run_search(&scheduler, 2, 2));
     let (busy, bystander) = futures::join!(busy, bystander);
@@ -56,7 +56,7 @@ async fn bystander_does_not_wait_behind_a_busy_tenant() {
 
 #[tokio::test(start_paused = true)]
 async fn short_search_overtakes_scans_of_its_own_tenant() {
-    let scheduler = create_scheduler(SearcherConfig::default());
+    let scheduler = create_scheduler(SchedulerConfig::default());
     let scans = join_all((0..10).map(|_| run_search(&scheduler, 1, 100)));
     let short = run_later(&scheduler, MILLISECOND * 200, run_search(&scheduler, 1, 3));
     let (scans, short) = futures::join!(scans, short);
@@ -66,19 +66,19 @@ async fn short_search_overtakes_scans_of_its_own_tenant() {
 
 #[tokio::test(start_paused = true)]
 async fn overload_is_refused_without_losing_throughput() {
-    let scheduler = create_scheduler(SearcherConfig::default());
+    let scheduler = create_scheduler(SchedulerConfig::default());
     // 5 s at three times the capacity of 500 searches a second.
     let searches = (0..7_500)
         .map(|index| run_later(&scheduler, MILLISECOND * 2 * index / 3, run_search(&scheduler, 1, 2)));
     let (served, refused): (Vec<_>, Vec<_>) = join_all(searches).await.into_iter().partition(Result::is_ok);
     assert!(refused.iter().all(|result| result.as_ref().unwrap_err().kind == ErrorKind::Overloaded));
     assert!((2_450..4_500).contains(&served.len()), "{} served", served.len());
-    assert!(served.into_iter().flatten().max().unwrap() < SearcherConfig::default().max_queue_delay * 4);
+    assert!(served.into_iter().flatten().max().unwrap() < SchedulerConfig::default().max_queue_delay * 4);
 }
 
 #[tokio::test(start_paused = true)]
 async fn lasting_overload_queues_briefly() {
-    let scheduler = create_scheduler(SearcherConfig::default());
+    let scheduler = create_scheduler(SchedulerConfig::default());
     let search_at =
         |number: u64| run_later(&scheduler, Duration::from_millis(number / 3), run_search(&scheduler, 1, 1));
     let results = join_all((0..30_000).map(search_at)).await;
@@ -91,7 +91,7 @@ async fn lasting_overload_queues_briefly() {
 #[tokio::test(start_paused = true)]
 async fn overload_of_scans_keeps_its_goodput() {
     for (scans_per_second, tenant_count, cost_seconds) in [(2, 1, 1), (10, 1, 1), (10, 20, 1), (3, 1, 4)] {
-        let scheduler = &create_scheduler(SearcherConfig::default());
+        let scheduler = &create_scheduler(SchedulerConfig::default());
         let scans = (0..300 * scans_per_second).map(|number| {
             run_later(
                 scheduler,
@@ -114,7 +114,7 @@ async fn overload_of_scans_keeps_its_goodput() {
 
 #[tokio::test(start_paused = true)]
 async fn burst_of_one_second_is_admitted_whole_and_refuses_no_other_tenant() {
-    let scheduler = &create_scheduler(SearcherConfig::default());
+    let scheduler = &create_scheduler(SchedulerConfig::default());
     for (search_count, slice_count) in [(5_000, 1), (30, 300)] {
         run_search(scheduler, 1, slice_count).await.unwrap();
         let searches = (0..search_count).map(|number| {
@@ -135,7 +135,7 @@ async fn burst_of_one_second_is_admitted_whole_and_refuses_no_other_tenant() {
 
 #[tokio::test(start_paused = true)]
 async fn searches_that_wait_for_bytes_refuse_no_other() {
-    let scheduler = &create_scheduler(SearcherConfig::default());
+    let scheduler = &create_scheduler(SchedulerConfig::default());
     let run_cold_search = async || {
         let ticket = scheduler.admit_search(1)?;
         ticket.admit_work(MILLISECOND * 50)?;
@@ -149,7 +149,7 @@ async fn searches_that_wait_for_bytes_refuse_no_other() {
 #[tokio::test(start_paused = true)]
 async fn one_tenant_cannot_take_every_admission() {
     let scheduler =
-        create_scheduler(SearcherConfig { max_admitted_searches: 16, ..SearcherConfig::default() });
+        create_scheduler(SchedulerConfig { max_admitted_searches: 16, ..SchedulerConfig::default() });
     let tickets: Vec<_> = (0..16).filter_map(|_| scheduler.admit_search(1).ok()).collect();
     assert_eq!(tickets.len(), 8);
     assert!(scheduler.admit_search(2).is_ok());
@@ -157,7 +157,7 @@ async fn one_tenant_cannot_take_every_admission() {
 
 #[tokio::test(start_paused = true)]
 async fn cancelled_waiters_release_their_slot() {
-    let scheduler = create_scheduler(SearcherConfig::default());
+    let scheduler = create_scheduler(SchedulerConfig::default());
     let tickets = [1, 2, 3].map(|tenant| scheduler.admit_search(tenant).unwrap());
     let slot = tickets[0].acquire_slot(Lane::Inline).await;
     let mut granted = Box::pin(tickets[1].acquire_slot(Lane::Inline));
@@ -180,7 +180,7 @@ async fn cancelled_waiters_release_their_slot() {
 
 #[tokio::test(start_paused = true)]
 async fn slow_runtime_does_not_limit_searches_to_one_per_pass() {
-    let scheduler = create_scheduler(SearcherConfig::default());
+    let scheduler = create_scheduler(SchedulerConfig::default());
     let tickets: Vec<_> = (0..500).map(|_| scheduler.admit_search(1).unwrap()).collect();
     let mut searches: Vec<_> =
         tickets.iter().map(|ticket| Box::pin(ticket.acquire_slot(Lane::Inline))).collect();
@@ -207,7 +207,7 @@ async fn slow_runtime_does_not_limit_searches_to_one_per_pass() {
 #[tokio::test(start_paused = true)]
 async fn lasting_slow_runtime_bounds_the_searches_in_progress() {
     for (pass_time, expected_count) in [(MILLISECOND, 100), (MILLISECOND * 20, STANDING_COUNT_PER_CORE / 2)] {
-        let scheduler = create_scheduler(SearcherConfig::default());
+        let scheduler = create_scheduler(SchedulerConfig::default());
         let (environment, ticket) = (&scheduler.environment, scheduler.admit_search(2).unwrap());
         let end_time = environment.get_monotonic_time() + STANDING_QUEUE_PERIOD * 2;
         while environment.get_monotonic_time() < end_time {

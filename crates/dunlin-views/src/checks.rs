@@ -5,16 +5,13 @@
 
 use std::sync::Arc;
 
-use dunlin_cluster::Member;
+use dunlin_cluster::{Member, Membership};
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{HashMap, NodeId, Result, format_error};
+use dunlin_core::{Environment, HashMap, NodeId, Result, format_error};
 use dunlin_protocol::{ShardView, ShardViewRequest, ViewRequest};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-
-use crate::node::receive_result;
-use crate::peers::Peers;
 
 /// An owner answers a batch when its slowest check is ready, so checks are batched by how slow they may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,19 +30,21 @@ pub(crate) type CheckResult = Result<Arc<ShardView>>;
 type Batch = HashMap<ShardViewRequest, Vec<oneshot::Sender<CheckResult>>>;
 
 pub(crate) struct CheckBatcher {
-    peers: Arc<Peers>,
+    environment: Environment,
+    membership: Membership,
     /// By owner. A batch exists exactly while a task is about to send it.
     batches: Mutex<HashMap<(NodeId, CheckClass), Batch>>,
     pub owner_request_count: Counter,
 }
 
 impl CheckBatcher {
-    pub(crate) fn new(peers: Arc<Peers>) -> Arc<Self> {
+    pub(crate) fn new(environment: &Environment, membership: &Membership) -> Arc<Self> {
         let help = "Batches of view checks, and read lease requests, sent to shard owners";
         Arc::new(Self {
-            owner_request_count: peers.environment.register_metric("view_checks", help, Counter::default()),
+            owner_request_count: environment.register_metric("view_checks", help, Counter::default()),
             batches: Mutex::default(),
-            peers,
+            environment: environment.clone(),
+            membership: membership.clone(),
         })
     }
 
@@ -57,7 +56,7 @@ impl CheckBatcher {
     ) -> CheckResult {
         let (sender, receiver) = oneshot::channel();
         let start_batch = || {
-            self.peers.environment.spawn_task(self.clone().send_batch(owner.clone(), class));
+            self.environment.spawn_task(self.clone().send_batch(owner.clone(), class));
             Batch::default()
         };
         self.batches
@@ -67,13 +66,13 @@ impl CheckBatcher {
             .entry(request)
             .or_default()
             .push(sender);
-        receive_result(receiver).await
+        receiver.await.unwrap_or_else(|_| Err(format_error!(Unavailable, "the node has stopped")))
     }
 
     async fn send_batch(self: Arc<Self>, owner: Arc<Member>, class: CheckClass) {
         let batch = self.batches.lock().remove(&(owner.id, class));
         let (shards, mut senders): (Vec<_>, Vec<_>) = batch.into_iter().flatten().unzip();
-        let (client, request) = (self.peers.membership.get_rpc_client(), ViewRequest { shards });
+        let (client, request) = (self.membership.get_rpc_client(), ViewRequest { shards });
         self.owner_request_count.inc();
         let cancellation = async {
             for sender in senders.iter_mut().flatten() {
