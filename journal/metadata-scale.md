@@ -19,7 +19,7 @@ separates waiting from CPU, which a busy machine does not.
 
 A takeover's CPU does grow with history, since it decodes every page. It is shared by 8 successors and overlaps the fencing and the 1 s lease, so at
 30 days it adds at most about 20 ms per shard. Loading pages lazily would put a store read on the first search of old data and on retention, to save
-that. It was not built. It would start to matter near a year of this load.
+that. It would start to matter near a year of this load. 578ea38 built it all the same, with no measurement of its own (`unrecorded-decisions.md`).
 
 The head is larger than the rest of a small commit. It varies between empty and 128 KiB as its recent changes fill up.
 

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 
 /// A thirtieth of 5,500 reads a second for 1,500 searchers.
 const READ_LIMIT: f64 = 183.0;
-const NODE_COUNT: u64 = 50;
-const READERS_PER_NODE: usize = 16;
+const CLIENT_COUNT: u64 = 50;
+const READERS_PER_CLIENT: usize = 16;
 
 struct LimitedBackend {
     environment: Environment,
@@ -67,7 +67,7 @@ async fn senders_slow_down_to_a_shared_limit_and_recover() {
     let backend =
         Arc::new(LimitedBackend { environment: environment.clone(), memory, state: Mutex::default() });
     backend.put_object("object", vec!["x".into()], PutCondition::None).await.unwrap();
-    for seed in 1..=NODE_COUNT {
+    for seed in 1..=CLIENT_COUNT {
         let node_environment = Environment::create_seeded(seed);
         let store = Store::new(node_environment.clone(), backend.clone());
         environment.spawn_task(async move {
@@ -77,7 +77,7 @@ async fn senders_slow_down_to_a_shared_limit_and_recover() {
                     let _ = store.get_range(&key, 0..1, ReadOptions::default()).await;
                 }
             };
-            join_all(std::iter::repeat_with(run_reader).take(READERS_PER_NODE)).await;
+            join_all(std::iter::repeat_with(run_reader).take(READERS_PER_CLIENT)).await;
         });
     }
     let measure_rates = async |seconds: u32| {
