@@ -11,6 +11,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::delegation::DelegatedJobs;
+use crate::fill::FillCause;
 use crate::hit_rows::read_rows;
 use crate::leaf::is_segment_failure;
 use crate::load_meter::RequestCost;
@@ -72,7 +73,7 @@ impl RowFetch<'_> {
                 permit = self
                     .node
                     .reads
-                    .run_round(slot.ticket, std::slice::from_mut(&mut job), MAX_ROUND_BYTES)
+                    .run_round(slot.ticket, std::slice::from_mut(&mut job), MAX_ROUND_BYTES, FillCause::Fetch)
                     .await;
             }
         }
@@ -117,6 +118,8 @@ impl RowFetch<'_> {
 }
 
 impl SegmentOperation for RowFetch<'_> {
+    const FILL_CAUSE: FillCause = FillCause::Fetch;
+
     fn get_context(&self) -> RequestContext<'_> {
         self.context
     }

@@ -29,6 +29,7 @@ use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::delegation::DelegatedJobs;
+use crate::fill::FillCause;
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, LeafResponse, RequestHeader, SegmentTask};
 use crate::node::{ResultCache, ResultKey, SearcherNode};
@@ -442,6 +443,8 @@ impl<'a> Execution<'a> {
 }
 
 impl SegmentOperation for Execution<'_> {
+    const FILL_CAUSE: FillCause = FillCause::Search;
+
     fn get_context(&self) -> RequestContext<'_> {
         self.context
     }

@@ -10,6 +10,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::delegation::DelegatedJobs;
+use crate::fill::FillCause;
 use crate::messages::{RequestHeader, RequestOrigin};
 use crate::node::SearcherNode;
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob};
@@ -46,6 +47,8 @@ pub(crate) enum Splitting {
 
 /// What a request does with each of its segments. It collects its own results.
 pub(crate) trait SegmentOperation: Sync {
+    const FILL_CAUSE: FillCause;
+
     fn get_context(&self) -> RequestContext<'_>;
 
     /// Runs `jobs` on the chunks in memory, and returns those that lack chunks.
@@ -120,9 +123,9 @@ impl SearcherNode {
         self.run_blocked_jobs(operation, blocked, slot.ticket, Splitting::Allowed).await
     }
 
-    fn run_blocked_jobs<'a>(
+    fn run_blocked_jobs<'a, Operation: SegmentOperation>(
         &'a self,
-        operation: &'a impl SegmentOperation,
+        operation: &'a Operation,
         mut blocked: Vec<SegmentJob>,
         ticket: &'a Ticket,
         splitting: Splitting,
@@ -150,7 +153,9 @@ impl SearcherNode {
                 blocked.sort_by_key(|job| job.task_index);
                 let _pinned_bytes = match operation.plan_round(&mut blocked, round_count, splitting) {
                     RoundPlan::Load { job_count, max_bytes } => {
-                        self.reads.run_round(ticket, &mut blocked[..job_count], max_bytes).await
+                        self.reads
+                            .run_round(ticket, &mut blocked[..job_count], max_bytes, Operation::FILL_CAUSE)
+                            .await
                     }
                     RoundPlan::Restart => {
                         blocked.iter_mut().for_each(SegmentJob::clear_missing_chunks);

@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use typed_arena::Arena;
 
 use crate::config::{RECENT_SPAN, SearcherConfig};
-use crate::fill::{ChunkLoader, ChunkRead, SegmentSource, split_reads};
+use crate::fill::{ChunkLoader, ChunkRead, FillCause, SegmentSource, split_reads};
 use crate::messages::SegmentTask;
 use crate::working_set::WorkingSet;
 
@@ -53,8 +53,13 @@ impl SegmentJob {
         let SegmentEntry { summary, location, .. } = &*task.entry;
         let is_recent = *location == SegmentLocation::Fresh
             || summary.time_range.end >= wall_time.saturating_sub(RECENT_SPAN);
-        let source =
-            SegmentSource { segment: summary.id, location: *location, placement: task.placement, is_recent };
+        let source = SegmentSource {
+            segment: summary.id,
+            location: *location,
+            placement: task.placement,
+            byte_count: summary.byte_count,
+            is_recent,
+        };
         let (pinned, missing) = Default::default();
         Self {
             task_index,
@@ -228,6 +233,7 @@ impl SegmentReads {
         ticket: &Ticket,
         jobs: &mut [SegmentJob],
         max_bytes: u64,
+        cause: FillCause,
     ) -> Option<SemaphorePermit<'_>> {
         let (mut byte_count, mut job_count) = (0, 0);
         while job_count < jobs.len() && byte_count < max_bytes {
@@ -237,7 +243,7 @@ impl SegmentReads {
         ticket
             .measure_phase(
                 Phase::Load,
-                Box::pin(self.load_missing_chunks(&mut jobs[..job_count], byte_count)),
+                Box::pin(self.load_missing_chunks(&mut jobs[..job_count], byte_count, cause)),
             )
             .await
     }
@@ -246,13 +252,14 @@ impl SegmentReads {
         &self,
         jobs: &mut [SegmentJob],
         byte_count: u64,
+        cause: FillCause,
     ) -> Option<SemaphorePermit<'_>> {
         let is_recent = jobs.iter().all(|job| job.source.is_recent);
         let kib = (byte_count >> 10).min(self.max_pinned_kib as u64) as u32;
         let class = if is_recent { 1 + usize::from(byte_count <= MAX_SMALL_ROUND_BYTES) } else { 0 };
         let permit = self.pinned_kib[class].acquire_many(kib).await.ok();
         let reads: Vec<_> = jobs.iter().flat_map(SegmentJob::list_missing_reads).collect();
-        let mut results = self.loader.load_chunks(&reads).await.into_iter();
+        let mut results = self.loader.load_chunks(&reads, cause).await.into_iter();
         for job in jobs {
             for (chunk, result) in std::mem::take(&mut job.missing).into_iter().zip(&mut results) {
                 match result {
@@ -271,12 +278,16 @@ impl SegmentReads {
             return;
         }
         self.prefetched.insert(source.segment, ());
-        let footer = self.loader.load_chunks(&[ChunkRead::new(source, summary.footer)]).await.pop();
+        let footer = self
+            .loader
+            .load_chunks(&[ChunkRead::new(source, summary.footer)], FillCause::Prefetch)
+            .await
+            .pop();
         let Some(Ok(reader)) = footer.map(|footer| SegmentReader::open(summary, footer?)) else { return };
         let reads: Vec<_> =
             reader.list_chunks().into_iter().map(|chunk| ChunkRead::new(source, chunk)).collect();
         for batch in split_reads(&reads, PREFETCH_BATCH_BYTES) {
-            if self.loader.load_chunks(batch).await.iter().any(Result::is_err) {
+            if self.loader.load_chunks(batch, FillCause::Prefetch).await.iter().any(Result::is_err) {
                 return;
             }
         }

@@ -9,7 +9,7 @@ use dunlin_core::MonotonicTime;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::fill::{ChunkRead, split_reads};
+use crate::fill::{ChunkRead, FillCause, split_reads};
 use crate::messages::WorkingSetRequest;
 use crate::node::SearcherNode;
 use crate::units::mix_hashes;
@@ -142,7 +142,7 @@ impl LocalReplicas {
                     let byte_count: f64 = batch.iter().map(|read| f64::from(read.chunk.length)).sum();
                     peers.environment.sleep(Duration::from_secs_f64(byte_count / bytes_per_second)).await;
                 }
-                loader.load_chunks(batch).await;
+                loader.load_chunks(batch, FillCause::NewReplica).await;
                 // A full cache evicts a chunk that has had no hit once 3% of its capacity has been inserted after it.
                 batch
                     .iter()

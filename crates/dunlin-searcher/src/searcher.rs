@@ -14,7 +14,7 @@ use dunlin_scheduler::{Isolation, Scheduler};
 use dunlin_store::Store;
 use dunlin_views::ViewCache;
 
-use crate::fill::{ChunkLoader, FillRequest};
+use crate::fill::{ChunkLoader, FillCause, FillRequest};
 use crate::load_meter::LoadMeter;
 use crate::messages::*;
 use crate::metrics::SearchMetrics;
@@ -72,7 +72,7 @@ impl SearcherNode {
             node.serve_fetch_request(request).await
         });
         self.register_handler(server, |node, request: FillRequest| async move {
-            Ok(node.reads.loader.load_chunks(&request.reads).await)
+            Ok(node.reads.loader.load_chunks(&request.reads, FillCause::Child).await)
         });
         self.register_handler(server, |node, request: PrefetchRequest| async move {
             let wall_time = node.environment.get_wall_time();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use dunlin_core::{ChunkRange, HashSet, MonotonicTime, SegmentId};
 
-use super::{ChunkLoader, ChunkRead};
+use super::{ChunkLoader, ChunkRead, FillCause};
 
 const MAX_QUEUED_BYTES: u64 = 64 << 20;
 /// Per core. Other traffic of either node waits behind one batch at most.
@@ -73,7 +73,7 @@ impl ChunkLoader {
                 return;
             }
             // A chunk that fails is loaded again by the next search that needs it.
-            self.load_chunks(&batch).await;
+            self.load_chunks(&batch, FillCause::Delegation).await;
             environment.sleep((environment.get_monotonic_time() - start_time).min(MAX_PAUSE)).await;
         }
     }

@@ -20,6 +20,7 @@ use dunlin_store::Store;
 use futures::future::{Either, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -38,6 +39,7 @@ pub(crate) struct SegmentSource {
     pub segment: SegmentId,
     pub location: SegmentLocation,
     pub placement: SegmentPlacement,
+    pub byte_count: u64,
     /// Whether it has rows of about the last hour.
     pub is_recent: bool,
 }
@@ -98,7 +100,37 @@ async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> 
 
 type LoadKey = (SegmentId, ChunkRange, u32);
 
+/// Why chunks are loaded.
+#[derive(Clone, Copy)]
+pub(crate) enum FillCause {
+    Search,
+    Fetch,
+    Prefetch,
+    NewReplica,
+    /// The requests that were delegated for lack of the chunks have cost as much as their load.
+    Delegation,
+    /// A child in the fill tree has asked for them.
+    Child,
+}
+
+impl SegmentSource {
+    fn list_labels(&self, cause: FillCause) -> FillLabels {
+        let cause = ["search", "fetch", "prefetch", "new_replica", "delegation", "child"][cause as usize];
+        let unit = if self.placement.unit.is_shard_unit() { "shard" } else { "range_or_slot" };
+        let age = ["fresh", "recent", "old"][self.get_class() as usize];
+        let size = match self.byte_count {
+            ..262_144 => "under_256_kib",
+            262_144..2_097_152 => "under_2_mib",
+            _ => "large",
+        };
+        [("cause", cause), ("unit", unit), ("age", age), ("segment", size)]
+    }
+}
+
+type FillLabels = [(&'static str, &'static str); 4];
+
 pub(crate) struct FillMetrics {
+    missed_bytes: Family<FillLabels, Counter>,
     pub peer_bytes: Counter,
     pub owner_bytes: Counter,
     pub store_bytes: Counter,
@@ -131,6 +163,11 @@ impl ChunkLoader {
     pub(crate) fn new(peers: Arc<Peers>, store: Store, cache: ByteCache) -> Arc<Self> {
         let register = |name, help| peers.environment.register_metric(name, help, Counter::default());
         let metrics = FillMetrics {
+            missed_bytes: peers.environment.register_metric(
+                "fill_missed_bytes",
+                "Segment bytes that were not in memory, by cause and kind of segment",
+                Family::default(),
+            ),
             peer_bytes: register("fill_peer_bytes", "Segment bytes loaded from other searchers"),
             owner_bytes: register("fill_owner_bytes", "Segment bytes loaded from shard owners"),
             store_bytes: register("fill_store_bytes", "Segment bytes loaded from the store"),
@@ -156,7 +193,11 @@ impl ChunkLoader {
     }
 
     /// Returns one result for each of `reads`. A segment that no longer exists is `SegmentUnavailable`.
-    pub(crate) async fn load_chunks(self: &Arc<Self>, reads: &[ChunkRead]) -> Vec<Result<Bytes>> {
+    pub(crate) async fn load_chunks(
+        self: &Arc<Self>,
+        reads: &[ChunkRead],
+        cause: FillCause,
+    ) -> Vec<Result<Bytes>> {
         let mut tree = self.create_tree();
         let mut new_loads = FillClass::ALL.map(|class| (class, Vec::new()));
         let mut waits = Vec::with_capacity(reads.len());
@@ -174,6 +215,10 @@ impl ChunkLoader {
             let mut loads = self.loads.lock();
             let senders = loads.entry(load.get_load_key()).or_default();
             if senders.is_empty() {
+                self.metrics
+                    .missed_bytes
+                    .get_or_create(&load.source.list_labels(cause))
+                    .inc_by(load.chunk.length.into());
                 new_loads[load.source.get_class() as usize].1.push(load);
             }
             senders.push(sender);
