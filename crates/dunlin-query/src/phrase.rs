@@ -41,7 +41,11 @@ pub(crate) struct Phrase {
 
 impl Phrase {
     pub fn new(tests: Vec<TokenTest>, slop: u32) -> Self {
-        let probe = FilterProbe::from_tokens(tests.iter().filter_map(TokenTest::get_exact_token));
+        let probe = FilterProbe::from_tokens(tests.iter().filter_map(|test| match test {
+            TokenTest::Exact(token) => Some((token.as_str(), false)),
+            TokenTest::Fragment(fragment) => Some((fragment.get_text(), true)),
+            TokenTest::Pattern(_) => None,
+        }));
         let mut indexes = HashMap::default();
         let find_first = |(index, test): (usize, _)| {
             TokenTest::get_exact_token(test).map_or(index, |token| *indexes.entry(token).or_insert(index))
@@ -53,8 +57,10 @@ impl Phrase {
 
     /// Calls `action` with the tests in the form that a segment takes.
     pub fn call_with_matchers<Output>(&self, action: impl FnOnce(&[TokenMatcher]) -> Output) -> Output {
-        if let [TokenTest::Exact(token)] = &self.tests[..] {
-            return action(&[TokenMatcher::Exact(token)]);
+        match &self.tests[..] {
+            [TokenTest::Exact(token)] => return action(&[TokenMatcher::Exact(token)]),
+            [TokenTest::Fragment(fragment)] => return action(&[TokenMatcher::Fragment(fragment)]),
+            _ => {}
         }
         let predicates: Vec<_> =
             self.tests.iter().map(|test| |token: &str| test.matches_token(token)).collect();

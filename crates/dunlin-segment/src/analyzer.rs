@@ -18,6 +18,8 @@ use wide::u8x16;
 pub(crate) const MAX_TOKEN_CHARACTERS: usize = 255;
 
 const ESCAPE: u8 = 0x1b;
+/// The ASCII punctuation that a token can contain.
+pub(crate) const JOINERS: [u8; 6] = *b"_.':,;";
 
 /// Calls `visit(lowercased token, byte range in text)`. Tokens have consecutive positions.
 pub fn tokenize(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
@@ -68,7 +70,7 @@ pub(crate) fn convert_to_lowercase_bytes<'a>(token: &'a [u8], buffer: &'a mut St
 
 /// Whether the ASCII `byte` is outside every token, whatever its neighbours.
 pub(crate) fn is_delimiter(byte: u8) -> bool {
-    !byte.is_ascii_alphanumeric() && !matches!(byte, b'_' | b'.' | b'\'' | b':' | b',' | b';')
+    !byte.is_ascii_alphanumeric() && !JOINERS.contains(&byte)
 }
 
 pub(crate) fn has_digit(bytes: &[u8]) -> bool {

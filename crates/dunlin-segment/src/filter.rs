@@ -1,5 +1,5 @@
-//! The identifier filter: a Bloom filter per row group over the identifier-like tokens of every string, and
-//! over client ids.
+//! The identifier filter: a Bloom filter per row group over the identifier-like tokens of every string, their
+//! long parts, and client ids.
 //!
 //! A hash selects a 32-byte block in proportion to its high bits. Every filter has a multiple of
 //! `MAX_PARTITION_COUNT` blocks, so the segment can cut all filters into equal slices and store slice `i` of
@@ -11,6 +11,7 @@ use dunlin_core::{ChunkRange, SegmentSummary};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::analyzer::{convert_to_lowercase_bytes, has_digit, visit_token_spans};
+use crate::column::PartSketch;
 
 pub(crate) const MAX_PARTITION_COUNT: usize = 64;
 const BLOCK_BYTES: usize = 32;
@@ -18,6 +19,8 @@ const BLOCK_BYTES: usize = 32;
 pub(crate) const FILTER_UNIT_BYTES: usize = MAX_PARTITION_COUNT * BLOCK_BYTES;
 const BITS_PER_HASH: usize = 20;
 const MIN_IDENTIFIER_BYTES: usize = 6;
+/// Shorter parts include fractions of a second, which would add a key for every line.
+const MIN_PART_BYTES: usize = 12;
 
 pub fn hash_client_id(client_id: &str) -> u64 {
     xxh3_64(client_id.as_bytes())
@@ -27,6 +30,13 @@ pub fn hash_client_id(client_id: &str) -> u64 {
 #[inline]
 pub(crate) fn hash_identifier(token: &[u8]) -> Option<u64> {
     (token.len() >= MIN_IDENTIFIER_BYTES).then(|| xxh3_64(token))
+}
+
+/// The key of `part`, if it is a part (see [`PartSketch`]) that a filter holds for the tokens that contain it.
+#[inline]
+pub(crate) fn hash_part(part: &[u8]) -> Option<u64> {
+    (part.len() >= MIN_PART_BYTES && has_digit(part) && part.iter().all(u8::is_ascii_alphanumeric))
+        .then(|| xxh3_64(part))
 }
 
 /// Appends the hashes of the identifier-like tokens of `text`.
@@ -95,10 +105,19 @@ pub(crate) fn get_filter_chunk(summary: &SegmentSummary, partition: usize) -> Ch
     ChunkRange { offset: summary.footer.offset.saturating_sub(distance), length: summary.filter_chunk_length }
 }
 
+#[derive(Clone, Debug)]
+pub(crate) struct ProbeKey {
+    pub hash: u64,
+    /// Present if the token may also match inside a longer one.
+    pub fragment: Option<PartSketch>,
+    /// Whether `hash` is also a result of [`hash_part`].
+    pub is_part: bool,
+}
+
 /// The identifier-like tokens (6 bytes or more, with a digit) of a value that a query requires.
 #[derive(Clone, Debug, Default)]
 pub struct FilterProbe {
-    hashes: Vec<u64>,
+    keys: Vec<ProbeKey>,
     pub(crate) is_client_id: bool,
 }
 
@@ -110,41 +129,53 @@ impl FilterProbe {
     pub fn from_text(text: &str) -> Self {
         let mut tokens = Vec::new();
         crate::tokenize(text, |token, _| tokens.push(token.to_owned()));
-        Self::from_tokens(tokens.iter().map(String::as_str))
+        Self::from_tokens(tokens.iter().map(|token| (token.as_str(), false)))
     }
 
     /// For rows that have every one of `tokens`, which are analyzer output, in strings of any field.
-    pub fn from_tokens<'a>(tokens: impl IntoIterator<Item = &'a str>) -> Self {
-        let mut tokens: Vec<&[u8]> =
-            tokens.into_iter().map(str::as_bytes).filter(|token| has_digit(token)).collect();
-        tokens.sort_by_key(|token| std::cmp::Reverse(token.len()));
-        Self {
-            hashes: tokens.into_iter().filter_map(hash_identifier).take(Self::MAX_HASH_COUNT).collect(),
-            is_client_id: false,
-        }
+    /// Each comes with whether it is a fragment.
+    pub fn from_tokens<'a>(tokens: impl IntoIterator<Item = (&'a str, bool)>) -> Self {
+        let mut tokens: Vec<_> =
+            tokens.into_iter().filter(|(token, _)| has_digit(token.as_bytes())).collect();
+        tokens.sort_by_key(|&(token, is_fragment)| (is_fragment, std::cmp::Reverse(token.len())));
+        let create_key = |(token, is_fragment): (&str, bool)| {
+            Some(ProbeKey {
+                hash: hash_identifier(token.as_bytes())?,
+                fragment: is_fragment.then(|| PartSketch::from_fragment(token.as_bytes())),
+                is_part: is_fragment && hash_part(token.as_bytes()).is_some(),
+            })
+        };
+        let keys = tokens.into_iter().filter_map(create_key).take(Self::MAX_HASH_COUNT).collect();
+        Self { keys, is_client_id: false }
     }
 
     /// For rows with this client id.
     pub fn from_client_id(client_id: &str) -> Self {
-        Self { hashes: vec![hash_client_id(client_id)], is_client_id: true }
+        Self {
+            keys: vec![ProbeKey { hash: hash_client_id(client_id), fragment: None, is_part: false }],
+            is_client_id: true,
+        }
     }
 
     /// True if the probe rules nothing out.
     pub fn is_empty(&self) -> bool {
-        self.hashes.is_empty()
+        self.keys.is_empty()
     }
 
     /// The chunks that [`crate::SegmentReader::find_candidate_groups`] reads. Fetch them with the footer.
     pub fn list_chunks(&self, summary: &SegmentSummary) -> Vec<ChunkRange> {
-        let mut chunks: Vec<_> = self.list_hashes(summary).map(|(_, chunk)| chunk).collect();
+        let mut chunks: Vec<_> = self.list_keys(summary).map(|(_, chunk)| chunk).collect();
         chunks.dedup();
         chunks
     }
 
-    /// Each hash with its chunk, or nothing if the segment has no filter.
-    pub(crate) fn list_hashes(&self, summary: &SegmentSummary) -> impl Iterator<Item = (u64, ChunkRange)> {
+    /// Each key with its chunk, or nothing if the segment has no filter.
+    pub(crate) fn list_keys(
+        &self,
+        summary: &SegmentSummary,
+    ) -> impl Iterator<Item = (&ProbeKey, ChunkRange)> {
         let partition_count = usize::from(summary.filter_chunk_count);
-        let hashes = self.hashes.iter().filter(move |_| partition_count > 0);
-        hashes.map(move |&hash| (hash, get_filter_chunk(summary, select_index(hash, partition_count))))
+        let keys = self.keys.iter().filter(move |_| partition_count > 0);
+        keys.map(move |key| (key, get_filter_chunk(summary, select_index(key.hash, partition_count))))
     }
 }

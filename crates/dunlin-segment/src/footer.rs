@@ -4,16 +4,18 @@
 //! time, and their rows add up to the summary's count.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use dunlin_core::{ChunkRange, Result, SegmentSummary, TimeRange, format_error};
 
 use crate::ValueType;
 use crate::chunk::CHECKSUM_BYTES;
+use crate::column::PartSketch;
 use crate::filter::MAX_PARTITION_COUNT;
 use crate::section::{VarintReader, report_malformed, write_varint};
 
 const MAGIC: [u8; 4] = *b"DLSG";
-const FORMAT_VERSION: u16 = 2;
+const FORMAT_VERSION: u16 = 3;
 /// A flag in a column's type code.
 const HAS_ONLY_DATES: u32 = 8;
 /// A path omits the prefix that it shares with the preceding path, but stores at least one byte in this many. The
@@ -62,6 +64,8 @@ pub(crate) struct GroupStatistics {
     /// An estimate once the group has been merged. It only guides the size of merged groups.
     pub source_bytes: u64,
     pub client_id_count: u32,
+    /// Whether the identifier filter has the long parts of tokens. One that was built before format version 3 lacks them.
+    pub has_part_keys: bool,
 }
 
 impl GroupStatistics {
@@ -98,6 +102,9 @@ pub(crate) struct Footer {
     pub columns: Vec<ColumnName>,
     pub groups: Vec<GroupEntry>,
     pub column_locations: Vec<ColumnLocation>,
+    /// One for each of `column_locations` if the segment has an identifier filter, otherwise none. Before format
+    /// version 3 they are not stored, and the first search for a fragment in a column computes its sketch.
+    pub part_sketches: Vec<OnceLock<PartSketch>>,
     /// Format version 1 tokenized escape sequences as text, in templates and in the identifier filter.
     pub may_have_stale_tokens: bool,
 }
@@ -135,11 +142,24 @@ impl Footer {
     }
 
     pub fn get_memory_size(&self) -> usize {
+        let estimate_sketch_size = |(sketch, location): (&OnceLock<PartSketch>, &ColumnLocation)| {
+            // A sketch that is computed later has at most 512 bytes, and is far smaller than its column.
+            let future_size = (location.sections[0].length as usize / 32).min(512);
+            size_of_val(sketch) + sketch.get().map_or(future_size, |sketch| size_of_val(&*sketch.0))
+        };
         size_of_val(&self.chunks[..])
             + self.paths.len()
             + size_of_val(&self.columns[..])
             + size_of_val(&self.groups[..])
             + size_of_val(&self.column_locations[..])
+            + self.part_sketches.iter().zip(&self.column_locations).map(estimate_sketch_size).sum::<usize>()
+    }
+
+    fn list_string_sketches(&self) -> impl Iterator<Item = &OnceLock<PartSketch>> {
+        let pairs = self.part_sketches.iter().zip(&self.column_locations);
+        pairs
+            .filter(|pair| self.columns[pair.1.column as usize].value_type == ValueType::String)
+            .map(|pair| pair.0)
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {
@@ -164,7 +184,8 @@ impl Footer {
         write_varint(output, self.groups.len() as u64);
         write_varint(output, self.column_locations.len() as u64);
         for group in &self.groups {
-            let GroupStatistics { row_count, time_range, source_bytes, client_id_count } = group.statistics;
+            let GroupStatistics { row_count, time_range, source_bytes, client_id_count, has_part_keys } =
+                group.statistics;
             let (duration, filter_length) =
                 (time_range.end.abs_diff(time_range.start), group.filter_slice.len() as u64);
             for value in [
@@ -173,6 +194,7 @@ impl Footer {
                 duration,
                 source_bytes,
                 client_id_count.into(),
+                has_part_keys.into(),
                 filter_length,
             ] {
                 write_varint(output, value);
@@ -185,6 +207,11 @@ impl Footer {
                 next_column = location.column + 1;
                 location.sections.iter().for_each(|section| section.encode(output));
             }
+        }
+        for sketch in self.list_string_sketches() {
+            let pairs = &sketch.get().expect("the writer sets every sketch").0;
+            write_varint(output, pairs.len() as u64);
+            output.extend_from_slice(pairs.as_flattened());
         }
         output.extend(((output.len() - start) as u32).to_le_bytes());
         output.extend(FORMAT_VERSION.to_le_bytes());
@@ -226,7 +253,15 @@ impl Footer {
         footer.groups.reserve_exact(group_count);
         footer.column_locations.reserve_exact(read_count(reader)?);
         for _ in 0..group_count {
-            footer.decode_group(reader)?;
+            footer.decode_group(reader, version)?;
+        }
+        if summary.filter_chunk_count > 0 {
+            footer.part_sketches = vec![OnceLock::new(); footer.column_locations.len()];
+        }
+        for sketch in footer.list_string_sketches().filter(|_| version >= 3) {
+            let byte_count = 2 * read_count(reader)?;
+            let bytes = reader.0.split_off(..byte_count).ok_or_else(|| report_malformed("part sketch"))?;
+            sketch.get_or_init(|| PartSketch(bytes.as_chunks().0.into()));
         }
         let row_count = footer.groups.last().map_or(0, |group| group.first_row + group.statistics.row_count);
         let filter_bytes = u64::from(summary.filter_chunk_count) * u64::from(summary.filter_chunk_length);
@@ -278,7 +313,7 @@ impl Footer {
         Ok(())
     }
 
-    fn decode_group(&mut self, reader: &mut VarintReader<'_>) -> Result<()> {
+    fn decode_group(&mut self, reader: &mut VarintReader<'_>, version: u16) -> Result<()> {
         let (row_count, start) = (reader.read_u32()?, reader.read_u64()? as i64);
         let time_range = TimeRange { start, end: start.saturating_add_unsigned(reader.read_u64()?) };
         let source_bytes = reader.read_u64()?.min(1 << 40);
@@ -287,6 +322,7 @@ impl Footer {
             time_range,
             source_bytes,
             client_id_count: reader.read_u32()?.min(row_count),
+            has_part_keys: version >= 3 && reader.read_u32()? != 0,
         };
         let (first_row, filter_start, previous_end) =
             self.groups.last().map_or((0, 0, i64::MIN), |previous| {

@@ -4,6 +4,7 @@ mod fetch;
 mod row_group;
 mod source_writer;
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -185,13 +186,27 @@ impl SegmentReader {
     /// A bitmap over group indexes: the groups that may match `probe`, with about 0.05% false positives.
     /// A filter of format version 1 lacks the identifiers that follow a colour code, so it rules out only client ids.
     pub fn find_candidate_groups(&self, source: &dyn ChunkSource, probe: &FilterProbe) -> ReadResult<Bitmap> {
+        self.find_candidate_groups_in(source, probe, || self.list_columns())
+    }
+
+    /// As [`Self::find_candidate_groups`], for a match in one of the columns that `list_columns` returns.
+    pub fn find_candidate_groups_in<'a, Columns: IntoIterator<Item = ColumnInfo<'a>>>(
+        &self,
+        source: &dyn ChunkSource,
+        probe: &FilterProbe,
+        list_columns: impl FnOnce() -> Columns,
+    ) -> ReadResult<Bitmap> {
+        let columns = LazyCell::new(|| {
+            let strings = list_columns().into_iter().filter(|column| column.value_type == ValueType::String);
+            strings.map(|column| column.id).collect::<Vec<_>>()
+        });
         let group_count = self.footer.groups.len() as u32;
         let mut candidates = Bitmap::new_full(group_count);
         if self.footer.may_have_stale_tokens && !probe.is_client_id {
             return Ok(candidates);
         }
         let mut missing = MissingChunks::default();
-        for (hash, range) in probe.list_hashes(&self.summary) {
+        for (key, range) in probe.list_keys(&self.summary) {
             let Some(chunk) = missing.record(require_chunk(source, range))? else { continue };
             if self.footer.groups.last().is_some_and(|group| group.filter_slice.end as usize > chunk.len()) {
                 return Err(report_malformed("identifier filter").into());
@@ -201,13 +216,21 @@ impl SegmentReader {
                 find_block(
                     &chunk[slice.start as usize..slice.end as usize],
                     self.summary.filter_chunk_count.into(),
-                    hash,
+                    key.hash,
                 )
             };
             candidates.visit_ones(|index| {
                 find_group_block(index).into_iter().for_each(|block| prefetch_elements(block))
             });
-            candidates.retain(|index| find_group_block(index).is_some_and(|block| may_contain(block, hash)));
+            let may_be_inside_token = |index: u32, fragment| {
+                let group = self.get_group(index as usize, source);
+                !(key.is_part && group.get_statistics().has_part_keys)
+                    && columns.iter().any(|&column| group.may_contain_fragment(column, fragment))
+            };
+            candidates.retain(|index| {
+                find_group_block(index).is_some_and(|block| may_contain(block, key.hash))
+                    || key.fragment.as_ref().is_some_and(|fragment| may_be_inside_token(index, fragment))
+            });
         }
         missing.into_result().map(|()| candidates)
     }

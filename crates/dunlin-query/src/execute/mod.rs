@@ -29,7 +29,7 @@ use dunlin_segment::{
 use evaluate::ScoreMode;
 use group::GroupReader;
 use hits::{HitList, HitReader, Scores};
-use prune::{GroupPruner, find_id_rows};
+use prune::{GroupPruner, LeafScope, find_id_rows};
 use roaring::RoaringBitmap;
 use rows::Rows;
 use state::CollectContext;
@@ -263,7 +263,7 @@ impl SearchPlan {
                 uses_probes,
                 missing: MissingChunks::default(),
             };
-            candidate_groups = Some(pruner.find_groups(&self.root, None)?);
+            candidate_groups = Some(pruner.find_groups(&self.root, LeafScope::AnyPath)?);
             pruner.missing.into_result()?;
         }
         let prefetches_hits = !reader.context.read_strategy.is_fetched_elsewhere

@@ -1,11 +1,12 @@
 //! Rules out row groups without reading their columns: by identifier filters, ids and absent columns.
 
 use dunlin_core::{DocumentId, GeneratedId, Result, TimeRange};
-use dunlin_segment::{Bitmap, ChunkSource, MissingChunks, ReadResult, SegmentReader, ValueType};
+use dunlin_segment::{Bitmap, ChunkSource, ColumnInfo, MissingChunks, ReadResult, SegmentReader, ValueType};
 
 use super::SegmentContext;
+use super::evaluate::visit_selected_fields;
 use crate::plan::field::Source;
-use crate::plan::node::{Leaf, Node, SelectedFields};
+use crate::plan::node::{FieldSelector, Leaf, Node, SelectedFields};
 
 /// The rows of `segment` for each list of ids, ascending.
 pub(crate) fn find_id_rows(
@@ -46,6 +47,15 @@ pub(crate) fn find_id_rows(
     missing.into_result().map(|()| row_lists)
 }
 
+/// What the leaves below a node read.
+#[derive(Clone, Copy)]
+pub(crate) enum LeafScope<'a> {
+    /// No selector encloses the node.
+    AnyPath,
+    One(Source<&'a str>),
+    Pattern(&'a FieldSelector),
+}
+
 pub(crate) struct GroupPruner<'a> {
     pub segment: &'a SegmentReader,
     pub chunks: &'a dyn ChunkSource,
@@ -54,15 +64,15 @@ pub(crate) struct GroupPruner<'a> {
     pub missing: MissingChunks,
 }
 
-impl GroupPruner<'_> {
-    /// The row groups that may match `node`. Its leaves read `source`, or with `None` any path.
-    pub fn find_groups(&mut self, node: &Node, source: Option<Source<&str>>) -> Result<Bitmap> {
+impl<'a> GroupPruner<'a> {
+    /// The row groups that may match `node`.
+    pub fn find_groups(&mut self, node: &Node, scope: LeafScope) -> Result<Bitmap> {
         let group_count = self.segment.get_group_count() as u32;
         let mut groups = Bitmap::new_empty(group_count);
         match node {
             Node::None => {}
             Node::All(_) | Node::Slice { .. } => groups.invert(),
-            Node::Leaf(leaf) => return self.find_leaf_groups(leaf, source),
+            Node::Leaf(leaf) => return self.find_leaf_groups(leaf, scope),
             Node::Ids(index) => {
                 let indexes =
                     self.id_rows[*index].iter().filter_map(|&row| self.segment.find_group_of_row(row));
@@ -73,48 +83,72 @@ impl GroupPruner<'_> {
                     groups.invert();
                 } else {
                     node.should.iter().try_for_each(|node| {
-                        self.find_groups(node, source).map(|found| groups.union_with(&found))
+                        self.find_groups(node, scope).map(|found| groups.union_with(&found))
                     })?;
                 }
                 for node in node.must.iter().chain(&node.filter) {
-                    groups.intersect_with(&self.find_groups(node, source)?);
+                    groups.intersect_with(&self.find_groups(node, scope)?);
                 }
             }
             Node::Fields { selectors, .. } => {
                 for selector in selectors {
-                    let source = match &selector.fields {
-                        SelectedFields::One { source, .. } => Some(source.borrow_path()),
-                        SelectedFields::Pattern(_) => None,
+                    let scope = match &selector.fields {
+                        SelectedFields::One { source, .. } => LeafScope::One(source.borrow_path()),
+                        SelectedFields::Pattern(_) => LeafScope::Pattern(selector),
                     };
                     selector.list_nodes().try_for_each(|node| {
-                        self.find_groups(node, source).map(|found| groups.union_with(&found))
+                        self.find_groups(node, scope).map(|found| groups.union_with(&found))
                     })?;
                 }
             }
             Node::ConstantScore(_) | Node::Boost(..) | Node::DisMax { .. } => {
                 for node in node.list_positive_children() {
-                    groups.union_with(&self.find_groups(node, source)?);
+                    groups.union_with(&self.find_groups(node, scope)?);
                 }
             }
         }
         Ok(groups)
     }
 
-    fn find_leaf_groups(&mut self, leaf: &Leaf, source: Option<Source<&str>>) -> Result<Bitmap> {
+    /// The columns on which `leaf` is evaluated. Only those ever get a part sketch if the segment stores none.
+    fn list_leaf_columns(&self, leaf: &Leaf, scope: LeafScope) -> Vec<ColumnInfo<'a>> {
+        let mut columns = Vec::new();
+        let mut add_source = |source: Source<&str>| {
+            if let Source::Columns(path) = source {
+                columns.extend(self.segment.find_columns(path));
+            }
+        };
+        match scope {
+            LeafScope::AnyPath => return self.segment.list_columns().collect(),
+            LeafScope::One(source) => add_source(source),
+            LeafScope::Pattern(selector) => visit_selected_fields(selector, self.segment, |field, node| {
+                node.visit_positive_leaves(&mut |other| {
+                    if std::ptr::eq(other, leaf) {
+                        add_source(field.source);
+                    }
+                });
+                Ok(())
+            })
+            .expect("the visitor returns no error"),
+        }
+        columns
+    }
+
+    fn find_leaf_groups(&mut self, leaf: &Leaf, scope: LeafScope) -> Result<Bitmap> {
         let group_count = self.segment.get_group_count() as u32;
         let (mut reads_strings, mut reads_others) = (false, false);
         let mut check_type = |value_type| match value_type {
             ValueType::String => reads_strings |= leaf.reads_type(value_type),
             _ => reads_others |= leaf.reads_type(value_type),
         };
-        match (source, leaf) {
-            (Some(Source::Columns(path)), _) => {
+        match (scope, leaf) {
+            (LeafScope::One(Source::Columns(path)), _) => {
                 self.segment.find_columns(path).for_each(|column| check_type(column.value_type))
             }
-            (None, _) => {
+            (LeafScope::AnyPath | LeafScope::Pattern(_), _) => {
                 [ValueType::String, ValueType::Integer, ValueType::Boolean].into_iter().for_each(check_type)
             }
-            (Some(Source::Timestamp), Leaf::Values(_, values)) => {
+            (LeafScope::One(Source::Timestamp), Leaf::Values(_, values)) => {
                 reads_others = values
                     .list_time_ranges()
                     .any(|range| range.overlaps(self.segment.get_summary().time_range));
@@ -123,10 +157,13 @@ impl GroupPruner<'_> {
         }
         Ok(match leaf.get_probe() {
             _ if !reads_strings && !reads_others => Bitmap::new_empty(group_count),
-            Some(probe) if self.uses_probes && !reads_others => self
-                .missing
-                .record(self.segment.find_candidate_groups(self.chunks, probe))?
-                .unwrap_or_else(|| Bitmap::new_full(group_count)),
+            Some(probe) if self.uses_probes && !reads_others => {
+                self.missing
+                    .record(self.segment.find_candidate_groups_in(self.chunks, probe, || {
+                        self.list_leaf_columns(leaf, scope)
+                    }))?
+                    .unwrap_or_else(|| Bitmap::new_full(group_count))
+            }
             _ => Bitmap::new_full(group_count),
         })
     }

@@ -174,9 +174,11 @@ fn create_fragment_node(mut tests: Vec<TokenTest>) -> Node {
     let last_index = tests.len() - 1;
     for index in [0, last_index] {
         if let TokenTest::Exact(text) = &mut tests[index] {
-            let (is_start_open, is_end_open) = (index == 0, index == last_index);
-            tests[index] =
-                TokenTest::Fragment(TokenFragment { text: std::mem::take(text), is_start_open, is_end_open });
+            tests[index] = TokenTest::Fragment(TokenFragment::new(
+                std::mem::take(text),
+                index == 0,
+                index == last_index,
+            ));
         }
     }
     Node::from(Leaf::Phrase(Phrase::new(tests, 0))).apply_constant_score()

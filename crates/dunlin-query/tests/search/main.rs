@@ -2,6 +2,7 @@
 
 mod cost;
 mod examples;
+mod fragments;
 mod generate_aggregation;
 mod generate_data;
 mod generate_request;

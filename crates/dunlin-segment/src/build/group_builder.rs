@@ -7,11 +7,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ValueType;
 use crate::analyzer::convert_to_str;
-use crate::column::{ColumnBuilder, EncodeOptions, write_integers};
-use crate::filter::build_filter;
+use crate::column::{ColumnBuilder, EncodeOptions, PartSketch, StringColumn, write_integers};
+use crate::filter::{build_filter, hash_part};
 use crate::footer::{COLUMN_SECTION_COUNT, GroupStatistics, SYSTEM_SECTION_COUNT};
 use crate::interner::{Interner, StringList};
-use crate::section::SectionWriter;
+use crate::section::{Section, SectionWriter};
 use crate::shapes::ShapesBuilder;
 
 /// The values of a row's system columns, as they are stored.
@@ -29,6 +29,8 @@ pub(super) struct EncodedColumn {
     pub value_type: ValueType,
     pub has_only_dates: bool,
     pub sections: [Range<usize>; COLUMN_SECTION_COUNT],
+    /// Meaningful for a string column of a segment with an identifier filter.
+    pub part_sketch: PartSketch,
 }
 
 /// A finished group. It refers to nothing outside itself, so any segment can hold it.
@@ -43,6 +45,23 @@ pub(super) struct EncodedGroup {
     /// Ascending by (path, type).
     pub columns: Vec<EncodedColumn>,
     pub filter: Vec<u8>,
+}
+
+/// The sketch of the string column at `sections` of `bytes`. Appends the filter keys of its parts to `hashes`.
+fn build_part_sketch(
+    bytes: &[u8],
+    sections: &[Range<usize>],
+    row_count: u32,
+    hashes: &mut Vec<u64>,
+) -> PartSketch {
+    let locate_section = |range: &Range<usize>| match range.len() {
+        0 => Ok(Section::default()),
+        length => Section::locate(bytes, range.start, length),
+    };
+    let read_column =
+        || StringColumn::read(locate_section(&sections[0])?, locate_section(&sections[1])?, row_count, false);
+    let column = read_column().expect("a column that was just encoded is well formed");
+    PartSketch::from_column(&column, |part| hashes.extend(hash_part(part)))
 }
 
 const NO_COLUMN: u32 = u32::MAX;
@@ -129,11 +148,18 @@ impl GroupBuilder {
                     identifier_hashes: has_filter.then_some(&mut hashes),
                 };
                 column_positions[index] = encoded_columns.len() as u32;
+                let sections = column.encode(options, &mut output);
+                let part_sketch = if has_filter && value_type == ValueType::String {
+                    build_part_sketch(&output.data, &sections, row_count, &mut hashes)
+                } else {
+                    PartSketch::default()
+                };
                 encoded_columns.push(EncodedColumn {
                     path,
                     value_type,
                     has_only_dates,
-                    sections: column.encode(options, &mut output),
+                    sections,
+                    part_sketch,
                 });
             }
         }
@@ -164,7 +190,13 @@ impl GroupBuilder {
         let time_range = TimeRange { start: headers[0].timestamp, end: headers[headers.len() - 1].timestamp };
         let sequence_numbers = headers.iter().map(|header| SequenceNumber(header.sequence as u64));
         EncodedGroup {
-            statistics: GroupStatistics { row_count, time_range, source_bytes, client_id_count },
+            statistics: GroupStatistics {
+                row_count,
+                time_range,
+                source_bytes,
+                client_id_count,
+                has_part_keys: true,
+            },
             min_sequence: sequence_numbers.clone().min().unwrap_or_default(),
             max_sequence: sequence_numbers.max().unwrap_or_default(),
             bytes: output.data,

@@ -109,6 +109,9 @@ impl SegmentWriter {
         });
         if self.has_filter {
             self.filters.push(std::mem::take(&mut group.filter));
+            let sketches =
+                group.columns.iter_mut().map(|column| std::mem::take(&mut column.part_sketch).into());
+            self.footer.part_sketches.extend(sketches);
         }
         self.stripe.push(group);
         Ok(())

@@ -2,6 +2,7 @@
 
 use wide::u8x16;
 
+use super::PartSketch;
 use crate::Bitmap;
 use crate::analyzer::convert_to_str;
 use crate::packed::StringTable;
@@ -12,8 +13,8 @@ const ASCII_FOLDING_LEAD_BYTES: [u8; 2] = [0xc4, 0xe2];
 
 #[derive(Clone, Debug)]
 pub struct TokenFragment {
-    /// A token, as the analyzer emits it.
-    pub text: String,
+    pub(super) text: String,
+    pub(crate) sketch: PartSketch,
     /// A matching token may have more characters before `text`, if punctuation separates them from it.
     pub is_start_open: bool,
     /// The same for the characters after `text`.
@@ -21,6 +22,15 @@ pub struct TokenFragment {
 }
 
 impl TokenFragment {
+    /// `text` is a token, as the analyzer emits it.
+    pub fn new(text: String, is_start_open: bool, is_end_open: bool) -> Self {
+        Self { sketch: PartSketch::from_fragment(text.as_bytes()), text, is_start_open, is_end_open }
+    }
+
+    pub fn get_text(&self) -> &str {
+        &self.text
+    }
+
     /// `token` is lowercased.
     pub fn matches_token(&self, token: &[u8]) -> bool {
         let text = self.text.as_bytes();

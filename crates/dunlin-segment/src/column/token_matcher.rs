@@ -1,5 +1,6 @@
 //! Conditions on tokens, and their evaluation on sorted token lists and on raw text.
 
+use super::PartSketch;
 use super::substring::find_substring_candidates;
 use crate::analyzer::{
     convert_to_lowercase_bytes, convert_to_str, has_digit, is_lowercase_ascii, visit_token_spans,
@@ -13,6 +14,8 @@ use crate::{Bitmap, TokenFragment};
 pub enum TokenMatcher<'a> {
     Exact(&'a str),
     Fragment(&'a TokenFragment),
+    /// A fragment that is known to match no token with a digit.
+    WordFragment(&'a TokenFragment),
     /// Starts with `prefix`, which may be empty, and satisfies `predicate`: wildcard, regexp, fuzzy, range, set.
     Pattern {
         prefix: &'a str,
@@ -27,14 +30,16 @@ impl<'a> TokenMatcher<'a> {
     pub(super) fn get_literal(&self) -> &'a str {
         match *self {
             Self::Exact(prefix) | Self::Pattern { prefix, .. } => prefix,
-            Self::Fragment(fragment) => &fragment.text,
+            Self::Fragment(fragment) | Self::WordFragment(fragment) => &fragment.text,
         }
     }
 
     /// A fragment that may start inside a token, so that a binary search cannot find it.
     pub(super) fn get_open_fragment(&self) -> Option<&'a TokenFragment> {
         match *self {
-            Self::Fragment(fragment) if fragment.is_start_open => Some(fragment),
+            Self::Fragment(fragment) | Self::WordFragment(fragment) if fragment.is_start_open => {
+                Some(fragment)
+            }
             _ => None,
         }
     }
@@ -53,7 +58,21 @@ impl<'a> TokenMatcher<'a> {
 
     /// Variables are the tokens with a digit.
     pub(crate) fn may_match_variable(&self) -> bool {
-        !self.is_exact() || has_digit(self.get_literal().as_bytes())
+        match self {
+            Self::Exact(token) => has_digit(token.as_bytes()),
+            Self::WordFragment(_) => false,
+            Self::Fragment(_) | Self::Pattern { .. } => true,
+        }
+    }
+
+    /// The cheapest matcher that accepts the same tokens of a column with `sketch`.
+    pub(crate) fn narrow_fragment(self, sketch: &PartSketch) -> Self {
+        match self {
+            Self::Fragment(fragment) if sketch.may_contain(&fragment.sketch) => self,
+            Self::Fragment(fragment) if self.may_match_word() => Self::WordFragment(fragment),
+            Self::Fragment(fragment) => Self::Exact(&fragment.text),
+            _ => self,
+        }
     }
 
     pub(super) fn may_match_word(&self) -> bool {
@@ -64,7 +83,7 @@ impl<'a> TokenMatcher<'a> {
     pub(super) fn accepts(&self, token: &[u8]) -> bool {
         match self {
             Self::Exact(expected) => are_equal(token, expected.as_bytes()),
-            Self::Fragment(fragment) => fragment.matches_token(token),
+            Self::Fragment(fragment) | Self::WordFragment(fragment) => fragment.matches_token(token),
             Self::Pattern { prefix, predicate, .. } => {
                 has_prefix(token, prefix.as_bytes()) && predicate(convert_to_str(token))
             }
@@ -126,7 +145,11 @@ impl PhraseCounter {
         let first_lengths = match phrase.first() {
             None => 0..0,
             Some(TokenMatcher::Exact(token)) if text.is_ascii() => token.len()..token.len() + 1,
-            Some(TokenMatcher::Fragment(fragment)) if text.is_ascii() => fragment.text.len()..usize::MAX,
+            Some(TokenMatcher::Fragment(fragment) | TokenMatcher::WordFragment(fragment))
+                if text.is_ascii() =>
+            {
+                fragment.text.len()..usize::MAX
+            }
             Some(_) => 0..usize::MAX,
         };
         self.partial_lengths.clear();

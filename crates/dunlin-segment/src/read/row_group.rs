@@ -1,10 +1,12 @@
 //! Access to the sections and columns of one row group.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use dunlin_core::{Result, TimeRange};
 
 use super::{ColumnId, SegmentReader, require_chunk};
+use crate::column::PartSketch;
 use crate::filter::get_filter_chunk;
 use crate::footer::{ColumnLocation, GroupEntry, GroupStatistics, SectionLocation, SystemSection};
 use crate::section::{Section, report_malformed};
@@ -203,12 +205,40 @@ impl<'a> RowGroup<'a> {
         (!section.is_absent()).then(|| self.open_strings(section, Section::default())).transpose()
     }
 
-    fn find_column(&self, column: ColumnId) -> Option<(&'a ColumnLocation, ValueType)> {
+    /// The index of `column` in [`Self::get_column_locations`].
+    #[inline]
+    fn find_position(&self, column: ColumnId) -> Option<usize> {
         let locations = self.get_column_locations();
-        let location = match locations.get(column.0 as usize) {
-            Some(location) if location.column == column.0 => location,
-            _ => &locations[locations.binary_search_by_key(&column.0, |location| location.column).ok()?],
+        match locations.get(column.0 as usize) {
+            Some(location) if location.column == column.0 => Some(column.0 as usize),
+            _ => locations.binary_search_by_key(&column.0, |location| location.column).ok(),
+        }
+    }
+
+    /// `None` if the segment has no identifier filter. Reads the column only if its sketch is not yet known.
+    pub(crate) fn read_part_sketch(&self, position: usize) -> ReadResult<Option<&'a PartSketch>> {
+        let (footer, location) = (&self.reader.footer, &self.get_column_locations()[position]);
+        let Some(sketch) = footer.part_sketches.get(self.entry.columns.start + position) else {
+            return Ok(None);
         };
+        if sketch.get().is_none() && footer.columns[location.column as usize].value_type == ValueType::String
+        {
+            let strings = self.read_string_sections([location.sections[0], location.sections[1]])?;
+            sketch.get_or_init(|| PartSketch::from_column(&strings, |_| {}));
+        }
+        Ok(sketch.get())
+    }
+
+    /// [`PartSketch::may_contain`] for the string `column`, and true if its sketch is not yet known. Reads no chunk.
+    pub(super) fn may_contain_fragment(&self, column: ColumnId, fragment: &PartSketch) -> bool {
+        self.find_position(column).is_some_and(|position| {
+            let sketch = self.reader.footer.part_sketches.get(self.entry.columns.start + position);
+            sketch.and_then(OnceLock::get).is_none_or(|sketch| sketch.may_contain(fragment))
+        })
+    }
+
+    fn find_column(&self, column: ColumnId) -> Option<(&'a ColumnLocation, ValueType)> {
+        let location = &self.get_column_locations()[self.find_position(column)?];
         Some((location, self.reader.footer.columns[column.0 as usize].value_type))
     }
 
@@ -307,6 +337,15 @@ impl<'a> RowGroup<'a> {
     ) -> ReadResult<Option<Selection<'a>>> {
         let Some((location, ValueType::String)) = self.find_column(column) else { return Ok(None) };
         let [main, variables, _] = location.sections;
+        let narrowed_phrase: Vec<_>;
+        let mut phrase = phrase;
+        if phrase.iter().any(|matcher| matches!(matcher, TokenMatcher::Fragment(_)))
+            && let Some(position) = self.find_position(column)
+            && let Some(sketch) = self.read_part_sketch(position)?
+        {
+            narrowed_phrase = phrase.iter().map(|matcher| matcher.narrow_fragment(sketch)).collect();
+            phrase = &narrowed_phrase;
+        }
         let variables = if phrase.iter().any(TokenMatcher::may_match_variable) {
             variables
         } else {

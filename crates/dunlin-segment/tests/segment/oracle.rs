@@ -259,11 +259,7 @@ fn check_strings(
         let create_fragment = |token: &String| {
             let parts: Vec<_> =
                 token.split(['.', '_', ':']).chain([&token[..]]).filter(|part| !part.is_empty()).collect();
-            TokenFragment {
-                text: parts[rng.usize(..parts.len())].to_owned(),
-                is_start_open: rng.u8(..4) > 0,
-                is_end_open: rng.bool(),
-            }
+            TokenFragment::new(parts[rng.usize(..parts.len())].to_owned(), rng.u8(..4) > 0, rng.bool())
         };
         let fragments: Vec<_> = tokens.iter().map(create_fragment).collect();
         let phrase: Vec<TokenMatcher<'_>> = tokens
@@ -288,7 +284,9 @@ fn check_strings(
             .collect();
         let accepts = |(matcher, token): (&TokenMatcher<'_>, &String)| match matcher {
             TokenMatcher::Exact(expected) => expected == token,
-            TokenMatcher::Fragment(fragment) => fragment.matches_token(token.as_bytes()),
+            TokenMatcher::Fragment(fragment) | TokenMatcher::WordFragment(fragment) => {
+                fragment.matches_token(token.as_bytes())
+            }
             TokenMatcher::Pattern { prefix, predicate, .. } => token.starts_with(prefix) && predicate(token),
         };
         let count_phrase = |tokens: &Vec<String>| {
