@@ -39,6 +39,10 @@ pub struct LocalOptions {
 }
 
 impl LocalOptions {
+    pub fn find_dunlin_binary(&self) -> Result<PathBuf> {
+        Ok(self.dunlin_binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("dunlin")))
+    }
+
     pub fn create_data_directory(&self) -> Result<TempDir> {
         let parent = self.data_dir.clone().unwrap_or_else(std::env::temp_dir);
         std::fs::create_dir_all(&parent)?;
@@ -110,13 +114,12 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     pub fn new(options: &LocalOptions, blob_address: String, output_directory: &Path) -> Result<Self> {
-        let default_binary = std::env::current_exe()?.with_file_name("dunlin");
         let log_directory = output_directory.join("logs");
         std::fs::create_dir_all(&log_directory)?;
         Ok(Self {
             processes: BTreeMap::new(),
             blob_address,
-            binary: options.dunlin_binary.clone().unwrap_or(default_binary),
+            binary: options.find_dunlin_binary()?,
             node_arguments: options.node_arguments.clone(),
             node_secret: options.node_secret.clone(),
             log_directory,

@@ -92,9 +92,26 @@ impl ChildProcess {
         Ok(())
     }
 
-    /// The user and system time of all of the process's threads, including those that have ended.
     pub fn read_cpu_seconds(&self) -> Result<f64> {
-        let status = std::fs::read_to_string(format!("/proc/{}/stat", self.child.id()))?;
+        Self::read_process_cpu_seconds(self.child.id())
+    }
+
+    /// The ids of the process's children, apart from those that have `excluded_argument`.
+    pub fn list_children(&self, excluded_argument: &str) -> Result<Vec<u32>> {
+        let read_file =
+            |id: u32, name| std::fs::read_to_string(format!("/proc/{id}/{name}")).unwrap_or_default();
+        let parent_line = format!("\nPPid:\t{}\n", self.child.id());
+        let ids =
+            std::fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        let children = ids.filter(|&id| read_file(id, "status").contains(&parent_line));
+        Ok(children
+            .filter(|&id| read_file(id, "cmdline").split('\0').all(|text| text != excluded_argument))
+            .collect())
+    }
+
+    /// The user and system time of all of a process's threads, including those that have ended.
+    pub fn read_process_cpu_seconds(process_id: u32) -> Result<f64> {
+        let status = std::fs::read_to_string(format!("/proc/{process_id}/stat"))?;
         // utime and stime are fields 14 and 15. Field 2 is the command, in parentheses.
         let fields = status.rsplit(')').next().unwrap_or_default().split_whitespace();
         let tick_count = fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;

@@ -27,6 +27,10 @@ const UNPRIVILEGED_ID: u32 = 65_534;
 #[serde(rename_all = "kebab-case")]
 pub enum EngineKind {
     Dunlin,
+    /// A default `dunlin dev` cluster, behind its balancer.
+    DunlinDev,
+    /// As `dunlin`, with --baseline-binary.
+    DunlinBaseline,
     Opensearch,
     /// Tuned for ingest and size.
     Clickhouse,
@@ -36,11 +40,18 @@ pub enum EngineKind {
 
 impl std::fmt::Display for EngineKind {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str(["Dunlin", "OpenSearch", "ClickHouse", "ClickHouse-search"][*self as usize])
+        formatter.write_str(
+            ["Dunlin", "Dunlin-dev", "Dunlin-baseline", "OpenSearch", "ClickHouse", "ClickHouse-search"]
+                [*self as usize],
+        )
     }
 }
 
 impl EngineKind {
+    pub fn is_dunlin(self) -> bool {
+        matches!(self, Self::Dunlin | Self::DunlinDev | Self::DunlinBaseline)
+    }
+
     pub fn is_clickhouse(self) -> bool {
         matches!(self, Self::Clickhouse | Self::ClickhouseSearch)
     }
@@ -56,8 +67,10 @@ pub struct DunlinDeployment {
 pub enum Deployment {
     Dunlin(Box<DunlinDeployment>),
     /// The process is declared first, so that it ends before its directory is deleted.
-    Peer {
+    Process {
         process: ChildProcess,
+        /// Its children whose CPU time counts too.
+        child_ids: Vec<u32>,
         _data_directory: TempDir,
     },
 }
@@ -78,10 +91,10 @@ impl Engine {
         server_cores: &CoreList,
         client_cores: &CoreList,
     ) -> Result<Self> {
-        let engine = if kind == EngineKind::Dunlin {
-            Self::start_dunlin(options, server_cores, client_cores).await?
+        let engine = if matches!(kind, EngineKind::Dunlin | EngineKind::DunlinBaseline) {
+            Self::start_dunlin(kind, options, server_cores, client_cores).await?
         } else {
-            Self::start_peer(kind, options, server_cores).await?
+            Self::start_process(kind, options, server_cores).await?
         };
         let creation = if kind.is_clickhouse() {
             clickhouse::build_table_creation(kind)
@@ -93,12 +106,18 @@ impl Engine {
     }
 
     async fn start_dunlin(
+        kind: EngineKind,
         options: &CompareOptions,
         server_cores: &CoreList,
         client_cores: &CoreList,
     ) -> Result<Self> {
         let addresses = allocate_addresses(4)?;
-        let mut cluster = LocalCluster::new(&options.local, addresses[3].clone(), &options.output_dir)?;
+        let mut local = options.local.clone();
+        if kind == EngineKind::DunlinBaseline {
+            local.dunlin_binary =
+                Some(options.baseline_binary.clone().context("dunlin-baseline needs --baseline-binary")?);
+        }
+        let mut cluster = LocalCluster::new(&local, addresses[3].clone(), &options.output_dir)?;
         cluster.start_blob_service(client_cores, &["--profile=cloud".to_owned()]).await?;
         // The searcher's memory cache equals OpenSearch's heap.
         let searcher_arguments = ["--result-cache-mb=0", "--memory-cache-mb=8192"].map(String::from).to_vec();
@@ -110,7 +129,7 @@ impl Engine {
         cluster.start_nodes(&nodes).await?;
         let [coordinator, indexer, searcher] = nodes;
         Ok(Self {
-            kind: EngineKind::Dunlin,
+            kind,
             client: HttpClient::new(None),
             write_address: indexer.address.clone(),
             search_address: searcher.address.clone(),
@@ -123,7 +142,7 @@ impl Engine {
         })
     }
 
-    async fn start_peer(kind: EngineKind, options: &CompareOptions, cores: &CoreList) -> Result<Self> {
+    async fn start_process(kind: EngineKind, options: &CompareOptions, cores: &CoreList) -> Result<Self> {
         let address = allocate_addresses(1)?.remove(0);
         let port = address.parse::<std::net::SocketAddr>()?.port();
         let data_directory = options.local.create_data_directory()?;
@@ -134,6 +153,11 @@ impl Engine {
             command.args(["-c", clickhouse::SERVER_SCRIPT, &port.to_string()]).arg(data_directory.path());
             command.env("CHDB_TOKEN", &token);
             (command, HttpClient::new(Some(token.try_into()?)))
+        } else if kind == EngineKind::DunlinDev {
+            let mut command = Command::new(options.local.find_dunlin_binary()?);
+            command.args(["dev", "--port", &port.to_string(), "--data-dir"]).arg(data_directory.path());
+            command.env("DUNLIN_RESULT_CACHE_MB", "0");
+            (command, HttpClient::new(None))
         } else {
             let prefix =
                 options.opensearch_prefix.as_ref().context("OpenSearch needs --opensearch-prefix")?;
@@ -145,14 +169,20 @@ impl Engine {
         let log_path = options.output_dir.join(format!("logs/{kind}.log"));
         let mut process = ChildProcess::spawn_pinned(&mut command, cores, &log_path)?;
         client.wait_until_ready(&address, "/", PEER_START_TIMEOUT_MS, || process.check_running()).await?;
-        let deployment = Deployment::Peer { process, _data_directory: data_directory };
+        let child_ids = if kind.is_dunlin() { process.list_children("blob-server")? } else { Vec::new() };
+        let deployment = Deployment::Process { process, child_ids, _data_directory: data_directory };
         Ok(Self { kind, client, write_address: address.clone(), search_address: address, deployment })
     }
 
     /// The user and system time of every process of the engine, apart from Dunlin's blob service.
     pub fn read_cpu_seconds(&self) -> Result<f64> {
         match &self.deployment {
-            Deployment::Peer { process, .. } => process.read_cpu_seconds(),
+            Deployment::Process { process, child_ids, .. } => child_ids
+                .iter()
+                .copied()
+                .chain([process.get_id()])
+                .map(ChildProcess::read_process_cpu_seconds)
+                .sum(),
             Deployment::Dunlin(dunlin) => [&dunlin.coordinator, &dunlin.indexer, &dunlin.searcher]
                 .iter()
                 .map(|node| dunlin.cluster.processes[&node.address].read_cpu_seconds())

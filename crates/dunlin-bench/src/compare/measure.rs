@@ -75,7 +75,7 @@ pub async fn measure_ingest(
 
 async fn wait_until_idle(engine: &Engine) -> Result<()> {
     // Dunlin's next commit, and the merges that follow it, can be 10 s away.
-    let required_seconds = if engine.kind == EngineKind::Dunlin { 15 } else { 5 };
+    let required_seconds = if engine.kind.is_dunlin() { 15 } else { 5 };
     let deadline_ms = get_time_ms() + SETTLE_TIMEOUT_MS;
     let mut idle_seconds = 0;
     while idle_seconds < required_seconds {
@@ -119,7 +119,7 @@ async fn run_closed_loop(
 /// store, so it runs every query once.
 pub async fn warm_engine(engine: &Engine, queries: &[Query], jvm_cpu_seconds: f64) -> Result<()> {
     let searches: Vec<_> = queries.iter().map(|query| engine.build_requests(query)).collect();
-    let min_count = if engine.kind == EngineKind::Dunlin { queries.len() } else { 0 };
+    let min_count = if engine.kind.is_dunlin() { queries.len() } else { 0 };
     // CPU time, because on a busy machine the JVM compiles little in any fixed wall time.
     let warm_cpu_seconds = engine.read_cpu_seconds()?
         + if engine.kind == EngineKind::Opensearch { jvm_cpu_seconds } else { 0.0 };

@@ -41,7 +41,10 @@ pub struct CompareOptions {
     /// A Python interpreter that has the chdb package.
     #[arg(long)]
     chdb_python: Option<PathBuf>,
-    /// [default: Dunlin, and every configuration of each peer whose path is given]
+    /// Another version's `dunlin` executable, to measure in the same rounds.
+    #[arg(long)]
+    baseline_binary: Option<PathBuf>,
+    /// [default: both of Dunlin's, and every configuration of each other engine whose path is given]
     #[arg(long, value_enum, value_delimiter = ',')]
     engines: Vec<EngineKind>,
     /// [default: all]
@@ -75,7 +78,8 @@ impl CompareOptions {
     fn list_engine_kinds(&self) -> Vec<EngineKind> {
         let is_selected = |kind: &EngineKind| match kind {
             _ if !self.engines.is_empty() => self.engines.contains(kind),
-            EngineKind::Dunlin => true,
+            EngineKind::Dunlin | EngineKind::DunlinDev => true,
+            EngineKind::DunlinBaseline => self.baseline_binary.is_some(),
             EngineKind::Opensearch => self.opensearch_prefix.is_some(),
             EngineKind::Clickhouse | EngineKind::ClickhouseSearch => self.chdb_python.is_some(),
         };

@@ -104,7 +104,7 @@ fn format_measurements(engines: &[EngineResults], shapes: &[QueryShape], line_co
     format_table(&rows)
 }
 
-fn list_target_figures(dunlin: &EngineResults, peers: &[EngineResults], line_count: f64) -> Vec<Figure> {
+fn list_target_figures(dunlin: &EngineResults, peers: &[&EngineResults], line_count: f64) -> Vec<Figure> {
     let mut figures = Vec::new();
     let mut search_ratios = Vec::new();
     for (shape, results) in &dunlin.shapes {
@@ -139,7 +139,9 @@ fn list_target_figures(dunlin: &EngineResults, peers: &[EngineResults], line_cou
         ),
     ]);
     for (shape, results) in &dunlin.shapes {
-        let Some(target_ms) = shape.get_cold_target_ms() else { continue };
+        let Some(target_ms) = shape.get_cold_target_ms().filter(|_| !results.cold.is_empty()) else {
+            continue;
+        };
         let compute_cold_median =
             |get_value: fn(&ColdSample) -> f64| compute_median(results.cold.iter().map(get_value));
         let slowest_ms = results.cold.iter().map(|sample| sample.latency_ms).reduce(f64::max);
@@ -168,7 +170,6 @@ fn list_target_figures(dunlin: &EngineResults, peers: &[EngineResults], line_cou
     figures
 }
 
-/// Dunlin, if it ran, is the first of `engines`.
 pub fn write_report(
     options: &CompareOptions,
     line_count: u64,
@@ -180,11 +181,14 @@ pub fn write_report(
         options.server_core_count, options.rounds
     );
     text += &format_measurements(engines, &options.list_shapes(), line_count as f64);
-    let mut targets = Vec::new();
-    if let Some((dunlin, peers)) = engines.split_first().filter(|(first, _)| first.kind == EngineKind::Dunlin)
+    let mut targets = BTreeMap::new();
+    let peers: Vec<_> = engines.iter().filter(|engine| !engine.kind.is_dunlin()).collect();
+    for dunlin in
+        engines.iter().filter(|engine| matches!(engine.kind, EngineKind::Dunlin | EngineKind::DunlinDev))
     {
-        targets = list_target_figures(dunlin, peers, line_count as f64);
-        text += &format!("\n{}", format_figures(&targets));
+        let figures = list_target_figures(dunlin, &peers, line_count as f64);
+        text += &format!("\n## {}\n\n{}", dunlin.kind, format_figures(&figures));
+        targets.insert(dunlin.kind.to_string(), figures);
     }
     text += match (disagreements.len(), engines.len()) {
         (0, 1) => "\nOnly one engine ran, so no answers were compared.\n",
