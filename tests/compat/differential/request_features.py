@@ -18,7 +18,7 @@ from documents import Json
 from google.protobuf.json_format import ParseDict
 from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
 from queries import convert_to_milliseconds
-from search_features import create_hour_filter
+from search_features import NEWEST_HITS, create_hour_filter
 from server import Server, encode_lines
 
 PAGE_SIZE = 1000
@@ -86,6 +86,39 @@ def read_point_in_time(workload: Workload, line: Json) -> object:
         body["search_after"] = hits[-1]["sort"]
     workload.fetch_json("DELETE", "/_search/point_in_time", {"pit_id": [pit_id]})
     return ordinals
+
+
+def search_fragment(choose_text: Callable[[Json], str], field: str, workload: Workload, line: Json) -> object:
+    """The newest 100 lines and their total. OpenSearch gets the same text as whole tokens, which finds the same lines here."""
+    query: Json = {"query": f'"{choose_text(line)}"', "default_field": field}
+    query |= {"match_fragments": True} if workload.is_dunlin else {}
+    body = {"query": {"bool": {"filter": {"query_string": query}}}, "track_total_hits": True}
+    body |= NEWEST_HITS if field == "*" else {"size": 0}
+    return workload.fetch_json("POST", f"/{workload.index}/_search", body)["hits"]["total"]
+
+
+def choose_word(line: Json) -> str:
+    return ["timeout", "declined", "authenticated", "completed"][int(line["ordinal"]) % 4]
+
+
+def read_context(workload: Workload, line: Json) -> object:
+    """The two searches that `dunlin search --context 10` sends for a hit."""
+    ordinals = []
+    for order in ("desc", "asc"):
+        body = {
+            "query": {"bool": {"filter": [{"match_phrase": {name: line[name]}} for name in ("host", "pod")]}},
+            "sort": [{"@timestamp": order}],
+            "search_after": [convert_to_milliseconds(datetime.fromisoformat(line["@timestamp"]))],
+            "track_total_hits": False,
+        }
+        hits = workload.fetch_json("POST", f"/{workload.index}/_search", body)["hits"]["hits"]
+        ordinals.append({hit["_source"]["ordinal"] for hit in hits})
+    return ordinals
+
+
+def analyze_text(line_count: int, workload: Workload, _: Json) -> object:
+    text = " ".join(line["message"] for line in workload.lines[:line_count])
+    return workload.fetch_json("POST", "/_analyze", {"analyzer": "standard", "text": text})
 
 
 def fetch_summary(path: str, summarize: Callable[[Json], object], workload: Workload, _: Json) -> object:
@@ -221,6 +254,12 @@ def delete_by_query(workload: Workload, _: Json) -> object:
 
 
 REQUEST_FEATURES: dict[str, Callable[[Workload, Json], object]] = {
+    "fragment, word in any field, all time": partial(search_fragment, choose_word, "*"),
+    "fragment, id in any field, all time": partial(search_fragment, lambda line: line["trace_id"], "*"),
+    "fragment, count in one field, all time": partial(search_fragment, choose_word, "message"),
+    "context, 10 lines on each side": read_context,
+    "_analyze, one message": partial(analyze_text, 1),
+    "_analyze, 500 messages": partial(analyze_text, 500),
     "top_metrics": find_top_metrics,
     "rate": compute_rates,
     "ids": search_ids,

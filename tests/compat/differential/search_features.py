@@ -91,6 +91,10 @@ def create_hit_options() -> Iterator[tuple[str, Json]]:
     yield "sort by keyword", {"sort": [{"host": "asc"}, {"@timestamp": "desc"}]}
     yield "sort by id", {"sort": [{"trace_id": "asc"}]}
     yield "oldest first", {"sort": [{"@timestamp": "asc"}]}
+    yield "collapse, 100 of 200 hosts", {"collapse": {"field": "host"}}
+    yield "collapse, all 10 services", {"collapse": {"field": "service"}}
+    yield "collapse by id", {"collapse": {"field": "trace_id"}}
+    yield "collapse, sorted by number", {"collapse": {"field": "service"}, "sort": [{"duration_ms": "desc"}]}
     yield "from 1,000", {"from": 1000}
     yield "source filtering", {"_source": ["message", "level", "@timestamp"]}
     yield "fields", {"_source": False, "fields": ["*"]}
@@ -109,6 +113,18 @@ def create_aggregations(line: Json) -> Iterator[tuple[str, Json]]:
     yield "terms of paths", {"terms": {"field": "path", "shard_size": 1000}}
     yield "terms of ids", {"terms": {"field": "trace_id", "shard_size": 1000}}
     yield "terms of numbers", {"terms": {"field": "status"}}
+
+    def nest_terms(*levels: tuple[str, int]) -> Json:
+        (field, size), *inner_levels = levels
+        terms = {"terms": {"field": field, "size": size, "shard_size": 200}}
+        return nest_aggregations(terms, inner=nest_terms(*inner_levels)) if inner_levels else terms
+
+    yield "nested terms, 2 levels", nest_terms(("service", 10), ("host", 10))
+    yield "nested terms, 3 levels", nest_terms(("host", 10), ("path", 5), ("trace_id", 5))
+    yield "nested terms, 4 levels", nest_terms(("service", 10), ("host", 10), ("path", 5), ("trace_id", 5))
+    pairs = [{"field": "service"}, {"field": "host"}]
+    yield "multi_terms", {"multi_terms": {"terms": pairs, "shard_size": 2000}}
+    yield "rare_terms", {"rare_terms": {"field": "pod", "max_doc_count": 40}}
     yield "terms over date_histogram", nest_aggregations({"terms": {"field": "level"}}, minutes=minutes)
     yield "date_histogram over terms", nest_aggregations(minutes, services=services)
     calendar = {"field": "@timestamp", "calendar_interval": "minute", "time_zone": "Europe/Berlin"}
