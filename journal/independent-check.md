@@ -207,9 +207,9 @@ The two runs with the prefix check idled for less than the deletion delay, and s
 | 8f7f6de | 6,000 to 7,999, and 50 for each of the 12 scenarios | 0 |
 | 8e3cb33, whose simulation equals that of e4b0e70 | 8,000 to 12,999 | **1** |
 
-**Seed 12734 fails `NoDefect`, and is not fixed.** It has stopping clocks. The catalog's owner was paused for 11.6 s and replaced, and an index was created meanwhile. A deletion of that name, with `ignore_unavailable`,
+**Seed 12734 failed `NoDefect`.** It has stopping clocks. The catalog's owner was paused for 11.6 s and replaced, and an index was created meanwhile. A deletion of that name, with `ignore_unavailable`,
 waited at the paused node. It was acknowledged, but the index remained, so an alias of that name was then refused. By the timeline, the node woke with a lease that seemed valid, resolved the name to no index, and deleted none.
-`docs/guarantees.md` lists such an outdated name under its clock assumption. A fix would confirm ownership with a probe before a mutation's names are resolved. The check was left as it is.
+Such reads now [wait for a probe](stale-catalog-entries.md#reads-that-decide-a-write). The seed passes, but any change alters its schedule, so the evidence is the catalog's test of a fenced owner with a stopped clock.
 
 ## Findings
 

@@ -47,8 +47,18 @@ confirmation is caught by seed 2. Ingest throughput was not timed.
 The simulation's first version used `epoch_second` as one format, and reported false violations: the default format already reads
 ten digits as seconds.
 
-## Remaining
+## Reads that decide a write
 
-Look-ups at shard 0 rest on its ownership lease, as views do. A deposed owner whose monotonic clock stopped during a pause can resolve
-a name to an old entry for up to 1 s. A probe of the store per look-up would close that, and add a store round trip to every write
-through an alias.
+Look-ups at shard 0 rest on its ownership lease, as views do. Simulation seed 12734 showed what that costs a write: a deposed owner whose clock had stopped resolved
+the name in `DELETE /index` to nothing, and the real owner then durably deleted that empty list. Making every mutation wait for a log write, as we had, did not help,
+because the wrong decision came from the read before it.
+
+| Option | Verdict |
+|---|---|
+| Send names in the mutation | It fixes deletions, but not the 404s, key updates and alias writes that never reach a mutation. Authorization would move into the catalog. |
+| A separate barrier request before the reads | With two leaders, the read may reach an older owner than the barrier did. |
+| Probe for every look-up | The first write to each index at each router would wait for the store, although its shard checks the entry anyway. A restarted indexer has thousands of those. |
+| **Probe within the read, where no shard checks the result** | Chosen. |
+
+That covers every catalog read of a request that changes something, aliases as write targets, and refusals by the router. Each costs one store request, shared by the reads of 25 ms.
+A bulk through an alias is therefore one store latency slower. Searches, the name in a get, and the validity of an API key still rest on clocks.

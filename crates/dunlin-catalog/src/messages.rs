@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::{IndexUuid, Mapping, Result};
-use dunlin_protocol::{IndexMetadata, declare_rpc};
+use dunlin_protocol::{IndexMetadata, Rpc, declare_rpc};
 use serde::{Deserialize, Serialize};
 
 use crate::records::{IndexIdentity, IndexRecord, IndexVersion, Schema, SchemaKey};
@@ -157,3 +157,14 @@ declare_rpc!(206, CachedIndexRequest => Option<(Arc<IndexMetadata>, bool)>);
 pub(crate) struct RelayedLookupRequest(pub LookupRequest);
 
 declare_rpc!(207, RelayedLookupRequest => LookupResponse);
+
+/// A read that is answered only after the store has confirmed the ownership of shard 0, so it trusts no clock.
+/// Its method is that of `R` plus 50.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConfirmedRead<R>(pub R);
+
+impl<R: Rpc> Rpc for ConfirmedRead<R> {
+    const METHOD: u16 = R::METHOD + 50;
+    const NAME: &str = "ConfirmedRead";
+    type Response = R::Response;
+}

@@ -3,6 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_catalog::CatalogShard;
+use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{Result, format_error};
 
 use crate::shard::Shard;
@@ -31,5 +32,13 @@ impl CatalogShard for Shard {
 
     async fn confirm_lease(&self) -> Result<()> {
         self.check_lease(self.node.get_time())
+    }
+
+    async fn confirm_ownership(&self) -> Result<()> {
+        let confirmation = self.log.confirm_ownership(self.node.get_time());
+        let result = self.node.environment.run_with_timeout(VIEW_TIMEOUT, confirmation).await;
+        result.ok_or_else(|| {
+            format_error!(Unavailable, "the object store did not answer within {VIEW_TIMEOUT:?}")
+        })?
     }
 }

@@ -168,7 +168,7 @@ impl Router {
             indexes.map(|index| index.map(|index| (index.uuid, index.version))).collect()
         };
         let cached_versions = list_versions(progress);
-        self.fetch_targets(progress, &targets).await?;
+        self.fetch_targets(progress, &targets, true).await?;
         if list_versions(progress) != cached_versions {
             progress.unrouted_items.extend(refused_items);
             progress.unrouted_items.sort_unstable();
@@ -199,7 +199,7 @@ impl Router {
             if round == 0 {
                 self.resolve_cached_targets(progress, &mut targets);
             }
-            self.fetch_targets(progress, &targets).await?;
+            self.fetch_targets(progress, &targets, round > 0).await?;
             if round == 0 && !self.has_ample_headroom(progress) {
                 Box::pin(self.admit_write(progress, gate_deadline)).await?;
                 is_admitted = true;
@@ -257,13 +257,18 @@ impl Router {
         });
     }
 
-    /// Resolves `targets` at shard 0.
-    async fn fetch_targets(&self, progress: &mut WriteProgress<'_>, targets: &[usize]) -> Result<()> {
+    /// Resolves `targets` at shard 0. With `may_refuse`, the router may refuse items by the result, which no shard checks.
+    async fn fetch_targets(
+        &self,
+        progress: &mut WriteProgress<'_>,
+        targets: &[usize],
+        may_refuse: bool,
+    ) -> Result<()> {
         if targets.is_empty() {
             return Ok(());
         }
         let BulkWrite { targets: names, index_quota, .. } = &**progress.write;
-        let catalog = &self.catalog.with_quota(index_quota.clone());
+        let catalog = &self.catalog.with_quota(index_quota.clone()).with_confirmed_reads(may_refuse);
         let resolve_target = |target: usize| async move {
             let TargetName { name, auto_create } = &names[target];
             (target, catalog.resolve_write_target(name, *auto_create).await.map(|resolved| resolved.metadata))

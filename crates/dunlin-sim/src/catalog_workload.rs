@@ -104,7 +104,9 @@ fn create_definition((format, _): Format) -> IndexDefinition {
 async fn apply_change(catalog: CatalogClient, name: String, change: Change) -> Result<()> {
     let list_uuids = async |suffix: &str| -> Result<Vec<_>> {
         let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
-        let indexes = catalog.describe_indexes(&format!("{name}{suffix}"), options).await?;
+        // As the API does for an administrative change.
+        let indexes =
+            catalog.with_confirmed_reads(true).describe_indexes(&format!("{name}{suffix}"), options).await?;
         Ok(indexes.iter().map(|index| index.metadata.uuid).collect())
     };
     match change {

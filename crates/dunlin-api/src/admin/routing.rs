@@ -5,8 +5,12 @@ use std::sync::Arc;
 
 use dunlin_catalog::{ResolveOptions, TemplateKind, select_templates};
 use dunlin_core::{Error, Result, format_error};
+use futures::{StreamExt, stream};
 
 use crate::transport::Request;
+
+/// Each check of a write waits for the store.
+const CONCURRENT_CHECK_COUNT: usize = 256;
 
 impl Request<'_> {
     /// For a request with `routing`: fails if an index of `expression` has a `number_of_shards` above 1.
@@ -43,8 +47,10 @@ impl Request<'_> {
     /// The permanent errors of [`Self::check_routing`], by name.
     pub async fn list_routing_refusals(&self, names: BTreeSet<String>) -> Result<BTreeMap<String, Error>> {
         let mut refusals = BTreeMap::new();
-        for name in names {
-            match self.check_routing(&name).await {
+        let check_name = |name: String| async move { (self.check_routing(&name).await, name) };
+        let mut checks = stream::iter(names).map(check_name).buffered(CONCURRENT_CHECK_COUNT);
+        while let Some((result, name)) = checks.next().await {
+            match result {
                 Err(error) if error.kind.is_transient() => return Err(error),
                 result => refusals.extend(result.err().map(|error| (name, error))),
             }

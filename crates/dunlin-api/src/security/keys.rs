@@ -109,7 +109,7 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
 /// Privileges cannot change, since a key's scrolls and points in time are authorized only when they are opened.
 pub(crate) async fn serve_update(request: &Request<'_>) -> Result<Reply> {
     check_body_length(request)?;
-    let (catalog, id, now) = (request.get_catalog()?, request.get_name(), request.get_wall_time());
+    let (catalog, id, now) = (&request.get_catalog()?, request.get_name(), request.get_wall_time());
     let stored_value = catalog.get_resource(KEY_NAMESPACE, id).await?;
     let stored_value = stored_value.ok_or_else(|| format_error!(NotFound, "no API key has the id [{id}]"))?;
     let record: KeyRecord = KEY_FORMAT.decode_record(&stored_value)?;
@@ -193,7 +193,7 @@ async fn list_keys(
     ids: &[String],
     name_pattern: Option<&str>,
 ) -> Result<Vec<(String, KeyRecord)>> {
-    let (catalog, mut keys) = (request.get_catalog()?, Vec::new());
+    let (catalog, mut keys) = (&request.get_catalog()?, Vec::new());
     for id in ids {
         keys.extend(fetch_key(catalog, id).await?.map(|record| (id.clone(), record)));
     }
@@ -233,7 +233,7 @@ pub(crate) async fn serve_invalidation(request: &Request<'_>) -> Result<Reply> {
     if ids.is_empty() && name.is_none() {
         return Err(create_validation_error("one of [ids] and [name] is required"));
     }
-    let catalog = request.get_catalog()?;
+    let catalog = &request.get_catalog()?;
     let keys = list_keys(request, &ids, name.as_deref()).await?;
     let invalidations = keys.iter().map(|(id, record)| async move {
         let value = KEY_FORMAT.encode_record(&KeyRecord { is_invalidated: true, ..record.clone() })?;

@@ -17,8 +17,11 @@ const MUTATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl CatalogClient {
     pub(super) async fn send_mutation(&self, mutation: Mutation) -> Result<()> {
-        let request =
-            MutationRequest { id: self.0.environment.generate_random_u64(), mutation, quota: self.1.clone() };
+        let request = MutationRequest {
+            id: self.0.environment.generate_random_u64(),
+            mutation,
+            quota: self.1.quota.clone(),
+        };
         let deadline = self.0.environment.get_monotonic_time() + MUTATION_TIMEOUT;
         Box::pin(self.0.membership.call_shard_owner(ShardId::CATALOG, &request, deadline)).await
     }
@@ -37,7 +40,7 @@ impl CatalogClient {
         options: ResolveOptions,
     ) -> Result<Vec<IndexDescription>> {
         let DescribeResponse { records, schemas } =
-            self.call_catalog(&DescribeRequest(expression.to_owned(), options)).await?;
+            self.read_catalog(DescribeRequest(expression.to_owned(), options)).await?;
         let describe_index = |record: Arc<IndexRecord>| {
             let IndexRecord { identity, current, template_name, settings, aliases, .. } =
                 Arc::unwrap_or_clone(record);
@@ -117,7 +120,7 @@ impl CatalogClient {
 
     /// `pattern` is a comma-separated list of names with wildcards. No match gives an empty list.
     pub async fn list_templates(&self, kind: TemplateKind, pattern: &str) -> Result<Vec<Template>> {
-        self.call_catalog(&ListTemplatesRequest(kind, pattern.to_owned())).await
+        self.read_catalog(ListTemplatesRequest(kind, pattern.to_owned())).await
     }
 
     /// Fails with `NotFound` if a name without wildcards does not exist.
@@ -131,7 +134,7 @@ impl CatalogClient {
     }
 
     pub async fn list_lifecycle_policies(&self, pattern: &str) -> Result<Vec<LifecyclePolicy>> {
-        self.call_catalog(&ListPoliciesRequest(pattern.to_owned())).await
+        self.read_catalog(ListPoliciesRequest(pattern.to_owned())).await
     }
 
     /// Fails with `NotFound`, or with `InvalidArgument` while an index uses the policy.
@@ -157,12 +160,12 @@ impl CatalogClient {
 
     pub async fn get_resource(&self, namespace: &str, key: &str) -> Result<Option<Bytes>> {
         let request = ReadResourcesRequest { namespace: namespace.to_owned(), key: Some(key.to_owned()) };
-        Ok(self.call_catalog(&request).await?.pop().map(|(_, value)| value))
+        Ok(self.read_catalog(request).await?.pop().map(|(_, value)| value))
     }
 
     /// In key order.
     pub async fn list_resources(&self, namespace: &str) -> Result<Vec<(String, Bytes)>> {
-        self.call_catalog(&ReadResourcesRequest { namespace: namespace.to_owned(), key: None }).await
+        self.read_catalog(ReadResourcesRequest { namespace: namespace.to_owned(), key: None }).await
     }
 
     /// Fails with `NotFound`.

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use super::cache::Resolution;
 use super::relays::RELAY_BATCH_INTERVAL;
 use super::{CatalogClient, READ_TIMEOUT};
-use crate::messages::{Lookup, LookupRequest, LookupResponse, LookupResult};
+use crate::messages::{ConfirmedRead, Lookup, LookupRequest, LookupResponse, LookupResult};
 
 const MAX_QUEUED_LOOKUP_COUNT: usize = 200_000;
 const MAX_BATCH_LOOKUP_COUNT: usize = 4_096;
@@ -23,6 +23,8 @@ type Waiter = oneshot::Sender<Result<Resolution>>;
 pub(super) enum Lane {
     Read,
     Creation,
+    /// Look-ups that wait for a store request. See [`CatalogClient::with_confirmed_reads`].
+    Confirmed,
     /// The reads of other nodes. They always go directly to shard 0.
     Relay,
 }
@@ -36,14 +38,18 @@ pub(super) struct LookupQueue {
 impl CatalogClient {
     /// The caller applies a timeout.
     pub(super) async fn run_lookup(&self, lookup: Lookup) -> Result<Resolution> {
-        let lane = if let Lookup::Creation(..) = lookup { Lane::Creation } else { Lane::Read };
+        let lane = match lookup {
+            _ if self.1.confirms_reads => Lane::Confirmed,
+            Lookup::Creation(..) => Lane::Creation,
+            _ => Lane::Read,
+        };
         self.run_lookup_in_lane(lane, lookup).await
     }
 
     pub(super) async fn run_lookup_in_lane(&self, lane: Lane, lookup: Lookup) -> Result<Resolution> {
         let max_task_count = match lane {
             Lane::Read => 2,
-            Lane::Creation => 64,
+            Lane::Creation | Lane::Confirmed => 64,
             Lane::Relay => 1,
         };
         let (sender, receiver) = oneshot::channel();
@@ -111,6 +117,7 @@ impl CatalogClient {
         let response = match lane {
             Lane::Read => self.call_through_relays(request).await,
             Lane::Creation | Lane::Relay => self.call_catalog(&request).await,
+            Lane::Confirmed => self.call_catalog(&ConfirmedRead(request)).await,
         };
         if let Lane::Read = lane {
             *self.0.outage_deadline.lock() =

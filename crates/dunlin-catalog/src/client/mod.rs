@@ -2,7 +2,8 @@
 //!
 //! Invariants: a cached index name needs no request, so it keeps working while shard 0 fails over. Wildcards,
 //! aliases and unknown names are checked with shard 0 on every call. A cached entry may be of any age, so it decides
-//! an outcome only if one of the index's shards then checks it. Any other decision must bypass the cache.
+//! an outcome only if one of the index's shards then checks it. Any other decision must bypass the cache,
+//! and a write's must use [`CatalogClient::with_confirmed_reads`], since a deposed owner's clock may have stopped.
 
 mod administration;
 mod cache;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use self::cache::CatalogCache;
 use self::lookups::LookupQueue;
 use self::peers::PeerList;
-use crate::messages::{Lookup, Mutation};
+use crate::messages::{ConfirmedRead, Lookup, Mutation};
 use crate::names::validate_index_name;
 use crate::types::*;
 
@@ -35,14 +36,20 @@ const GROWTH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A call that needs shard 0 waits through a failover: a read for at most 8 s, a change for at most 30 s.
 #[derive(Clone)]
-pub struct CatalogClient(Arc<ClientState>, Option<Arc<IndexQuota>>);
+pub struct CatalogClient(Arc<ClientState>, CallOptions);
+
+#[derive(Clone, Default)]
+struct CallOptions {
+    quota: Option<Arc<IndexQuota>>,
+    confirms_reads: bool,
+}
 
 struct ClientState {
     environment: Environment,
     membership: Membership,
     cache: Mutex<CatalogCache>,
     /// By lane.
-    queues: [Mutex<LookupQueue>; 3],
+    queues: [Mutex<LookupQueue>; 4],
     peers: Mutex<Arc<PeerList>>,
     /// Set by a batch of reads that timed out, and cleared by one that succeeds.
     outage_deadline: Mutex<Option<MonotonicTime>>,
@@ -61,13 +68,19 @@ impl CatalogClient {
                 outage_deadline: Mutex::default(),
                 growth_request_times: Mutex::default(),
             }),
-            None,
+            CallOptions::default(),
         )
     }
 
     /// A handle to the same client that creates indexes only within `quota`.
     pub fn with_quota(&self, quota: Option<Arc<IndexQuota>>) -> Self {
-        Self(self.0.clone(), quota)
+        Self(self.0.clone(), CallOptions { quota, confirms_reads: self.1.confirms_reads })
+    }
+
+    /// With `confirms_reads`, each of the handle's reads at shard 0 waits for one store request, which confirms the
+    /// ownership without the lease. Reads that decide the outcome of a write need that.
+    pub fn with_confirmed_reads(&self, confirms_reads: bool) -> Self {
+        Self(self.0.clone(), CallOptions { confirms_reads, ..self.1.clone() })
     }
 
     /// The index of this exact name, from the cache if possible. Fails with `IndexNotFound`, for an alias too.
@@ -80,6 +93,17 @@ impl CatalogClient {
 
     /// The index that a write to `name` goes to. Bypasses the cache, and corrects it. Concurrent calls are batched.
     pub async fn resolve_write_target(&self, name: &str, auto_create: AutoCreate) -> Result<WriteTarget> {
+        let result = self.fetch_write_target(name, auto_create).await;
+        // A shard detects an outdated index, but neither an outdated alias nor a refusal.
+        let needs_confirmation =
+            result.as_ref().map_or_else(|error| !error.kind.is_transient(), |target| target.is_alias);
+        if self.1.confirms_reads || !needs_confirmation {
+            return result;
+        }
+        self.with_confirmed_reads(true).fetch_write_target(name, auto_create).await
+    }
+
+    async fn fetch_write_target(&self, name: &str, auto_create: AutoCreate) -> Result<WriteTarget> {
         let resolve = async {
             let mut lookup = Lookup::WriteTarget(name.to_owned());
             loop {
@@ -94,7 +118,7 @@ impl CatalogClient {
                         if !auto_create.can_create() {
                             return Err(error);
                         }
-                        lookup = Lookup::Creation(name.to_owned(), auto_create, self.1.clone());
+                        lookup = Lookup::Creation(name.to_owned(), auto_create, self.1.quota.clone());
                     }
                     // An index of this name is still being deleted.
                     Err(error) if error.kind == ErrorKind::Unavailable => {
@@ -280,6 +304,13 @@ impl CatalogClient {
         result.unwrap_or_else(|| {
             Err(format_error!(Unavailable, "the catalog on shard 0 did not answer within {timeout:?}"))
         })
+    }
+
+    async fn read_catalog<R: Rpc>(&self, request: R) -> Result<R::Response> {
+        match self.1.confirms_reads {
+            true => self.call_catalog(&ConfirmedRead(request)).await,
+            false => self.call_catalog(&request).await,
+        }
     }
 
     /// For a request whose effect, if any, the caller need not know of after an error.

@@ -62,7 +62,7 @@ impl CatalogClient {
         // The client's membership holds the server.
         let state = Arc::downgrade(&self.0);
         server.register_handler(move |CachedIndexRequest(name)| {
-            let client = state.upgrade().map(|state| Self(state, None));
+            let client = state.upgrade().map(|state| Self(state, Default::default()));
             async move {
                 let Some(client) = client else { return Ok(None) };
                 if client.get_cached_index(&name).is_none() {
@@ -73,7 +73,7 @@ impl CatalogClient {
         });
         let state = Arc::downgrade(&self.0);
         server.register_handler(move |RelayedLookupRequest(request)| {
-            let client = state.upgrade().map(|state| Self(state, None));
+            let client = state.upgrade().map(|state| Self(state, Default::default()));
             async move {
                 client
                     .ok_or_else(|| format_error!(Unavailable, "the relay is shutting down"))?

@@ -38,6 +38,9 @@ pub trait CatalogShard: Send + Sync + 'static {
 
     /// Succeeds only while the ownership lease holds, as for a view: normally at once, without a request.
     async fn confirm_lease(&self) -> Result<()>;
+
+    /// Succeeds only if a store request that started after this call found the ownership intact.
+    async fn confirm_ownership(&self) -> Result<()>;
 }
 
 /// Answers catalog requests while shard 0 is attached, and `NotOwner` otherwise.
@@ -67,7 +70,7 @@ impl CatalogService {
     /// Registers the catalog's handlers with `server`. Every indexer calls it once.
     pub fn start(environment: &Environment, server: &RpcServer, membership: Membership) -> Self {
         let service = Self { environment: environment.clone(), membership, attachment: Arc::default() };
-        service.register_handler(server, |ownership, request| async move {
+        service.register_read_handler(server, |ownership, request| async move {
             ownership.handle_lookups(request).await
         });
         service.register_handler(server, |ownership, request| async move {
@@ -146,8 +149,23 @@ impl CatalogService {
         });
     }
 
+    /// Serves both `R` and [`ConfirmedRead<R>`].
+    fn register_read_handler<R: Rpc, F>(
+        &self,
+        server: &RpcServer,
+        handle: impl Fn(Arc<Ownership>, R) -> F + Copy + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        self.register_handler(server, handle);
+        self.register_handler(server, move |ownership, ConfirmedRead(request)| async move {
+            ownership.confirm_ownership().await?;
+            handle(ownership, request).await
+        });
+    }
+
     fn register_reader<R: Rpc>(&self, server: &RpcServer, read: fn(&CatalogState, R) -> Result<R::Response>) {
-        self.register_handler(server, move |ownership, request| async move {
+        self.register_read_handler(server, move |ownership, request| async move {
             ownership.read_state(|state| read(state, request)).await
         });
     }

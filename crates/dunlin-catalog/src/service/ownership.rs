@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Membership;
-use dunlin_core::{Environment, HashSet, IndexUuid, Result, ShardId, format_error};
+use dunlin_core::{Environment, Error, HashSet, IndexUuid, Result, ShardId, format_error};
 use dunlin_protocol::{ChangeIndexesRequest, IndexChange};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -80,11 +80,12 @@ impl Ownership {
         self.batch_written.notify_waiters();
     }
 
+    pub async fn confirm_ownership(&self) -> Result<()> {
+        self.shard.confirm_ownership().await.map_err(create_ownership_error)
+    }
+
     pub async fn read_state<T>(&self, read: impl FnOnce(&CatalogState) -> Result<T>) -> Result<T> {
-        let lease = self.shard.confirm_lease().await;
-        lease.map_err(|error| {
-            format_error!(Unavailable, "cannot confirm ownership of the catalog: {error}")
-        })?;
+        self.shard.confirm_lease().await.map_err(create_ownership_error)?;
         read(&self.durable_state.read())
     }
 
@@ -312,6 +313,10 @@ impl Ownership {
         }
         records
     }
+}
+
+fn create_ownership_error(cause: Error) -> Error {
+    format_error!(Unavailable, "cannot confirm ownership of the catalog: {cause}")
 }
 
 /// The indexes whose shards must log `mutation` before it is answered, each with the version that includes it.

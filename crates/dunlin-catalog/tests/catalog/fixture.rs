@@ -67,6 +67,10 @@ impl CatalogShard for TestShard {
         self.storage.lock().lease_check_count += 1;
         if self.storage.lock().is_clock_stopped { Ok(()) } else { self.check_epoch() }
     }
+
+    async fn confirm_ownership(&self) -> Result<()> {
+        self.check_epoch()
+    }
 }
 
 pub struct Fixture {

@@ -365,6 +365,34 @@ async fn fenced_owner_with_stopped_clock_answers_no_mutation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn fenced_owner_with_stopped_clock_answers_no_read_that_decides_a_write() {
+    let fixture = Fixture::start().await;
+    let definition =
+        IndexDefinition { aliases: [("alias".to_owned(), Default::default())].into(), ..Default::default() };
+    fixture.client.create_index("logs", definition).await.unwrap();
+    fixture.storage.lock().epoch += 1;
+    fixture.storage.lock().is_clock_stopped = true;
+    let (client, expected_kind) = (fixture.create_client(), Some(ErrorKind::Unavailable));
+    // Its shard checks this result.
+    client.resolve_write_target("logs", AutoCreate::Index).await.unwrap();
+    for (name, auto_create) in [
+        ("alias", AutoCreate::Index),
+        ("missing", AutoCreate::RequireAlias),
+        ("logs", AutoCreate::RequireAlias),
+    ] {
+        assert_eq!(
+            get_error_kind(client.resolve_write_target(name, auto_create).await),
+            expected_kind,
+            "{name}"
+        );
+    }
+    let client = client.with_confirmed_reads(true);
+    assert_eq!(get_error_kind(client.describe_indexes("*", Default::default()).await), expected_kind);
+    assert_eq!(get_error_kind(client.fetch_expression("*", Default::default()).await), expected_kind);
+    assert_eq!(get_error_kind(client.list_resources("keys").await), expected_kind);
+}
+
+#[tokio::test(start_paused = true)]
 async fn change_is_applied_once_whenever_its_owner_is_fenced() {
     let fixture = Fixture::start().await;
     for delay in [LOG_ROUND / 4, 3 * LOG_ROUND / 4] {
