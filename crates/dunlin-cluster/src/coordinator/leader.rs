@@ -402,7 +402,7 @@ impl Leader {
     }
 
     fn count_active_shards(&mut self, now: MonotonicTime) {
-        let mut shards = BTreeSet::new();
+        let mut shards: BTreeSet<_> = self.planned_moves.list_released_shards(now).collect();
         for Tracker { load, heartbeat_time, .. } in self.trackers.values() {
             // A silent indexer stays a member during a store outage.
             if !load.is_store_unreachable && now - *heartbeat_time < LOAD_REPORT_LIFETIME {
@@ -581,7 +581,7 @@ impl Leader {
                 self.placer.rebalance_shards(targets, &indexers, now);
             }
         }
-        self.planned_moves.assign_targets(owners, targets, &indexers)
+        self.planned_moves.assign_targets(owners, targets, &indexers, now)
     }
 
     fn sample_load(&mut self, now: MonotonicTime) {

@@ -5,20 +5,28 @@
 //! that shard again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use dunlin_core::{NodeId, ShardId};
+use dunlin_core::{MonotonicTime, NodeId, ShardId};
 
 use super::placement::IndexerLoad;
 
-/// By shard number, the owner and the target.
+/// A released shard counts as active for this long, since its requests only wait for one swap of its head.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
-pub(super) struct PlannedMoves(BTreeMap<usize, (NodeId, NodeId)>);
+pub(super) struct PlannedMoves {
+    /// By shard number, the owner and the target.
+    moves: BTreeMap<usize, (NodeId, NodeId)>,
+    /// By shard number, when the owner reported its release.
+    release_times: BTreeMap<usize, MonotonicTime>,
+}
 
 impl PlannedMoves {
     /// `owners` as it will be after the planned moves.
     pub fn list_targets(&self, owners: &[Option<NodeId>]) -> Vec<Option<NodeId>> {
         let get_target = |(index, owner): (usize, &Option<NodeId>)| {
-            self.0.get(&index).map(|(_, target)| *target).or(*owner)
+            self.moves.get(&index).map(|(_, target)| *target).or(*owner)
         };
         owners.iter().enumerate().map(get_target).collect()
     }
@@ -30,9 +38,16 @@ impl PlannedMoves {
         owners: &mut [Option<NodeId>],
         targets: &[Option<NodeId>],
         indexers: &[IndexerLoad],
+        now: MonotonicTime,
     ) -> bool {
-        let old_moves = std::mem::take(&mut self.0);
+        let old_moves = std::mem::take(&mut self.moves);
         for (index, (owner, &target)) in owners.iter_mut().zip(targets).enumerate() {
+            let has_released = |indexer: &IndexerLoad| {
+                Some(indexer.member.id) == *owner && indexer.member.is_live() && !indexer.serves_shard(index)
+            };
+            if old_moves.contains_key(&index) && indexers.iter().any(has_released) {
+                self.release_times.insert(index, now);
+            }
             let commits_first = |indexer: &IndexerLoad| {
                 Some(indexer.member.id) == *owner
                     && indexer.member.is_live()
@@ -40,15 +55,20 @@ impl PlannedMoves {
                     && indexer.serves_shard(index)
             };
             match owner.zip(target).filter(|_| *owner != target && indexers.iter().any(commits_first)) {
-                Some(planned_move) => _ = self.0.insert(index, planned_move),
+                Some(planned_move) => _ = self.moves.insert(index, planned_move),
                 None => *owner = target,
             }
         }
-        self.0 != old_moves
+        self.moves != old_moves
+    }
+
+    pub fn list_released_shards(&self, now: MonotonicTime) -> impl Iterator<Item = ShardId> {
+        let entries = self.release_times.iter().filter(move |(_, time)| now - **time < HANDOVER_TIMEOUT);
+        entries.map(|(index, _)| ShardId(*index as u16))
     }
 
     pub fn list_departing_shards(&self, id: NodeId) -> Vec<ShardId> {
-        self.0
+        self.moves
             .iter()
             .filter(|(_, (owner, _))| *owner == id)
             .map(|(index, _)| ShardId(*index as u16))

@@ -355,3 +355,23 @@ async fn rolling_update_adds_no_shards_but_lasting_indexer_does() {
     cluster.advance_time(310.0).await;
     assert_eq!(membership.get_state().get_shard_count(), 32);
 }
+
+#[tokio::test(start_paused = true)]
+async fn shards_stay_active_during_planned_moves() {
+    let mut cluster = TestCluster::new();
+    let coordinator = cluster.start_node(Role::Coordinator).await;
+    let indexers = cluster.start_nodes(Role::Indexer, 2).await;
+    cluster.advance_time(20.0).await;
+    let shard_count = coordinator.membership.get_state().get_shard_count();
+    let moving_shards = coordinator.membership.get_state().list_assigned_shards(indexers[1].id).collect();
+    // The successor never finishes loading them.
+    indexers[0].load.lock().loading_shards = moving_shards;
+    indexers[1].membership.set_status(MemberStatus::Draining);
+    for _ in 0..50 {
+        cluster.advance_time(0.05).await;
+        assert_eq!(indexers[0].membership.get_active_shard_count(), shard_count);
+    }
+    assert_eq!(coordinator.count_shards(&indexers), [shard_count, 0]);
+    cluster.advance_time(3.0).await;
+    assert_eq!(indexers[0].membership.get_active_shard_count(), shard_count / 2);
+}
