@@ -84,6 +84,7 @@ pub struct ShardStatus {
     pub pending_merge_count: u64,
     /// The owner's store requests are failing, so the shard can neither log writes nor confirm views.
     pub is_store_unreachable: bool,
+    /// Zero if the request names indexes, since it takes a pass over all segments under the shard's lock.
     pub total: IndexStatistics,
     pub indexes: Vec<(IndexUuid, IndexStatistics)>,
 }

@@ -1,6 +1,6 @@
 //! Requests that address shards rather than documents: refresh and status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use crate::Router;
 
 const EXPUNGE_TIMEOUT: Duration = Duration::from_secs(3_600);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_RETRY_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug)]
 pub struct ShardReport {
@@ -63,11 +64,41 @@ impl Router {
         try_join_all(calls).await.map(drop)
     }
 
-    /// One report for every shard of the cluster, in order, with statistics for `indexes`.
-    pub async fn fetch_shard_reports(&self, indexes: Vec<IndexUuid>) -> Vec<ShardReport> {
+    /// One report for every shard of the cluster, in order. With `indexes`, only their shards' owners are asked, for
+    /// their statistics. It waits for a planned move to end.
+    pub async fn fetch_shard_reports(&self, indexes: &[&IndexMetadata]) -> Vec<ShardReport> {
+        let deadline = self.environment.get_monotonic_time() + STATUS_TIMEOUT;
+        let request = ShardStatusRequest { indexes: indexes.iter().map(|index| index.uuid).collect() };
+        let shards: BTreeSet<_> = indexes.iter().flat_map(|index| index.shards.iter().copied()).collect();
+        loop {
+            let reports = self.call_owners_for_status(&shards, &request).await;
+            let is_missing = |report: &ShardReport| {
+                report.status.is_none() && (shards.is_empty() || shards.contains(&report.shard))
+            };
+            // The leader counts a moving shard as active.
+            if !reports.iter().any(is_missing)
+                || self.membership.get_active_shard_count() < reports.len()
+                || self.environment.get_monotonic_time() >= deadline
+            {
+                return reports;
+            }
+            self.environment.sleep(STATUS_RETRY_DELAY).await;
+        }
+    }
+
+    /// Empty `shards` selects all.
+    async fn call_owners_for_status(
+        &self,
+        shards: &BTreeSet<ShardId>,
+        request: &ShardStatusRequest,
+    ) -> Vec<ShardReport> {
         let state = self.membership.get_state();
-        let request = &ShardStatusRequest { indexes };
-        let calls = state.list_members(Role::Indexer).map(|member| async move {
+        let owners: BTreeSet<_> =
+            shards.iter().filter_map(|&shard| Some(state.get_shard_owner(shard)?.id)).collect();
+        let members = state
+            .list_members(Role::Indexer)
+            .filter(|member| shards.is_empty() || owners.contains(&member.id));
+        let calls = members.map(|member| async move {
             let statuses =
                 self.membership.get_rpc_client().call(&member.rpc_address, request, STATUS_TIMEOUT).await;
             statuses.into_iter().flatten().map(move |status| ((status.shard, member.id), status))

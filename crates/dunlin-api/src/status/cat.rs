@@ -78,7 +78,7 @@ pub(crate) async fn serve_nodes(request: &Request<'_>) -> Result<Reply> {
 
 /// The cluster's shards. `unsearchable` and `uncommitted` count durable operations.
 pub(crate) async fn serve_owners(request: &Request<'_>) -> Result<Reply> {
-    let reports = request.api.get_clients()?.router.fetch_shard_reports(Vec::new()).await;
+    let reports = request.api.get_clients()?.router.fetch_shard_reports(&[]).await;
     let rows = reports.iter().map(|report| {
         let read_status =
             |read: fn(&ShardStatus) -> u64| report.status.as_ref().map(read).and_then(format_cell);

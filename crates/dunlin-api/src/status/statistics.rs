@@ -46,12 +46,15 @@ fn add_statistics(left: IndexStatistics, right: IndexStatistics) -> IndexStatist
 pub(super) async fn fetch_index_reports(request: &Request<'_>) -> Result<Vec<IndexReport>> {
     request.admit_search()?;
     let indexes = request.describe_indexes().await?;
-    let uuids = indexes.iter().map(|index| index.metadata.uuid).collect();
+    if indexes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let metadata: Vec<_> = indexes.iter().map(|index| &*index.metadata).collect();
     let reports: Vec<_> = request
         .api
         .get_clients()?
         .router
-        .fetch_shard_reports(uuids)
+        .fetch_shard_reports(&metadata)
         .await
         .into_iter()
         .map(Arc::new)

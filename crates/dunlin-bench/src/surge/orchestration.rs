@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt};
 use rustix::process::Signal;
 use serde::Serialize;
 
@@ -224,17 +223,16 @@ pub async fn find_faulted_services(
     let (Some(_), Some(victim)) = (dataset.settings.indexer_fault, topology.indexers.last()) else {
         return Ok(());
     };
-    let lead_time_ms = 2_000.0 + dataset.services.len() as f64;
-    sleep_until(dataset.start_ms as f64 + dataset.timeline.get_indexer_fault_ms() - lead_time_ms).await;
-    let lookups = dataset.services.iter().enumerate().map(|(index, service)| async move {
-        let request = Request::new_get(format!("/_cat/shards/{}?format=json", service.index_name));
-        let address = &topology.normal_searchers[index % topology.normal_searchers.len()];
-        let rows = client.fetch_json(address, &request).await?;
-        let rows = rows.as_array().context("_cat/shards did not return an array")?;
-        anyhow::Ok(rows.iter().any(|row| row["node"] == victim.as_str()).then_some(index))
-    });
-    let faulted: Vec<Option<usize>> =
-        futures::stream::iter(lookups).buffer_unordered(16).try_collect().await?;
-    generator.faulted_services.get_or_init(|| faulted.into_iter().flatten().collect());
+    sleep_until(dataset.start_ms as f64 + dataset.timeline.get_indexer_fault_ms() - 3_000.0).await;
+    let path = format!("/_cat/shards/{}-*?format=json&h=index,node", dataset.settings.index_prefix);
+    let rows = client.fetch_json(&topology.normal_searchers[0], &Request::new_get(path)).await?;
+    let rows = rows.as_array().context("_cat/shards did not return an array")?;
+    let names: HashSet<_> = rows
+        .iter()
+        .filter(|row| row["node"] == victim.as_str())
+        .filter_map(|row| row["index"].as_str())
+        .collect();
+    let is_faulted = |index: &usize| names.contains(dataset.services[*index].index_name.as_str());
+    generator.faulted_services.get_or_init(|| (0..dataset.services.len()).filter(is_faulted).collect());
     Ok(())
 }

@@ -300,7 +300,9 @@ impl Shard {
             is_store_unreachable: self.node.membership.is_store_unreachable(),
             ..ShardStatus::default()
         };
-        state.indexes.values().for_each(|index| index.add_statistics(&mut status.total));
+        if indexes.is_empty() {
+            state.indexes.values().for_each(|index| index.add_statistics(&mut status.total));
+        }
         for index in indexes.iter().filter_map(|&uuid| state.get_writable_index(uuid)) {
             let mut statistics = IndexStatistics::default();
             index.add_statistics(&mut statistics);

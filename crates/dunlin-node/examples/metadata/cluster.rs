@@ -128,7 +128,7 @@ impl Cluster {
     pub async fn wait_until_served(&self, client: &RunningNode, shard_count: usize) -> Result<()> {
         for _ in 0..600 {
             self.sleep_seconds(1.0).await;
-            let reports = client.get_clients().router.fetch_shard_reports(Vec::new()).await;
+            let reports = client.get_clients().router.fetch_shard_reports(&[]).await;
             if reports.iter().filter(|report| report.status.is_some()).count() >= shard_count {
                 return Ok(());
             }
