@@ -54,7 +54,7 @@ impl Execution<'_> {
         }
         self.likely_hit_times.get_or_init(|| self.find_likely_hit_times());
         let byte_count: u64 = blocked.iter().map(SegmentJob::count_missing_bytes).sum();
-        let bytes_per_core = self.node.config.old_round_bytes_per_core / self.count_sibling_requests();
+        let bytes_per_core = self.node.config.old_round_bytes_per_core;
         if may_end_early || byte_count <= bytes_per_core {
             return None;
         }
@@ -74,17 +74,6 @@ impl Execution<'_> {
         let max_bytes = bytes_per_core * self.node.environment.get_core_count() as u64;
         let concurrency = (batches.len() as u64 * max_bytes / byte_count).max(1);
         Some(RoundPlan::Split { batches, concurrency: concurrency as usize })
-    }
-
-    /// The requests of this search that may run on this node at once. Each shard of an index can send its own.
-    fn count_sibling_requests(&self) -> u64 {
-        let get_shard = |task: &SegmentTask| task.entry.summary.id.shard;
-        match self.indexes {
-            [index] if self.tasks.windows(2).all(|pair| get_shard(&pair[0]) == get_shard(&pair[1])) => {
-                index.shards.len().max(1) as u64
-            }
-            _ => 1,
-        }
     }
 
     /// The end of the time range from which hits are taken, with about `LIKELY_ROWS_PER_HIT` rows for each.
