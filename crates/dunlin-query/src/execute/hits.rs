@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow, RangeBounds};
 
 use dunlin_core::{
-    Result, SegmentId, SegmentSummary, SequenceNumber, TimeRange, Timestamp, find_millisecond_end,
-    find_millisecond_start,
+    Result, SegmentId, SegmentSummary, SequenceNumber, TimeRange, Timestamp, convert_to_milliseconds,
+    find_millisecond_end, find_millisecond_start,
 };
 use dunlin_segment::{Bitmap, Number, NumberColumn, ValueIndex, ValueType};
 
+use super::collapse::BestRanks;
 use super::group::{GroupReader, StoredColumn, ValueColumn};
 use super::leaf::match_stored;
 use super::rows::Rows;
@@ -538,6 +539,21 @@ impl<'a> HitReader<'a> {
             list.hits.reserve_exact((plan.limit + 1).min(rows.count_rows() as usize));
         }
         let scan_order = plan.get_scan_order();
+        let has_cursor = plan.search_after.is_some() || plan.scroll_after.is_some();
+        let collapse_columns = self.sort_columns.last().filter(|_| plan.is_collapsed && !has_cursor);
+        let mut best_ranks = collapse_columns.and_then(|columns| BestRanks::new(columns, rows));
+        let ordered_keys = best_ranks.as_ref().and_then(|_| self.find_ordered_keys());
+        let compute_rank = |row, timestamp| {
+            let (value, order) = match ordered_keys {
+                _ if plan.is_led_by_time => (convert_to_milliseconds(timestamp) as f64, scan_order),
+                _ if plan.sort[0].key == SortKey::Score => (get_score(row).into(), plan.sort[0].order),
+                Some((numbers, conversion)) => {
+                    (conversion.convert_number(numbers.get_number(row)).to_f64()?, plan.sort[0].order)
+                }
+                None => return None,
+            };
+            Some(if order == SortOrder::Ascending { value } else { -value })
+        };
         let _ = rows.visit_until(scan_order, |row| {
             if min_score.is_some_and(|min_score| get_score(row) < min_score) {
                 return ControlFlow::Continue(());
@@ -546,6 +562,13 @@ impl<'a> HitReader<'a> {
             candidate.timestamp = timestamps.get_i64(row);
             if !accepted_times.contains(candidate.timestamp) {
                 return ControlFlow::Break(());
+            }
+            if let Some(best_ranks) = &mut best_ranks
+                && let Some(rank) = compute_rank(row, candidate.timestamp)
+                && !best_ranks.admit_row(row, rank)
+            {
+                let is_complete = plan.is_led_by_time && best_ranks.rules_out_rank(rank);
+                return if is_complete { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
             }
             candidate.row = self.first_row + row;
             candidate.sequence = SequenceNumber(sequences.get_i64(row) as u64);

@@ -1,6 +1,7 @@
 //! Runs a plan on one segment, row group by row group.
 
 mod aggregate;
+mod collapse;
 mod composite;
 mod dates;
 mod evaluate;
@@ -328,6 +329,7 @@ impl SearchPlan {
                         scores: Scores::Constant(0.0),
                         path_hash: ROOT_PATH_HASH,
                         used_bytes: &mut used_bytes,
+                        max_bytes: self.max_aggregation_bytes,
                         reserve_memory,
                     };
                     collect_rows(
@@ -387,6 +389,7 @@ impl SearchPlan {
                     scores,
                     path_hash: ROOT_PATH_HASH,
                     used_bytes: &mut used_bytes,
+                    max_bytes: self.max_aggregation_bytes,
                     reserve_memory,
                 },
             )?;
@@ -402,6 +405,7 @@ impl SearchPlan {
                 scores: Scores::Constant(0.0),
                 path_hash: ROOT_PATH_HASH,
                 used_bytes: &mut used_bytes,
+                max_bytes: self.max_aggregation_bytes,
                 reserve_memory,
             };
             result.aggregations = finish_collectors(&mut collectors, states, context)?;

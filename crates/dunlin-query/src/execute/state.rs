@@ -5,7 +5,7 @@ use dunlin_core::{HashMap, Result};
 use super::hits::{HitList, Scores};
 use super::metric::MetricState;
 use crate::Hit;
-use crate::partial::{MAX_AGGREGATION_BYTES, PartialBucket, create_memory_error};
+use crate::partial::{PartialBucket, create_memory_error};
 
 /// Each thread searches one segment at a time, so this much needs no reservation.
 const MAX_UNRESERVED_BYTES: usize = 1 << 20;
@@ -16,6 +16,7 @@ pub(crate) struct CollectContext<'a> {
     /// Of the keys of the enclosing `terms` buckets, if the plan has `parent_hashes`.
     pub path_hash: u64,
     pub used_bytes: &'a mut usize,
+    pub max_bytes: usize,
     /// Raises the reservation to `used_bytes`.
     pub reserve_memory: &'a mut dyn FnMut(usize) -> Result<()>,
 }
@@ -26,7 +27,7 @@ impl CollectContext<'_> {
         *self.used_bytes = (*self.used_bytes + new_size).saturating_sub(old_size);
         match *self.used_bytes {
             ..=MAX_UNRESERVED_BYTES => Ok(()),
-            used_bytes if used_bytes > MAX_AGGREGATION_BYTES => Err(create_memory_error()),
+            used_bytes if used_bytes > self.max_bytes => Err(create_memory_error()),
             used_bytes => (self.reserve_memory)(used_bytes),
         }
     }

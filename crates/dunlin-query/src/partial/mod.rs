@@ -119,7 +119,11 @@ impl PartialResult {
                 None => drop(self.fields.insert(path.clone(), *kinds)),
             }
         }
-        if self.aggregation_bytes > MAX_AGGREGATION_BYTES { Err(create_memory_error()) } else { Ok(()) }
+        if self.aggregation_bytes > request.get_max_aggregation_bytes() {
+            Err(create_memory_error())
+        } else {
+            Ok(())
+        }
     }
 
     /// An estimate in bytes, for caches.

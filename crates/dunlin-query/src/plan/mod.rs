@@ -46,6 +46,7 @@ pub struct SearchPlan {
     /// Counting may stop once this many rows have matched.
     pub(crate) count_limit: u64,
     pub(crate) aggregations: Vec<AggregationPlan>,
+    pub(crate) max_aggregation_bytes: usize,
     /// Parallel to `PartialResult::term_lists`.
     pub(crate) term_lists: Vec<AggregationPlan>,
     /// Each segment adds the kinds of its values at these paths to those of the request's literals. See [`mixed`].
@@ -195,6 +196,7 @@ impl SearchPlan {
         let plan = Self {
             row_cost: 0,
             is_identifier_lookup,
+            max_aggregation_bytes: request.get_max_aggregation_bytes(),
             max_score,
             kind: request.kind,
             time_range,

@@ -7,10 +7,14 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Aggregation, AggregationKind, SearchRequest};
+use crate::partial::MAX_AGGREGATION_BYTES;
 use crate::{AggregationResult, BucketKey, SearchResult, Value};
 
 /// The hash of an empty path of keys.
 pub(crate) const ROOT_PATH_HASH: u64 = 0;
+
+/// Past this, most of a single pass would build buckets that are not selected. See `journal/nested-terms.md`.
+const MAX_SINGLE_PASS_BYTES: usize = 2 << 20;
 
 pub(crate) fn extend_path_hash(path_hash: u64, key: &Value) -> u64 {
     xxh3_64_with_seed(&key.compute_hash().to_le_bytes(), path_hash)
@@ -19,6 +23,13 @@ pub(crate) fn extend_path_hash(path_hash: u64, key: &Value) -> u64 {
 impl SearchRequest {
     pub fn count_terms_levels(&self) -> usize {
         count_levels(&self.aggregations)
+    }
+
+    /// The aggregation memory past which the request fails. A single pass over several levels fails early, and is
+    /// then run breadth first.
+    pub(crate) fn get_max_aggregation_bytes(&self) -> usize {
+        let is_single_pass = self.count_terms_levels() > 1 && !has_selection(&self.aggregations);
+        if is_single_pass { MAX_SINGLE_PASS_BYTES } else { MAX_AGGREGATION_BYTES }
     }
 
     /// The request that selects the buckets of `level`. Earlier levels have had [`Self::apply_selection`].
@@ -40,6 +51,13 @@ fn is_terms(aggregation: &Aggregation) -> bool {
 
 fn is_pipeline(aggregation: &Aggregation) -> bool {
     matches!(aggregation.kind, AggregationKind::Pipeline(_))
+}
+
+fn has_selection(aggregations: &[Aggregation]) -> bool {
+    aggregations.iter().any(|aggregation| {
+        matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.parent_hashes.is_some())
+            || has_selection(&aggregation.children)
+    })
 }
 
 fn count_levels(aggregations: &[Aggregation]) -> usize {

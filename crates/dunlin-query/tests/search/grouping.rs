@@ -83,7 +83,7 @@ fn breadth_first_passes_give_the_same_result_in_less_memory() {
     let hosts =
         nest_terms(TermsAggregation { order, ..create_terms(&["host"], 4) }, vec![tags, create_sum()]);
     let filter = create_aggregation("filter", AggregationKind::Filter(Query::MatchAll), vec![hosts]);
-    let request = SearchRequest {
+    let mut request = SearchRequest {
         aggregations: vec![nest_terms(create_terms(&["service"], 4), vec![filter])],
         ..SearchRequest::default()
     };
@@ -92,6 +92,12 @@ fn breadth_first_passes_give_the_same_result_in_less_memory() {
     for level in 0..3 {
         let result = search_segments(&restricted.create_selection_request(level), &segments);
         restricted.apply_selection(level, &result);
+    }
+    let error = run_search(&request, &Mapping::default(), &segments, &mut Access::Plain).unwrap_err();
+    assert_eq!(error.kind, dunlin_core::ErrorKind::LimitExceeded);
+    // Selecting only the root path lifts the limit of a single pass.
+    if let AggregationKind::Terms(terms) = &mut request.aggregations[0].kind {
+        terms.parent_hashes = Some(vec![0]);
     }
     assert_eq!(search_segments(&restricted, &segments), search_segments(&request, &segments));
     let [single_pass_bytes, last_pass_bytes] = [request, restricted].map(|request| {
