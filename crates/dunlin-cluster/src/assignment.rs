@@ -115,3 +115,10 @@ pub struct ReplicaReport {
     /// Whether a unit's load has risen so much that the leader should plan at once.
     pub is_urgent: bool,
 }
+
+impl ReplicaReport {
+    /// Whether the leader should plan without waiting for its usual interval.
+    pub(crate) fn needs_plan(&self) -> bool {
+        self.is_urgent || !self.loaded_units.is_empty()
+    }
+}

@@ -10,6 +10,7 @@ mod messages;
 mod owner_calls;
 mod rpc;
 mod state;
+mod update_log;
 
 pub use assignment::*;
 pub use coordinator::{Coordinator, CoordinatorConfig};

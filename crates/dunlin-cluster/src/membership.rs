@@ -3,20 +3,26 @@
 //! Invariants: the state changes only by a leader's update, so a node keeps its last state while there is no
 //! leader. A node never follows a lower term than it has followed before.
 
+mod relay;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use dunlin_core::codec::decode_message;
 use dunlin_core::{Environment, MonotonicTime, NodeId, Result, ShardId, TaskGuard, format_error};
 use dunlin_store::Store;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use self::relay::{RELAY_RETRY_DELAY, RELAY_TIMEOUT, RelayState};
 use crate::delay_meter::DelayMeter;
 use crate::messages::*;
+use crate::update_log::UpdateLog;
 use crate::{
-    Autoscaling, ClusterState, LoadReport, Member, MemberStatus, ReplicaReport, Role, RpcClient, RpcServer,
+    Address, Autoscaling, ClusterState, LoadReport, Member, MemberStatus, ReplicaReport, Role, RpcClient,
+    RpcServer,
 };
 
 /// How long after its hold time a heartbeat may be answered, and leader contact is assumed.
@@ -57,13 +63,18 @@ struct Link {
     delay_meter: DelayMeter,
     /// Replaces the pending heartbeat, whose content or target is outdated.
     heartbeat_outdated: Notify,
+    relay: RelayState,
 }
 
 struct LocalState {
     member: Member,
     load: LoadReport,
     /// Of `Link::state`, which is replaced only under this lock.
-    stamp: StateStamp,
+    log: UpdateLog,
+    /// Until then, this node calls the leader and not a relay.
+    relay_retry_time: MonotonicTime,
+    /// When the leader itself last answered a heartbeat.
+    leader_response_time: Option<MonotonicTime>,
     leader: Option<LeaderLocation>,
     /// When the last answered heartbeat was sent, so that a response that waited through a pause counts as old.
     contact_time: Option<MonotonicTime>,
@@ -95,7 +106,9 @@ impl Membership {
             environment.spawn_guarded_task(link.clone().discover_leader(store)),
             environment.spawn_guarded_task(link.clone().send_heartbeats()),
             environment.spawn_guarded_task(link.clone().measure_event_loop_lag()),
+            environment.spawn_guarded_task(link.clone().forward_batches()),
         ];
+        link.register_relay_handlers(server);
         server.register_handler(move |AnnounceLeaderRequest(location)| {
             link.follow_leader(location);
             std::future::ready(Ok(()))
@@ -125,7 +138,9 @@ impl Membership {
             local: Mutex::new(LocalState {
                 member,
                 load: LoadReport::default(),
-                stamp: StateStamp::default(),
+                log: UpdateLog::default(),
+                relay_retry_time: MonotonicTime::default(),
+                leader_response_time: None,
                 leader: None,
                 contact_time: None,
                 assignment_period: Range::default(),
@@ -136,13 +151,16 @@ impl Membership {
             }),
             delay_meter: DelayMeter::default(),
             heartbeat_outdated: Notify::new(),
+            relay: RelayState::default(),
         };
         Self { link: Arc::new(link), tasks: Arc::default() }
     }
 
     /// Installs `state` in a static membership, deriving its `version` and `topology_version`.
     pub fn replace_state(&self, state: ClusterState) {
-        self.link.apply_updates(vec![StateUpdate::create_snapshot(&state, StateStamp::default())]);
+        StateUpdate::create_snapshot(&state, StateStamp::default())
+            .apply_to_state(Arc::make_mut(&mut self.link.state.write()));
+        self.link.state_changed.notify_waiters();
     }
 
     pub fn get_node_id(&self) -> NodeId {
@@ -252,7 +270,13 @@ impl Membership {
     }
 
     pub async fn report_replicas(&self, report: ReplicaReport) {
-        self.send_assignment_report(AssignmentReportRequest::Replicas(self.link.node_id, report)).await;
+        let Link { client, node_id, .. } = &*self.link;
+        match self.link.select_relay() {
+            Some(relay) => {
+                drop(client.call(&relay, &RelayedReportRequest(*node_id, report), RESPONSE_TIMEOUT).await)
+            }
+            None => self.send_assignment_report(AssignmentReportRequest::Replicas(*node_id, report)).await,
+        }
     }
 
     /// Asks the leader to set [`crate::AssignmentTable::range_starts`], unless they equal `starts`.
@@ -318,18 +342,21 @@ impl Link {
 
     fn create_snapshot(&self) -> StateUpdate {
         let local = self.local.lock();
-        StateUpdate::create_snapshot(&self.state.read(), local.stamp)
+        StateUpdate::create_snapshot(&self.state.read(), local.log.get_stamp())
     }
 
     /// Copies the state only if a reader still holds it.
-    fn apply_updates(&self, updates: Vec<StateUpdate>) {
-        let Some(last_update) = updates.last() else { return };
-        {
-            let (mut local, mut state) = (self.local.lock(), self.state.write());
-            local.stamp = last_update.stamp;
-            updates.into_iter().for_each(|update| update.apply_to_state(Arc::make_mut(&mut state)));
+    fn apply_updates(&self, updates: Vec<Bytes>) -> Result<()> {
+        for bytes in updates {
+            let update: StateUpdate = decode_message(&bytes)?;
+            {
+                let (mut local, mut state) = (self.local.lock(), self.state.write());
+                local.log.append_update(update.stamp, bytes);
+                update.apply_to_state(Arc::make_mut(&mut state));
+            }
+            self.state_changed.notify_waiters();
         }
-        self.state_changed.notify_waiters();
+        Ok(())
     }
 
     fn set_planned_shards(&self, expected_shards: Vec<ShardId>, departing_shards: Vec<ShardId>) {
@@ -392,6 +419,47 @@ impl Link {
         }
     }
 
+    /// Sends `request` to this node's relay, or to `leader` if it has none or the relay fails.
+    async fn deliver_heartbeat(
+        &self,
+        leader: &Address,
+        mut request: HeartbeatRequest,
+    ) -> Result<HeartbeatResponse> {
+        let mut relay = self.select_relay();
+        loop {
+            if let Some(relay) = &relay {
+                let call = RelayedHeartbeatRequest(request.clone());
+                if let Ok(response) =
+                    self.measure_round_trip(self.client.call(relay, &call, RELAY_TIMEOUT)).await
+                {
+                    return Ok(response);
+                }
+                self.local.lock().relay_retry_time =
+                    self.environment.get_monotonic_time() + RELAY_RETRY_DELAY;
+                request.accepts_relay = false;
+            }
+            match self.measure_round_trip(self.client.call(leader, &request, HEARTBEAT_TIMEOUT)).await? {
+                HeartbeatResponse::UseRelay(address) => relay = Some(address),
+                response => {
+                    self.local.lock().leader_response_time = Some(self.environment.get_monotonic_time());
+                    return Ok(response);
+                }
+            }
+        }
+    }
+
+    async fn measure_round_trip(
+        &self,
+        call: impl Future<Output = Result<HeartbeatResponse>>,
+    ) -> Result<HeartbeatResponse> {
+        let (send_time, response) = (self.environment.get_monotonic_time(), call.await?);
+        if let HeartbeatResponse::Updates { hold_duration, .. } = response {
+            let duration = self.environment.get_monotonic_time() - send_time;
+            self.delay_meter.record_round_trip(duration.saturating_sub(hold_duration));
+        }
+        Ok(response)
+    }
+
     /// Returns whether the leader asks for a snapshot.
     async fn send_heartbeat(
         &self,
@@ -400,18 +468,21 @@ impl Link {
         includes_snapshot: bool,
     ) -> Result<bool> {
         let snapshot = includes_snapshot.then(|| self.create_snapshot());
+        let send_time = self.environment.get_monotonic_time();
         let request = {
-            let LocalState { member, load, stamp, .. } = &*self.local.lock();
+            let LocalState { member, load, log, relay_retry_time, .. } = &*self.local.lock();
             HeartbeatRequest {
                 member: member.clone(),
                 cpu_utilization,
                 delays: self.delay_meter.get_delays(),
                 load: load.clone(),
-                known_stamp: *stamp,
+                known_stamp: log.get_stamp(),
+                accepts_relay: self.role == Role::Searcher
+                    && log.get_stamp().term == 0
+                    && send_time >= *relay_retry_time,
                 snapshot,
             }
         };
-        let send_time = self.environment.get_monotonic_time();
         let HeartbeatResponse::Updates {
             updates,
             expected_shards,
@@ -419,15 +490,12 @@ impl Link {
             is_record_fresh,
             is_assignment_current,
             active_shard_count,
-            hold_duration,
-        } = self.client.call(&leader.address, &request, HEARTBEAT_TIMEOUT).await?
+            ..
+        } = self.deliver_heartbeat(&leader.address, request).await?
         else {
             return Ok(true);
         };
-        self.delay_meter.record_round_trip(
-            (self.environment.get_monotonic_time() - send_time).saturating_sub(hold_duration),
-        );
-        self.apply_updates(updates.iter().map(|bytes| decode_message(bytes)).collect::<Result<_>>()?);
+        self.apply_updates(updates)?;
         {
             let mut local = self.local.lock();
             local.contact_time = is_record_fresh.then_some(send_time);

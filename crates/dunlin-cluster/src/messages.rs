@@ -165,6 +165,8 @@ pub(crate) struct HeartbeatRequest {
     pub known_stamp: StateStamp,
     /// Sent after [`HeartbeatResponse::SendSnapshot`].
     pub snapshot: Option<StateUpdate>,
+    /// Allows [`HeartbeatResponse::UseRelay`].
+    pub accepts_relay: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,6 +189,8 @@ pub(crate) enum HeartbeatResponse {
     },
     /// A new leader asks for the member's state, which is newer than its own.
     SendSnapshot,
+    /// A searcher that has no state yet should get it from this relay.
+    UseRelay(Address),
 }
 
 // These fail with `NotOwner` at a coordinator that does not lead.
@@ -210,6 +214,26 @@ pub(crate) enum AssignmentReportRequest {
 }
 
 declare_rpc!(9, AssignmentReportRequest => ());
+
+/// From a searcher to its relay. It fails with `Unavailable` if the relay has no direct contact with a leader.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RelayedHeartbeatRequest(pub HeartbeatRequest);
+
+declare_rpc!(20, RelayedHeartbeatRequest => HeartbeatResponse);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RelayedReportRequest(pub NodeId, pub ReplicaReport);
+
+declare_rpc!(21, RelayedReportRequest => ());
+
+/// From a relay to the leader: the last heartbeat and report of each searcher since the previous batch.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RelayBatchRequest {
+    pub heartbeats: Vec<HeartbeatRequest>,
+    pub reports: Vec<(NodeId, ReplicaReport)>,
+}
+
+declare_rpc!(22, RelayBatchRequest => ());
 
 /// From a new leader to every member that it knows, so that thousands of nodes need not poll the store.
 #[derive(Serialize, Deserialize)]

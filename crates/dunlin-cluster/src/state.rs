@@ -51,6 +51,8 @@ pub struct Member {
     pub is_slow: bool,
     /// The number of its recent ejections. Each doubles the time until it returns.
     pub ejection_count: u8,
+    /// Set for a searcher that passes the heartbeats of other searchers to the leader, and its updates to them.
+    pub is_relay: bool,
 }
 
 impl Member {
@@ -70,6 +72,7 @@ impl Member {
             is_ejected: false,
             is_slow: false,
             ejection_count: 0,
+            is_relay: false,
         }
     }
 

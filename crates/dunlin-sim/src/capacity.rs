@@ -28,7 +28,7 @@ pub struct Capacity {
     #[arg(long, default_value_t = 0.75)]
     pub min_cpu_speed: f64,
     /// An indexer has 2 cores, and a searcher has 1.
-    #[arg(long, default_value = "2")]
+    #[arg(long, default_value = "1")]
     pub coordinator_cores: std::num::NonZeroUsize,
 }
 

@@ -65,7 +65,11 @@ impl Settings {
             list_page_length: dunlin_store::MAX_KEYS_PER_REQUEST,
             retention: Duration::from_secs(30),
             cache: CacheConfig { memory_bytes: 8 << 20, disk_bytes: 64 << 20 },
-            coordinator: CoordinatorConfig { shards_per_indexer: 2, ..CoordinatorConfig::default() },
+            coordinator: CoordinatorConfig {
+                shards_per_indexer: 2,
+                min_relayed_searcher_count: 4,
+                ..CoordinatorConfig::default()
+            },
             searcher: SearcherConfig { view_lease: indexer.view_lease, ..SearcherConfig::default() },
             indexer,
         }

@@ -17,6 +17,7 @@ use super::ejection::{HealthSample, OutlierDetector};
 use super::history::StateHistory;
 use super::moves::PlannedMoves;
 use super::placement::{IndexerLoad, ShardPlacer, compute_shard_count};
+use super::relays::assign_relays;
 use super::replicas::ReplicaPlanner;
 use super::shard_count::ShardCountPolicy;
 use super::silence::IndexerSilence;
@@ -45,12 +46,15 @@ const STORE_ISOLATION_TIMEOUT: Duration = Duration::from_millis(1_500);
 const MASS_SILENCE_RATIO: usize = 20;
 /// Removing them would add updates and snapshots to that congestion, so their timeout is multiplied by this.
 const MASS_SILENCE_TIMEOUT_FACTOR: u32 = 5;
+/// The same after a relay has fallen silent, since its searchers need time to notice that.
+const LOST_RELAY_TIMEOUT_FACTOR: u32 = 2;
+const RELAY_SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// When over one indexer in this many is suspected, and over one, preparing takeovers would add to a shared delay.
 const MASS_SUSPICION_RATIO: usize = 10;
 /// An indexer that returns after its removal may be flapping, so no shard is moved to it for this long,
 /// unless most indexers have none.
 const REJOIN_PROBATION: Duration = Duration::from_secs(15);
-/// Each publication costs a response and a heartbeat per member, so a larger cluster batches for longer.
+/// Each publication costs a response and a heartbeat per member, mostly on relays, so a larger cluster batches for longer.
 const PUBLISH_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
 const MAX_PUBLISH_INTERVAL: Duration = Duration::from_millis(400);
 /// The shards of an older load report do not count as active.
@@ -82,6 +86,7 @@ impl Tracker {
         Self {
             member,
             heartbeat_time,
+
             cpu_utilization: 0.0,
             delays: NodeDelays::default(),
             load,
@@ -164,6 +169,8 @@ pub(super) struct Leader {
     worker_contact_time: MonotonicTime,
     /// Nobody is removed for silence before this time.
     grace_deadline: MonotonicTime,
+    /// `LOST_RELAY_TIMEOUT_FACTOR` applies until this time.
+    relay_grace_deadline: MonotonicTime,
     /// No shard is moved for balance before this time.
     probation_deadline: MonotonicTime,
 }
@@ -209,6 +216,7 @@ impl Leader {
             contact_time: now,
             worker_contact_time: now,
             grace_deadline: now,
+            relay_grace_deadline: now,
             probation_deadline: now,
             config,
         };
@@ -232,16 +240,8 @@ impl Leader {
         self.grace_deadline = now + RECONNECTION_GRACE + MAX_PUBLISH_INTERVAL;
     }
 
-    pub fn handle_heartbeat(
-        &mut self,
-        request: HeartbeatRequest,
-        now: MonotonicTime,
-    ) -> Result<HeartbeatResponse> {
-        let HeartbeatRequest { member, cpu_utilization, delays, load, known_stamp, snapshot } = request;
-        let id = member.id;
-        if known_stamp.term > self.term {
-            return Err(format_error!(NotOwner, "term {} has replaced term {}", known_stamp.term, self.term));
-        }
+    fn record_heartbeat(&mut self, request: HeartbeatRequest, now: MonotonicTime) {
+        let HeartbeatRequest { member, cpu_utilization, delays, load, known_stamp, snapshot, .. } = request;
         if member.id != self.node_id {
             self.contact_time = now;
             if member.role != Role::Coordinator {
@@ -268,6 +268,30 @@ impl Leader {
         }
         if let Some(snapshot) = snapshot {
             self.adopt_snapshot(snapshot, now);
+        }
+    }
+
+    pub fn handle_relay_batch(&mut self, batch: RelayBatchRequest, now: MonotonicTime) {
+        batch.heartbeats.into_iter().for_each(|heartbeat| self.record_heartbeat(heartbeat, now));
+        batch
+            .reports
+            .into_iter()
+            .for_each(|(id, report)| self.replica_planner.record_report(id, report, now));
+    }
+
+    pub fn handle_heartbeat(
+        &mut self,
+        request: HeartbeatRequest,
+        now: MonotonicTime,
+    ) -> Result<HeartbeatResponse> {
+        let (id, known_stamp, accepts_relay) =
+            (request.member.id, request.known_stamp, request.accepts_relay);
+        if known_stamp.term > self.term {
+            return Err(format_error!(NotOwner, "term {} has replaced term {}", known_stamp.term, self.term));
+        }
+        self.record_heartbeat(request, now);
+        if accepts_relay && let Some(address) = self.history.get_state().select_relay(id) {
+            return Ok(HeartbeatResponse::UseRelay(address.clone()));
         }
         if let Some(deadline) = &mut self.recovery_deadline
             && known_stamp > self.history.get_stamp()
@@ -377,6 +401,10 @@ impl Leader {
             if is_sample_due {
                 self.update_ejections(now);
             }
+            if is_sample_due || self.has_unpublished_changes {
+                self.has_unpublished_changes |=
+                    assign_relays(&mut self.state.members, self.config.min_relayed_searcher_count);
+            }
             self.is_assignment_current = is_record_fresh || self.has_contact_with_all_indexers(now);
             self.update_shard_count(now);
             outcome.needs_shards = self.get_desired_shard_count() > self.persisted_shard_count;
@@ -447,6 +475,16 @@ impl Leader {
     fn remove_silent_members(&mut self, now: MonotonicTime, is_record_fresh: bool) {
         self.departure_times.retain(|_, time| now - *time < DEPARTURE_RETENTION);
         let mut removals: Vec<_> = self.departure_times.keys().map(|id| (*id, "it left")).collect();
+        let is_relay = |tracker: &Tracker| {
+            self.state.get_member(tracker.member.id).is_some_and(|member| member.is_relay)
+        };
+        if self
+            .trackers
+            .values()
+            .any(|tracker| now - tracker.heartbeat_time > RELAY_SUSPICION_TIMEOUT && is_relay(tracker))
+        {
+            self.relay_grace_deadline = now + RECONNECTION_GRACE;
+        }
         if now >= self.grace_deadline {
             let is_silent = |tracker: &Tracker, factor: u32| {
                 now - tracker.heartbeat_time > factor * tracker.member.role.get_silence_timeout()
@@ -460,7 +498,11 @@ impl Leader {
                     is_record_fresh
                         && self.indexer_silence.has_failed(tracker.member.id, tracker.heartbeat_time, now)
                 }
-                _ => !is_mass_silence || is_silent(tracker, MASS_SILENCE_TIMEOUT_FACTOR),
+                _ if is_mass_silence => is_silent(tracker, MASS_SILENCE_TIMEOUT_FACTOR),
+                _ if now < self.relay_grace_deadline && !is_relay(tracker) => {
+                    is_silent(tracker, LOST_RELAY_TIMEOUT_FACTOR)
+                }
+                _ => true,
             };
             removals.extend(
                 silent_trackers

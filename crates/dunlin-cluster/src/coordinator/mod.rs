@@ -9,6 +9,7 @@ mod history;
 mod leader;
 mod moves;
 mod placement;
+mod relays;
 mod replicas;
 mod shard_count;
 mod silence;
@@ -34,11 +35,17 @@ pub struct CoordinatorConfig {
     /// The desired searcher count falls only after the load has been low for this long; the indexer count
     /// after 5 times as long.
     pub scale_in_delay: Duration,
+    /// From this many searchers on, most of them reach the leader through a relay.
+    pub min_relayed_searcher_count: usize,
 }
 
 impl Default for CoordinatorConfig {
     fn default() -> Self {
-        Self { shards_per_indexer: 8, scale_in_delay: Duration::from_secs(120) }
+        Self {
+            shards_per_indexer: 8,
+            scale_in_delay: Duration::from_secs(120),
+            min_relayed_searcher_count: 64,
+        }
     }
 }
 
@@ -115,6 +122,11 @@ impl Coordinator {
         let state = shared.clone();
         server.register_handler(move |report| {
             std::future::ready(state.with_leader(|leader| leader.handle_assignment_report(report)))
+        });
+        let state = shared.clone();
+        server.register_handler(move |batch| {
+            let now = state.environment.get_monotonic_time();
+            std::future::ready(state.with_leader(|leader| leader.handle_relay_batch(batch, now)))
         });
         Self { task: environment.spawn_guarded_task(shared.clone().run_elections()), shared }
     }

@@ -111,7 +111,7 @@ pub(super) struct ReplicaPlanner {
 
 impl ReplicaPlanner {
     pub fn record_report(&mut self, node: NodeId, report: ReplicaReport, now: MonotonicTime) {
-        self.is_plan_urgent |= report.is_urgent || !report.loaded_units.is_empty();
+        self.is_plan_urgent |= report.needs_plan();
         self.reports.insert(node, (report, now));
     }
 

@@ -19,6 +19,7 @@ pub struct TestCluster {
 /// Dropping it kills the node.
 pub struct TestNode {
     pub id: NodeId,
+    pub environment: Environment,
     pub server: RpcServer,
     pub membership: Membership,
     pub coordinator: Option<Coordinator>,
@@ -61,7 +62,7 @@ impl TestCluster {
             membership.clone(),
             load.clone(),
         ));
-        TestNode { id, server, membership, coordinator, load, _report_task: report_task }
+        TestNode { id, environment, server, membership, coordinator, load, _report_task: report_task }
     }
 
     pub async fn start_nodes(&mut self, role: Role, count: usize) -> Vec<TestNode> {

@@ -1,6 +1,7 @@
 //! Elections, failure detection and shard assignment, in virtual time on a store with cloud latency.
 
 mod fixture;
+mod relays;
 
 use std::time::Duration;
 

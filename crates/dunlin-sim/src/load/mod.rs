@@ -304,6 +304,14 @@ impl LoadRun {
             Some(Disturbance::IndexerKilled) => {
                 crash_processes(cluster, &indexers[indexers.len() - 1..], fault_duration).await
             }
+            Some(Disturbance::CoordinatorsKilled) => {
+                crash_processes(
+                    cluster,
+                    &list_processes(cluster, Some(Role::Coordinator)),
+                    Duration::from_secs(3),
+                )
+                .await
+            }
             Some(Disturbance::SearcherPaused) => {
                 self.avoided_machines.lock().push(searchers[0].machine);
                 self.poll_readiness();
@@ -340,7 +348,10 @@ impl LoadRun {
                 Some((name, value.parse().ok()?))
             });
             let links = [("sent bytes", &process.outbound), ("received bytes", &process.inbound)];
-            for (name, value) in samples.chain(links.map(|(name, link)| (name, link.get_byte_count() as f64)))
+            let cpu_time = ("CPU milliseconds", node.environment.get_cpu_time().as_secs_f64() * 1e3);
+            for (name, value) in samples
+                .chain(links.map(|(name, link)| (name, link.get_byte_count() as f64)))
+                .chain([cpu_time])
             {
                 *totals.entry(format!("{:?} {name}", process.role)).or_default() += value;
             }

@@ -25,6 +25,8 @@ pub enum Disturbance {
     IndexerKilled,
     /// A searcher is paused for 30 s. No client connects to it.
     SearcherPaused,
+    /// Every coordinator is killed, and returns after 3 s.
+    CoordinatorsKilled,
 }
 
 #[derive(Clone, Debug, clap::Parser)]

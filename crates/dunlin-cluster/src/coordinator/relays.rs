@@ -1,0 +1,31 @@
+//! Chooses the searchers that relay the heartbeats of the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dunlin_core::NodeId;
+
+use crate::{Member, Role};
+
+/// Bounds the leader's messages. Each relay then serves a thirty-second of the tier.
+const MAX_RELAY_COUNT: usize = 32;
+const MIN_SEARCHERS_PER_RELAY: usize = 6;
+
+/// Marks the oldest healthy searchers, which scale-in stops last. Returns whether it changed any member.
+pub(super) fn assign_relays(members: &mut BTreeMap<NodeId, Arc<Member>>, min_searcher_count: usize) -> bool {
+    let mut searchers: Vec<_> = members.values_mut().filter(|member| member.role == Role::Searcher).collect();
+    let relay_count = match searchers.len() {
+        count if count < min_searcher_count => 0,
+        count => count.div_ceil(MIN_SEARCHERS_PER_RELAY).min(MAX_RELAY_COUNT),
+    };
+    let is_healthy = |member: &Member| member.is_ready() && !member.is_ejected;
+    searchers.sort_by_cached_key(|member| (!is_healthy(member), member.join_number));
+    let mut has_changed = false;
+    for (rank, member) in searchers.into_iter().enumerate() {
+        let is_relay = rank < relay_count && is_healthy(member);
+        if member.is_relay != is_relay {
+            (Arc::make_mut(member).is_relay, has_changed) = (is_relay, true);
+        }
+    }
+    has_changed
+}
