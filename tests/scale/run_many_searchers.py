@@ -55,7 +55,10 @@ class Node:
 
 
 class Launcher:
-    def __init__(self, binary: Path, data_directory: Path, log_directory: Path) -> None:
+    def __init__(
+        self, binary: Path, data_directory: Path, log_directory: Path, node_arguments: list[str]
+    ) -> None:
+        self.node_arguments = node_arguments
         self.binary, self.data_directory, self.log_directory = binary, data_directory, log_directory
         self.processes: list[subprocess.Popen[bytes]] = []
 
@@ -73,7 +76,13 @@ class Launcher:
 
         def start_node(number: int) -> Node:
             address, log_path = format_address(number), self.log_directory / f"{role}-{number}.log"
-            command = [str(self.binary), "node", f"--role={role}", f"--listen={address}", *CACHE_ARGUMENTS]
+            command = [
+                str(self.binary),
+                "node",
+                f"--role={role}",
+                f"--listen={address}",
+                *self.node_arguments,
+            ]
             command += [
                 f"--store=http://{BLOB_ADDRESS}/dunlin",
                 f"--data-dir={self.data_directory / str(number)}",
@@ -262,7 +271,7 @@ def main() -> None:
     log_directory = arguments.output_dir / "logs"
     log_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=arguments.data_dir) as data_directory:
-        launcher = Launcher(arguments.binary.resolve(), Path(data_directory), log_directory)
+        launcher = Launcher(arguments.binary.resolve(), Path(data_directory), log_directory, CACHE_ARGUMENTS)
         try:
             raise SystemExit(run_surge(arguments, launcher))
         finally:
