@@ -6,7 +6,7 @@ use crate::admin::{aliases, data_streams, indexes, lifecycle, settings, template
 use crate::read::{analyze, fields, get, point_in_time, scroll, search, tasks};
 use crate::security::Access::{self, Authenticated, ClusterAdmin, Monitor, Public};
 use crate::security::{Privileges, keys};
-use crate::status::{cat, cluster, handshakes, metrics, statistics};
+use crate::status::{cat, cluster, handshakes, metrics, statistics, usage};
 use crate::transport::request::SEARCH_DSL_PARAMETERS as DSL;
 use crate::transport::routes::Endpoint;
 use crate::web_page;
@@ -155,6 +155,9 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET "/_cat/indices/{index}?", READ, NO_BODY, [TABLE, RESOLVE, &["health", "pri"]] => cat::serve_indexes;
     GET "/_cat/shards/{index}?", READ, NO_BODY, [TABLE, RESOLVE] => cat::serve_shards;
     GET "/_cat/count/{index}?", READ, NO_BODY, [TABLE, RESOLVE] => cat::serve_count;
+    GET "/_cat/usage/indices/{index}?", READ, NO_BODY, [TABLE, RESOLVE] => usage::serve_index_usage;
+    GET "/_cat/usage/keys", Authenticated, NO_BODY, [TABLE] => usage::serve_key_usage;
+    POST "/_usage/flush", ClusterAdmin, NO_BODY, [] => usage::serve_flush;
     GET "/_cat/aliases/{name}?", ANY, NO_BODY, [TABLE, RESOLVE] => cat::serve_aliases;
     GET "/_cat/templates/{name}?", ClusterAdmin, NO_BODY, [TABLE] => cat::serve_templates;
     GET "/_cat/health", Authenticated, NO_BODY, [TABLE] => cat::serve_health;

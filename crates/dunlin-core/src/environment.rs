@@ -1,4 +1,4 @@
-//! The clock, randomness, tasks, CPU pool and memory budget of one node.
+//! The clock, randomness, tasks, CPU pool, memory budget and usage counts of one node.
 //!
 //! Invariant: node code reaches these only through [`Environment`] and writes `biased;` in every
 //! `tokio::select!`, so that a simulation can pause, kill and replay a node. `clippy.toml` enforces the former.
@@ -12,7 +12,7 @@ use prometheus_client::registry::{Metric, Registry};
 use tokio::sync::oneshot;
 
 use crate::tokio_host::TokioHost;
-use crate::{MemoryBudget, MonotonicTime, Result, Timestamp, format_error};
+use crate::{DailyUsage, Day, MemoryBudget, MonotonicTime, Result, Timestamp, UsageDelta, format_error};
 
 const DEFAULT_MEMORY_BUDGET_BYTES: usize = 1 << 30;
 
@@ -42,6 +42,7 @@ pub struct Environment {
     host: Arc<dyn Host>,
     registry: Arc<Mutex<Registry>>,
     memory_budget: Arc<MemoryBudget>,
+    pending_usage: Arc<Mutex<UsageDelta>>,
 }
 
 /// Aborts its task when dropped.
@@ -58,7 +59,12 @@ impl Drop for TaskGuard {
 impl Environment {
     pub fn new(host: Arc<dyn Host>) -> Self {
         let registry = Arc::new(Mutex::new(Registry::with_prefix("dunlin")));
-        Self { host, registry, memory_budget: MemoryBudget::new(DEFAULT_MEMORY_BUDGET_BYTES) }
+        Self {
+            host,
+            registry,
+            memory_budget: MemoryBudget::new(DEFAULT_MEMORY_BUDGET_BYTES),
+            pending_usage: Arc::default(),
+        }
     }
 
     /// Replaces the default budget and registers its metrics. Call it once, before the first clone.
@@ -70,6 +76,17 @@ impl Environment {
 
     pub fn get_memory_budget(&self) -> &Arc<MemoryBudget> {
         &self.memory_budget
+    }
+
+    /// The usage that has not been collected yet.
+    pub fn get_pending_usage(&self) -> &Mutex<UsageDelta> {
+        &self.pending_usage
+    }
+
+    /// Runs `record` on today's pending usage, under its lock.
+    pub fn record_usage(&self, record: impl FnOnce(&mut DailyUsage)) {
+        let today = Day::from_timestamp(self.get_wall_time());
+        record(self.pending_usage.lock().0.entry(today).or_default());
     }
 
     /// The real clocks and a thread pool. Must be called within a tokio runtime.

@@ -55,6 +55,8 @@ pub enum ErrorKind {
     TimedOut,
     /// The caller left, or cancelled the task.
     Cancelled,
+    /// An API key has reached a daily or storage quota. Nothing was written; retry later.
+    QuotaExceeded,
 }
 
 impl ErrorKind {
@@ -63,6 +65,7 @@ impl ErrorKind {
         matches!(
             self,
             Self::Overloaded
+                | Self::QuotaExceeded
                 | Self::Unavailable
                 | Self::OutcomeUnknown
                 | Self::NotOwner

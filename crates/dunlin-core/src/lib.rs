@@ -17,6 +17,7 @@ mod segment_summary;
 mod session;
 mod time;
 mod tokio_host;
+mod usage;
 mod wildcard;
 
 pub use document_id::{DocumentId, GeneratedId};
@@ -33,6 +34,7 @@ pub use time::{
     MonotonicTime, TimeRange, Timestamp, convert_from_milliseconds, convert_from_nanoseconds,
     convert_to_milliseconds, convert_to_nanoseconds, find_millisecond_end, find_millisecond_start,
 };
+pub use usage::{DailyUsage, Day, UsageCounters, UsageDelta};
 pub use wildcard::matches_wildcard;
 
 /// A hash map whose iteration order is a function of its operations, so that simulations replay.

@@ -11,11 +11,12 @@ use dunlin_cluster::{
     Coordinator, CoordinatorConfig, MemberStatus, Membership, MembershipConfig, Role, RpcConfig, RpcServer,
     Transport,
 };
-use dunlin_core::{Environment, NodeId, Result};
+use dunlin_core::{Environment, NodeId, Result, TaskGuard};
 use dunlin_indexer::{Indexer, IndexerConfig};
 use dunlin_router::Router;
 use dunlin_searcher::{SearchClient, Searcher, SearcherConfig};
 use dunlin_store::{Store, StoreBackend};
+use dunlin_usage::UsageService;
 pub use metric_totals::MetricTotalsRequest;
 
 const STORE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -45,6 +46,7 @@ pub struct NodeClients {
     pub catalog: CatalogClient,
     pub router: Router,
     pub search: SearchClient,
+    pub usage: UsageService,
 }
 
 enum RoleService {
@@ -61,6 +63,7 @@ pub struct Node {
     membership: Membership,
     service: RoleService,
     clients: Option<NodeClients>,
+    _usage_collector: Option<TaskGuard>,
 }
 
 impl Node {
@@ -123,8 +126,20 @@ impl Node {
             }
         };
         let router = Router::new(environment, membership.clone(), catalog.clone());
-        let clients = search.map(|search| NodeClients { catalog, router, search });
-        Ok(Self { environment: environment.clone(), role, store, server, membership, service, clients })
+        let usage = UsageService::start(environment, store.clone(), membership.clone(), &server);
+        let _usage_collector =
+            (role == Role::Indexer).then(|| usage.start_collector(catalog.clone(), &server));
+        let clients = search.map(|search| NodeClients { catalog, router, search, usage });
+        Ok(Self {
+            environment: environment.clone(),
+            role,
+            store,
+            server,
+            membership,
+            service,
+            clients,
+            _usage_collector,
+        })
     }
 
     pub fn get_role(&self) -> Role {
@@ -174,6 +189,11 @@ impl Node {
     }
 
     pub async fn leave_cluster(self) {
+        if let Some(clients) = &self.clients
+            && let Err(error) = clients.usage.upload_final_batches().await
+        {
+            tracing::warn!(%error, "the last usage counts of this node may be lost");
+        }
         self.membership.leave().await;
         if let RoleService::Coordinator(coordinator) = self.service {
             coordinator.resign().await;

@@ -63,6 +63,10 @@ struct TaskRegistration<'a> {
 impl Drop for TaskRegistration<'_> {
     fn drop(&mut self) {
         self.node.tasks.lock().remove(&self.task.number);
+        let SearchTask { ticket, tenant, indexes, .. } = self.task;
+        let cpu_time = ticket.get_total_cpu_time() + ticket.get_held_slot_time();
+        let uuids = indexes.iter().map(|index| index.uuid);
+        self.node.environment.record_usage(|usage| usage.record_search(tenant.as_deref(), uuids, cpu_time));
         self.node.metrics.record_search(self.task, self.outcome, self.node.environment.get_monotonic_time());
     }
 }

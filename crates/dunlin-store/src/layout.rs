@@ -4,6 +4,8 @@
 //! meta/coordinator                      leader record; compare-and-swap
 //! meta/shards/{shard}/head              shard head; compare-and-swap
 //! meta/checks/{seconds}-{random}        temporary object of a start-up check
+//! usage/ledger                          usage of every index and API key; compare-and-swap
+//! usage/final/{node}                    last usage counts of a stopped node; immutable
 //! log-{0..3}/{stream}/{slot}            log objects and fences; put-if-absent
 //! log-{0..3}/{stream}/sealed            seal marker; sorts after every slot
 //! data-{0..7}/{shard}/{epoch}-{number}  bundles, merged segments, manifest pages; immutable
@@ -14,7 +16,7 @@
 //! A shard's objects rotate through all data
 //! prefixes, so one hot shard can use the read capacity of all of them.
 
-use dunlin_core::{Epoch, ShardId, StreamId};
+use dunlin_core::{Epoch, NodeId, ShardId, StreamId};
 
 pub const LOG_PREFIX_COUNT: u64 = 4;
 pub const STRIPE_COUNT: usize = 2;
@@ -28,6 +30,8 @@ pub const COORDINATOR_KEY: &str = "meta/coordinator";
 /// The list prefix of all shard heads.
 pub const HEADS_PREFIX: &str = "meta/shards/";
 pub const CHECKS_PREFIX: &str = "meta/checks/";
+pub const USAGE_LEDGER_KEY: &str = "usage/ledger";
+pub const FINAL_USAGE_PREFIX: &str = "usage/final/";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ParsedKey {
@@ -37,10 +41,16 @@ pub enum ParsedKey {
     Slot { stream: StreamId, slot: u64 },
     Seal { stream: StreamId, stripe: usize },
     Data { shard: ShardId, epoch: Epoch, number: u64 },
+    UsageLedger,
+    FinalUsage { node: NodeId },
 }
 
 pub fn format_head_key(shard: ShardId) -> String {
     format!("{HEADS_PREFIX}{:05}/head", shard.0)
+}
+
+pub fn format_final_usage_key(node: NodeId) -> String {
+    format!("{FINAL_USAGE_PREFIX}{node}")
 }
 
 pub fn format_check_key(unix_seconds: u64, random: u64) -> String {
@@ -115,6 +125,8 @@ impl ParsedKey {
     pub fn format_key(self) -> String {
         match self {
             Self::Coordinator => COORDINATOR_KEY.to_owned(),
+            Self::UsageLedger => USAGE_LEDGER_KEY.to_owned(),
+            Self::FinalUsage { node } => format_final_usage_key(node),
             Self::Head { shard } => format_head_key(shard),
             Self::Check { unix_seconds, random } => format_check_key(unix_seconds, random),
             Self::Slot { stream, slot } => format_slot_key(stream, slot),
@@ -140,6 +152,8 @@ fn parse_object_key(key: &str) -> Option<ParsedKey> {
     let parsed = match key.split('/').collect::<Vec<_>>()[..] {
         ["meta", "coordinator"] => ParsedKey::Coordinator,
         ["meta", "shards", shard, "head"] => ParsedKey::Head { shard: ShardId(shard.parse().ok()?) },
+        ["usage", "ledger"] => ParsedKey::UsageLedger,
+        ["usage", "final", node] => ParsedKey::FinalUsage { node: NodeId(parse_hexadecimal(node)?) },
         ["meta", "checks", name] => {
             let (unix_seconds, random) = name.split_once('-')?;
             ParsedKey::Check { unix_seconds: unix_seconds.parse().ok()?, random: parse_hexadecimal(random)? }

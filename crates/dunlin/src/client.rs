@@ -64,7 +64,7 @@ fn create_client_builder(
     Ok(reqwest::Client::builder().no_proxy().default_headers(headers))
 }
 
-/// Every request must be idempotent, because it is retried when its outcome is unknown.
+/// Except with `send_json_once`, a request must be idempotent, because it is retried when its outcome is unknown.
 pub struct ClusterClient {
     client: reqwest::Client,
     url: Url,
@@ -135,6 +135,18 @@ impl ClusterClient {
         serde_json::from_str(&text).context("the cluster's response is invalid")
     }
 
+    pub async fn send_json_once(
+        &self,
+        method: Method,
+        path_segments: &[&str],
+        body: &Value,
+    ) -> Result<Value> {
+        let request = self.create_request(method, path_segments, "").header(CONTENT_TYPE, "application/json");
+        let (status, text) = self.send_request(request.body(body.to_string())).await?;
+        ensure!(status.is_success(), describe_failure(status, &text));
+        serde_json::from_str(&text).context("the cluster's response is invalid")
+    }
+
     async fn send_with_retries(&self, create_attempt: impl Fn() -> RequestBuilder) -> Result<String> {
         let (start_time, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
         loop {
@@ -142,13 +154,12 @@ impl ClusterClient {
             let (error, is_temporary) = match self.send_request(attempt).await {
                 Ok((status, text)) if status.is_success() => return Ok(text),
                 Ok((status, text)) => {
-                    (describe_failure(status, &text), matches!(status.as_u16(), 429 | 502 | 503 | 504))
+                    // A quota outlasts any retry timeout.
+                    let is_temporary = matches!(status.as_u16(), 429 | 502 | 503 | 504)
+                        && !text.contains(r#""type":"quota_exceeded_exception""#);
+                    (describe_failure(status, &text), is_temporary)
                 }
-                Err(error) => {
-                    let origin = self.url.origin().ascii_serialization();
-                    let error = anyhow!(error.without_url()).context(format!("cannot reach {origin}"));
-                    (error, self.has_responded.load(Ordering::Relaxed))
-                }
+                Err(error) => (error, self.has_responded.load(Ordering::Relaxed)),
             };
             if !is_temporary || start_time.elapsed() >= self.retry_timeout {
                 return Err(error);
@@ -161,10 +172,14 @@ impl ClusterClient {
         }
     }
 
-    async fn send_request(&self, request: RequestBuilder) -> reqwest::Result<(StatusCode, String)> {
-        let response = request.send().await?;
+    async fn send_request(&self, request: RequestBuilder) -> Result<(StatusCode, String)> {
+        let describe_error = |error: reqwest::Error| {
+            anyhow!(error.without_url())
+                .context(format!("cannot reach {}", self.url.origin().ascii_serialization()))
+        };
+        let response = request.send().await.map_err(describe_error)?;
         self.has_responded.store(true, Ordering::Relaxed);
-        Ok((response.status(), response.text().await?))
+        Ok((response.status(), response.text().await.map_err(describe_error)?))
     }
 }
 

@@ -8,6 +8,7 @@ mod client;
 mod dev;
 mod ingest;
 mod json_members;
+mod key;
 mod memory_limit;
 mod node;
 mod plain_http;
@@ -16,6 +17,7 @@ mod signal;
 mod status;
 mod tail;
 mod terminal;
+mod usage;
 mod verify;
 
 use std::io::IsTerminal;
@@ -57,6 +59,11 @@ enum Command {
     Search(search::SearchArguments),
     /// Print the lines that match a query as they arrive.
     Tail(tail::TailArguments),
+    /// Create, change, list and revoke API keys.
+    #[command(subcommand)]
+    Key(key::KeyCommand),
+    /// Show the ingested lines and bytes, stored bytes and search CPU time of indexes or API keys.
+    Usage(usage::UsageArguments),
     /// Check a bucket for missing and corrupt objects.
     Verify(verify::VerifyArguments),
     /// Run one node.
@@ -111,6 +118,10 @@ fn run_command(arguments: Arguments) -> Result<()> {
                 search::run_search(arguments).await.or_else(search::ignore_broken_pipe)
             }
             Command::Tail(arguments) => tail::run_tail(arguments).await.or_else(search::ignore_broken_pipe),
+            Command::Key(command) => key::run_key_command(command).await.or_else(search::ignore_broken_pipe),
+            Command::Usage(arguments) => {
+                usage::print_usage(&arguments).await.or_else(search::ignore_broken_pipe)
+            }
             Command::Verify(arguments) => verify::run_verify(arguments).await,
             Command::Node(arguments) => node::run_node(*arguments).await,
             Command::BlobServer(arguments) => blob_server::run_blob_server(arguments).await,

@@ -149,6 +149,7 @@ impl KeyCache {
             name: record.name.clone(),
             permissions: record.permissions.clone(),
             limits: record.limits,
+            quota: Some(Arc::new(record.create_quota())),
             usage: keys
                 .get(id)
                 .filter(|key| key.record.limits == record.limits)

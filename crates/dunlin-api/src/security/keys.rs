@@ -7,6 +7,7 @@ use dunlin_core::{Result, Timestamp, format_error, matches_wildcard};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
 use dunlin_dsl::json::{Node, ObjectReader};
 use dunlin_dsl::parse_duration;
+use dunlin_usage::KeyQuota;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -112,7 +113,7 @@ pub(crate) async fn serve_update(request: &Request<'_>) -> Result<Reply> {
     let (catalog, id, now) = (&request.get_catalog()?, request.get_name(), request.get_wall_time());
     let stored_value = catalog.get_resource(KEY_NAMESPACE, id).await?;
     let stored_value = stored_value.ok_or_else(|| format_error!(NotFound, "no API key has the id [{id}]"))?;
-    let record: KeyRecord = KEY_FORMAT.decode_record(&stored_value)?;
+    let record = decode_key(&stored_value)?;
     if record.is_invalidated || record.expiration_time.is_some_and(|time| time <= now) {
         return Err(format_error!(InvalidArgument, "API key [{id}] has expired or was invalidated"));
     }
@@ -199,11 +200,19 @@ async fn list_keys(
     }
     if ids.is_empty() {
         for (id, bytes) in catalog.list_resources(KEY_NAMESPACE).await? {
-            keys.push((id, KEY_FORMAT.decode_record(&bytes)?));
+            keys.push((id, decode_key(&bytes)?));
         }
     }
     keys.retain(|(_, record)| name_pattern.is_none_or(|pattern| matches_wildcard(pattern, &record.name)));
     Ok(keys)
+}
+
+/// The id and quotas of every key for a cluster administrator, and otherwise of the caller's own, in name order.
+pub(crate) async fn list_visible_keys(request: &Request<'_>) -> Result<Vec<(String, KeyQuota)>> {
+    let own_id = request.principal.key_id.clone().filter(|_| !request.principal.is_cluster_admin());
+    let mut keys = list_keys(request, own_id.as_slice(), None).await?;
+    keys.sort_by(|left, right| left.1.name.cmp(&right.1.name));
+    Ok(keys.into_iter().map(|(id, record)| (id, record.create_quota())).collect())
 }
 
 pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {

@@ -32,6 +32,11 @@ pub(crate) struct KeyLimits {
     /// The same, while another key writes through the node too. Tenants share each indexer's log, whose latency
     /// rises long before it is full. See `journal/tenant-isolation.md`.
     pub shared_write_bytes_per_second: u64,
+    /// This and the next two are quotas, for the whole cluster. 0 is unlimited.
+    pub max_lines_per_day: u64,
+    pub max_bytes_per_day: u64,
+    /// Of the indexes that the key can write.
+    pub max_stored_bytes: u64,
 }
 
 impl KeyLimits {
@@ -41,6 +46,9 @@ impl KeyLimits {
         searches_per_second: 0,
         write_bytes_per_second: 0,
         shared_write_bytes_per_second: 0,
+        max_lines_per_day: 0,
+        max_bytes_per_day: 0,
+        max_stored_bytes: 0,
     };
 }
 
@@ -52,6 +60,7 @@ impl Default for KeyLimits {
             searches_per_second: 10_000,
             write_bytes_per_second: 256 << 20,
             shared_write_bytes_per_second: 12 << 20,
+            ..Self::ADMINISTRATOR
         }
     }
 }

@@ -4,6 +4,7 @@ use std::fmt;
 
 use dunlin_core::limits::{MAX_BODY_BYTES, MAX_QUERY_BODY_BYTES};
 use dunlin_core::{Error, Result, format_error, matches_wildcard};
+use dunlin_usage::KeyQuota;
 use serde::{Deserialize, Serialize};
 
 use super::limits::{KeyLimits, KeyUsage};
@@ -98,6 +99,8 @@ pub(crate) struct Principal {
     pub name: String,
     pub permissions: Permissions,
     pub limits: KeyLimits,
+    /// `None` if `key_id` is.
+    pub quota: Option<std::sync::Arc<KeyQuota>>,
     pub(super) usage: std::sync::Arc<KeyUsage>,
 }
 
@@ -108,6 +111,7 @@ impl Principal {
             name: name.to_owned(),
             permissions: Permissions { cluster, grants: Vec::new() },
             limits: KeyLimits::ADMINISTRATOR,
+            quota: None,
             usage: Default::default(),
         }
     }

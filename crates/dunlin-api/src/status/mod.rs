@@ -6,5 +6,6 @@ pub(crate) mod handshakes;
 pub(crate) mod metrics;
 pub(crate) mod statistics;
 mod table;
+pub(crate) mod usage;
 
 pub(crate) use metrics::ApiMetrics;

@@ -13,6 +13,7 @@ use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
+use super::metering::run_metered_write;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
@@ -160,7 +161,6 @@ impl WritePlan {
     }
 
     pub(super) async fn execute(mut self, request: &Request<'_>) -> Result<CompletedWrite> {
-        let router = &request.api.get_clients()?.router;
         // Freed now, its keys are still in the CPU cache when the next request allocates its own.
         self.target_positions = Default::default();
         if !self.routed_items.is_empty() {
@@ -178,7 +178,7 @@ impl WritePlan {
             .map(|id| std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), id));
         self.write.index_quota = request.principal.create_index_quota();
         let write = Arc::new(self.write);
-        let outcome = router.write_documents(write.clone()).await?;
+        let outcome = run_metered_write(request, &write).await?;
         request.session.record_write(&outcome.session);
         let mut completed =
             CompletedWrite { actions: self.actions, write, outcome, updated_documents: Vec::new() };

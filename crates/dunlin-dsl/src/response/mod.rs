@@ -49,6 +49,7 @@ pub fn get_error_type(kind: ErrorKind) -> &'static str {
         ErrorKind::DocumentMissing => "document_missing_exception",
         ErrorKind::Unauthenticated | ErrorKind::Forbidden => "security_exception",
         ErrorKind::Overloaded => "es_rejected_execution_exception",
+        ErrorKind::QuotaExceeded => "quota_exceeded_exception",
         ErrorKind::Corrupt => "corrupt_index_exception",
         ErrorKind::Cancelled => "task_cancelled_exception",
         kind if kind.is_transient() || kind == ErrorKind::TimedOut => "unavailable_shards_exception",

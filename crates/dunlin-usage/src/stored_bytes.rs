@@ -1,0 +1,80 @@
+//! Measures the segment bytes of sets of indexes. Each owner is asked once, and only for the indexes on its shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_catalog::{CatalogClient, ResolveOptions, ResolvedIndex};
+use dunlin_cluster::Membership;
+use dunlin_core::{HashMap, IndexUuid, Result, ShardId};
+use dunlin_protocol::ShardStatusRequest;
+use futures::future::join_all;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_LOOKUPS: usize = 256;
+
+/// Includes hidden indexes. An empty `expression` selects nothing.
+pub(crate) async fn resolve_indexes(
+    catalog: &CatalogClient,
+    expression: &str,
+) -> Result<Arc<[ResolvedIndex]>> {
+    if expression.is_empty() {
+        return Ok(Arc::default());
+    }
+    let options =
+        ResolveOptions { ignore_unavailable: true, expand_hidden: true, ..ResolveOptions::default() };
+    catalog.fetch_expression(expression, options).await
+}
+
+/// One sum for each of `expressions`, or `None` if the catalog or the owner of one of its shards did not answer.
+pub async fn measure_stored_bytes(
+    membership: &Membership,
+    catalog: &CatalogClient,
+    expressions: &[String],
+) -> Vec<Option<u64>> {
+    let mut resolutions = BTreeMap::new();
+    for chunk in Vec::from_iter(BTreeSet::from_iter(expressions)).chunks(MAX_CONCURRENT_LOOKUPS) {
+        let results = join_all(chunk.iter().map(|expression| resolve_indexes(catalog, expression))).await;
+        if results.iter().all(|result| result.as_ref().is_err_and(|error| error.kind.is_transient())) {
+            break;
+        }
+        resolutions.extend(
+            chunk.iter().zip(results).filter_map(|(&expression, result)| Some((expression, result.ok()?))),
+        );
+    }
+    let (state, mut indexes_by_owner) = (membership.get_state(), BTreeMap::new());
+    for index in resolutions.values().flat_map(|indexes| indexes.iter()) {
+        for owner in index.metadata.shards.iter().filter_map(|&shard| state.get_shard_owner(shard)) {
+            indexes_by_owner
+                .entry(owner.id)
+                .or_insert((owner, BTreeSet::new()))
+                .1
+                .insert(index.metadata.uuid);
+        }
+    }
+    let mut calls = Vec::new();
+    for (owner, indexes) in indexes_by_owner.into_values() {
+        let request = ShardStatusRequest { indexes: Vec::from_iter(indexes) };
+        let shards: Vec<_> = state.list_assigned_shards(owner.id).collect();
+        calls.push(async move {
+            let response =
+                membership.get_rpc_client().call(&owner.rpc_address, &request, STATUS_TIMEOUT).await;
+            // The request lacks the indexes of a shard that the node serves but is no longer assigned.
+            Vec::from_iter(response.into_iter().flatten().filter(|status| shards.contains(&status.shard)))
+        });
+    }
+    let mut shard_sizes = HashMap::<ShardId, HashMap<IndexUuid, u64>>::default();
+    for status in join_all(calls).await.into_iter().flatten() {
+        let sizes = status.indexes.iter().map(|(index, statistics)| (*index, statistics.stored_bytes));
+        shard_sizes.insert(status.shard, sizes.collect());
+    }
+    let measure_index = |index: &ResolvedIndex| -> Option<u64> {
+        let get_size = |shard| Some(shard_sizes.get(shard)?.get(&index.metadata.uuid).copied().unwrap_or(0));
+        index.metadata.shards.iter().map(get_size).sum()
+    };
+    let sums: BTreeMap<_, Option<u64>> = resolutions
+        .iter()
+        .map(|(&expression, indexes)| (expression, indexes.iter().map(measure_index).sum()))
+        .collect();
+    expressions.iter().map(|expression| *sums.get(expression)?).collect()
+}

@@ -1,0 +1,101 @@
+//! The collection protocol under faults, in virtual time.
+
+mod cluster;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::{Cluster, KEY_ID};
+use dunlin_cluster::MemoryNetwork;
+use dunlin_core::{Environment, ErrorKind};
+use dunlin_store::{LatencyProfile, MemoryBackend};
+use dunlin_usage::{COLLECTION_INTERVAL, KeyQuota, QuotaAmounts};
+
+async fn start_cluster(seed: u64, node_count: u64) -> (Cluster, MemoryNetwork, MemoryBackend) {
+    let network = MemoryNetwork::new();
+    let backend = MemoryBackend::new().with_latency(Environment::create_seeded(seed), LatencyProfile::CLOUD);
+    let environments = (0..node_count).map(|index| Environment::create_seeded(seed * 1_000 + index));
+    (Cluster::start(&network, &backend, environments).await, network, backend)
+}
+
+async fn wait_for_rounds(cluster: &Cluster, round_count: u32) {
+    cluster.nodes[0].environment.sleep(COLLECTION_INTERVAL * round_count).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_each_line_once_through_two_collectors_outages_partitions_and_stops() {
+    for seed in 0..30 {
+        let (mut cluster, network, backend) = start_cluster(seed, 40).await;
+        let (environment, mut expected_count) = (Environment::create_seeded(seed), 0);
+        let draw_index = |count: usize| environment.generate_random_u64() as usize % count;
+        for _ in 0..400 {
+            let node_index = draw_index(cluster.nodes.len());
+            cluster.nodes.iter().for_each(|node| node.record_lines(0..2));
+            expected_count += 2 * cluster.nodes.len() as u64;
+            match draw_index(30) {
+                0..4 => cluster.publish_state(draw_index(2), draw_index(2) as u64),
+                4 => backend.set_outage(true),
+                5 => network.isolate_address(cluster.nodes[node_index].server.get_address()),
+                6 => network.restore_links(),
+                7 if node_index > 2 => {
+                    backend.set_outage(false);
+                    // A timeout would lose counts, as documented.
+                    while cluster.nodes[node_index].usage.upload_final_batches().await.is_err() {}
+                    cluster.nodes.remove(node_index).server.stop();
+                }
+                8 => backend.set_outage(false),
+                _ => {}
+            }
+            environment.sleep(Duration::from_millis(draw_index(1_500) as u64)).await;
+        }
+        backend.set_outage(false);
+        network.restore_links();
+        (0..3).for_each(|index| cluster.publish_state(index, 0));
+        wait_for_rounds(&cluster, 12).await;
+        assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, expected_count, "seed {seed}");
+        assert_eq!(backend.list_keys(), ["usage/ledger"], "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_an_unreachable_relay_and_makes_no_store_request_when_idle() {
+    let (cluster, network, backend) = start_cluster(1, 200).await;
+    // Node 1 relays for 25 nodes.
+    network.isolate_address(cluster.nodes[1].server.get_address());
+    cluster.nodes.iter().for_each(|node| node.record_lines(0..1));
+    wait_for_rounds(&cluster, 6).await;
+    assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, 199);
+    let request_count = backend.get_request_count();
+    wait_for_rounds(&cluster, 20).await;
+    assert_eq!(backend.get_request_count(), request_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn daily_quota_sums_all_nodes_and_resets_on_the_next_day() {
+    let (cluster, network, _) = start_cluster(1, 5).await;
+    let create_quota = |daily_line_count| {
+        let limits = QuotaAmounts { daily_line_count, ..QuotaAmounts::default() };
+        Arc::new(KeyQuota { key_name: "shipper".to_owned(), expression: String::new(), limits })
+    };
+    for node in &cluster.nodes {
+        node.usage.check_quota(KEY_ID, &create_quota(50)).await.unwrap();
+        node.record_lines(0..10);
+    }
+    wait_for_rounds(&cluster, 3).await;
+    for node in &cluster.nodes {
+        node.usage.check_quota(KEY_ID, &create_quota(51)).await.unwrap();
+        let error = node.usage.check_quota(KEY_ID, &create_quota(50)).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::QuotaExceeded);
+    }
+    // These lines are collected only on the next day, and must not count against it.
+    network.isolate_address(cluster.nodes[4].server.get_address());
+    cluster.nodes[4].record_lines(0..100);
+    cluster.nodes[0].environment.sleep(Duration::from_secs(86_400)).await;
+    network.restore_links();
+    wait_for_rounds(&cluster, 6).await;
+    let usage = cluster.nodes[2].fetch_key_usage().await;
+    assert_eq!((usage.total.line_count, usage.total.refusal_count, usage.today.line_count), (150, 5, 0));
+    for node in &cluster.nodes {
+        node.usage.check_quota(KEY_ID, &create_quota(50)).await.unwrap();
+    }
+}
