@@ -123,6 +123,7 @@ impl LoadRun {
             service_count: self.options.services,
             intensity: self.timeline.get_intensity(elapsed),
             line_age_millis: 0,
+            has_client_ids: self.options.client_ids,
             has_multi_day_searches: self.options.preload_lines > 0,
             hot_rank_offset: usize::from(elapsed > (plateau_start + plateau_end) / 2),
         }
@@ -312,11 +313,15 @@ impl LoadRun {
                 )
                 .await
             }
-            Some(Disturbance::SearcherPaused) => {
-                self.avoided_machines.lock().push(searchers[0].machine);
+            Some(disturbance @ (Disturbance::IndexerPaused | Disturbance::SearcherPaused)) => {
+                let is_indexer = disturbance == Disturbance::IndexerPaused;
+                let process = if is_indexer { &indexers[indexers.len() - 1] } else { &searchers[0] };
+                self.avoided_machines.lock().push(process.machine);
                 self.poll_readiness();
-                executor.pause_process(searchers[0].id);
-                finish_pause(cluster, &searchers[0], fault_duration).await
+                // The bulks that it has received end first.
+                executor.sleep_seconds(if is_indexer { 1.0 } else { 0.0 }).await;
+                executor.pause_process(process.id);
+                finish_pause(cluster, process, fault_duration).await
             }
         }
         self.avoided_machines.lock().clear();

@@ -23,6 +23,8 @@ pub enum Disturbance {
     IngestFlood,
     /// An indexer is killed, and returns after 30 s.
     IndexerKilled,
+    /// An indexer is paused for 30 s. No client connects to it.
+    IndexerPaused,
     /// A searcher is paused for 30 s. No client connects to it.
     SearcherPaused,
     /// Every coordinator is killed, and returns after 3 s.
@@ -56,6 +58,9 @@ pub struct LoadOptions {
     /// covers several days.
     #[arg(long, default_value_t = 0)]
     pub preload_lines: usize,
+    /// A third of the services send their own ids.
+    #[arg(long)]
+    pub client_ids: bool,
     /// Multiplies the phases: 60 s normal, 120 s of ramp, 180 s of plateau and 60 s of scale-in.
     #[arg(long, default_value_t = 0.2)]
     pub time_scale: f64,

@@ -24,11 +24,16 @@ impl Latencies {
 
 impl fmt::Display for Latencies {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [p50, p99] = [50, 99].map(|percent| match self.get_percentile(percent) {
+        let [p50, p90, p99, maximum] = [50, 90, 99, 100].map(|percent| match self.get_percentile(percent) {
             Duration::MAX => f64::INFINITY,
             latency => latency.as_secs_f64() * 1e3,
         });
-        write!(formatter, "{:>9}{:>7}{p50:>9.1}{p99:>9.1}", self.0.len(), self.count_failures())
+        write!(
+            formatter,
+            "{:>9}{:>7}{p50:>9.1}{p90:>9.1}{p99:>9.1}{maximum:>9.1}",
+            self.0.len(),
+            self.count_failures()
+        )
     }
 }
 
@@ -77,7 +82,10 @@ impl fmt::Display for LoadReport {
                 [self.plateau_search_count, self.plateau_line_count].map(|total| count / total as f64);
             writeln!(formatter, "{count:>14.0}{per_search:>12.3}{per_line:>12.3}  {name}")?;
         }
-        writeln!(formatter, "\nsecond searches failed   p50 ms   p99 ms    bulks failed   p50 ms   p99 ms")?;
+        writeln!(
+            formatter,
+            "\nsecond searches failed   p50 ms   p90 ms   p99 ms   max ms    bulks failed   p50 ms   p90 ms   p99 ms   max ms"
+        )?;
         for (index, Window { searches, bulks, .. }) in (0..).zip(&self.windows) {
             writeln!(formatter, "{:>6}{searches}{bulks}", (WINDOW_DURATION * index).as_secs())?;
         }

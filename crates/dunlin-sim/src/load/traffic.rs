@@ -29,6 +29,7 @@ pub struct Traffic<'a> {
     /// Subtracted from the timestamps of new lines.
     pub line_age_millis: i64,
     pub has_multi_day_searches: bool,
+    pub has_client_ids: bool,
 }
 
 pub fn format_index_name(service: usize) -> String {
@@ -99,7 +100,8 @@ impl Traffic<'_> {
                 random.choose_value(WORDS),
             );
             let (action, condition) = (ItemAction::Index, WriteCondition::None);
-            bulk.items.push(WriteItem { target, action, condition, id: None, source: source.into() });
+            let id = (self.has_client_ids && service % 3 == 1).then(|| format!("{:x}", random.draw_u64()));
+            bulk.items.push(WriteItem { target, action, condition, id, source: source.into() });
         }
         bulk
     }
