@@ -13,6 +13,7 @@ mod mapping_memory;
 mod memory_budget;
 mod path_rules;
 mod request_limits;
+mod row;
 mod segment_summary;
 mod session;
 mod time;
@@ -28,6 +29,7 @@ pub use mapping::{FieldMapping, FieldType, Mapping, TIMESTAMP_FIELD};
 pub use memory_budget::{MemoryBudget, MemoryReservation, ReservationPart, hash_tenant};
 pub use path_rules::{FieldTemplate, PathRule, RuleEffect, ValueOptions};
 pub use request_limits::RequestLimits;
+pub use row::{FetchedRow, RowMetadata};
 pub use segment_summary::{ChunkRange, SegmentSummary};
 pub use session::{FOREIGN_TOKEN_MESSAGE, SessionToken};
 pub use time::{

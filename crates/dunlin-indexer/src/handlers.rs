@@ -6,8 +6,8 @@ use dunlin_cluster::RpcServer;
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::{
     ChangeIndexesRequest, CheckAdmissionRequest, ExpungeDeletesRequest, GetRequest, ReadChunksRequest,
-    ReadLeaseRequest, RefreshRequest, RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest,
-    ViewRequirement, ViewResponse, WriteBatch,
+    ReadLeaseRequest, ReadRowsRequest, RefreshRequest, RenewLeaseRequest, Rpc, ShardStatusRequest,
+    ViewRequest, ViewRequirement, ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -79,6 +79,9 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         node.metrics.served_chunk_bytes.inc_by(chunks.iter().flatten().map(|bytes| bytes.len() as u64).sum());
         node.metrics.declined_chunks.inc_by(chunks.iter().filter(|chunk| chunk.is_none()).count() as u64);
         Ok(chunks)
+    });
+    register_handler(node, server, |node, request: ReadRowsRequest| async move {
+        Ok(node.segments.serve_rows(&request).await)
     });
     register_handler(node, server, |node, request: HandoverRequest| async move {
         let Some(shard) = node.shards.read().get(&request.shard).cloned() else { return Ok(None) };

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::{
-    ChunkRange, Epoch, Error, IndexUuid, NodeId, SegmentId, SegmentSummary, SequenceNumber, ShardId,
-    Timestamp,
+    ChunkRange, Epoch, Error, FetchedRow, IndexUuid, NodeId, SegmentId, SegmentSummary, SequenceNumber,
+    ShardId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -142,6 +142,17 @@ pub struct ReadChunksRequest {
 
 // `None` for a chunk that the owner does not hold or, if it is committed, declines to serve now.
 declare_rpc!(121, ReadChunksRequest => Vec<Option<Bytes>>);
+
+/// Reads rows from the same caches. One row needs every column of its row group, a thousand times its own size.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRowsRequest {
+    /// The row numbers of each segment are ascending.
+    pub segments: Vec<(SegmentSummary, Vec<u32>)>,
+    pub includes_sources: bool,
+}
+
+// `None` for a segment that the owner does not hold, or declines to read now.
+declare_rpc!(124, ReadRowsRequest => Vec<Option<Vec<FetchedRow>>>);
 
 /// Keeps `objects` in the store for another `limits::VIEW_LEASE`. Fails with `SegmentUnavailable` if the
 /// deletion of one has begun.

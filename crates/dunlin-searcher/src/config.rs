@@ -38,9 +38,9 @@ pub struct SearcherConfig {
     pub min_leased_check_rate: f64,
     /// The indexers' view lease. Long searches and points in time renew it after a fifth of this time.
     pub view_lease: Duration,
-    /// The bytes that cost as much to load as one request to a peer. Work that lacks more runs on a searcher that
-    /// has them, and they are loaded once such requests have cost as much. See `journal/delegation.md`.
-    pub delegation_cost_bytes: u64,
+    /// A fetch that lacks this much of a recent segment gets the rows from the shard's owner instead. A request costs
+    /// about as much as loading the default. See `journal/owner-fetches.md`.
+    pub min_owner_fetch_bytes: u64,
 }
 
 impl Default for SearcherConfig {
@@ -58,7 +58,7 @@ impl Default for SearcherConfig {
             probe_delay: Duration::from_millis(40),
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
-            delegation_cost_bytes: 128 << 10,
+            min_owner_fetch_bytes: 128 << 10,
         }
     }
 }

@@ -10,12 +10,11 @@ use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use crate::delegation::DelegatedJobs;
 use crate::fill::FillCause;
-use crate::hit_rows::read_rows;
+use crate::hit_rows::{create_hit_rows, read_rows};
 use crate::leaf::is_segment_failure;
 use crate::load_meter::RequestCost;
-use crate::messages::{FetchRequest, FetchResponse, FetchTask, RequestHeader};
+use crate::messages::{FetchRequest, FetchResponse, FetchTask};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::Placement;
@@ -50,6 +49,40 @@ struct RowFetch<'a> {
 }
 
 impl RowFetch<'_> {
+    /// Returns those of `blocked` that must load their chunks.
+    async fn fetch_from_owners(&self, blocked: Vec<SegmentJob>, ticket: &Ticket) -> Result<Vec<SegmentJob>> {
+        let node = self.node;
+        let (mut sent, mut blocked): (Vec<_>, Vec<_>) = blocked.into_iter().partition(|job| {
+            job.is_recent()
+                && !job.was_sent_to_owner
+                && job.count_missing_bytes() >= node.config.min_owner_fetch_bytes
+                && !node.reads.is_on_disk(job)
+        });
+        sent.sort_by_key(|job| job.source.segment.shard);
+        let shards = sent.chunk_by(|first, second| first.source.segment.shard == second.source.segment.shard);
+        let calls: Vec<_> =
+            shards.map(async |jobs| (jobs, node.fetch_from_owner(self.request, jobs).await)).collect();
+        for (jobs, results) in join_all(calls).await {
+            let mut results = results.into_iter();
+            for job in jobs {
+                let FetchTask { segment, rows } = &self.request.tasks[job.task_index];
+                match results.next().flatten().filter(|fetched| fetched.len() == rows.len()) {
+                    Some(fetched) => {
+                        ticket.limits.memory.grow_by(fetched.iter().map(|row| row.source.len()).sum())?;
+                        let rows = create_hit_rows(job.source.segment, segment.index, rows, fetched);
+                        self.results.lock().push((job.task_index, Ok(rows)));
+                    }
+                    None => {
+                        let mut job = job.clone();
+                        job.was_sent_to_owner = true;
+                        blocked.push(job);
+                    }
+                }
+            }
+        }
+        Ok(blocked)
+    }
+
     /// For a job that lacks more chunks than one round may pin.
     async fn read_rows_in_batches(
         &self,
@@ -140,21 +173,11 @@ impl SegmentOperation for RowFetch<'_> {
             }
         }
         slot.release();
-        Ok(blocked)
-    }
-
-    async fn delegate_jobs(&self, header: RequestHeader, group: DelegatedJobs) -> Result<Vec<SegmentJob>> {
-        let DelegatedJobs { parent, mut jobs } = group;
-        let tasks = jobs.iter().map(|job| self.request.tasks[job.task_index].clone()).collect();
-        let request = FetchRequest { header, tasks, content: self.request.content.clone() };
-        let response = self.node.peers.call_unless_unresponsive(&parent, &request).await;
-        let mut fetched = response.into_iter().flat_map(|response| response.0);
-        jobs.retain(|job| {
-            let Some(Ok(rows)) = fetched.next() else { return true };
-            self.results.lock().push((job.task_index, Ok(rows)));
-            false
-        });
-        Ok(jobs)
+        if blocked.is_empty() {
+            Ok(blocked)
+        } else {
+            Box::pin(self.fetch_from_owners(blocked, slot.ticket)).await
+        }
     }
 }
 
@@ -164,7 +187,7 @@ impl SearcherNode {
         let (node, class, ticket) = (self.clone(), request.header.class, shared_ticket.clone());
         let response = async move {
             let units = request.tasks.iter().map(|task| task.segment.placement.unit);
-            let units = node.load_meter.record_arrivals(request.header.origin, units);
+            let units = node.load_meter.record_arrivals(units);
             let response = node.fetch_local_rows(InlineSlot::new(&ticket), &request).await;
             let hit_count = request.tasks.iter().map(|task| task.rows.len()).sum();
             node.load_meter.record_cost(

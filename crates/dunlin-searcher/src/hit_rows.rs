@@ -1,6 +1,6 @@
 //! Reads the rows of hits from one segment, within the request's limits.
 
-use dunlin_core::RequestLimits;
+use dunlin_core::{RequestLimits, SegmentId};
 use dunlin_dsl::SourceFilter;
 use dunlin_segment::{ChunkSource, FetchedRow, ReadResult, SegmentReader};
 
@@ -46,8 +46,17 @@ pub(crate) fn read_rows(
         _ => reader.fetch_rows_with(chunks, rows, finish_source)?,
     };
     limits.memory.grow_by(fetched.iter().map(|row| row.source.len()).sum::<usize>() - reserved_bytes)?;
-    let segment = reader.get_summary().id;
+    Ok(create_hit_rows(reader.get_summary().id, index, rows, fetched))
+}
+
+/// `fetched` has an entry for each of `rows`.
+pub(crate) fn create_hit_rows(
+    segment: SegmentId,
+    index: u32,
+    rows: &[u32],
+    fetched: Vec<FetchedRow>,
+) -> Vec<HitRow> {
     let create_row =
         |(&row, FetchedRow { metadata, source })| HitRow { segment, row, index, metadata, source };
-    Ok(rows.iter().zip(fetched).map(create_row).collect())
+    rows.iter().zip(fetched).map(create_row).collect()
 }

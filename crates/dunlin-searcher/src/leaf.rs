@@ -14,24 +14,23 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{
-    Error, ErrorKind, HashMap, HashSet, RequestLimits, ReservationPart, Result, SequenceNumber, TimeRange,
-    Timestamp, format_error,
+    Error, ErrorKind, HashMap, RequestLimits, ReservationPart, Result, SequenceNumber, TimeRange, Timestamp,
+    format_error,
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, SegmentLocation};
 use dunlin_query::{
     HitMode, PartialResult, ReadStrategy, RequestKind, SearchPlan, SearchRequest, SegmentContext,
     TrackTotalHits,
 };
-use dunlin_scheduler::{InlineSlot, Lane, Phase, Ticket};
+use dunlin_scheduler::{InlineSlot, Lane, Ticket};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::delegation::DelegatedJobs;
 use crate::fill::FillCause;
 use crate::load_meter::RequestCost;
-use crate::messages::{LeafRequest, LeafResponse, RequestHeader, SegmentTask};
+use crate::messages::{LeafRequest, LeafResponse, SegmentTask};
 use crate::node::{ResultCache, ResultKey, SearcherNode};
 use crate::read_path::{RequestContext, RoundPlan, SegmentOperation, Splitting};
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
@@ -250,30 +249,21 @@ impl<'a> Execution<'a> {
         }
     }
 
-    /// Each of `parts` is a task index and a part of its segment. Returns a request for those that can still change
-    /// the result, and their positions in `parts`.
-    pub(crate) fn create_leaf_request(
-        &self,
-        parts: impl Iterator<Item = (usize, Option<TimeRange>)>,
-    ) -> (LeafRequest, Vec<usize>) {
-        let (mut request, mut positions, mut leaf_indexes) =
+    /// Returns a request for those of `task_indexes` that can still change the result, and those indexes.
+    pub(crate) fn create_leaf_request(&self, task_indexes: &[usize]) -> (LeafRequest, Vec<usize>) {
+        let (mut request, mut sent_indexes, mut leaf_indexes) =
             (self.create_empty_request(), Vec::new(), HashMap::default());
-        for (position, (task_index, time_range)) in parts.enumerate() {
+        for &task_index in task_indexes {
             let task = &self.tasks[task_index];
             let Some(hit_mode) = self.select_hit_mode(task) else { continue };
             let index = *leaf_indexes.entry(task.index).or_insert_with(|| {
                 request.indexes.push(self.indexes[task.index as usize].clone());
                 request.indexes.len() as u32 - 1
             });
-            request.tasks.push(SegmentTask {
-                index,
-                skips_hits: hit_mode == HitMode::Skip,
-                time_range,
-                ..task.clone()
-            });
-            positions.push(position);
+            request.tasks.push(SegmentTask { index, skips_hits: hit_mode == HitMode::Skip, ..task.clone() });
+            sent_indexes.push(task_index);
         }
-        (request, positions)
+        (request, sent_indexes)
     }
 
     /// Returns the cache and the key for the merged result of `request`, which is for one index. `None` if the
@@ -335,8 +325,7 @@ impl<'a> Execution<'a> {
         for &task_index in task_indexes {
             let task = &self.tasks[task_index];
             let mut job = SegmentJob::new(task_index, task, wall_time);
-            if self.results.is_some() && self.request.kind == RequestKind::Search && task.time_range.is_none()
-            {
+            if self.results.is_some() && self.request.kind == RequestKind::Search {
                 for start in list_split_times(&task.entry, self.plans[task.index as usize].get_time_range())
                     .into_iter()
                     .rev()
@@ -485,26 +474,6 @@ impl SegmentOperation for Execution<'_> {
         Ok(blocked)
     }
 
-    async fn delegate_jobs(&self, header: RequestHeader, group: DelegatedJobs) -> Result<Vec<SegmentJob>> {
-        let DelegatedJobs { parent, jobs } = group;
-        let (request, positions) =
-            self.create_leaf_request(jobs.iter().map(|job| (job.task_index, Some(job.time_range))));
-        if positions.is_empty() {
-            return Ok(Vec::new());
-        }
-        let request = LeafRequest { header, allows_failures: true, ..request };
-        let call = self.node.peers.call_unless_unresponsive(&parent, &request);
-        let Some(response) = self.ticket.measure_phase(Phase::Leaves, call).await else { return Ok(jobs) };
-        let failed: Option<HashSet<_>> = response
-            .failures
-            .iter()
-            .map(|(position, _)| positions.get(*position as usize).copied())
-            .collect();
-        let Some(failed) = failed else { return Ok(jobs) };
-        self.merge_result(&response.result, response.cpu_time)?;
-        Ok((0..).zip(jobs).filter(|(position, _)| failed.contains(position)).map(|(_, job)| job).collect())
-    }
-
     fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, splitting: Splitting) -> RoundPlan {
         let may_end_early =
             self.request.aggregations.is_empty() && self.request.track_total_hits != TrackTotalHits::Exact;
@@ -551,8 +520,7 @@ impl SearcherNode {
 
     async fn run_admitted_leaf(&self, request: &LeafRequest, ticket: &Ticket) -> Result<LeafResponse> {
         let LeafRequest { header, request, indexes, tasks, allows_failures } = request;
-        let units =
-            self.load_meter.record_arrivals(header.origin, tasks.iter().map(|task| task.placement.unit));
+        let units = self.load_meter.record_arrivals(tasks.iter().map(|task| task.placement.unit));
         let serve = |context| async move {
             let mut slot = InlineSlot::new(ticket);
             slot.acquire().await;

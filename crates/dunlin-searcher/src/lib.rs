@@ -2,15 +2,14 @@
 //!
 //! A [`SearchClient`] picks a root (`routing`). The root gets a view of each shard from its owner (`views`,
 //! `checks`), places the segments (`placement`), runs them (`leaf`) and fetches the winning rows (`fetch`).
-//! Both use `read_path`: missing bytes come through the fill tree (`reading`, `fill`), or the work goes to them
-//! (`delegation`). A searcher serves the `units` that the coordinator assigns to it (`replicas`, `topology`), but
+//! Both use `read_path`: missing bytes come through the fill tree (`reading`, `fill`), or the owner returns the rows
+//! (`owner_fetch`). A searcher serves the `units` that the coordinator assigns to it (`replicas`, `topology`), but
 //! owns nothing: every cache and every routing decision affects speed only.
 
 mod api;
 mod client;
 mod compression;
 mod config;
-mod delegation;
 mod fetch;
 mod fill;
 mod filters;
@@ -20,6 +19,7 @@ mod load_meter;
 mod messages;
 mod metrics;
 mod node;
+mod owner_fetch;
 mod peers;
 mod pinned;
 mod placement;

@@ -10,8 +10,6 @@ use dunlin_core::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::messages::RequestOrigin;
-
 /// What a call costs each of its ends beyond the scheduler's slots: serialization, TLS and the network stack.
 const CALL_COST: Duration = Duration::from_micros(400);
 /// The same for compressing and sending one hit.
@@ -68,14 +66,9 @@ impl LoadMeter {
         }
     }
 
-    /// Records one arrival for each distinct one of `units`, and returns those. Delegated work is counted
-    /// only by its sender.
-    pub(crate) fn record_arrivals(
-        &self,
-        origin: RequestOrigin,
-        units: impl Iterator<Item = UnitKey>,
-    ) -> Vec<UnitKey> {
-        let mut units: Vec<_> = units.filter(|_| matches!(origin, RequestOrigin::Root)).collect();
+    /// Records one arrival for each distinct one of `units`, and returns those.
+    pub(crate) fn record_arrivals(&self, units: impl Iterator<Item = UnitKey>) -> Vec<UnitKey> {
+        let mut units: Vec<_> = units.collect();
         units.sort_unstable();
         units.dedup();
         units.iter().for_each(|unit| self.record_arrival(*unit, None));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::{Member, UnitKey};
-use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId, TimeRange};
+use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use dunlin_scheduler::SearchClass;
@@ -50,15 +50,6 @@ pub(crate) struct SegmentTask {
     pub placement: SegmentPlacement,
     /// Whether the root has better hits than any in the segment.
     pub skips_hits: bool,
-    /// The part of the segment to search, if a delegating node has chosen it.
-    pub time_range: Option<TimeRange>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum RequestOrigin {
-    Root,
-    /// A child in the fill tree that lacks the bytes. The receiver does not delegate further.
-    Delegation,
 }
 
 /// Common to leaf and fetch requests.
@@ -68,7 +59,6 @@ pub(crate) struct RequestHeader {
     pub class: SearchClass,
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
-    pub origin: RequestOrigin,
     /// The sender's suspects, and then the request's candidates in order. Those before the receiver have not
     /// answered, so its fills avoid them.
     pub attempt_order: Vec<NodeId>,
@@ -143,14 +133,6 @@ pub(crate) struct FetchRequest {
 pub(crate) struct FetchResponse(#[serde(with = "crate::compression")] pub Vec<Result<Vec<HitRow>>>);
 
 declare_rpc!(304, FetchRequest => Reply<FetchResponse>);
-
-/// Loads all of a segment into the receiver's cache.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PrefetchRequest {
-    pub segment: SegmentTask,
-}
-
-declare_rpc!(309, PrefetchRequest => Reply<()>);
 
 /// From a new replica: asks which chunks of `unit` searches have recently read, up to `max_bytes`.
 #[derive(Serialize, Deserialize)]

@@ -23,7 +23,6 @@ pub(crate) struct SearchMetrics {
     pub refusals: Counter,
     pub restarts: Counter,
     pub loaded_replicas: Counter,
-    pub delegations: Counter,
     pub executed_segments: Counter,
     pub result_cache_hits: Counter,
     pub admitted: Gauge,
@@ -57,10 +56,6 @@ impl SearchMetrics {
                 "New replicas that were loaded before they served",
             ),
             restarts: add_counter("search_restarts", "Searches restarted because a segment was gone"),
-            delegations: add_counter(
-                "search_delegations",
-                "Requests passed to a searcher that has their bytes",
-            ),
             executed_segments: add_counter("search_segments", "Segments searched"),
             result_cache_hits: add_counter("result_cache_hits", "Segments answered from the result cache"),
             admitted: add_gauge("searches_in_progress", "Searches and leaf requests in progress"),

@@ -9,6 +9,7 @@ use dunlin_protocol::Rpc;
 use dunlin_query::PartialResult;
 use dunlin_scheduler::{Isolation, Scheduler};
 use dunlin_views::ViewCache;
+use tokio::sync::Semaphore;
 
 use crate::SearcherConfig;
 use crate::load_meter::LoadMeter;
@@ -39,8 +40,10 @@ pub(crate) struct SearcherNode {
     pub seen_searches: BoundedCache<u64, ()>,
     /// How many searches on this root have seen each announced segment.
     pub prefetch_counts: BoundedCache<SegmentId, u32>,
-    /// What the delegations of each segment have cost since its last load, in bytes.
-    pub delegation_costs: BoundedCache<SegmentId, u64>,
+    /// How many fetches of each segment have gone to its owner since its last load.
+    pub owner_fetch_counts: BoundedCache<SegmentId, u32>,
+    /// Bounds those loads.
+    pub background_loads: Arc<Semaphore>,
     pub load_meter: LoadMeter,
     pub points_in_time: PointsInTime,
     pub metrics: SearchMetrics,

@@ -185,12 +185,6 @@ impl Peers {
         self.state.lock().peers.get(&node).is_some_and(|peer| peer.is_suspect)
     }
 
-    /// How long requests to `node` have lately waited for the network, its event loop and a core.
-    pub(crate) fn get_delay(&self, node: NodeId) -> Duration {
-        let now = self.environment.get_monotonic_time();
-        self.state.lock().peers.get(&node).map_or(Duration::ZERO, |peer| peer.get_delay(now))
-    }
-
     /// Up to `MAX_ATTEMPT_COUNT` of the peers that do not answer this node.
     pub(crate) fn list_suspects(&self) -> Vec<NodeId> {
         let state = self.state.lock();

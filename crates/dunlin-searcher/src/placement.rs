@@ -76,7 +76,6 @@ impl<'a> Placement<'a> {
                     entry: entry.clone(),
                     placement: place_segment(&entry.summary),
                     skips_hits: false,
-                    time_range: None,
                 }));
             }
         }

@@ -1,17 +1,16 @@
-//! The loop that searches and fetches share: run what the cache allows, delegate or load the rest, and repeat.
+//! The loop that searches and fetches share: run what the cache allows, load the rest, and repeat.
 //! See `journal/read-path.md`.
 //!
-//! Invariants: each job ends exactly once, here or on the node that it was delegated to, unless the whole request
-//! fails. No slot is held while a job waits for chunks or for a peer.
+//! Invariants: each job ends exactly once, unless the whole request fails.
+//! No slot is held while a job waits for chunks or for a peer.
 
 use dunlin_core::{MonotonicTime, NodeId, Result, format_error};
 use dunlin_scheduler::{InlineSlot, Ticket};
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::delegation::DelegatedJobs;
 use crate::fill::FillCause;
-use crate::messages::{RequestHeader, RequestOrigin};
+use crate::messages::RequestHeader;
 use crate::node::SearcherNode;
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob};
 
@@ -19,13 +18,12 @@ use crate::reading::{MAX_ROUND_BYTES, SegmentJob};
 #[derive(Clone, Copy)]
 pub(crate) struct RequestContext<'a> {
     pub deadline: MonotonicTime,
-    origin: RequestOrigin,
     attempt_order: &'a [NodeId],
 }
 
 impl RequestContext<'_> {
     pub(crate) fn create_for_root(deadline: MonotonicTime) -> Self {
-        Self { deadline, origin: RequestOrigin::Root, attempt_order: &[] }
+        Self { deadline, attempt_order: &[] }
     }
 }
 
@@ -58,13 +56,6 @@ pub(crate) trait SegmentOperation: Sync {
         slot: &mut InlineSlot<'_>,
     ) -> impl Future<Output = Result<Vec<SegmentJob>>> + Send;
 
-    /// Runs `group` on its parent, and returns the jobs that have no result from there.
-    fn delegate_jobs(
-        &self,
-        header: RequestHeader,
-        group: DelegatedJobs,
-    ) -> impl Future<Output = Result<Vec<SegmentJob>>> + Send;
-
     /// `blocked` has had `round_count` rounds. A [`RoundPlan::Split`] takes its jobs.
     fn plan_round(
         &self,
@@ -82,7 +73,7 @@ impl SearcherNode {
             tenant: ticket.get_tenant(),
             class: ticket.get_class(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
-            origin: RequestOrigin::Root,
+
             attempt_order: self.peers.list_suspects(),
         }
     }
@@ -99,9 +90,9 @@ impl SearcherNode {
         header: &'a RequestHeader,
         serve: impl FnOnce(RequestContext<'a>) -> F,
     ) -> Result<T> {
-        let RequestHeader { remaining_time, origin, attempt_order, .. } = header;
+        let RequestHeader { remaining_time, attempt_order, .. } = header;
         let deadline = self.environment.get_monotonic_time() + *remaining_time;
-        let response = serve(RequestContext { deadline, origin: *origin, attempt_order });
+        let response = serve(RequestContext { deadline, attempt_order });
         self.environment.run_until(deadline, std::pin::pin!(response)).await.unwrap_or_else(|| {
             Err(format_error!(Unavailable, "it exceeded the remaining {remaining_time:?} of its timeout"))
         })
@@ -130,26 +121,9 @@ impl SearcherNode {
         ticket: &'a Ticket,
         splitting: Splitting,
     ) -> BoxFuture<'a, Result<()>> {
-        let context = operation.get_context();
-        let run_locally = move |jobs, splitting| self.run_blocked_jobs(operation, jobs, ticket, splitting);
-        let run_on_parent = move |group| async move {
-            let header = RequestHeader {
-                origin: RequestOrigin::Delegation,
-                ..self.create_header(ticket, context.deadline)
-            };
-            run_locally(operation.delegate_jobs(header, group).await?, splitting).await
-        };
         Box::pin(async move {
             let mut round_count = 0;
             while !blocked.is_empty() {
-                let groups = match context.origin {
-                    RequestOrigin::Root => self.take_delegated_jobs(ticket, &mut blocked),
-                    RequestOrigin::Delegation => Vec::new(),
-                };
-                if !groups.is_empty() {
-                    let delegated = try_join_all(groups.into_iter().map(run_on_parent));
-                    return futures::try_join!(delegated, run_locally(blocked, splitting)).map(drop);
-                }
                 blocked.sort_by_key(|job| job.task_index);
                 let _pinned_bytes = match operation.plan_round(&mut blocked, round_count, splitting) {
                     RoundPlan::Load { job_count, max_bytes } => {
@@ -162,7 +136,8 @@ impl SearcherNode {
                         None
                     }
                     RoundPlan::Split { batches, concurrency } => {
-                        let runs = stream::iter(batches).map(|jobs| run_locally(jobs, Splitting::Forbidden));
+                        let runs = stream::iter(batches)
+                            .map(|jobs| self.run_blocked_jobs(operation, jobs, ticket, Splitting::Forbidden));
                         return runs.buffer_unordered(concurrency).try_collect().await;
                     }
                 };

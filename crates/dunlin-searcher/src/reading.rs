@@ -40,7 +40,7 @@ pub(crate) struct SegmentJob {
     /// The part of the segment to search.
     pub time_range: TimeRange,
     pub source: SegmentSource,
-    pub was_delegated: bool,
+    pub was_sent_to_owner: bool,
     reader: Option<Arc<SegmentReader>>,
     pinned: HashMap<ChunkRange, Bytes>,
     /// Empty unless the job waits for a round.
@@ -64,9 +64,9 @@ impl SegmentJob {
         Self {
             task_index,
             entry: task.entry.clone(),
-            time_range: task.time_range.unwrap_or(summary.time_range),
+            time_range: summary.time_range,
             source,
-            was_delegated: false,
+            was_sent_to_owner: false,
             reader: None,
             pinned,
             missing,
@@ -76,11 +76,6 @@ impl SegmentJob {
 
     pub(crate) fn is_recent(&self) -> bool {
         self.source.is_recent
-    }
-
-    /// See `Placement::place_fetches`.
-    pub(crate) fn is_fetched_elsewhere(&self) -> bool {
-        self.source.placement.is_fetched_elsewhere
     }
 
     pub(crate) fn count_missing_bytes(&self) -> u64 {
@@ -128,8 +123,6 @@ pub(crate) struct SegmentReads {
     readers: BoundedCache<SegmentId, Arc<SegmentReader>>,
     /// For older segments, which wait for the store, and for large and small rounds of recent ones.
     pinned_kib: [Semaphore; 3],
-    /// The segments whose prefetch has started.
-    prefetched: BoundedCache<SegmentId, ()>,
     /// The capacity of each of them.
     max_pinned_kib: usize,
 }
@@ -141,7 +134,6 @@ impl SegmentReads {
             working_set: WorkingSet::default(),
             readers: create_cache(config.reader_cache_bytes, |reader| reader.get_memory_size()),
             pinned_kib: [(); 3].map(|()| Semaphore::new(PINNED_KIB_PER_CORE * core_count)),
-            prefetched: create_cache(8 << 20, |_| 0),
             max_pinned_kib: PINNED_KIB_PER_CORE * core_count,
         })
     }
@@ -271,13 +263,9 @@ impl SegmentReads {
         permit
     }
 
-    /// Loads all of the segment of `job`, once. It asks for one batch at a time, so searches go in between.
+    /// Loads all of the segment of `job`. It asks for one batch at a time, so searches go in between.
     pub(crate) async fn prefetch_segment(&self, job: &SegmentJob) {
         let (source, summary) = (job.source, &job.entry.summary);
-        if self.prefetched.contains_key(&source.segment) {
-            return;
-        }
-        self.prefetched.insert(source.segment, ());
         let footer = self
             .loader
             .load_chunks(&[ChunkRead::new(source, summary.footer)], FillCause::Prefetch)

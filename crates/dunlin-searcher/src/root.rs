@@ -426,10 +426,8 @@ async fn run_distributed(
 async fn run_leaf(execution: &Execution<'_>, group: &TaskGroup) -> Result<()> {
     let TaskGroup { candidates, hedging, task_indexes } = group;
     let node = execution.node;
-    let (mut request, positions) =
-        execution.create_leaf_request(task_indexes.iter().map(|task_index| (*task_index, None)));
+    let (mut request, sent_indexes) = execution.create_leaf_request(task_indexes);
     request.header.add_candidates(candidates);
-    let sent_indexes: Vec<_> = positions.into_iter().map(|position| task_indexes[position]).collect();
     let Some(&first_index) = sent_indexes.first() else { return Ok(()) };
     let cache_entry = execution.locate_leaf_result(&request);
     if let Some(result) = cache_entry.and_then(|(results, key)| results.get(&key)) {

@@ -21,7 +21,7 @@ use crate::metrics::SearchMetrics;
 use crate::node::SearcherNode;
 use crate::peers::{Peers, PingRequest, Reply};
 use crate::pinned::PointsInTime;
-use crate::reading::{SegmentJob, SegmentReads};
+use crate::reading::SegmentReads;
 use crate::replicas::LocalReplicas;
 use crate::running::SearchTasks;
 use crate::tasks::TasksRequest;
@@ -73,11 +73,6 @@ impl SearcherNode {
         });
         self.register_handler(server, |node, request: FillRequest| async move {
             Ok(node.reads.loader.load_chunks(&request.reads, FillCause::Child).await)
-        });
-        self.register_handler(server, |node, request: PrefetchRequest| async move {
-            let wall_time = node.environment.get_wall_time();
-            node.reads.prefetch_segment(&SegmentJob::new(0, &request.segment, wall_time)).await;
-            Ok(())
         });
         self.register_handler(server, |node, request: ShardSearchRequest| async move {
             node.serve_shard_search(&request).await
@@ -199,7 +194,8 @@ impl Searcher {
             }),
             seen_searches: create_cache(4 << 20, |_| 0),
             prefetch_counts: create_cache(1 << 20, |_| 0),
-            delegation_costs: create_cache(1 << 20, |_| 0),
+            owner_fetch_counts: create_cache(1 << 20, |_| 0),
+            background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
             load_meter: LoadMeter::default(),
             points_in_time: PointsInTime::default(),
             metrics: SearchMetrics::new(environment),

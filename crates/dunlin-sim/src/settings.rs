@@ -117,7 +117,7 @@ impl Settings {
             partition_rows: 40,
             min_leased_check_rate: random.choose_value([0.0, 0.0, standard.searcher.min_leased_check_rate]),
             max_unit_rows_per_core: random.choose_value([0, standard.searcher.max_unit_rows_per_core]),
-            delegation_cost_bytes: random.choose_value([1, 2 << 10, standard.searcher.delegation_cost_bytes]),
+            min_owner_fetch_bytes: random.choose_value([1, 2 << 10, standard.searcher.min_owner_fetch_bytes]),
             ..standard.searcher
         };
         Self {

@@ -5,6 +5,7 @@
 
 mod pacer;
 mod resident;
+mod rows;
 mod serving;
 
 use std::ops::Range;
@@ -59,6 +60,9 @@ pub(crate) struct SegmentStorage {
     urgent_pacer: Mutex<Pacer>,
     /// Of chunks being read for searchers.
     pending_bytes: ByteCounter,
+    /// The same two limits for chunks that are read to decode rows for searchers.
+    row_pacer: Mutex<Pacer>,
+    pending_row_bytes: ByteCounter,
     background_pacer: Mutex<Pacer>,
     pub is_congested: AtomicBool,
     background_permits: Semaphore,
@@ -96,6 +100,8 @@ impl SegmentStorage {
             serving_pacer: create_pacer(config.served_bytes_per_core_second),
             urgent_pacer: create_pacer(config.served_bytes_per_core_second.saturating_mul(2)),
             pending_bytes: ByteCounter::default(),
+            row_pacer: create_pacer(rows::READ_BYTES_PER_CORE_SECOND),
+            pending_row_bytes: ByteCounter::default(),
             background_pacer: create_pacer(config.background_bytes_per_core_second),
             is_congested: AtomicBool::new(false),
             background_permits: Semaphore::new(MAX_BACKGROUND_READ_COUNT),

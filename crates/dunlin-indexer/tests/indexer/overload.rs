@@ -164,3 +164,30 @@ async fn refuses_heaviest_tenant_first_and_finishes_admitted_write() {
     }
     cluster.call_node(0, &WriteBatch { is_admitted: true, ..refused }).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn decodes_rows_of_cached_segments_and_declines_others() {
+    let (cluster, index) = (Cluster::start(4, 1, IndexerConfig::default()).await, create_index(1, 1));
+    cluster.write_documents(&index, &create_lines(0..3_000)).await;
+    let view = cluster.get_view(&create_view_request(&index, ViewRequirement::Committed)).await;
+    // By then the segment has moved from memory to the disk cache.
+    cluster.sleep_seconds(130.0).await;
+    let entry = &get_full_list(&view)[0];
+    let (summary, bytes) = (&entry.summary, cluster.read_from_owner(entry).await.unwrap().unwrap());
+    let reader = dunlin_segment::SegmentReader::open(summary, bytes.slice(summary.footer.offset as usize..));
+    let expected_rows = reader.unwrap().fetch_rows(&bytes, &[0, 2_999]).unwrap();
+    let mut unknown_summary = summary.clone();
+    unknown_summary.id.number += 1_000;
+    for (summary, rows, expected) in [
+        (summary, vec![0, 2_999], Some(expected_rows)),
+        (summary, vec![3_000], None),
+        (summary, (0..3_000).collect(), None),
+        (&unknown_summary, vec![0], None),
+    ] {
+        let request = dunlin_protocol::ReadRowsRequest {
+            segments: vec![(summary.clone(), rows)],
+            includes_sources: true,
+        };
+        assert_eq!(cluster.call_node(0, &request).await.unwrap(), [expected]);
+    }
+}

@@ -22,9 +22,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
-use self::background::BackgroundQueue;
 use self::sources::list_sources;
 use self::tree::FillTree;
 use crate::peers::{FILL_METHOD, Peers, Reply};
@@ -107,15 +106,15 @@ pub(crate) enum FillCause {
     Fetch,
     Prefetch,
     NewReplica,
-    /// The requests that were delegated for lack of the chunks have cost as much as their load.
-    Delegation,
+    /// The segment's owner has served several fetches that lacked them.
+    RepeatedFetch,
     /// A child in the fill tree has asked for them.
     Child,
 }
 
 impl SegmentSource {
     fn list_labels(&self, cause: FillCause) -> FillLabels {
-        let cause = ["search", "fetch", "prefetch", "new_replica", "delegation", "child"][cause as usize];
+        let cause = ["search", "fetch", "prefetch", "new_replica", "repeated_fetch", "child"][cause as usize];
         let unit = if self.placement.unit.is_shard_unit() { "shard" } else { "range_or_slot" };
         let age = ["fresh", "recent", "old"][self.get_class() as usize];
         let size = match self.byte_count {
@@ -144,7 +143,8 @@ pub(crate) struct ChunkLoader {
     pub cache: ByteCache,
     /// One sender for each waiting search, which admission bounds.
     loads: Mutex<HashMap<LoadKey, Vec<oneshot::Sender<Result<Bytes>>>>>,
-    background: Mutex<BackgroundQueue>,
+    /// Has one permit, so that paced loads take turns.
+    pacer: Semaphore,
     /// The time at which the hedge budget is full again.
     hedge_refill_time: Mutex<MonotonicTime>,
     pub metrics: FillMetrics,
@@ -182,13 +182,13 @@ impl ChunkLoader {
             store,
             cache,
             loads: Mutex::default(),
-            background: Mutex::default(),
+            pacer: Semaphore::new(1),
             hedge_refill_time: Mutex::default(),
             metrics,
         })
     }
 
-    pub(crate) fn create_tree(&self) -> FillTree<'_> {
+    fn create_tree(&self) -> FillTree<'_> {
         FillTree::new(&self.peers)
     }
 

@@ -31,9 +31,7 @@ impl Execution<'_> {
                 skips_missing_postings: self.is_large_scan.load(Ordering::Relaxed),
                 ..ReadStrategy::default()
             },
-            None => {
-                ReadStrategy { is_fetched_elsewhere: job.is_fetched_elsewhere(), ..ReadStrategy::default() }
-            }
+            None => ReadStrategy { is_fetched_elsewhere: job.is_recent(), ..ReadStrategy::default() },
         }
     }
 

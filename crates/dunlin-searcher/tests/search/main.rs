@@ -3,9 +3,9 @@
 mod cluster;
 mod cold_reads;
 mod consistency;
-mod delegation;
 mod faults;
 mod owner;
+mod owner_fetches;
 mod placement;
 mod points_in_time;
 mod structure;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use dunlin_cluster::RpcServer;
 use dunlin_core::{Environment, Epoch, IndexUuid, Result, SegmentId, SequenceNumber, ShardId, format_error};
 use dunlin_protocol::*;
+use dunlin_segment::SegmentReader;
 use parking_lot::Mutex;
 
 type Segments = BTreeMap<SegmentId, Arc<SegmentEntry>>;
@@ -37,6 +38,7 @@ pub struct OwnerState {
     pub view_requests: Vec<ViewRequest>,
     pub full_view_count: usize,
     pub served_bytes: usize,
+    pub row_request_count: usize,
     pub renewals: Vec<RenewLeaseRequest>,
 }
 
@@ -138,6 +140,17 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
             .collect();
         state.served_bytes += chunks.iter().flatten().map(Bytes::len).sum::<usize>();
         std::future::ready(Ok(chunks))
+    });
+    let state = shared_state.clone();
+    server.register_handler(move |request: ReadRowsRequest| {
+        let mut state = state.lock();
+        state.row_request_count += 1;
+        let results = request.segments.iter().map(|(summary, rows)| {
+            let bytes = state.cached_segments.get(&summary.id)?;
+            let reader = SegmentReader::open(summary, bytes.slice(summary.footer.offset as usize..)).unwrap();
+            Some(reader.fetch_rows(bytes, rows).unwrap())
+        });
+        std::future::ready(Ok(results.collect()))
     });
     let state = shared_state.clone();
     server.register_handler(move |request: RenewLeaseRequest| {

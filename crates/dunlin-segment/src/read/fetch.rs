@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use dunlin_core::{DocumentId, Epoch, GeneratedId, Result, SequenceNumber, Timestamp, format_error};
-use serde::{Deserialize, Serialize};
+use dunlin_core::{DocumentId, Epoch, GeneratedId, Result, SequenceNumber, format_error};
+pub use dunlin_core::{FetchedRow, RowMetadata};
 
 use super::source_writer::{SourceGroup, SourceWriter};
 use super::{RowGroup, SegmentReader};
@@ -19,28 +19,6 @@ const BATCH_ROWS: usize = 16;
 const FETCHED_SYSTEM_SECTIONS: usize = SystemSection::ClientIds as usize + 1;
 /// In a wider group, only the trailers of the first sections are prefetched.
 const MAX_PREFETCHED_SECTIONS: usize = 96;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowMetadata {
-    pub timestamp: Timestamp,
-    pub sequence: SequenceNumber,
-    pub epoch: Epoch,
-    pub version: u64,
-    pub id: DocumentId,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FetchedRow {
-    pub metadata: RowMetadata,
-    pub source: Bytes,
-}
-
-impl From<RowMetadata> for FetchedRow {
-    /// Leaves `source` empty.
-    fn from(metadata: RowMetadata) -> Self {
-        Self { metadata, source: Bytes::new() }
-    }
-}
 
 struct MetadataReader<'a> {
     group: RowGroup<'a>,

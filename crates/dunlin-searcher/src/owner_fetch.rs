@@ -1,0 +1,64 @@
+//! Gets the rows of hits from their shard's owner, when this node lacks their row groups.
+//!
+//! A row needs its whole group, about 2 MB, and most groups are fetched from only a few times. So a group is loaded,
+//! in the background, only once its segment's fetches have repeated. See `journal/owner-fetches.md`.
+//!
+//! Invariant: a job that the owner does not answer stays blocked, and loads its chunks as any other.
+
+use std::time::Duration;
+
+use dunlin_core::FetchedRow;
+use dunlin_protocol::ReadRowsRequest;
+
+use crate::HitContent;
+use crate::fill::FillCause;
+use crate::messages::FetchRequest;
+use crate::node::SearcherNode;
+use crate::reading::SegmentJob;
+
+/// Reading a group costs its owner about an eighth of sending it.
+const FETCH_COUNT_PER_LOAD: u32 = 8;
+/// The store would have answered by then.
+const OWNER_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl SearcherNode {
+    /// `jobs` are blocked, of one shard, and not empty. The result has an entry for each, unless the call fails.
+    pub(crate) async fn fetch_from_owner(
+        &self,
+        request: &FetchRequest,
+        jobs: &[SegmentJob],
+    ) -> Vec<Option<Vec<FetchedRow>>> {
+        let list_rows =
+            |job: &SegmentJob| (job.entry.summary.clone(), request.tasks[job.task_index].rows.clone());
+        let request = ReadRowsRequest {
+            segments: jobs.iter().map(list_rows).collect(),
+            includes_sources: !matches!(request.content, HitContent::Metadata),
+        };
+        let membership = &self.peers.membership;
+        let Some(owner) = membership.get_state().get_shard_owner(jobs[0].source.segment.shard).cloned()
+        else {
+            return Vec::new();
+        };
+        jobs.iter().for_each(|job| self.load_if_repeated(job));
+        membership
+            .get_rpc_client()
+            .call(&owner.rpc_address, &request, OWNER_TIMEOUT)
+            .await
+            .unwrap_or_default()
+    }
+
+    fn load_if_repeated(&self, job: &SegmentJob) {
+        let fetch_count = self.owner_fetch_counts.get(&job.source.segment).unwrap_or(0) + 1;
+        self.owner_fetch_counts.insert(job.source.segment, fetch_count % FETCH_COUNT_PER_LOAD);
+        if fetch_count == FETCH_COUNT_PER_LOAD
+            && let Ok(permit) = self.background_loads.clone().try_acquire_owned()
+        {
+            let (loader, reads): (_, Vec<_>) =
+                (self.reads.loader.clone(), job.list_missing_reads().collect());
+            self.environment.spawn_task(async move {
+                loader.load_paced(&reads, FillCause::RepeatedFetch).await;
+                drop(permit);
+            });
+        }
+    }
+}
