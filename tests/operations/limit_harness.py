@@ -4,6 +4,7 @@ import math
 import multiprocessing
 import os
 import random
+import re
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -209,9 +210,13 @@ class Harness:
             except (OSError, HTTPException) as error:
                 other_node = nodes[nodes.index(node) - 1]
                 is_skipped = not is_listening(node) and is_listening(other_node)
+                request = (request[0].replace("=errors", "=items.*.status"), request[1])
                 return send_request(request, other_node) if is_skipped else repr(error)
             idle_clients[node].append(client)
-            is_success = response.status == 200 and b'"errors":true' not in response.body[:100]
+            # A repeated bulk gets 409 for the lines that its first attempt wrote.
+            is_success = response.status == 200 and not (
+                "/_bulk" in request[0] and re.search(rb'"errors":true|"status":(?!201|409)', response.body)
+            )
             return "" if is_success else f"{response.status} {response.body[:300]!r}"
 
         def measure_request(scheduled_time: float) -> Outcome:

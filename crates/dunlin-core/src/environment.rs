@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::{AbortHandle, BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use prometheus_client::registry::{Metric, Registry};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 
 use crate::tokio_host::TokioHost;
@@ -175,6 +176,16 @@ impl Environment {
         };
         self.host.submit_cpu_job(priority, Box::new(job));
         receiver.await.map_err(|_| format_error!(Internal, "a job on the CPU pool panicked"))
+    }
+
+    /// Runs `job`, which may borrow, on this thread. If `is_long`, another thread takes over its other tasks meanwhile.
+    /// A node with one core has no other thread. The caller must hold no lock.
+    pub fn run_blocking<T>(&self, is_long: bool, job: impl FnOnce() -> T) -> T {
+        let has_workers = |runtime: Handle| runtime.runtime_flavor() == RuntimeFlavor::MultiThread;
+        match is_long && Handle::try_current().is_ok_and(has_workers) {
+            true => tokio::task::block_in_place(job),
+            false => job(),
+        }
     }
 
     /// Registers `metric` as `dunlin_{name}` and returns it. Counters get the suffix `_total`.

@@ -26,6 +26,13 @@ impl ByteCounter {
 }
 
 impl Reservation {
+    /// Moves up to `byte_count` of its bytes to a new reservation.
+    pub(crate) fn split_off(&mut self, byte_count: usize) -> Self {
+        let byte_count = byte_count.min(self.byte_count);
+        self.byte_count -= byte_count;
+        Self { counter: self.counter.clone(), byte_count }
+    }
+
     pub(crate) fn add_bytes(&mut self, byte_count: usize) {
         self.counter.0.fetch_add(byte_count, Ordering::Relaxed);
         self.byte_count += byte_count;

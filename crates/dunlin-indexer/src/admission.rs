@@ -142,15 +142,25 @@ fn summarize_batch(batch: &WriteBatch) -> BatchSummary {
     BatchSummary { byte_count: batch.payload.len(), operation_counts, tenant: batch.tenant }
 }
 
-/// Also returns the shard's headroom when the batch arrived.
-pub(crate) async fn admit_batch(shard: &Shard, batch: &WriteBatch) -> Result<(Reservation, Headroom)> {
+/// The memory of `batch` once it is buffered.
+pub(crate) fn count_buffered_bytes(batch: &WriteBatch) -> usize {
+    batch.payload.len() + batch.operations.len() * OPERATION_BYTES + batch.indexes.len() * INDEX_WRITES_BYTES
+}
+
+/// Admits a batch and its decoded continuations as a whole. Also returns the shard's headroom when they arrived.
+pub(crate) async fn admit_batch(
+    shard: &Shard,
+    batch: &WriteBatch,
+    continuations: &[WriteBatch],
+) -> Result<(Reservation, Headroom)> {
     let (node, budget) = (&shard.node, shard.node.config.max_uncommitted_bytes as f64);
-    let column_bytes = node.field_sampler.estimate_column_bytes(&node.environment, batch).await?;
+    let (mut byte_count, mut column_bytes) = (0, 0);
+    for part in [batch].into_iter().chain(continuations) {
+        byte_count += count_buffered_bytes(part);
+        column_bytes += node.field_sampler.estimate_column_bytes(&node.environment, part).await?;
+    }
     let column_bytes = column_bytes.min((budget * MAX_COLUMN_PRESSURE) as usize);
     let headroom = get_headroom(shard);
-    let byte_count = batch.payload.len()
-        + batch.operations.len() * OPERATION_BYTES
-        + batch.indexes.len() * INDEX_WRITES_BYTES;
     if column_bytes > MAX_UNCHECKED_COLUMN_BYTES {
         let threshold = HEAVIEST_WRITER_PRESSURE - column_bytes as f64 / budget;
         // A router repeats an admitted batch with less than `admission_timeout` left, and must get the refusal in time.
@@ -171,6 +181,7 @@ pub(crate) async fn admit_batch(shard: &Shard, batch: &WriteBatch) -> Result<(Re
         wait_for_budget(shard, byte_count, threshold).await?;
     }
     node.metrics.admitted_batches.inc();
-    node.write_rates.lock().add_bytes(batch.tenant, batch.payload.len(), node.get_time());
+    let payload_bytes = [batch].into_iter().chain(continuations).map(|part| part.payload.len()).sum();
+    node.write_rates.lock().add_bytes(batch.tenant, payload_bytes, node.get_time());
     Ok((node.uncommitted_bytes.reserve_bytes(byte_count + column_bytes), headroom))
 }

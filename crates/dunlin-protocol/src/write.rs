@@ -41,6 +41,9 @@ pub struct WriteBatch {
     pub operations: Vec<Operation>,
     /// Ids and sources, which operations refer to by range. Every source has been validated.
     pub payload: crate::BatchPayload,
+    /// The rest of a large request, as encoded batches with later ids, some of `indexes` and no continuations. The owner
+    /// logs them in order, each as a record of its own, and serves other requests between them.
+    pub continuations: Vec<Bytes>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,7 +105,8 @@ pub enum WriteCondition {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BatchResponse {
-    Applied(BatchOutcome, Headroom),
+    /// With the outcome of each of [`WriteBatch::continuations`].
+    Applied(BatchOutcome, Headroom, Vec<BatchOutcome>),
     /// Nothing was written: the shard lacks these versions of these indexes. Repeat with their metadata.
     NeedMetadata(Vec<IndexUuid>),
 }

@@ -1,6 +1,7 @@
 //! Collects one shard's operations and delivers them to its owner.
 //!
-//! Invariant: every attempt carries the same batch id to the same shard, so at most one is applied.
+//! Invariant: every attempt carries the same batch id to the same shard, so at most one is applied. A large plan
+//! becomes several batches in one message, so that no step of the owner is long. See `journal/large-bulks.md`.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -9,8 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dunlin_cluster::Member;
+use dunlin_core::codec::encode_message;
 use dunlin_core::{
-    CpuPriority, Error, ErrorKind, HashSet, IndexUuid, MonotonicTime, Result, ShardId, Timestamp,
+    CpuPriority, Error, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, Result, ShardId, Timestamp,
     format_error,
 };
 use dunlin_protocol::{
@@ -28,6 +30,11 @@ const MIN_RETRY_TIME: Duration = Duration::from_secs(3);
 /// Compressing this takes about 2 ms, less than waiting for a pool thread that builds a segment.
 const MAX_INLINE_COMPRESSION_BYTES: usize = 1 << 20;
 
+/// The owner holds its shard's lock for a few milliseconds for this many operations.
+pub(crate) const MAX_BATCH_OPERATION_COUNT: usize = 8_192;
+/// A batch ends with the item that reaches this length.
+const MAX_BATCH_BYTES: usize = 8 << 20;
+
 /// The items of a write that go to one shard.
 #[derive(Default)]
 pub(crate) struct BatchPlan {
@@ -43,17 +50,58 @@ pub(crate) struct PlannedItem {
     pub timestamp: Timestamp,
 }
 
+fn count_item_bytes(item: &WriteItem) -> usize {
+    let upsert_bytes = match &item.action {
+        ItemAction::Update { upsert: Some(upsert), .. } => upsert.len(),
+        _ => 0,
+    };
+    item.source.len() + item.id.as_ref().map_or(0, String::len) + upsert_bytes
+}
+
+/// The items of a plan that form one batch.
+struct BatchExtent {
+    item_range: Range<usize>,
+    byte_count: usize,
+}
+
+/// The outcome and the operation count of each batch of a plan, in order.
+pub(crate) type PlanOutcome = Vec<(BatchOutcome, usize)>;
+
+/// Returns the indexes that `operations` use, and makes those refer to that list.
+fn select_indexes(indexes: &[BatchIndex], operations: &mut [Operation]) -> Vec<BatchIndex> {
+    let (mut selected_indexes, mut positions) = (Vec::new(), HashMap::default());
+    for Operation { index, .. } in operations {
+        *index = *positions.entry(*index).or_insert_with(|| {
+            selected_indexes.push(indexes[*index as usize].clone());
+            selected_indexes.len() as u32 - 1
+        });
+    }
+    selected_indexes
+}
+
 impl BatchPlan {
-    fn encode_operations(&self, items: &[WriteItem]) -> (Vec<Operation>, Vec<u8>) {
-        let count_bytes = |item: &WriteItem| item.source.len() + item.id.as_ref().map_or(0, String::len);
-        let mut payload = Vec::with_capacity(
-            self.items.iter().map(|planned| count_bytes(&items[planned.item_index])).sum(),
-        );
+    fn list_extents(&self, items: &[WriteItem]) -> Vec<BatchExtent> {
+        let (mut extents, mut start, mut byte_count) = (Vec::with_capacity(1), 0, 0);
+        for (end, planned) in (1..).zip(&self.items) {
+            byte_count += count_item_bytes(&items[planned.item_index]);
+            if end == self.items.len()
+                || end - start == MAX_BATCH_OPERATION_COUNT
+                || byte_count >= MAX_BATCH_BYTES
+            {
+                extents.push(BatchExtent { item_range: start..end, byte_count });
+                (start, byte_count) = (end, 0);
+            }
+        }
+        extents
+    }
+
+    fn encode_operations(&self, items: &[WriteItem], extent: &BatchExtent) -> (Vec<Operation>, Vec<u8>) {
+        let mut payload = Vec::with_capacity(extent.byte_count);
         let mut append_bytes = |bytes: &[u8]| -> Range<u32> {
             payload.extend_from_slice(bytes);
             (payload.len() - bytes.len()) as u32..payload.len() as u32
         };
-        let operations = self.items.iter().map(|planned| {
+        let operations = self.items[extent.item_range.clone()].iter().map(|planned| {
             let item = &items[planned.item_index];
             let action = match &item.action {
                 ItemAction::Index => Action::Index,
@@ -78,6 +126,13 @@ impl BatchPlan {
 }
 
 impl Router {
+    async fn compress_payload(&self, payload: Vec<u8>) -> Result<BatchPayload> {
+        if payload.len() <= MAX_INLINE_COMPRESSION_BYTES {
+            return BatchPayload::compress(payload);
+        }
+        self.environment.run_on_cpu_pool(CpuPriority::Foreground, || BatchPayload::compress(payload)).await?
+    }
+
     /// Fails with `OutcomeUnknown` if the batch may have been applied, and with another kind if it was not.
     pub(crate) async fn send_batch(
         &self,
@@ -86,24 +141,19 @@ impl Router {
         write: &BulkWrite,
         is_admitted: bool,
         deadline: MonotonicTime,
-    ) -> Result<BatchOutcome> {
+    ) -> Result<PlanOutcome> {
+        let extents = plan.list_extents(&write.items);
+        let Some((first_extent, later_extents)) = extents.split_first() else { return Ok(Vec::new()) };
         let pending = self.pending_batches.register_batch(shard);
-        let (operations, payload) = plan.encode_operations(&write.items);
-        let payload = match payload.len() <= MAX_INLINE_COMPRESSION_BYTES {
-            true => BatchPayload::compress(payload),
-            false => {
-                self.environment
-                    .run_on_cpu_pool(CpuPriority::Foreground, || BatchPayload::compress(payload))
-                    .await?
-            }
-        }?;
+        let (operations, payload) = plan.encode_operations(&write.items, first_extent);
+        let payload = self.compress_payload(payload).await?;
         let describe_index = |index: &Arc<IndexMetadata>| BatchIndex {
             timestamp_format: index.mapping.get_timestamp_format().map(str::to_owned),
             uuid: index.uuid,
             version: index.version,
             metadata: None,
         };
-        let batch = WriteBatch {
+        let mut batch = WriteBatch {
             id: BatchId { sender: self.membership.get_node_id(), number: pending.number },
             lowest_pending_number: pending.lowest_pending_number,
             shard,
@@ -113,7 +163,24 @@ impl Router {
             indexes: plan.indexes.iter().map(describe_index).collect(),
             operations,
             payload,
+            continuations: Vec::new(),
         };
+        for extent in later_extents {
+            tokio::task::yield_now().await;
+            let (mut operations, payload) = plan.encode_operations(&write.items, extent);
+            // While `pending` exists, the owner forgets no batch with a higher number.
+            let number = self.pending_batches.register_batch(shard).number;
+            let continuation = WriteBatch {
+                id: BatchId { number, ..batch.id },
+                is_admitted: true,
+                indexes: select_indexes(&batch.indexes, &mut operations),
+                operations,
+                payload: Box::pin(self.compress_payload(payload)).await?,
+                continuations: Vec::new(),
+                ..batch
+            };
+            batch.continuations.push(encode_message(&continuation)?.into());
+        }
         let is_in_doubt = AtomicBool::new(false);
         let start_time = self.environment.get_monotonic_time();
         let result = self
@@ -126,15 +193,17 @@ impl Router {
         if !write.wait_until_visible {
             self.slow_shards.record_batch(shard, result.is_ok().then(|| now - start_time), now);
         }
-        let outcome = result.map_err(|error| match is_in_doubt.load(Ordering::Relaxed) {
-            true => Error { kind: ErrorKind::OutcomeUnknown, ..error },
-            false if error.kind.is_transient() => Error { kind: ErrorKind::Overloaded, ..error },
-            false => error,
-        })?;
+        let (outcome, later_outcomes) =
+            result.map_err(|error| match is_in_doubt.load(Ordering::Relaxed) {
+                true => Error { kind: ErrorKind::OutcomeUnknown, ..error },
+                false if error.kind.is_transient() => Error { kind: ErrorKind::Overloaded, ..error },
+                false => error,
+            })?;
         for index in plan.indexes.iter().filter(|index| outcome.hot_indexes.contains(&index.uuid)) {
             self.catalog.request_growth(index);
         }
-        Ok(outcome)
+        let operation_counts = extents.iter().map(|extent| extent.item_range.len());
+        Ok([outcome].into_iter().chain(later_outcomes).zip(operation_counts).collect())
     }
 
     /// Repeats the batch at one owner until it is applied. `is_in_doubt` stays set after a call that was
@@ -147,7 +216,7 @@ impl Router {
 
         is_in_doubt: &AtomicBool,
         deadline: MonotonicTime,
-    ) -> Result<BatchOutcome> {
+    ) -> Result<(BatchOutcome, Vec<BatchOutcome>)> {
         let mut batch = Cow::Borrowed(batch);
         let mut backoff = OVERLOAD_BACKOFF;
         loop {
@@ -162,9 +231,9 @@ impl Router {
                 self.record_failure(batch.shard, error);
             }
             match result {
-                Ok(BatchResponse::Applied(outcome, headroom)) => {
+                Ok(BatchResponse::Applied(outcome, headroom, later_outcomes)) => {
                     self.headroom.record_headroom(batch.shard, headroom, send_time);
-                    return Ok(outcome);
+                    return Ok((outcome, later_outcomes));
                 }
                 Ok(BatchResponse::NeedMetadata(uuids)) => attach_metadata(batch.to_mut(), plan, uuids)?,
                 Err(error) if error.kind == ErrorKind::Overloaded => {

@@ -10,10 +10,10 @@ use dunlin_core::{
     Result, SessionToken, ShardId, Timestamp, format_error,
 };
 use dunlin_date::DateFormat;
-use dunlin_protocol::{BatchOutcome, IndexMetadata};
+use dunlin_protocol::IndexMetadata;
 use futures::future::{join_all, try_join_all};
 
-use crate::batch::{BatchPlan, PlannedItem};
+use crate::batch::{BatchPlan, MAX_BATCH_OPERATION_COUNT, PlanOutcome, PlannedItem};
 use crate::shard_choice::choose_shard;
 use crate::{BulkOutcome, BulkWrite, Router, TargetName, WriteItem, WrittenDocument};
 
@@ -49,6 +49,11 @@ struct WriteProgress<'a> {
 }
 
 impl WriteProgress<'_> {
+    /// Whether a pass over the items takes several milliseconds.
+    fn is_large(&self) -> bool {
+        self.write.items.len() > 4 * MAX_BATCH_OPERATION_COUNT
+    }
+
     /// The distinct targets of the items, ascending.
     fn list_targets(&self, items: &[UnroutedItem]) -> Vec<usize> {
         let mut is_listed = vec![false; self.write.targets.len()];
@@ -126,7 +131,7 @@ impl Router {
             };
             items.into_iter().map(validate_item).collect::<Vec<_>>()
         };
-        let validations = if byte_count <= MAX_INLINE_VALIDATION_BYTES {
+        let validations = if byte_count <= MAX_INLINE_VALIDATION_BYTES && !progress.is_large() {
             validate()
         } else {
             let permit =
@@ -208,7 +213,8 @@ impl Router {
             if round == 0 && !refused_items.is_empty() {
                 Box::pin(self.confirm_refusals(progress, refused_items)).await?;
             }
-            let plans = self.plan_batches(progress, round > 0);
+            let plans =
+                self.environment.run_blocking(progress.is_large(), || self.plan_batches(progress, round > 0));
             is_admitted |= plans.len() > 1 || progress.may_have_written;
             try_join_all(plans.keys().map(|&shard| self.wait_for_gate(shard, gate_deadline))).await?;
 
@@ -222,7 +228,9 @@ impl Router {
             // The wait for the log has evicted them from the CPU cache, and the response names each.
             progress.indexes.iter().flatten().for_each(|index| index.prefetch());
             for ((&shard, plan), result) in plans.iter().zip(results) {
-                self.record_outcomes(progress, shard, plan, &result?);
+                let (outcome, is_large) = (result?, progress.is_large());
+                self.environment
+                    .run_blocking(is_large, || self.record_outcomes(progress, shard, plan, outcome));
             }
             if progress.unrouted_items.is_empty() {
                 return Ok(());
@@ -241,7 +249,7 @@ impl Router {
     /// Asks the shards that the items will go to if they are valid.
     async fn admit_write(&self, progress: &mut WriteProgress<'_>, deadline: MonotonicTime) -> Result<()> {
         let items = progress.unrouted_items.clone();
-        let plans = self.plan_batches(progress, false);
+        let plans = self.environment.run_blocking(progress.is_large(), || self.plan_batches(progress, false));
         progress.unrouted_items = items;
         self.admit_batches(&plans, progress.write, deadline).await
     }
@@ -353,10 +361,12 @@ impl Router {
         progress: &mut WriteProgress<'_>,
         shard: ShardId,
         plan: &BatchPlan,
-        batch: &BatchOutcome,
+        batches: PlanOutcome,
     ) {
-        progress.session.advance_shard(shard, batch.last_sequence);
-        for (planned, outcome) in plan.items.iter().zip(batch.expand_outcomes(plan.items.len())) {
+        batches.iter().for_each(|(batch, _)| progress.session.advance_shard(shard, batch.last_sequence));
+        let outcomes =
+            batches.iter().flat_map(|(batch, operation_count)| batch.expand_outcomes(*operation_count));
+        for (planned, outcome) in plan.items.iter().zip(outcomes) {
             if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleCatalog) {
                 let index = &plan.indexes[planned.batch_index as usize];
                 if progress.stale_indexes.insert(index.uuid, index.clone()).is_none() {

@@ -33,6 +33,7 @@ pub fn create_batch(shard: ShardId, number: u64) -> WriteBatch {
         operations: Vec::new(),
         is_admitted: false,
         tenant: None,
+        continuations: Vec::new(),
         payload: dunlin_protocol::BatchPayload::compress(Vec::new()).unwrap(),
     }
 }

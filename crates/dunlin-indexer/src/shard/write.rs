@@ -8,17 +8,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use dunlin_core::codec::decode_message;
 use dunlin_core::limits::WRITE_TIMEOUT;
-use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber, format_error};
+use dunlin_core::{
+    CpuPriority, Error, ErrorKind, IndexUuid, MonotonicTime, Result, SequenceNumber, format_error,
+};
 use dunlin_log::{LogPayload, LogPosition};
-use dunlin_protocol::{Action, BatchOutcome, BatchResponse, Headroom, IndexChange, WriteBatch};
+use dunlin_protocol::{Action, BatchOutcome, BatchResponse, IndexChange, WriteBatch};
 
 use super::Shard;
 use crate::accounting::Reservation;
-use crate::admission::admit_batch;
+use crate::admission::{admit_batch, count_buffered_bytes};
 use crate::format::record::Record;
 use crate::state::lookup::Lookups;
-use crate::state::resolve::{Resolution, get_operation_id, resolve_batch, validate_batch};
+use crate::state::resolve::{RequestProgress, Resolution, get_operation_id, resolve_batch, validate_batch};
 use crate::state::update::UpdateMerger;
 use crate::state::{ShardState, UncommittedRecord};
 
@@ -26,34 +29,96 @@ use crate::state::{ShardState, UncommittedRecord};
 const MAX_FOREGROUND_MERGE_BYTES: usize = 16 << 20;
 
 enum LoggedBatch {
-    Applied(Arc<BatchOutcome>, LogPosition, Headroom),
+    Applied(Arc<BatchOutcome>, LogPosition),
     NeedMetadata(Vec<IndexUuid>),
 }
 
+async fn decode_continuations(batch: &mut WriteBatch) -> Result<Vec<WriteBatch>> {
+    let mut continuations = Vec::new();
+    for bytes in std::mem::take(&mut batch.continuations) {
+        tokio::task::yield_now().await;
+        let continuation = decode_message(&bytes)?;
+        validate_batch(&continuation)?;
+        continuations.push(continuation);
+    }
+    Ok(continuations)
+}
+
 impl Shard {
-    pub(crate) async fn write_batch(self: &Arc<Self>, batch: WriteBatch) -> Result<BatchResponse> {
-        let deadline = self.node.get_time() + WRITE_TIMEOUT;
+    pub(crate) async fn write_batch(self: &Arc<Self>, mut batch: WriteBatch) -> Result<BatchResponse> {
+        let (environment, deadline) = (&self.node.environment, self.node.get_time() + WRITE_TIMEOUT);
         validate_batch(&batch)?;
-        let logged_batch = self.node.environment.run_until(deadline, self.log_batch(&batch)).await;
+        let continuations = decode_continuations(&mut batch).await?;
+        let mut request = RequestProgress::default();
+        let log_first_batch = async {
+            let (mut reservation, headroom) = admit_batch(self, &batch, &continuations).await?;
+            let remainder = reservation.split_off(continuations.iter().map(count_buffered_bytes).sum());
+            self.log_batch(&batch, reservation, &mut request)
+                .await
+                .map(|logged| (logged, remainder, headroom))
+        };
         let timeout_error =
             || format_error!(Unavailable, "shard {} could not look up the ids in time", self.id);
-        let (outcome, position, headroom) = match logged_batch.ok_or_else(timeout_error)?? {
-            LoggedBatch::Applied(outcome, position, headroom) => (outcome, position, headroom),
+        let (logged_batch, remainder, headroom) =
+            environment.run_until(deadline, log_first_batch).await.ok_or_else(timeout_error)??;
+        let (outcome, mut position) = match logged_batch {
+            LoggedBatch::Applied(outcome, position) => (outcome, position),
             LoggedBatch::NeedMetadata(indexes) => return Ok(BatchResponse::NeedMetadata(indexes)),
         };
+        let mut later_outcomes = Vec::new();
+        if !continuations.is_empty() {
+            request.record_outcome(&batch, &outcome);
+            let log_all = Box::pin(self.log_continuations(continuations, remainder, request, &mut position));
+            let result =
+                environment.run_until(deadline, log_all).await.unwrap_or_else(|| Err(timeout_error()));
+            // The sender repeats the message, and the logged batches are then duplicates.
+            later_outcomes = result.map_err(|error| Error { kind: ErrorKind::OutcomeUnknown, ..error })?;
+        }
         let hot_indexes = self.list_hot_indexes(&batch);
         let must_be_visible = batch.wait_until_visible;
         drop(batch);
         self.confirm_record(position, deadline).await?;
         self.wait_for_time(self.acknowledgement_time).await;
         if must_be_visible {
-            self.reveal_record(outcome.last_sequence).await;
+            self.reveal_record(later_outcomes.last().unwrap_or(&outcome).last_sequence).await;
         }
-        Ok(BatchResponse::Applied(BatchOutcome { hot_indexes, ..Arc::unwrap_or_clone(outcome) }, headroom))
+        let outcome = BatchOutcome { hot_indexes, ..Arc::unwrap_or_clone(outcome) };
+        Ok(BatchResponse::Applied(outcome, headroom, later_outcomes))
     }
 
-    async fn log_batch(self: &Arc<Self>, batch: &WriteBatch) -> Result<LoggedBatch> {
-        let (mut reservation, headroom) = admit_batch(self, batch).await?;
+    /// Sets `last_position` to that of the last record.
+    async fn log_continuations(
+        self: &Arc<Self>,
+        continuations: Vec<WriteBatch>,
+        mut reservation: Reservation,
+        mut request: RequestProgress,
+        last_position: &mut LogPosition,
+    ) -> Result<Vec<BatchOutcome>> {
+        let mut outcomes = Vec::new();
+        for batch in continuations {
+            tokio::task::yield_now().await;
+            let reservation = reservation.split_off(count_buffered_bytes(&batch));
+            let LoggedBatch::Applied(outcome, position) =
+                self.log_batch(&batch, reservation, &mut request).await?
+            else {
+                return Err(format_error!(
+                    Internal,
+                    "a continuation has an index that its first batch lacks"
+                ));
+            };
+            request.record_outcome(&batch, &outcome);
+            outcomes.push(Arc::unwrap_or_clone(outcome));
+            *last_position = position;
+        }
+        Ok(outcomes)
+    }
+
+    async fn log_batch(
+        self: &Arc<Self>,
+        batch: &WriteBatch,
+        mut reservation: Reservation,
+        request: &mut RequestProgress,
+    ) -> Result<LoggedBatch> {
         if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
             self.wait_for_history().await?;
         }
@@ -73,6 +138,7 @@ impl Shard {
                     batch,
                     &mut lookups,
                     &mut merger,
+                    request,
                     arrival_time,
                     self.node.config.get_max_id_count(),
                 )? {
@@ -85,10 +151,10 @@ impl Shard {
                             reservation,
                         )?;
                         self.node.metrics.operations.inc_by(batch.operations.len() as u64);
-                        return Ok(LoggedBatch::Applied(outcome, position, headroom));
+                        return Ok(LoggedBatch::Applied(outcome, position));
                     }
                     Resolution::Duplicate(outcome) => {
-                        return Ok(LoggedBatch::Applied(outcome, self.log.create_barrier(), headroom));
+                        return Ok(LoggedBatch::Applied(outcome, self.log.create_barrier()));
                     }
                     Resolution::NeedMetadata(indexes) => return Ok(LoggedBatch::NeedMetadata(indexes)),
                     Resolution::NeedReads => true,
@@ -102,7 +168,7 @@ impl Shard {
                         Some(node.update_locks[uuid.0 as usize % node.update_locks.len()].lock().await);
                     // The preceding holders may have logged far more than the bytes that they were admitted with.
                     drop(reservation);
-                    (reservation, _) = admit_batch(self, batch).await?;
+                    (reservation, _) = admit_batch(self, batch, &[]).await?;
                     continue;
                 }
                 let priority = match merger.count_pending_bytes() {

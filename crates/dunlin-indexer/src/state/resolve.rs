@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::limits::MAX_BODY_BYTES;
-use dunlin_core::{Error, HashMap, IndexUuid, Result, SequenceNumber, Timestamp, format_error};
+use dunlin_core::{Error, ErrorKind, HashMap, IndexUuid, Result, SequenceNumber, Timestamp, format_error};
 use dunlin_protocol::{
     Action, BatchOutcome, Operation, OperationOutcome, WriteBatch, WriteCondition, WriteEffect, WriteReceipt,
 };
@@ -25,6 +25,26 @@ pub(crate) enum Resolution {
     NeedReads,
     /// See [`UpdateMerger::merge_pending_updates`].
     NeedMerges,
+}
+
+/// What the earlier batches of a request imply for its next one.
+#[derive(Default)]
+pub(crate) struct RequestProgress {
+    updated_bytes: usize,
+    /// The sender will route operations of these indexes again, so their later ones must not be applied first.
+    stale_indexes: dunlin_core::HashSet<IndexUuid>,
+}
+
+impl RequestProgress {
+    pub(crate) fn record_outcome(&mut self, batch: &WriteBatch, outcome: &BatchOutcome) {
+        for (operation_index, result) in &outcome.exceptions {
+            if result.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleCatalog)
+                && let Some(operation) = batch.operations.get(*operation_index as usize)
+            {
+                self.stale_indexes.insert(batch.indexes[operation.index as usize].uuid);
+            }
+        }
+    }
 }
 
 enum Source {
@@ -78,6 +98,7 @@ pub(crate) fn resolve_batch(
     batch: &WriteBatch,
     lookups: &mut Lookups,
     merger: &mut UpdateMerger,
+    request: &mut RequestProgress,
     arrival_time: Timestamp,
     max_id_count: u64,
 ) -> Result<Resolution> {
@@ -92,7 +113,7 @@ pub(crate) fn resolve_batch(
     let mut record = Record { arrival_time, ..state.create_record() };
     state.prefetch_indexes(batch.indexes.iter().map(|index| &index.uuid));
     let mut outdated_indexes = Vec::new();
-    let mut remapped_indexes = dunlin_core::HashSet::default();
+    let mut remapped_indexes = request.stale_indexes.clone();
     for index in batch.indexes.iter().filter(|index| !state.deleted_indexes.contains(&index.uuid)) {
         let settings = state.indexes.get(&index.uuid).map(|known| &known.settings);
         if settings.is_some_and(|known| known.version > index.version && !index.is_valid_for(&known.mapping))
@@ -109,7 +130,11 @@ pub(crate) fn resolve_batch(
         return Ok(Resolution::NeedMetadata(outdated_indexes));
     }
     merger.start_attempt();
-    let mut resolver = Resolver { remapped_indexes, ..Resolver::new(state, batch, lookups, merger, &record) };
+    let mut resolver = Resolver {
+        remapped_indexes,
+        updated_bytes: request.updated_bytes,
+        ..Resolver::new(state, batch, lookups, merger, &record)
+    };
     let exceptions = resolver.resolve_operations(max_id_count)?;
     if !resolver.lookups.is_attempt_complete() {
         return Ok(Resolution::NeedReads);
@@ -118,6 +143,7 @@ pub(crate) fn resolve_batch(
         return Ok(Resolution::NeedMerges);
     }
     record.last_sequence = record.first_sequence.max(SequenceNumber(resolver.next_sequence - 1));
+    request.updated_bytes = resolver.updated_bytes;
     record.writes = resolver.finish_writes();
     let Record { first_sequence, last_sequence, .. } = record;
     let hot_indexes = Vec::new();

@@ -74,7 +74,7 @@ async fn reports_only_hot_indexes_with_generated_ids() {
         let index = create_index(uuid, 1);
         let response = cluster.call_node(0, &cluster.create_batch(&index, &writes)).await.unwrap();
         assert!(
-            matches!(response, BatchResponse::Applied(outcome, _) if outcome.hot_indexes.contains(&index.uuid) == is_hot)
+            matches!(response, BatchResponse::Applied(outcome, ..) if outcome.hot_indexes.contains(&index.uuid) == is_hot)
         );
     }
 }

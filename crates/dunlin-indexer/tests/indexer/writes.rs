@@ -297,3 +297,35 @@ async fn updates_past_the_limit_on_read_sources_change_nothing() {
         assert!(cluster.get_document(&index, id).await.unwrap() == expected);
     }
 }
+
+/// Returns the versions of all operations, in order.
+async fn send_with_continuations(cluster: &Cluster, batches: &[WriteBatch]) -> Vec<u64> {
+    let encode_batch = |batch| dunlin_core::codec::encode_message(batch).unwrap().into();
+    let message =
+        WriteBatch { continuations: batches[1..].iter().map(encode_batch).collect(), ..batches[0].clone() };
+    let BatchResponse::Applied(outcome, _, later_outcomes) =
+        cluster.call_owner(message.shard, &message).await.unwrap()
+    else {
+        panic!("the message has the metadata of its index");
+    };
+    let outcomes = [&outcome].into_iter().chain(&later_outcomes).zip(batches);
+    let outcomes = outcomes.flat_map(|(outcome, batch)| outcome.expand_outcomes(batch.operations.len()));
+    outcomes.map(|outcome| outcome.unwrap().version).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_applies_only_the_continuations_that_were_not_logged() {
+    let (cluster, index) = (Cluster::start(15, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let create_batch = |number| {
+        let source = format!(r#"{{"n":{number}}}"#);
+        cluster.create_batch(&index, &[create_put("a", &source), create_put("", &source)])
+    };
+    let batches = [0, 1, 2, 3].map(create_batch);
+    assert_eq!(send_with_continuations(&cluster, &batches[..2]).await, [1, 1, 2, 1]);
+    cluster.restart_all_nodes().await;
+    for _ in 0..2 {
+        assert_eq!(send_with_continuations(&cluster, &batches).await, [1, 1, 2, 1, 3, 1, 4, 1]);
+    }
+    assert_eq!(cluster.get_document(&index, "a").await, Some((4, r#"{"n":3}"#.into())));
+    assert_eq!(cluster.list_documents(&index).await.len(), 5);
+}

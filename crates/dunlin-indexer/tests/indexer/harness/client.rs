@@ -120,6 +120,7 @@ impl Cluster {
             operations,
             is_admitted: false,
             tenant: None,
+            continuations: Vec::new(),
             payload: dunlin_protocol::BatchPayload::compress(payload).unwrap(),
         }
     }
@@ -127,7 +128,7 @@ impl Cluster {
     /// Repeats `batch` until an owner acknowledges it.
     pub async fn send_batch(&self, batch: &WriteBatch) -> Vec<OperationOutcome> {
         match self.call_owner(batch.shard, batch).await.unwrap() {
-            BatchResponse::Applied(outcome, _) => outcome.expand_outcomes(batch.operations.len()).collect(),
+            BatchResponse::Applied(outcome, ..) => outcome.expand_outcomes(batch.operations.len()).collect(),
             response => panic!("unexpected response {response:?}"),
         }
     }
