@@ -58,6 +58,15 @@ impl MemoryBudget {
         self.reserved_bytes.get() as usize
     }
 
+    /// For a write within the stated limits, which a node of any size must accept. It fails only with `Overloaded`: a
+    /// write is admitted if it fits or if half of a share does, and is then charged in full.
+    pub fn reserve_for_write(self: &Arc<Self>, tenant: u64, byte_count: usize) -> Result<MemoryReservation> {
+        let reservation = self.create_reservation(tenant);
+        reservation.grow_by(byte_count.min(compute_share(self.capacity, usize::MAX) / 2))?;
+        reservation.force_resize(byte_count);
+        Ok(reservation)
+    }
+
     /// Returns a reservation of 0 bytes.
     pub fn create_reservation(self: &Arc<Self>, tenant: u64) -> MemoryReservation {
         MemoryReservation { budget: self.clone(), tenant, byte_count: AtomicUsize::new(0) }

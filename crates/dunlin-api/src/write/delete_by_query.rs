@@ -123,7 +123,7 @@ async fn delete_matches(
         (search.request.scroll_after, search.request.track_total_hits) =
             (Some(last_hit.clone()), TrackTotalHits::Disabled);
 
-        let write = Arc::new(create_deletions(&response, request.read_refresh()?)?);
+        let write = Arc::new(create_deletions(&response, request)?);
         let outcome = request.api.get_clients()?.router.write_documents(write.clone()).await?;
         request.session.record_write(&outcome.session);
         progress.batch_count += 1;
@@ -150,7 +150,7 @@ async fn delete_matches(
     Ok(())
 }
 
-fn create_deletions(response: &SearchResponse, wait_until_visible: bool) -> Result<BulkWrite> {
+fn create_deletions(response: &SearchResponse, request: &Request) -> Result<BulkWrite> {
     let create_item = |row: &HitRow| {
         let index = response.indexes.get(row.index as usize);
         let index =
@@ -170,8 +170,8 @@ fn create_deletions(response: &SearchResponse, wait_until_visible: bool) -> Resu
     Ok(BulkWrite {
         targets: names.map(|name| TargetName { name, auto_create: AutoCreate::Never }).collect(),
         items: response.rows.iter().map(create_item).collect::<Result<_>>()?,
-        wait_until_visible,
+        wait_until_visible: request.read_refresh()?,
         index_quota: None,
-        tenant: None,
+        tenant: request.principal.key_id.as_deref().map(dunlin_core::hash_tenant),
     })
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
-use dunlin_core::{Error, Result, Timestamp, format_error};
+use dunlin_core::{Error, Result, Timestamp, format_error, hash_tenant};
 use dunlin_dsl::SourceFilter;
 use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
@@ -171,11 +171,7 @@ impl WritePlan {
         if !request.principal.is_cluster_admin() {
             self.refuse_unauthorized_items(request);
         }
-        self.write.tenant = request
-            .principal
-            .key_id
-            .as_ref()
-            .map(|id| std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), id));
+        self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
         let write = Arc::new(self.write);
         let outcome = run_metered_write(request, &write).await?;

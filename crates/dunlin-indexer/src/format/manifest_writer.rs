@@ -15,6 +15,7 @@ use super::entry::{Change, Key, Segment, Value};
 use super::manifest::Manifest;
 use super::page::{Entries, Page, find_page};
 
+#[derive(Default)]
 pub(crate) struct ManifestWriter {
     shard: ShardId,
     pages: Vec<Page>,
@@ -25,6 +26,8 @@ pub(crate) struct ManifestWriter {
     checkpoints: BTreeSet<ObjectId>,
     /// The pages that were decoded since the last flush.
     decoded_pages: HashMap<ObjectId, Entries>,
+    /// Since the last flush.
+    page_changes: PageChanges,
 }
 
 #[derive(Default)]
@@ -52,14 +55,7 @@ impl ManifestWriter {
             let byte_count = measure_entry(&key, value.as_ref())?;
             recent_changes.insert(key, (value, byte_count));
         }
-        Ok(Self {
-            shard,
-            pages,
-            recent_changes,
-            max_page_segment,
-            checkpoints,
-            decoded_pages: HashMap::default(),
-        })
+        Ok(Self { shard, pages, recent_changes, max_page_segment, checkpoints, ..Self::default() })
     }
 
     /// The objects that hold no segment: pages and checkpoints.
@@ -133,13 +129,22 @@ impl ManifestWriter {
         Ok(position.map(|position| entries[position].1.clone()))
     }
 
-    /// Rewrites pages until the recent changes take at most half of `page_bytes`.
+    /// As [`Self::rewrite_pages`], and returns all changes of pages since the last flush.
     pub(crate) fn flush_pages(
         &mut self,
         page_bytes: usize,
-        mut allocate_object: impl FnMut() -> ObjectId,
+        allocate_object: impl FnMut() -> ObjectId,
     ) -> Result<PageChanges> {
-        let mut changes = PageChanges::default();
+        self.rewrite_pages(page_bytes, allocate_object)?;
+        Ok(std::mem::take(&mut self.page_changes))
+    }
+
+    /// Rewrites pages until the recent changes take at most half of `page_bytes`.
+    pub(crate) fn rewrite_pages(
+        &mut self,
+        page_bytes: usize,
+        mut allocate_object: impl FnMut() -> ObjectId,
+    ) -> Result<()> {
         while self.recent_changes.values().map(|(_, byte_count)| byte_count).sum::<usize>() > page_bytes / 2 {
             let mut changed_bytes = BTreeMap::<usize, usize>::new();
             for (key, (_, byte_count)) in &self.recent_changes {
@@ -147,10 +152,10 @@ impl ManifestWriter {
             }
             let page_index =
                 changed_bytes.into_iter().max_by_key(|(_, bytes)| *bytes).map_or(0, |page| page.0);
-            self.rewrite_page(page_index, page_bytes, &mut allocate_object, &mut changes)?;
+            self.rewrite_page(page_index, page_bytes, &mut allocate_object)?;
         }
         self.decoded_pages = HashMap::default();
-        Ok(changes)
+        Ok(())
     }
 
     /// Encodes the pages named `objects`, which no head lists, again under new names. Returns those with the bytes.
@@ -172,7 +177,6 @@ impl ManifestWriter {
         page_index: usize,
         page_bytes: usize,
         allocate_object: &mut impl FnMut() -> ObjectId,
-        changes: &mut PageChanges,
     ) -> Result<()> {
         // Merges and retention shrink pages, so small neighbours are absorbed.
         let is_small = |index: usize| {
@@ -186,7 +190,7 @@ impl ManifestWriter {
         );
         let mut entries = Entries::new();
         for index in start..end {
-            entries.append(self.decode_page(index)?);
+            entries.extend(std::mem::take(self.decode_page(index)?));
         }
         entries.retain(|(key, _)| !self.recent_changes.contains_key(key));
         let range_changes = self.recent_changes.extract_if(range, |_, _| true);
@@ -195,6 +199,7 @@ impl ManifestWriter {
         self.max_page_segment =
             self.max_page_segment.max(find_last_segment(entries.iter().map(|entry| &entry.0)));
 
+        let changes = &mut self.page_changes;
         let (mut new_pages, mut first_position, mut byte_count) = (Vec::new(), 0, 0);
         for (position, (key, value)) in entries.iter().enumerate() {
             byte_count += measure_entry(key, Some(value))?;

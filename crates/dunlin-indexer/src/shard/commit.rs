@@ -25,6 +25,7 @@ use crate::segment_storage::PendingUpload;
 use crate::state::ShardState;
 use crate::state::checkpoint::CheckpointPlan;
 use crate::state::objects::ObjectChanges;
+use crate::state::tombstones::TombstoneGroup;
 
 /// A bundle is closed at this size.
 const BUNDLE_BYTES: u64 = 16 << 20;
@@ -35,6 +36,9 @@ const MIN_COMMIT_SPACING: Duration = Duration::from_millis(250);
 
 /// A shard also commits when it has reached this fraction of both its commit size and its interval.
 const BUSY_DIVISOR: u32 = 3;
+
+/// A commit applies this many changes of tombstones on its I/O thread, or in one step of a pool job.
+const TOMBSTONE_STEP_COUNT: usize = 8_192;
 
 /// The last confirmed head and its manifest.
 pub(crate) struct Committer {
@@ -237,7 +241,7 @@ impl Shard {
         let node = &self.node;
         let sequence = self.views.lock().sequence;
         self.store_buffers(committer, sequence).await?;
-        let (checkpoint_changes, replaced_checkpoints);
+        let (checkpoint_changes, replaced_checkpoints, tombstone_changes);
         let Snapshot {
             sequence,
             refreshed_sequences,
@@ -249,6 +253,7 @@ impl Shard {
         } = {
             let mut state = self.state.lock();
             (checkpoint_changes, replaced_checkpoints) = state.take_checkpoint_snapshot();
+            tombstone_changes = std::mem::take(&mut state.tombstones.changes);
             self.take_snapshot(&mut state, sequence)
         };
 
@@ -262,6 +267,7 @@ impl Shard {
             uploads.iter().filter(|upload| upload.is_live).map(|Upload { segment, .. }| {
                 (Key::Segment(segment.get_id()), Some(Value::Segment(segment.clone())))
             });
+        self.apply_tombstone_changes(committer, tombstone_changes).await?;
         let mut object_changes = ObjectChanges { new_bundles, ..ObjectChanges::default() };
         committer.apply_changes(
             changes.into_iter().chain(checkpoint_changes).chain(bundle_changes).chain(segment_changes),
@@ -313,6 +319,42 @@ impl Shard {
             }
         }
         Ok(durable_bundles)
+    }
+
+    /// Sorts the changes, so that each page is rewritten about once and only one step's entries are decoded at a time.
+    async fn apply_tombstone_changes(
+        &self,
+        committer: &mut Committer,
+        groups: Vec<Arc<TombstoneGroup>>,
+    ) -> Result<()> {
+        let change_count: usize = groups.iter().map(|group| group.count_entries()).sum();
+        let (node, mut manifest) = (self.node.clone(), std::mem::take(&mut committer.manifest));
+        let mut allocator = committer.allocator.clone();
+        let apply_all = move || -> Result<_> {
+            let mut positions = Vec::<(u32, u32)>::with_capacity(change_count);
+            for (group_index, group) in (0..).zip(&groups) {
+                positions.extend((0..group.count_entries() as u32).map(|position| (group_index, position)));
+            }
+            let get_entry =
+                |&(group, position): &(u32, u32)| groups[group as usize].get_entry(position as usize);
+            // The sort is stable, so the last change of a key is applied last.
+            positions.sort_by_key(|position| get_entry(position).0);
+            for step in positions.chunks(TOMBSTONE_STEP_COUNT) {
+                manifest.rewrite_pages(node.config.manifest_page_bytes, || {
+                    allocator.allocate_object(&node.store)
+                })?;
+                for ((uuid, id), version) in step.iter().map(get_entry) {
+                    let value = version.map(|version| Value::Tombstone { version });
+                    manifest.apply_change((Key::Tombstone(uuid, id.into()), value))?;
+                }
+            }
+            Ok((manifest, allocator))
+        };
+        (committer.manifest, committer.allocator) = match change_count {
+            ..=TOMBSTONE_STEP_COUNT => apply_all()?,
+            _ => self.node.environment.run_on_cpu_pool(CpuPriority::Foreground, apply_all).await??,
+        };
+        Ok(())
     }
 
     /// Returns the pages that the new ones replace.

@@ -59,6 +59,9 @@ impl Shard {
                 continue;
             }
             self.review_indexes();
+            while self.state.lock().tombstones.remove_expired_group(node.get_time()) {
+                tokio::task::yield_now().await;
+            }
             if node.clock.needs_measurement(*self.swap_time.lock()) {
                 report_result("reading the store's time", self.measure_store_time().await);
             }

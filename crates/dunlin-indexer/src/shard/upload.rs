@@ -15,6 +15,7 @@ use crate::format::format_object_key;
 
 const CONCURRENT_UPLOAD_COUNT: usize = 16;
 
+#[derive(Clone)]
 pub(super) struct ObjectAllocator {
     pub shard: ShardId,
     pub next_object: ObjectId,

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use dunlin_core::codec::decode_message;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
-    CpuPriority, Error, ErrorKind, IndexUuid, MonotonicTime, Result, SequenceNumber, format_error,
+    CpuPriority, Error, ErrorKind, IndexUuid, MemoryReservation, MonotonicTime, Result, SequenceNumber,
+    format_error,
 };
 use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{Action, BatchOutcome, BatchResponse, IndexChange, WriteBatch};
@@ -22,6 +23,7 @@ use crate::admission::{admit_batch, count_buffered_bytes};
 use crate::format::record::Record;
 use crate::state::lookup::Lookups;
 use crate::state::resolve::{RequestProgress, Resolution, get_operation_id, resolve_batch, validate_batch};
+use crate::state::tombstones::estimate_tombstone_bytes;
 use crate::state::update::UpdateMerger;
 use crate::state::{ShardState, UncommittedRecord};
 
@@ -52,10 +54,13 @@ impl Shard {
         let mut request = RequestProgress::default();
         let log_first_batch = async {
             let (mut reservation, headroom) = admit_batch(self, &batch, &continuations).await?;
+            let tombstone_memory = self.reserve_tombstone_memory(&batch, &continuations)?;
             let remainder = reservation.split_off(continuations.iter().map(count_buffered_bytes).sum());
-            self.log_batch(&batch, reservation, &mut request)
-                .await
-                .map(|logged| (logged, remainder, headroom))
+            let logged_batch = self.log_batch(&batch, reservation, &mut request).await?;
+            if let (Some(memory), LoggedBatch::Applied(..)) = (tombstone_memory, &logged_batch) {
+                self.state.lock().tombstones.keep_reservation(memory, self.node.get_time());
+            }
+            Ok::<_, Error>((logged_batch, remainder, headroom))
         };
         let timeout_error =
             || format_error!(Unavailable, "shard {} could not look up the ids in time", self.id);
@@ -84,6 +89,19 @@ impl Shard {
         }
         let outcome = BatchOutcome { hot_indexes, ..Arc::unwrap_or_clone(outcome) };
         Ok(BatchResponse::Applied(outcome, headroom, later_outcomes))
+    }
+
+    /// Tombstones outlive the commit, so the limit on uncommitted bytes does not bound them.
+    fn reserve_tombstone_memory(
+        &self,
+        batch: &WriteBatch,
+        continuations: &[WriteBatch],
+    ) -> Result<Option<MemoryReservation>> {
+        let operations = [batch].into_iter().chain(continuations).flat_map(|batch| &batch.operations);
+        let deletes = operations.filter(|operation| matches!(operation.action, Action::Delete));
+        let byte_count = deletes.map(|operation| estimate_tombstone_bytes(operation.id.len())).sum();
+        let (budget, tenant) = (self.node.environment.get_memory_budget(), batch.tenant.unwrap_or_default());
+        (byte_count > 0).then(|| budget.reserve_for_write(tenant, byte_count)).transpose()
     }
 
     /// Sets `last_position` to that of the last record.
@@ -175,8 +193,9 @@ impl Shard {
                     ..=MAX_FOREGROUND_MERGE_BYTES => CpuPriority::Foreground,
                     _ => CpuPriority::Background,
                 };
-                let memory = update_memory
-                    .unwrap_or_else(|| node.environment.get_memory_budget().create_reservation(uuid.0));
+                let memory = update_memory.unwrap_or_else(|| {
+                    node.environment.get_memory_budget().create_reservation(batch.tenant.unwrap_or_default())
+                });
                 let job = move || merger.merge_pending_updates(&memory).map(|()| (merger, Some(memory)));
                 (merger, update_memory) = node.environment.run_on_cpu_pool(priority, job).await??;
                 continue;

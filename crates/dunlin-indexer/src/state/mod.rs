@@ -12,6 +12,7 @@ pub(crate) mod index;
 pub(crate) mod lookup;
 pub(crate) mod objects;
 pub(crate) mod resolve;
+pub(crate) mod tombstones;
 pub(crate) mod update;
 pub(crate) mod views;
 
@@ -29,23 +30,19 @@ use dunlin_protocol::{ObjectId, SegmentEntry};
 use parking_lot::Mutex;
 
 use self::index::{AppliedRecord, BufferedWrites, Index, LiveSegment};
+use self::tombstones::Tombstones;
 use self::views::{ListChange, Views};
 use crate::accounting::{Reservation, WriteRate};
 use crate::format::entry::{IndexSettings, Key, SenderState, Value};
 use crate::format::head::Head;
 use crate::format::manifest::Manifest;
-use crate::format::record::{BatchRecord, IndexWrites, Record};
+use crate::format::record::{BatchRecord, Record};
 
-/// How long the version of a deleted document is remembered, as Elasticsearch's `index.gc_deletes`.
-const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(60);
 /// How long the batches of a silent sender are remembered. A sender gives a batch up within seconds.
 const SENDER_LIFETIME: Duration = Duration::from_secs(3_600);
 
 /// An index with this much in its buffer is refreshed even if nobody searches it.
 pub(crate) const LARGE_BUFFER_BYTES: usize = 8 << 20;
-
-/// By document id, the version and the time of each recent delete.
-type Tombstones = HashMap<Box<[u8]>, (u64, MonotonicTime)>;
 
 pub(crate) struct UncommittedRecord {
     pub last_sequence: SequenceNumber,
@@ -95,14 +92,14 @@ pub(crate) struct ShardState {
     unmatched_expiries: HashSet<SegmentId>,
     /// With the time of the sender's last batch.
     pub senders: HashMap<NodeId, (SenderState, MonotonicTime)>,
-    pub tombstones: HashMap<IndexUuid, Tombstones>,
+    pub tombstones: Tombstones,
     /// Once `is_catalog_loaded`, it may lack the entries that are not among `changed_keys`.
     pub catalog: BTreeMap<Box<str>, Bytes>,
     /// Whether the catalog service has read the entries, and so keeps them itself.
     pub is_catalog_loaded: bool,
     /// When each segment with deleted rows is rewritten without them.
     pub expunge_times: BTreeMap<(IndexUuid, SegmentId), Timestamp>,
-    /// The keys, other than those of segments, that the next commit writes.
+    /// The keys, other than those of segments and tombstones, that the next commit writes.
     pub changed_keys: BTreeSet<Key>,
     /// The segments that the next commit writes or removes.
     pub changed_segments: BTreeMap<SegmentId, IndexUuid>,
@@ -117,6 +114,10 @@ pub(crate) struct ShardState {
 impl ShardState {
     /// The state that `head` and its `manifest` hold, for a new owner in `epoch`.
     pub(crate) fn load(head: &Head, manifest: &Manifest, epoch: Epoch, now: MonotonicTime) -> Self {
+        let tombstones = manifest.list_entries().filter_map(|entry| match entry {
+            (Key::Tombstone(uuid, id), Value::Tombstone { version }) => Some((*uuid, &**id, *version)),
+            _ => None,
+        });
         let mut state = Self {
             epoch,
             applied_sequence: head.sequence,
@@ -133,7 +134,7 @@ impl ShardState {
             invisible_expiries: VecDeque::new(),
             unmatched_expiries: HashSet::default(),
             senders: HashMap::default(),
-            tombstones: HashMap::default(),
+            tombstones: Tombstones::load(tombstones, now),
             catalog: BTreeMap::new(),
             is_catalog_loaded: false,
             expunge_times: BTreeMap::new(),
@@ -194,9 +195,6 @@ impl ShardState {
             (Key::Sender(sender), Value::Sender(batches)) => {
                 drop(self.senders.insert(*sender, (batches.clone(), now)))
             }
-            (Key::Tombstone(uuid, id), Value::Tombstone { version }) => {
-                self.tombstones.entry(*uuid).or_default().insert(id.clone(), (*version, now));
-            }
             (Key::Catalog(key), Value::Catalog(bytes)) => {
                 drop(self.catalog.insert(key.clone(), bytes.clone()))
             }
@@ -217,9 +215,6 @@ impl ShardState {
                 Some(Value::Index(self.get_writable_index(*uuid).map(|index| index.settings.clone())))
             }
             Key::Sender(sender) => Some(Value::Sender(self.senders.get(sender)?.0.clone())),
-            Key::Tombstone(uuid, id) => {
-                Some(Value::Tombstone { version: self.tombstones.get(uuid)?.get(id)?.0 })
-            }
             Key::Catalog(key) => self.catalog.get(key).cloned().map(Value::Catalog),
             Key::DeferredDeletes(uuid) => {
                 let rows = &self.get_writable_index(*uuid)?.deferred_deletes;
@@ -228,7 +223,7 @@ impl ShardState {
             &Key::ExpungeTime(uuid, id) => {
                 self.expunge_times.get(&(uuid, id)).copied().map(Value::ExpungeTime)
             }
-            Key::Segment(_) | Key::Object(_) | Key::Checkpoint(_) => None,
+            Key::Segment(_) | Key::Object(_) | Key::Checkpoint(_) | Key::Tombstone(..) => None,
         }
     }
 
@@ -287,7 +282,7 @@ impl ShardState {
             checkpoint: None,
         });
         for (position, writes) in applied.writes.iter().enumerate() {
-            self.update_tombstones(writes, payload, now);
+            self.tombstones.apply_writes(writes, payload, now);
             self.buffer_writes(BufferedWrites::new(last_sequence, &applied, position), now);
         }
         for (uuid, id) in record.expired_segments {
@@ -326,21 +321,6 @@ impl ShardState {
             index.settings = settings;
         }
         self.views.lock().lists.entry(uuid).or_default().metadata_version = index.settings.version;
-    }
-
-    fn update_tombstones(&mut self, writes: &IndexWrites, payload: &[u8], now: MonotonicTime) {
-        if let Some(tombstones) = self.tombstones.get_mut(&writes.index) {
-            for row in &writes.rows {
-                if let Some((id, _)) = tombstones.remove_entry(writes.get_bytes(payload, &row.id)) {
-                    self.changed_keys.insert(Key::Tombstone(writes.index, id));
-                }
-            }
-        }
-        for (id, version) in &writes.tombstones {
-            let id: Box<[u8]> = writes.get_bytes(payload, id).into();
-            self.changed_keys.insert(Key::Tombstone(writes.index, id.clone()));
-            self.tombstones.entry(writes.index).or_default().insert(id, (*version, now));
-        }
     }
 
     fn buffer_writes(&mut self, record: BufferedWrites, now: MonotonicTime) {
@@ -412,15 +392,10 @@ impl ShardState {
         self.views.lock().apply_change(change);
     }
 
-    /// Forgets old senders and tombstones. The manifest follows with the next commit.
+    /// Forgets old senders. The manifest follows with the next commit.
     pub(crate) fn forget_expired_entries(&mut self, now: MonotonicTime) {
         let senders = self.senders.extract_if(|_, (_, time)| now - *time > SENDER_LIFETIME);
         self.changed_keys.extend(senders.map(|(sender, _)| Key::Sender(sender)));
-        self.tombstones.retain(|&uuid, tombstones| {
-            let ids = tombstones.extract_if(|_, (_, time)| now - *time > TOMBSTONE_LIFETIME);
-            self.changed_keys.extend(ids.map(|(id, _)| Key::Tombstone(uuid, id)));
-            !tombstones.is_empty()
-        });
         if self.is_catalog_loaded {
             self.catalog.retain(|key, _| self.changed_keys.contains(&Key::Catalog(key.clone())));
         }

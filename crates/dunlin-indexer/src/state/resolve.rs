@@ -244,7 +244,7 @@ impl<'a> Resolver<'a> {
         if let Some((document, _)) = self.written_documents.get(&(batch_index, id)) {
             return Ok(document.clone());
         }
-        if let Some(&(version, _)) = self.state.tombstones.get(&uuid).and_then(|ids| ids.get(id.as_bytes())) {
+        if let Some(version) = self.state.tombstones.get_version(uuid, id) {
             return Ok(Document::Absent(Some(version)));
         }
         let Some(index) = self.state.indexes.get(&uuid) else { return Ok(Document::Absent(None)) };

@@ -329,3 +329,27 @@ async fn a_successor_applies_only_the_continuations_that_were_not_logged() {
     assert_eq!(cluster.get_document(&index, "a").await, Some((4, r#"{"n":3}"#.into())));
     assert_eq!(cluster.list_documents(&index).await.len(), 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_tombstones_survive_a_takeover_and_then_expire() {
+    let (cluster, index) = (Cluster::start(16, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let write_all = async |create_write: fn(&str) -> Write, step: usize| {
+        let writes: Vec<_> = (0..30_000).step_by(step).map(|id| create_write(&id.to_string())).collect();
+        let outcomes = cluster.write_documents(&index, &writes).await;
+        outcomes.into_iter().map(|outcome| outcome.unwrap().version).collect::<Vec<_>>()
+    };
+    // One commit adds, removes and adds again the tombstones of the even ids.
+    write_all(create_delete, 1).await;
+    write_all(|id| create_put(id, "{}"), 2).await;
+    write_all(create_delete, 2).await;
+    cluster.sleep_seconds(25.0).await;
+    let budget = cluster.get_node(cluster.restart_all_nodes().await).environment.get_memory_budget().clone();
+    assert!(write_all(create_delete, 1).await == [4, 2].repeat(15_000));
+    assert!(budget.get_reserved_bytes() > 30_000 * 96);
+    cluster.sleep_seconds(80.0).await;
+    assert_eq!(budget.get_reserved_bytes(), 0);
+    cluster.write_documents(&index, &create_lines(0..1)).await;
+    cluster.sleep_seconds(25.0).await;
+    cluster.restart_all_nodes().await;
+    assert!(write_all(create_delete, 1).await == [1; 30_000]);
+}
