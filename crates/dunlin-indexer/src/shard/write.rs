@@ -15,7 +15,7 @@ use dunlin_core::{
     format_error,
 };
 use dunlin_log::{LogPayload, LogPosition};
-use dunlin_protocol::{Action, BatchOutcome, BatchResponse, IndexChange, WriteBatch};
+use dunlin_protocol::{Action, BatchOutcome, BatchResponse, IndexChange, WriteBatch, WriteCondition};
 
 use super::Shard;
 use crate::accounting::Reservation;
@@ -196,7 +196,11 @@ impl Shard {
                 let memory = update_memory.unwrap_or_else(|| {
                     node.environment.get_memory_budget().create_reservation(batch.tenant.unwrap_or_default())
                 });
-                let job = move || merger.merge_pending_updates(&memory).map(|()| (merger, Some(memory)));
+                let has_conditions =
+                    batch.operations.iter().any(|operation| operation.condition != WriteCondition::None);
+                let job = move || {
+                    merger.merge_pending_updates(&memory, has_conditions).map(|()| (merger, Some(memory)))
+                };
                 (merger, update_memory) = node.environment.run_on_cpu_pool(priority, job).await??;
                 continue;
             }

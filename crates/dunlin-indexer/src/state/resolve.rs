@@ -13,7 +13,7 @@ use dunlin_protocol::{
 
 use super::ShardState;
 use super::lookup::{FoundRow, Lookups};
-use super::update::{Update, UpdateMerger, create_update_limit_error, read_timestamp};
+use super::update::{Update, UpdateMerger, create_update_limit_error, get_memory_range, read_timestamp};
 use crate::format::record::{BatchRecord, IndexWrites, Record, Row, RowAddress, convert_range};
 
 pub(crate) enum Resolution {
@@ -277,7 +277,9 @@ impl<'a> Resolver<'a> {
         let content = match (&operation.action, stored_row) {
             (Action::Delete, _) => None,
             (Action::Update { .. }, Some(row))
-                if self.updated_bytes > MAX_BODY_BYTES || row.source.is_empty() =>
+                if row.source.is_empty()
+                    || (self.updated_bytes > MAX_BODY_BYTES
+                        && !self.merger.is_included(operation_index, &row.source)) =>
             {
                 return Err(create_update_limit_error());
             }
@@ -293,9 +295,13 @@ impl<'a> Resolver<'a> {
                     return Ok(WriteReceipt { effect: WriteEffect::Noop, version, sequence, epoch });
                 }
                 let (source, timestamp) = merged.unwrap_or_else(|| (row.source.clone(), None));
-                self.updated_bytes += source.len();
-                if self.updated_bytes > MAX_BODY_BYTES {
-                    return Err(create_update_limit_error());
+                let is_counted = row.address.sequence > self.state.applied_sequence
+                    && get_memory_range(&source) == get_memory_range(&row.source);
+                if !is_counted {
+                    self.updated_bytes += source.len();
+                    if self.updated_bytes > MAX_BODY_BYTES {
+                        return Err(create_update_limit_error());
+                    }
                 }
                 Some((Source::Updated(source), timestamp.unwrap_or(row.address.timestamp)))
             }

@@ -3,9 +3,10 @@
 //! An attempt to resolve a batch parses at most [`MAX_INLINE_BYTES`] under the shard's lock. The caller runs the other
 //! merges without the lock, and tries again. See `journal/large-updates.md`.
 //!
+//! Consecutive deferred updates of one document are merged into one parsed tree. Only the last version is ever stored,
+//! so each of them that changes anything has that version's source as its result.
+//!
 //! Invariant: a result is used only for the very bytes that it was merged into, so no concurrent write is lost.
-
-use std::borrow::Cow;
 
 use bytes::Bytes;
 use dunlin_core::limits::MAX_BODY_BYTES;
@@ -13,6 +14,7 @@ use dunlin_core::{Error, HashMap, MemoryReservation, Result, SequenceNumber, Tim
 use dunlin_date::DateFormat;
 use dunlin_segment::validate_document_with_format;
 use indexmap::IndexMap;
+use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
 const MAX_INLINE_BYTES: usize = 256 << 10;
@@ -53,7 +55,7 @@ pub(super) fn read_timestamp(source: &[u8], timestamp_format: Option<&str>) -> R
 }
 
 /// Equal for two live `Bytes` only if they have the same content.
-fn get_memory_range(bytes: &Bytes) -> (usize, usize) {
+pub(super) fn get_memory_range(bytes: &Bytes) -> (usize, usize) {
     (bytes.as_ptr().addr(), bytes.len())
 }
 
@@ -68,17 +70,28 @@ impl UpdateMerger {
         *source = self.stored_sources.entry(sequence).or_insert_with(|| source.clone()).clone();
     }
 
+    fn find_result(&self, operation_index: u32, stored: &Bytes) -> Option<&MergeResult> {
+        let (merged_into, result) = self.results.get(&operation_index)?;
+        (get_memory_range(merged_into) == get_memory_range(stored)).then_some(result)
+    }
+
+    /// Whether `stored` is known to include the update already.
+    pub(super) fn is_included(&self, operation_index: u32, stored: &Bytes) -> bool {
+        self.find_result(operation_index, stored).is_some_and(|result| count_new_bytes(stored, result) == 0)
+    }
+
     /// An update that becomes pending is reported as changing nothing, and voids the attempt.
     pub(super) fn merge_or_defer(&mut self, update: Update) -> MergeResult {
-        if let Some((stored, result)) = self.results.get(&update.operation_index)
-            && get_memory_range(stored) == get_memory_range(&update.stored)
-        {
+        if let Some(result) = self.find_result(update.operation_index, &update.stored) {
             return result.clone();
         }
-        let Some(result) = update.merge_documents(&mut self.inline_bytes, MAX_INLINE_BYTES) else {
+        let updates = std::slice::from_ref(&update);
+        let Some(merged) = merge_updates(&update.stored, updates, &mut self.inline_bytes, MAX_INLINE_BYTES)
+        else {
             self.pending_updates.push(update);
             return Ok(None);
         };
+        let result = merged.map(|merged| merged.document);
         self.results.insert(update.operation_index, (update.stored, result.clone()));
         result
     }
@@ -88,83 +101,176 @@ impl UpdateMerger {
         self.pending_updates.iter().map(|update| update.stored.len() + update.partial.len()).sum()
     }
 
-    /// Fails only if `memory` cannot hold the results.
-    pub(crate) fn merge_pending_updates(&mut self, memory: &MemoryReservation) -> Result<()> {
-        let updates = std::mem::take(&mut self.pending_updates);
-        updates.iter().for_each(|update| drop(self.results.remove(&update.operation_index)));
-        let sources = self.results.values().filter_map(|(_, result)| result.as_ref().ok()?.as_ref());
-        let mut result_bytes: usize = sources.map(|(source, _)| source.len()).sum();
+    /// Fails only if `memory` cannot hold the results. With `has_conditions`, a later attempt may apply other operations
+    /// than this one did, so each version is written out.
+    pub(crate) fn merge_pending_updates(
+        &mut self,
+        memory: &MemoryReservation,
+        has_conditions: bool,
+    ) -> Result<()> {
         // Consecutive updates of one document were all deferred with its first source.
-        let (mut latest_sources, mut parsed_bytes) = (HashMap::default(), 0);
-        for mut update in updates {
-            let (_, latest_source) = latest_sources
-                .entry(get_memory_range(&update.stored))
-                .or_insert_with(|| (update.stored.clone(), update.stored.clone()));
-            update.stored = latest_source.clone();
-            let max_bytes = if result_bytes > MAX_BODY_BYTES { 0 } else { MAX_PARSED_BYTES };
-            let result = update.merge_documents(&mut parsed_bytes, max_bytes);
-            let result = result.unwrap_or_else(|| Err(create_update_limit_error()));
-            if let Ok(Some((source, _))) = &result {
-                result_bytes += source.len();
+        let mut updates_by_source = IndexMap::<_, Vec<Update>>::new();
+        for update in std::mem::take(&mut self.pending_updates) {
+            self.results.remove(&update.operation_index);
+            updates_by_source.entry(get_memory_range(&update.stored)).or_default().push(update);
+        }
+        let mut result_bytes: usize =
+            self.results.values().map(|(stored, result)| count_new_bytes(stored, result)).sum();
+        let mut parsed_bytes = 0;
+        for updates in updates_by_source.values() {
+            let (mut stored, mut remaining_updates) = (updates[0].stored.clone(), &updates[..]);
+            let mut step_count = if has_conditions { 1 } else { updates.len() };
+            while let Some((step, later_updates)) = remaining_updates.split_at_checked(step_count) {
+                let max_bytes = if result_bytes > MAX_BODY_BYTES { 0 } else { MAX_PARSED_BYTES };
+                let merged = merge_updates(&stored, step, &mut parsed_bytes, max_bytes);
+                let merged = merged.unwrap_or_else(|| Err(create_update_limit_error()));
+                if merged.is_err() && step_count > 1 {
+                    // Only the updates that cause the error may fail.
+                    step_count = 1;
+                    continue;
+                }
+                for (position, update) in step.iter().enumerate() {
+                    let result = (merged.as_ref().map_err(Error::clone))
+                        .map(|merged| merged.document.clone().filter(|_| merged.has_changes[position]));
+                    result_bytes += count_new_bytes(&stored, &result);
+                    self.results.insert(update.operation_index, (stored.clone(), result.clone()));
+                    if let Ok(Some((source, _))) = result {
+                        stored = source;
+                    }
+                }
                 memory.grow_to(result_bytes)?;
-                *latest_source = source.clone();
+                remaining_updates = later_updates;
             }
-            self.results.insert(update.operation_index, (update.stored, result));
         }
         Ok(())
     }
 }
 
-impl Update {
-    /// `None` if `parsed_bytes` would exceed `max_bytes`.
-    fn merge_documents(&self, parsed_bytes: &mut usize, max_bytes: usize) -> Option<MergeResult> {
-        let validate_source = |merged: Box<RawValue>| {
-            let source = Bytes::from(String::from(Box::<str>::from(merged)));
-            read_timestamp(&source, self.timestamp_format.as_deref()).map(|timestamp| (source, timestamp))
+/// The length of the source in `result`, unless that is `stored` itself.
+fn count_new_bytes(stored: &Bytes, result: &MergeResult) -> usize {
+    match result {
+        Ok(Some((source, _))) if get_memory_range(source) != get_memory_range(stored) => source.len(),
+        _ => 0,
+    }
+}
+
+struct MergedUpdates {
+    /// The last version's source and `@timestamp`, or `None` if no update changes anything.
+    document: Option<(Bytes, Option<Timestamp>)>,
+    /// One per update.
+    has_changes: Vec<bool>,
+}
+
+/// `updates` must not be empty. Returns `None` if `parsed_bytes` would exceed `max_bytes`.
+fn merge_updates(
+    stored: &[u8],
+    updates: &[Update],
+    parsed_bytes: &mut usize,
+    max_bytes: usize,
+) -> Option<Result<MergedUpdates>> {
+    let mut merge_all = || -> serde_json::Result<_> {
+        let mut root = DocumentNode::new(stored);
+        let has_changes =
+            updates.iter().map(|update| root.merge_object(&update.partial, parsed_bytes, max_bytes));
+        let has_changes = has_changes.collect::<Result<Vec<_>, _>>()?;
+        Ok((root.is_changed.then(|| serde_json::to_vec(&root)).transpose()?, has_changes))
+    };
+    let (source, has_changes) = match merge_all() {
+        _ if *parsed_bytes > max_bytes => return None,
+        Ok(merged) => merged,
+        Err(error) => {
+            return Some(Err(format_error!(InvalidDocument, "cannot merge the partial document: {error}")));
+        }
+    };
+    let read_source_timestamp =
+        |source: &[u8]| read_timestamp(source, updates[0].timestamp_format.as_deref());
+    let validate_source = |source: Vec<u8>| {
+        // A version without a `@timestamp` keeps that of the version before it.
+        let mut earlier_updates = updates.iter().rev().skip(1);
+        let timestamp = read_source_timestamp(&source)?
+            .or_else(|| earlier_updates.find_map(|update| read_source_timestamp(&update.partial).ok()?));
+        Ok((source.into_boxed_slice().into(), timestamp))
+    };
+    Some(source.map(validate_source).transpose().map(|document| MergedUpdates { document, has_changes }))
+}
+
+/// A JSON value that is parsed only as far as partial documents descend into it.
+struct DocumentNode<'a> {
+    text: &'a [u8],
+    members: Option<IndexMap<String, DocumentNode<'a>>>,
+    /// Whether `members` differ from `text`.
+    is_changed: bool,
+}
+
+impl<'a> DocumentNode<'a> {
+    fn new(text: &'a [u8]) -> Self {
+        Self { text, members: None, is_changed: false }
+    }
+
+    fn parse_members(text: &'a [u8]) -> serde_json::Result<impl Iterator<Item = (String, Self)>> {
+        let members: IndexMap<String, &RawValue> = serde_json::from_slice(text)?;
+        Ok(members.into_iter().map(|(key, value)| (key, Self::new(value.get().as_bytes()))))
+    }
+
+    /// Returns whether `partial` changes anything, and stops once `parsed_bytes` exceeds `max_bytes`. Both values must be
+    /// validated JSON objects, which bounds the recursion.
+    fn merge_object(
+        &mut self,
+        partial: &'a [u8],
+        parsed_bytes: &mut usize,
+        max_bytes: usize,
+    ) -> serde_json::Result<bool> {
+        *parsed_bytes += partial.len() + if self.members.is_none() { self.text.len() } else { 0 };
+        if *parsed_bytes > max_bytes {
+            return Ok(false);
+        }
+        let members = match &mut self.members {
+            Some(members) => members,
+            None => self.members.insert(Self::parse_members(self.text)?.collect()),
         };
-        match merge_objects(&self.stored, &self.partial, parsed_bytes, max_bytes) {
-            _ if *parsed_bytes > max_bytes => None,
-            Ok(merged) => Some(merged.map(validate_source).transpose()),
-            Err(error) => {
-                Some(Err(format_error!(InvalidDocument, "cannot merge the partial document: {error}")))
+        let mut has_changes = false;
+        for (key, value) in Self::parse_members(partial)? {
+            let is_replaced = match members.get_mut(&key) {
+                Some(member) if member.text.starts_with(b"{") && value.text.starts_with(b"{") => {
+                    has_changes |= member.merge_object(value.text, parsed_bytes, max_bytes)?;
+                    false
+                }
+                Some(member) => {
+                    *parsed_bytes += member.text.len();
+                    !is_same_value(member.text, value.text)
+                }
+                None => true,
+            };
+            if is_replaced {
+                members.insert(key, value);
+                has_changes = true;
             }
+        }
+        self.is_changed |= has_changes;
+        Ok(has_changes)
+    }
+}
+
+impl Serialize for DocumentNode<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.members {
+            Some(members) if self.is_changed => members.serialize(serializer),
+            _ => serde_json::from_slice::<&RawValue>(self.text)
+                .map_err(serde::ser::Error::custom)?
+                .serialize(serializer),
         }
     }
 }
 
-/// Returns `None` if `partial` changes nothing, or once `parsed_bytes` exceeds `max_bytes`. Both must be validated JSON
-/// objects, which bounds the recursion.
-fn merge_objects(
-    stored: &[u8],
-    partial: &[u8],
-    parsed_bytes: &mut usize,
-    max_bytes: usize,
-) -> serde_json::Result<Option<Box<RawValue>>> {
-    *parsed_bytes += stored.len() + partial.len();
-    if *parsed_bytes > max_bytes {
-        return Ok(None);
-    }
-    let parse_object = serde_json::from_slice::<IndexMap<String, &RawValue>>;
-    let (mut object, mut changes) = (parse_object(stored)?, Vec::new());
-    for (key, value) in parse_object(partial)? {
-        let new_value = match object.get(&key).map(|stored| (stored.get(), value.get())) {
-            Some((stored, partial)) if stored.starts_with('{') && partial.starts_with('{') => {
-                merge_objects(stored.as_bytes(), partial.as_bytes(), parsed_bytes, max_bytes)?.map(Cow::Owned)
-            }
-            Some((stored, partial)) if is_same_value(stored, partial) => None,
-            _ => Some(Cow::Borrowed(value)),
-        };
-        changes.extend(new_value.map(|value| (key, value)));
-    }
-    object.extend(changes.iter().map(|(key, value)| (key.clone(), &**value)));
-    (!changes.is_empty()).then(|| serde_json::value::to_raw_value(&object)).transpose()
-}
-
 /// Ignores white space. Digits are compared too, since parsing rounds long numbers.
-fn is_same_value(left: &str, right: &str) -> bool {
-    let parse_value = |text| serde_json::from_str::<serde_json::Value>(text).ok();
+fn is_same_value(left: &[u8], right: &[u8]) -> bool {
+    let parse_value = |text| serde_json::from_slice::<serde_json::Value>(text).ok();
     left == right
-        || (left.bytes().filter(u8::is_ascii_digit).eq(right.bytes().filter(u8::is_ascii_digit))
+        || (left
+            .iter()
+            .copied()
+            .filter(u8::is_ascii_digit)
+            .eq(right.iter().copied().filter(u8::is_ascii_digit))
             && parse_value(left).is_some_and(|left| Some(left) == parse_value(right)))
 }
 
@@ -173,8 +279,44 @@ mod tests {
     use super::*;
 
     fn merge_texts(stored: &str, partial: &str) -> Option<String> {
-        let merged = merge_objects(stored.as_bytes(), partial.as_bytes(), &mut 0, usize::MAX).unwrap();
-        merged.map(|merged| merged.get().to_owned())
+        merge_all_texts(stored, &[partial]).0
+    }
+
+    fn merge_all_texts(stored: &str, partials: &[&str]) -> (Option<String>, Vec<bool>) {
+        let create_update = |partial: &&str| Update {
+            operation_index: 0,
+            stored: Bytes::new(),
+            partial: partial.to_string().into(),
+            timestamp_format: None,
+        };
+        let updates: Vec<_> = partials.iter().map(create_update).collect();
+        let merged = merge_updates(stored.as_bytes(), &updates, &mut 0, usize::MAX).unwrap().unwrap();
+        (merged.document.map(|(source, _)| String::from_utf8(source.into()).unwrap()), merged.has_changes)
+    }
+
+    fn generate_object(random: &mut fastrand::Rng, depth: u32) -> String {
+        let generate_member = |_| {
+            let key = random.char('a'..='c');
+            match random.u32(..4) {
+                2.. if depth > 0 => format!(r#""{key}": {}"#, generate_object(random, depth - 1)),
+                number => format!(r#""{key}": {number}"#),
+            }
+        };
+        format!("{{{}}}", (0..2).map(generate_member).collect::<Vec<_>>().join(", "))
+    }
+
+    #[test]
+    fn merging_updates_together_equals_merging_them_one_by_one() {
+        let random = &mut fastrand::Rng::with_seed(1);
+        for _ in 0..2_000 {
+            let [stored, partials @ ..] = [(); 6].map(|()| generate_object(random, 3));
+            let (partials, mut expected_source) = (partials.each_ref().map(String::as_str), stored.clone());
+            let expected_changes = partials.map(|partial| {
+                merge_texts(&expected_source, partial).map(|merged| expected_source = merged).is_some()
+            });
+            let (source, has_changes) = merge_all_texts(&stored, &partials);
+            assert_eq!((source.unwrap_or(stored), has_changes), (expected_source, expected_changes.into()));
+        }
     }
 
     #[test]
@@ -198,7 +340,7 @@ mod tests {
             };
             merger.start_attempt();
             assert!(merger.merge_or_defer(create_update()).unwrap().is_none());
-            merger.merge_pending_updates(&MemoryReservation::create_unlimited()).unwrap();
+            merger.merge_pending_updates(&MemoryReservation::create_unlimited(), false).unwrap();
             merger.start_attempt();
             let (source, _) = merger.merge_or_defer(create_update()).unwrap().unwrap();
             assert!(source == [&stored[..stored.len() - 1], br#","b":1}"#].concat());

@@ -249,18 +249,17 @@ fn format_large_source(members: &str) -> String {
 }
 
 #[tokio::test(start_paused = true)]
-async fn limits_updates_of_a_large_document_and_logs_only_the_last() {
+async fn applies_every_update_of_a_large_document_and_logs_only_the_last() {
     let (cluster, index) = (Cluster::start(12, 1, IndexerConfig::default()).await, create_index(1, 1));
     cluster.write_document(&index, create_put("a", &format_large_source(""))).await.unwrap();
     let updates: Vec<_> = (1..=50_000).map(|n| create_update("a", &format!(r#"{{"n":{n}}}"#))).collect();
     for (n, outcome) in (1..).zip(cluster.write_documents(&index, &updates).await) {
-        let expected = if n < 100 { Ok((Updated, n + 1)) } else { Err(ErrorKind::LimitExceeded) };
-        assert_eq!(summarize_outcome(outcome), expected);
+        assert_eq!(summarize_outcome(outcome), Ok((Updated, n + 1)));
     }
     let metrics = cluster.get_node(0).environment.encode_metrics().unwrap();
     let log_bytes = metrics.lines().find_map(|line| line.strip_prefix("dunlin_log_appended_bytes_total "));
     assert!(log_bytes.unwrap().parse::<u64>().unwrap() < 10 << 20);
-    let expected = (100, format_large_source(r#","n":99"#));
+    let expected = (50_001, format_large_source(r#","n":50000"#));
     assert!(cluster.get_document(&index, "a").await.unwrap() == expected);
     assert!(cluster.list_documents(&index).await.into_values().eq([expected]));
 }
@@ -352,4 +351,17 @@ async fn many_tombstones_survive_a_takeover_and_then_expire() {
     cluster.sleep_seconds(25.0).await;
     cluster.restart_all_nodes().await;
     assert!(write_all(create_delete, 1).await == [1; 30_000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_update_that_makes_a_document_too_large_fails() {
+    let (cluster, index) = (Cluster::start(17, 1, IndexerConfig::default()).await, create_index(1, 1));
+    cluster.write_document(&index, create_put("a", &format_large_source(""))).await.unwrap();
+    let large_partial = format!(r#"{{"more":"{}"}}"#, "x".repeat(15 << 20));
+    let updates =
+        [r#"{"n":1}"#, &large_partial, r#"{"n":1}"#, r#"{"n":2}"#].map(|partial| create_update("a", partial));
+    let outcomes = cluster.write_documents(&index, &updates).await;
+    let summaries: Vec<_> = outcomes.into_iter().map(|outcome| summarize_outcome(outcome).ok()).collect();
+    assert_eq!(summaries, [Some((Updated, 2)), None, Some((Noop, 2)), Some((Updated, 3))]);
+    assert!(cluster.get_document(&index, "a").await == Some((3, format_large_source(r#","n":2"#))));
 }
