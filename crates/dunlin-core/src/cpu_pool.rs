@@ -2,6 +2,9 @@
 //!
 //! An idle thread blocks at once. A work-stealing pool spins and yields first, which costs more CPU than a
 //! short job: see `journal/many-indexes.md`.
+//!
+//! Invariant: a tenant's jobs run on at most half of the threads that other tenants leave, rounded up. There are two
+//! threads per core, so one tenant can use every core, and another's job still starts at once. See `journal/build-isolation.md`.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,43 +22,50 @@ type Job = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
 struct State {
-    jobs: VecDeque<Job>,
+    /// Each with its tenant.
+    jobs: VecDeque<(u64, Job)>,
+    /// The tenant of each running job.
+    running_tenants: Vec<u64>,
     thread_count: usize,
     is_closed: bool,
 }
 
+impl State {
+    fn may_start_job(&self, tenant: u64, max_thread_count: usize) -> bool {
+        let own_count = self.running_tenants.iter().filter(|&&running| running == tenant).count();
+        own_count + self.running_tenants.len() < max_thread_count
+    }
+}
+
 #[derive(Default)]
 struct Queue {
+    max_thread_count: usize,
     state: Mutex<State>,
     job_signal: Condvar,
 }
 
 pub(crate) struct CpuPool {
     priority: CpuPriority,
-    max_thread_count: usize,
     queue: Arc<Queue>,
 }
 
 impl CpuPool {
-    pub(crate) fn new(priority: CpuPriority, max_thread_count: usize) -> Self {
-        Self { priority, max_thread_count, queue: Arc::default() }
+    pub(crate) fn new(priority: CpuPriority, core_count: usize) -> Self {
+        Self { priority, queue: Arc::new(Queue { max_thread_count: 2 * core_count, ..Queue::default() }) }
     }
 
     /// Runs `job` on the calling thread if the operating system refuses to start any thread.
-    pub(crate) fn submit_job(&self, job: Job) {
+    pub(crate) fn submit_job(&self, tenant: u64, job: Job) {
         let mut state = self.queue.state.lock();
-        // A woken thread needs the lock, so it finds the job.
-        if !self.queue.job_signal.notify_one() && state.thread_count < self.max_thread_count {
-            let (priority, queue) = (self.priority, self.queue.clone());
-            let name = format!("{priority:?}-{}", state.thread_count).to_lowercase();
-            let thread = std::thread::Builder::new().name(name).spawn(move || queue.run_jobs(priority));
-            state.thread_count += usize::from(thread.is_ok());
+        if state.may_start_job(tenant, self.queue.max_thread_count) {
+            // A woken thread needs the lock, so it finds the job.
+            self.queue.wake_thread(&mut state, self.priority);
         }
         if state.thread_count == 0 {
             drop(state);
             return job();
         }
-        state.jobs.push_back(job);
+        state.jobs.push_back((tenant, job));
     }
 }
 
@@ -67,13 +77,37 @@ impl Drop for CpuPool {
 }
 
 impl Queue {
-    fn run_jobs(&self, priority: CpuPriority) {
+    fn wake_thread(self: &Arc<Self>, state: &mut State, priority: CpuPriority) {
+        if !self.job_signal.notify_one() && state.thread_count < self.max_thread_count {
+            let (queue, name) = (self.clone(), format!("{priority:?}-{}", state.thread_count).to_lowercase());
+            let thread = std::thread::Builder::new().name(name).spawn(move || queue.run_jobs(priority));
+            state.thread_count += usize::from(thread.is_ok());
+        }
+    }
+
+    fn find_next_job(&self, state: &State) -> Option<usize> {
+        state.jobs.iter().position(|(tenant, _)| state.may_start_job(*tenant, self.max_thread_count))
+    }
+
+    fn run_jobs(self: &Arc<Self>, priority: CpuPriority) {
         lower_thread_priority(priority);
         let mut state = self.state.lock();
         loop {
-            match state.jobs.pop_front() {
-                // The submitter observes a panic as a closed result channel.
-                Some(job) => MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job)))),
+            match self.find_next_job(&state).and_then(|position| state.jobs.remove(position)) {
+                Some((tenant, job)) => {
+                    state.running_tenants.push(tenant);
+                    // The end of one job can let two start.
+                    if self.find_next_job(&state).is_some() {
+                        self.wake_thread(&mut state, priority);
+                    }
+                    // The submitter observes a panic as a closed result channel.
+                    MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
+                    if let Some(position) =
+                        state.running_tenants.iter().position(|&running| running == tenant)
+                    {
+                        state.running_tenants.swap_remove(position);
+                    }
+                }
                 None if state.is_closed => return,
                 None => {
                     if self.job_signal.wait_for(&mut state, IDLE_TIMEOUT).timed_out() && state.jobs.is_empty()
@@ -107,14 +141,31 @@ mod tests {
         let (sender, receiver) = mpsc::channel();
         for number in 0..30 {
             let (sender, barrier) = (sender.clone(), barrier.clone());
-            pool.submit_job(Box::new(move || {
-                barrier.wait();
-                assert!(number % 2 == 0, "job {number} panics on purpose");
-                sender.send(number).unwrap();
-            }));
+            pool.submit_job(
+                0,
+                Box::new(move || {
+                    barrier.wait();
+                    assert!(number % 2 == 0, "job {number} panics on purpose");
+                    sender.send(number).unwrap();
+                }),
+            );
         }
         drop(sender);
         assert_eq!(receiver.iter().count(), 15);
-        assert_eq!(pool.queue.state.lock().thread_count, 3);
+    }
+
+    #[test]
+    fn a_job_passes_the_queued_jobs_of_a_tenant_that_uses_every_core() {
+        let (pool, gate) = (CpuPool::new(CpuPriority::Foreground, 2), Arc::new(Mutex::new(())));
+        let (gate_guard, (sender, receiver)) = (gate.lock(), mpsc::channel());
+        for tenant in [1, 1, 1, 1, 1, 2, 2, 3] {
+            let (sender, gate) = (sender.clone(), gate.clone());
+            pool.submit_job(tenant, Box::new(move || drop((sender.send(tenant), gate.lock()))));
+        }
+        let mut started_tenants: Vec<u64> = receiver.iter().take(4).collect();
+        started_tenants.sort_unstable();
+        assert_eq!(started_tenants, [1, 1, 2, 3]);
+        drop((gate_guard, sender));
+        assert_eq!(receiver.iter().count(), 4);
     }
 }

@@ -33,6 +33,10 @@ pub trait Host: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn spawn_task(&self, task: BoxFuture<'static, ()>);
     fn submit_cpu_job(&self, priority: CpuPriority, job: Box<dyn FnOnce() + Send>);
+    /// A foreground job within the share of threads of `tenant`. All other jobs count as those of tenant 0.
+    fn submit_tenant_job(&self, _tenant: u64, job: Box<dyn FnOnce() + Send>) {
+        self.submit_cpu_job(CpuPriority::Foreground, job);
+    }
     fn get_core_count(&self) -> usize;
     /// The CPU time that the process has used.
     fn get_cpu_time(&self) -> Duration;
@@ -55,6 +59,19 @@ impl Drop for TaskGuard {
     fn drop(&mut self) {
         self.0.abort();
     }
+}
+
+async fn await_job<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+    submit_job: impl FnOnce(Box<dyn FnOnce() + Send>),
+) -> Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    submit_job(Box::new(move || {
+        if !sender.is_closed() {
+            let _ = sender.send(job());
+        }
+    }));
+    receiver.await.map_err(|_| format_error!(Internal, "a job on the CPU pool panicked"))
 }
 
 impl Environment {
@@ -168,14 +185,16 @@ impl Environment {
         priority: CpuPriority,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let (sender, receiver) = oneshot::channel();
-        let job = move || {
-            if !sender.is_closed() {
-                let _ = sender.send(job());
-            }
-        };
-        self.host.submit_cpu_job(priority, Box::new(job));
-        receiver.await.map_err(|_| format_error!(Internal, "a job on the CPU pool panicked"))
+        await_job(job, |job| self.host.submit_cpu_job(priority, job)).await
+    }
+
+    /// As [`Self::run_on_cpu_pool`] in the foreground. The job waits for no long job of one other tenant.
+    pub async fn run_tenant_job<T: Send + 'static>(
+        &self,
+        tenant: u64,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        await_job(job, |job| self.host.submit_tenant_job(tenant, job)).await
     }
 
     /// Runs `job`, which may borrow, on this thread. If `is_long`, another thread takes over its other tasks meanwhile.

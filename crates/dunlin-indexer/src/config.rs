@@ -21,6 +21,8 @@ pub struct IndexerConfig {
     /// A commit stores small buffers in a checkpoint, instead of building them, if it has at least this many.
     /// Checkpoints take up to half of `max_uncommitted_bytes` of further memory.
     pub min_checkpoint_index_count: usize,
+    /// Large builds wait while those that run may take this much memory.
+    pub max_build_bytes: usize,
     /// Merges pause, and shards commit early, while this many bytes of segments wait for an upload.
     pub max_fresh_bytes: usize,
     /// Small recent segments stay in memory, up to this many bytes, before they move to the disk cache.
@@ -77,6 +79,7 @@ impl Default for IndexerConfig {
             max_uncommitted_bytes: 512 << 20,
             max_unconfirmed_bytes: 32 << 20,
             min_checkpoint_index_count: 256,
+            max_build_bytes: 640 << 20,
             max_fresh_bytes: 192 << 20,
             max_resident_bytes: 192 << 20,
             served_bytes_per_core_second: 50 << 20,

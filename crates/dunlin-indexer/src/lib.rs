@@ -11,6 +11,7 @@
 mod accounting;
 mod admission;
 mod assignment;
+mod build_limiter;
 mod catalog;
 mod clock;
 mod config;

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::IndexerConfig;
 use crate::accounting::{ByteCounter, WriteRates};
+use crate::build_limiter::BuildLimiter;
 use crate::clock::RetentionClock;
 use crate::field_sampler::FieldSampler;
 use crate::metrics::Metrics;
@@ -49,8 +50,7 @@ pub(crate) struct Node {
     pub checkpoint_bytes: ByteCounter,
     pub id_hash_bytes: ByteCounter,
     pub write_rates: Mutex<WriteRates>,
-    /// For builds that no request waits for. They leave one pool thread to those that one does.
-    pub build_permits: Semaphore,
+    pub builds: BuildLimiter,
     /// One permit per byte of input. Small merges have their own, so that they never wait for a large one.
     pub small_merge_permits: Semaphore,
     pub large_merge_permits: Semaphore,
@@ -104,7 +104,7 @@ impl Node {
             checkpoint_bytes: ByteCounter::default(),
             id_hash_bytes: ByteCounter::default(),
             write_rates: Mutex::default(),
-            build_permits: Semaphore::new(environment.get_core_count().saturating_sub(1).max(1)),
+            builds: BuildLimiter::new(environment, config.max_build_bytes),
             small_merge_permits: Semaphore::new(config.max_merge_bytes as usize / 4),
             large_merge_permits: Semaphore::new(config.max_merge_bytes as usize),
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),

@@ -8,19 +8,24 @@ use dunlin_cluster::Role;
 const SEARCHER_MIB_PER_CORE: u64 = 512;
 /// With the default cache, an indexer then has 2 GiB.
 const INDEXER_UNCACHED_MIB: u64 = 1_728;
+const BUILD_MIB_PER_CORE: u64 = 324;
 const MIN_UNCACHED_MIB: u64 = 32;
 
 #[derive(Debug, PartialEq)]
 pub struct MemoryPlan {
     pub cache_mib: u64,
     pub budget_mib: u64,
+    /// For the large builds of an indexer.
+    pub build_mib: u64,
 }
 
 impl MemoryPlan {
     /// Without `limit_mib`, the node is assumed to have the memory that `docs/configuration.md` recommends.
     pub fn new(role: Role, limit_mib: Option<u64>, cache_mib: Option<u64>, core_count: u64) -> Result<Self> {
         let (max_cache_mib, cache_percent, default_uncached_mib, budget_percent) = match role {
-            Role::Coordinator => return Ok(Self { cache_mib: 0, budget_mib: MIN_UNCACHED_MIB }),
+            Role::Coordinator => {
+                return Ok(Self { cache_mib: 0, budget_mib: MIN_UNCACHED_MIB, build_mib: 0 });
+            }
             Role::Indexer => (256, 13, INDEXER_UNCACHED_MIB, 50),
             Role::Searcher => (1_024, 58, SEARCHER_MIB_PER_CORE * core_count, 60),
         };
@@ -35,7 +40,11 @@ impl MemoryPlan {
             "the memory limit of {} MiB is less than 1.25 times --memory-cache-mb {cache_mib} plus {MIN_UNCACHED_MIB} MiB",
             limit_mib.unwrap_or_default()
         );
-        Ok(Self { cache_mib, budget_mib: uncached_mib * budget_percent / 100 })
+        let build_mib = match role {
+            Role::Indexer => limit_mib.map_or(BUILD_MIB_PER_CORE * core_count, |_| uncached_mib * 3 / 8),
+            _ => 0,
+        };
+        Ok(Self { cache_mib, budget_mib: uncached_mib * budget_percent / 100, build_mib })
     }
 }
 
@@ -66,9 +75,15 @@ mod tests {
     fn the_cache_and_the_budget_fit_the_limit() {
         let create_plan =
             |limit_mib, cache_mib| MemoryPlan::new(Role::Searcher, limit_mib, cache_mib, 1).ok();
-        assert_eq!(create_plan(None, None), Some(MemoryPlan { cache_mib: 1_024, budget_mib: 307 }));
+        assert_eq!(
+            create_plan(None, None),
+            Some(MemoryPlan { cache_mib: 1_024, budget_mib: 307, build_mib: 0 })
+        );
         assert_eq!(create_plan(Some(1_792), None), create_plan(None, None));
-        assert_eq!(create_plan(Some(1_000), None), Some(MemoryPlan { cache_mib: 580, budget_mib: 165 }));
+        assert_eq!(
+            create_plan(Some(1_000), None),
+            Some(MemoryPlan { cache_mib: 580, budget_mib: 165, build_mib: 0 })
+        );
         assert_eq!(create_plan(Some(1_000), Some(800)), None);
     }
 

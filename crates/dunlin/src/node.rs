@@ -243,6 +243,7 @@ fn create_node_config(
         },
         indexer: IndexerConfig {
             max_id_hash_bytes: convert_to_bytes(arguments.id_memory_mb) as usize,
+            max_build_bytes: (memory.build_mib << 20) as usize,
             ..IndexerConfig::default()
         },
         searcher: SearcherConfig {

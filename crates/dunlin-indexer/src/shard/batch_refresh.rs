@@ -79,7 +79,7 @@ impl Shard {
         mut uuids: Vec<IndexUuid>,
         urgency: Urgency,
     ) -> Result<Vec<IndexUuid>> {
-        let _permit = self.acquire_build_permit(urgency).await;
+        let _permit = self.acquire_build_permit(0, urgency).await;
         let (mut guards, mut builds) = (Vec::new(), Vec::new());
         {
             // The visible sequence number changes only under this lock.

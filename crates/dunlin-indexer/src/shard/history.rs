@@ -122,7 +122,7 @@ async fn decode_history(
         }
         Ok::<_, Error>(LoadedHistory { manifest, segments_by_index, id_prefetch: None })
     };
-    let _permit = node.build_permits.acquire().await;
+    let _permit = node.builds.acquire_background_permits(0).await;
     let mut history = node.environment.run_on_cpu_pool(CpuPriority::Foreground, job).await??;
     history.id_prefetch = needs_replay.then(|| prefetch_id_hashes(node, &history.manifest));
     Ok(history)

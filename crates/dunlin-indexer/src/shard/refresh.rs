@@ -10,9 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_core::{
-    CpuPriority, HashSet, IndexUuid, Mapping, MonotonicTime, Result, SegmentId, SequenceNumber, Timestamp,
-};
+use dunlin_core::{HashSet, IndexUuid, Mapping, MonotonicTime, Result, SegmentId, SequenceNumber, Timestamp};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
 use dunlin_segment::{BuiltSegment, InputRow, build_segments};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -66,6 +64,7 @@ pub(super) struct Refresh {
 
 pub(super) struct BuildJob {
     shard: Arc<Shard>,
+    tenant: u64,
     records: Vec<BufferedWrites>,
     superseded_sequences: Arc<HashSet<SequenceNumber>>,
     mapping: Arc<Mapping>,
@@ -158,7 +157,8 @@ impl Shard {
         if self.lacks_history_for_deletes(uuid) {
             self.wait_for_history().await?;
         }
-        let _permit = self.acquire_build_permit(urgency).await;
+        let tenant = self.state.lock().indexes.get(&uuid).map_or(0, |index| index.tenant);
+        let _permit = self.acquire_build_permit(tenant, urgency).await;
         let _guard = self.lock_index(uuid).await;
         self.refresh_locked_index(uuid, urgency).await
     }
@@ -169,7 +169,11 @@ impl Shard {
         !self.has_history() && self.state.lock().indexes.get(&uuid).is_some_and(|index| has_deletes(index))
     }
 
-    pub(super) async fn acquire_build_permit(&self, urgency: Urgency) -> Option<SemaphorePermit<'_>> {
+    pub(super) async fn acquire_build_permit(
+        &self,
+        tenant: u64,
+        urgency: Urgency,
+    ) -> Option<[SemaphorePermit<'_>; 2]> {
         // Requests wait for a release, and so for its builds.
         if urgency != Urgency::Background
             || self.get_phase() == Phase::Closing
@@ -177,7 +181,7 @@ impl Shard {
         {
             return None;
         }
-        self.node.build_permits.acquire().await.ok()
+        self.node.builds.acquire_background_permits(tenant).await
     }
 
     async fn refresh_locked_index(self: &Arc<Self>, uuid: IndexUuid, urgency: Urgency) -> Result<()> {
@@ -228,7 +232,7 @@ impl Shard {
             if urgency == Urgency::Request && byte_count <= MAX_INLINE_BUILD_BYTES {
                 return job.build_segments();
             }
-            environment.run_on_cpu_pool(CpuPriority::Foreground, || job.build_segments()).await?
+            self.node.builds.run_build(job.tenant, byte_count, || job.build_segments()).await
         };
         let builds: Vec<_> = jobs.into_iter().map(run_job).collect();
         let new_segments = stream::iter(builds).buffered(environment.get_core_count()).try_concat().await?;
@@ -260,6 +264,7 @@ impl Shard {
         });
         let create_job = |records: &[BufferedWrites]| BuildJob {
             shard: self.clone(),
+            tenant: index.tenant,
             records: records.to_vec(),
             superseded_sequences: Arc::clone(&superseded_sequences),
             mapping: index.settings.mapping.clone(),

@@ -167,6 +167,7 @@ impl Shard {
                             &batch.payload,
                             compressed_payload,
                             reservation,
+                            batch.tenant.unwrap_or_default(),
                         )?;
                         self.node.metrics.operations.inc_by(batch.operations.len() as u64);
                         return Ok(LoggedBatch::Applied(outcome, position));
@@ -221,6 +222,7 @@ impl Shard {
         payload: &Bytes,
         compressed_payload: LogPayload,
         mut reservation: Reservation,
+        tenant: u64,
     ) -> Result<LogPosition> {
         let node = &self.node;
         let metadata = record.encode()?;
@@ -232,8 +234,12 @@ impl Shard {
         };
         self.overdue_bytes.store(overdue_bytes.min(state.uncommitted_bytes), Ordering::Relaxed);
         let position = self.log.append(self.id, self.epoch, &metadata, compressed_payload);
-        let uncommitted =
-            UncommittedRecord { last_sequence: record.last_sequence, position: Some(position), reservation };
+        let uncommitted = UncommittedRecord {
+            last_sequence: record.last_sequence,
+            position: Some(position),
+            reservation,
+            tenant,
+        };
         let now = node.get_time();
         state.apply_record(record, payload, self.epoch, uncommitted, now);
         if self.is_busy(state) || self.needs_early_commit(state) {
@@ -274,7 +280,7 @@ impl Shard {
                 (record.last_sequence, self.node.uncommitted_bytes.reserve_bytes(0));
             (
                 sequence,
-                self.append_record(&mut state, record, &Bytes::new(), LogPayload::default(), reservation)?,
+                self.append_record(&mut state, record, &Bytes::new(), LogPayload::default(), reservation, 0)?,
             )
         };
         self.confirm_record(position, deadline).await.map(|()| sequence)

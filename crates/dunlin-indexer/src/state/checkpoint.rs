@@ -174,7 +174,7 @@ impl ShardState {
         now: MonotonicTime,
     ) {
         for &position in live_positions {
-            self.buffer_writes(checkpoint.get_buffer(position as usize), now);
+            self.buffer_writes(checkpoint.get_buffer(position as usize), 0, now);
         }
     }
 

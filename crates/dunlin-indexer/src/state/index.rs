@@ -199,6 +199,8 @@ pub(crate) struct Index {
     /// When a batch last needed the ids outside the id window.
     pub last_exact_write_time: Option<MonotonicTime>,
     pub write_rate: WriteRate,
+    /// The tenant of the last write to this owner, or 0. It affects only the scheduling of builds.
+    pub tenant: u64,
     pub publish_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -215,6 +217,7 @@ impl Index {
             last_exact_write_time: None,
             last_lookup_time: MonotonicTime::default(),
             write_rate: WriteRate::default(),
+            tenant: 0,
             publish_lock: Arc::default(),
         }
     }

@@ -49,6 +49,7 @@ pub(crate) struct UncommittedRecord {
     /// `None` for a record that was replayed from an earlier owner's stream.
     pub position: Option<LogPosition>,
     pub reservation: Reservation,
+    pub tenant: u64,
 }
 
 /// A set of indexes that are taken in rotation, so that a busy one starves no other.
@@ -267,6 +268,7 @@ impl ShardState {
         now: MonotonicTime,
     ) {
         let Record { last_sequence, arrival_time, .. } = record;
+        let tenant = uncommitted.tenant;
         self.applied_sequence = last_sequence;
         self.uncommitted_bytes += uncommitted.reservation.get_bytes();
         self.uncommitted_records.push_back(uncommitted);
@@ -283,7 +285,7 @@ impl ShardState {
         });
         for (position, writes) in applied.writes.iter().enumerate() {
             self.tombstones.apply_writes(writes, payload, now);
-            self.buffer_writes(BufferedWrites::new(last_sequence, &applied, position), now);
+            self.buffer_writes(BufferedWrites::new(last_sequence, &applied, position), tenant, now);
         }
         for (uuid, id) in record.expired_segments {
             if let Some(live) = self.indexes.get_mut(&uuid).and_then(|index| index.get_segment_mut(id)) {
@@ -323,13 +325,14 @@ impl ShardState {
         self.views.lock().lists.entry(uuid).or_default().metadata_version = index.settings.version;
     }
 
-    fn buffer_writes(&mut self, record: BufferedWrites, now: MonotonicTime) {
+    fn buffer_writes(&mut self, record: BufferedWrites, tenant: u64, now: MonotonicTime) {
         let writes = record.get_writes();
         let Some(index) = self.indexes.get_mut(&writes.index) else { return };
         let is_empty = writes.rows.is_empty() && writes.superseded_rows.is_empty();
         if is_empty || record.last_sequence <= index.refreshed_sequence {
             return;
         }
+        index.tenant = tenant;
         index.write_rate.add_bytes(record.byte_count, now);
         if writes.rows.iter().any(|row| !row.id.is_empty()) {
             index.last_lookup_time = now;

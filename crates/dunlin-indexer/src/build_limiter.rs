@@ -1,0 +1,65 @@
+//! Bounds the builds that run at once, by their memory and by tenant. See `journal/build-isolation.md`.
+//!
+//! Invariants: a build waits but is never refused, since its rows are acknowledged. One that exceeds the memory limit
+//! runs when no other large build does.
+
+use std::sync::Arc;
+
+use dunlin_core::{Environment, Result};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// The most memory that a build takes for a byte of source: that of short words that are all distinct.
+const MEMORY_BYTES_PER_SOURCE_BYTE: usize = 16;
+/// A build of up to this many source bytes never queues behind a large one. The pool's threads bound their memory.
+const MAX_UNCOUNTED_SOURCE_BYTES: usize = 2 << 20;
+const TENANT_SEMAPHORE_COUNT: usize = 64;
+
+pub(crate) struct BuildLimiter {
+    environment: Environment,
+    /// One permit per MiB.
+    memory_permits: Arc<Semaphore>,
+    memory_mib: usize,
+    /// For builds that no request waits for. They leave a thread of the pool, and of the tenant's share, to the others.
+    background_permits: Semaphore,
+    /// By the tenant's remainder.
+    tenant_background_permits: [Semaphore; TENANT_SEMAPHORE_COUNT],
+}
+
+impl BuildLimiter {
+    pub(crate) fn new(environment: &Environment, memory_bytes: usize) -> Self {
+        let (core_count, memory_mib) = (environment.get_core_count(), memory_bytes.div_ceil(1 << 20));
+        Self {
+            environment: environment.clone(),
+            memory_permits: Arc::new(Semaphore::new(memory_mib)),
+            memory_mib,
+            background_permits: Semaphore::new(core_count),
+            tenant_background_permits: std::array::from_fn(|_| {
+                Semaphore::new(core_count.saturating_sub(1).max(1))
+            }),
+        }
+    }
+
+    pub(crate) async fn acquire_background_permits(&self, tenant: u64) -> Option<[SemaphorePermit<'_>; 2]> {
+        let tenant_permits = &self.tenant_background_permits[tenant as usize % TENANT_SEMAPHORE_COUNT];
+        Some([tenant_permits.acquire().await.ok()?, self.background_permits.acquire().await.ok()?])
+    }
+
+    pub(crate) async fn run_build<T: Send + 'static>(
+        &self,
+        tenant: u64,
+        source_bytes: usize,
+        build: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut permit = None;
+        if source_bytes > MAX_UNCOUNTED_SOURCE_BYTES {
+            let needed_mib = ((source_bytes * MEMORY_BYTES_PER_SOURCE_BYTE) >> 20).min(self.memory_mib);
+            permit = self.memory_permits.clone().acquire_many_owned(needed_mib as u32).await.ok();
+        }
+        // The job owns the permit, since it continues if its caller is cancelled.
+        let job = move || {
+            let _permit = permit;
+            build()
+        };
+        self.environment.run_tenant_job(tenant, job).await?
+    }
+}
