@@ -33,6 +33,8 @@ use crate::format::format_object_key;
 
 /// Of one segment's chunks.
 const CONCURRENT_READ_COUNT: usize = 64;
+/// Looking up this many keys in a segment takes a few milliseconds.
+const MAX_INLINE_KEY_COUNT: usize = 1_024;
 /// The node's store reads for look-ups in each data prefix, and for background work in all of them.
 const MAX_LOOKUP_READ_COUNT: usize = 96;
 const MAX_BACKGROUND_READ_COUNT: usize = 32;
@@ -299,13 +301,16 @@ impl OpenSegment<'_> {
         keys: &[K],
         read: impl Fn(&SegmentReader, &dyn ChunkSource, &K) -> ReadResult<T>,
     ) -> Result<Vec<T>> {
+        let environment = &self.storage.environment;
         self.run_read(|reader, source| {
-            let mut missing_chunks = dunlin_segment::MissingChunks::default();
-            let mut results = Vec::with_capacity(keys.len());
-            for key in keys {
-                results.extend(missing_chunks.record(read(reader, source, key))?);
-            }
-            missing_chunks.into_result().map(|()| results)
+            environment.run_blocking(keys.len() > MAX_INLINE_KEY_COUNT, || {
+                let mut missing_chunks = dunlin_segment::MissingChunks::default();
+                let mut results = Vec::with_capacity(keys.len());
+                for key in keys {
+                    results.extend(missing_chunks.record(read(reader, source, key))?);
+                }
+                missing_chunks.into_result().map(|()| results)
+            })
         })
         .await
     }

@@ -94,11 +94,7 @@ impl Shard {
                 };
                 let records = index.buffer.list_records_through(visible_sequence);
                 if let Some(last_record) = records.last() {
-                    builds.push((
-                        *uuid,
-                        last_record.last_sequence,
-                        self.create_build_jobs(index, &records, &[]),
-                    ));
+                    builds.push((*uuid, last_record.last_sequence, self.create_build_jobs(index, &records)));
                     guards.push(guard);
                 }
                 false

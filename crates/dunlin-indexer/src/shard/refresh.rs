@@ -3,14 +3,15 @@
 //! Invariants: one task advances the sequence number, and while views are served only to a durable one.
 //! A refresh holds the index's
 //! `publish_lock` from reading the buffer until it is published, and changes nothing before, so it can be
-//! cancelled. A refresh above the visible sequence number is published only together with the advance.
+//! cancelled. A refresh above the visible sequence number is published only together with the advance,
+//! or after it if the advance did not wait for it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_core::{HashSet, IndexUuid, Mapping, MonotonicTime, Result, SegmentId, SequenceNumber, Timestamp};
+use dunlin_core::{HashSet, IndexUuid, Mapping, MonotonicTime, Result, SequenceNumber, Timestamp};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
 use dunlin_segment::{BuiltSegment, InputRow, build_segments};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,6 +33,8 @@ use crate::state::views::{ListChange, SegmentList};
 const MAX_BUILD_BYTES: usize = 16 << 20;
 /// A request builds up to this much itself, in under a millisecond, instead of queueing for the pool.
 const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
+/// Grouping this many superseded rows takes about a millisecond.
+const MAX_INLINE_DELETE_COUNT: usize = 16_384;
 /// With this much in its buffer, an index that was searched lately is refreshed ahead of the next search.
 const PREBUILD_BYTES: usize = 256 << 10;
 /// A smaller index keeps late rows with the others: another series of segments would cost more than it saves.
@@ -120,28 +123,33 @@ impl BuildJob {
     }
 }
 
-/// The segments that may hold each of `addresses`.
-fn group_by_segment(index: &Index, addresses: &[RowAddress]) -> Vec<(PinnedSegment, Vec<RowAddress>)> {
-    let mut groups = BTreeMap::<SegmentId, (PinnedSegment, Vec<RowAddress>)>::new();
-    for &address in addresses {
-        let mut add_address = |live: &LiveSegment, address| {
-            groups
-                .entry(live.segment.get_id())
-                .or_insert_with(|| (live.pin_segment(), Vec::new()))
-                .1
-                .push(address);
-        };
-        if let Some(live) = address.location.and_then(|(segment, _)| index.get_segment(segment)) {
-            add_address(live, address);
+fn list_superseded_rows(records: &[BufferedWrites]) -> impl Iterator<Item = &RowAddress> {
+    records.iter().flat_map(|record| &record.get_writes().superseded_rows)
+}
+
+/// Those of `segments`, which ascend by id, that may hold each row that `records` supersede but do not hold themselves.
+fn group_by_segment<'a>(
+    segments: &'a [PinnedSegment],
+    records: &[BufferedWrites],
+) -> Vec<(&'a PinnedSegment, Vec<RowAddress>)> {
+    // Segments hold exactly the rows before the first buffered one.
+    let first_buffered = records.iter().find_map(|record| record.get_writes().rows.first());
+    let is_stored = |address: &&RowAddress| first_buffered.is_none_or(|row| address.sequence < row.sequence);
+    let mut groups = BTreeMap::<usize, Vec<RowAddress>>::new();
+    for &address in list_superseded_rows(records).filter(is_stored) {
+        let find_segment =
+            |(id, _)| segments.binary_search_by_key(&id, |segment| segment.entry.summary.id).ok();
+        if let Some(position) = address.location.and_then(find_segment) {
+            groups.entry(position).or_default().push(address);
             continue;
         }
-        for live in &index.segments {
-            if may_hold_row(&live.segment.entry.summary, address.timestamp, address.sequence) {
-                add_address(live, RowAddress { location: None, ..address });
+        for (position, segment) in segments.iter().enumerate() {
+            if may_hold_row(&segment.entry.summary, address.timestamp, address.sequence) {
+                groups.entry(position).or_default().push(RowAddress { location: None, ..address });
             }
         }
     }
-    groups.into_values().collect()
+    groups.into_iter().map(|(position, addresses)| (&segments[position], addresses)).collect()
 }
 
 impl Shard {
@@ -202,17 +210,24 @@ impl Shard {
         sequence: SequenceNumber,
         urgency: Urgency,
     ) -> Result<Option<Refresh>> {
-        let (sequence, jobs, deletes) = {
+        let (records, mut jobs, segments) = {
             let state = self.state.lock();
             let Some(index) = state.indexes.get(&uuid) else { return Ok(None) };
             let records = index.buffer.list_records_through(sequence);
-            let Some(last_record) = records.last() else { return Ok(None) };
-            let mut addresses: Vec<RowAddress> =
-                records.iter().flat_map(|record| &record.get_writes().superseded_rows).copied().collect();
-            let jobs = self.create_build_jobs(index, &records, &addresses);
-            addresses.retain(|address| index.buffer.find_row(address.sequence).is_none());
-            (last_record.last_sequence, jobs, group_by_segment(index, &addresses))
+            let jobs = self.create_build_jobs(index, &records);
+            let has_deletes = list_superseded_rows(&records).next().is_some();
+            let segments = if has_deletes { &index.segments[..] } else { &[] };
+            (records, jobs, Vec::from_iter(segments.iter().map(LiveSegment::pin_segment)))
         };
+        let Some(sequence) = records.last().map(|record| record.last_sequence) else { return Ok(None) };
+        let environment = &self.node.environment;
+        let superseded_count: usize =
+            records.iter().map(|record| record.get_writes().superseded_rows.len()).sum();
+        let deletes = environment.run_blocking(superseded_count > MAX_INLINE_DELETE_COUNT, || {
+            let sequences = Arc::new(list_superseded_rows(&records).map(|row| row.sequence).collect());
+            jobs.iter_mut().for_each(|job| job.superseded_sequences = Arc::clone(&sequences));
+            group_by_segment(&segments, &records)
+        });
         let (mut changed_entries, mut deferred_deletes) = (Vec::new(), Vec::new());
         for (segment, addresses) in deletes {
             match self.add_deletes(&segment.entry, &addresses, sequence).await {
@@ -226,7 +241,6 @@ impl Shard {
         }
         deferred_deletes.sort_unstable_by_key(|address| address.sequence);
         deferred_deletes.dedup_by_key(|address| address.sequence);
-        let environment = &self.node.environment;
         let run_job = |job: BuildJob| async move {
             let byte_count: usize = job.records.iter().map(|record| record.byte_count).sum();
             if urgency == Urgency::Request && byte_count <= MAX_INLINE_BUILD_BYTES {
@@ -243,9 +257,7 @@ impl Shard {
         self: &Arc<Self>,
         index: &Index,
         records: &[BufferedWrites],
-        superseded_rows: &[RowAddress],
     ) -> Vec<BuildJob> {
-        let superseded_sequences = Arc::new(superseded_rows.iter().map(|row| row.sequence).collect());
         let stored_counts = index.segments.iter().map(|live| u64::from(live.segment.entry.summary.row_count));
         let mut row_counts =
             records.iter().map(|record| record.get_writes().rows.len() as u64).chain(stored_counts);
@@ -266,7 +278,7 @@ impl Shard {
             shard: self.clone(),
             tenant: index.tenant,
             records: records.to_vec(),
-            superseded_sequences: Arc::clone(&superseded_sequences),
+            superseded_sequences: Arc::default(),
             mapping: index.settings.mapping.clone(),
             separates_late_rows,
             id_hash_bytes: self.node.id_hash_bytes.clone(),

@@ -22,6 +22,7 @@ const CONCURRENT_SEGMENT_COUNT: usize = 64;
 const MIN_UNLOADED_IDS_PER_GET: u64 = 1 << 20;
 /// A write reads no further source after this many estimated bytes, since its updates would exceed their limit.
 const MAX_UPDATE_SOURCE_BYTES: u64 = MAX_BODY_BYTES as u64 * 3 / 2;
+const MAX_INLINE_SOURCE_BYTES: u64 = 1 << 20;
 
 enum RowKey<'a> {
     Client(&'a str),
@@ -132,7 +133,9 @@ impl Shard {
                     source_count.get_or_init(|| row_numbers.iter().take_while(is_within_limit).count());
                 let (source_rows, other_rows) = row_numbers.split_at(*count);
                 let metadata = reader.fetch_metadata(source, other_rows)?;
-                let mut rows = reader.fetch_rows(source, source_rows)?;
+                let is_long = reader.estimate_source_bytes(source_rows) > MAX_INLINE_SOURCE_BYTES;
+                let mut rows =
+                    self.node.environment.run_blocking(is_long, || reader.fetch_rows(source, source_rows))?;
                 rows.extend(metadata.into_iter().map(FetchedRow::from));
                 Ok(rows)
             }
