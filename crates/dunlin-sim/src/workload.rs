@@ -287,7 +287,11 @@ impl Workload {
 
     pub async fn send_bulk(&self, session: usize, item_count: usize) {
         let executor = self.get_executor();
-        let mut bulk = BulkWrite { wait_until_visible: executor.draw_bool(0.15), ..BulkWrite::default() };
+        let mut bulk = BulkWrite {
+            wait_until_visible: executor.draw_bool(0.15),
+            tenant: Some(session as u64),
+            ..BulkWrite::default()
+        };
         let first_number = {
             let mut history = self.history.lock();
             for _ in 0..item_count {

@@ -14,6 +14,7 @@ use std::time::Duration;
 use dunlin_core::{HashSet, IndexUuid, Mapping, MonotonicTime, Result, SequenceNumber, Timestamp};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
 use dunlin_segment::{BuiltSegment, InputRow, build_segments};
+use futures::stream::{BoxStream, SelectAll};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedMutexGuard, SemaphorePermit};
 
@@ -64,6 +65,9 @@ pub(super) struct Refresh {
     pub changed_entries: Vec<Arc<SegmentEntry>>,
     pub deferred_deletes: Vec<RowAddress>,
 }
+
+/// With its index's `publish_lock`.
+type LockedRefresh = (OwnedMutexGuard<()>, Refresh);
 
 pub(super) struct BuildJob {
     shard: Arc<Shard>,
@@ -195,12 +199,17 @@ impl Shard {
     async fn refresh_locked_index(self: &Arc<Self>, uuid: IndexUuid, urgency: Urgency) -> Result<()> {
         let sequence = self.views.lock().sequence;
         if let Some(refresh) = self.prepare_refresh(uuid, sequence, urgency).await? {
-            let mut state = self.state.lock();
-            let (change, _removed_writes) = self.apply_refresh(&mut state, refresh).unzip();
-            change.into_iter().for_each(|change| self.views.lock().apply_change(change));
-            drop(state);
+            self.publish_refresh(refresh);
         }
         Ok(())
+    }
+
+    /// `refresh` must hold only visible operations.
+    fn publish_refresh(&self, refresh: Refresh) {
+        let mut state = self.state.lock();
+        let (change, _removed_writes) = self.apply_refresh(&mut state, refresh).unzip();
+        change.into_iter().for_each(|change| self.views.lock().apply_change(change));
+        drop(state);
     }
 
     /// `None` if no buffered write is at or below `sequence`.
@@ -398,19 +407,19 @@ impl Shard {
                 views.lists.get(uuid).is_some_and(|list| was_searched(list))
             };
             let candidates = views.searched_indexes.intersection(&state.buffered_indexes);
-            let searched_indexes: Vec<_> = candidates.copied().filter(is_search_expected).collect();
+            let mut searched_indexes = BTreeMap::<u64, Vec<IndexUuid>>::new();
+            for index in
+                candidates.filter(|uuid| is_search_expected(uuid)).filter_map(|uuid| state.indexes.get(uuid))
+            {
+                searched_indexes.entry(index.tenant).or_default().push(index.uuid);
+            }
             match self.get_phase() < Phase::Releasing {
                 true => (state.get_durable_sequence(self.log.get_durable_position()), searched_indexes),
-                false => (state.applied_sequence, Vec::new()),
+                false => (state.applied_sequence, BTreeMap::new()),
             }
         };
-        let preparations: Vec<_> =
-            searched_indexes.into_iter().map(|uuid| self.prepare_advance(uuid, sequence)).collect();
-        let refreshes: Vec<_> = stream::iter(preparations)
-            .buffer_unordered(self.node.environment.get_core_count() * 2)
-            .collect()
-            .await;
-        let (_guards, refreshes): (Vec<_>, Vec<_>) = refreshes.into_iter().flatten().unzip();
+        let (refreshes, late_refreshes) = self.prepare_advances(searched_indexes, sequence).await;
+        let (_guards, refreshes): (Vec<_>, Vec<_>) = refreshes.into_iter().unzip();
         let announcements: Vec<_> = (refreshes.iter().filter(|_| !is_awaited))
             .flat_map(|refresh| refresh.new_segments.iter().map(|segment| (refresh.index, &segment.built)))
             .filter_map(|(index, built)| self.announce_segment(index, built))
@@ -436,7 +445,60 @@ impl Shard {
             refreshes.into_iter().filter_map(|refresh| self.apply_refresh(&mut state, refresh)).unzip();
         state.advance_views(sequence, now, changes);
         drop(state);
+        if let Some(late_refreshes) = late_refreshes {
+            let shard = self.clone();
+            let publish = move |(_guard, refresh)| shard.publish_refresh(refresh);
+            self.node.environment.spawn_task(late_refreshes.map(publish).collect());
+        }
         built_time - now
+    }
+
+    /// Returns the finished refreshes. If other tenants' searches would wait for the rest, it returns those as a stream,
+    /// and only their own searches wait. See `journal/build-isolation.md`.
+    async fn prepare_advances(
+        self: &Arc<Self>,
+        indexes_by_tenant: BTreeMap<u64, Vec<IndexUuid>>,
+        sequence: SequenceNumber,
+    ) -> (Vec<LockedRefresh>, Option<BoxStream<'static, LockedRefresh>>) {
+        let environment = &self.node.environment;
+        let (mut preparations, mut pending_counts) = (SelectAll::new(), BTreeMap::new());
+        for (tenant, uuids) in indexes_by_tenant {
+            pending_counts.insert(tenant, uuids.len());
+            let shard = self.clone();
+            let prepare = move |uuid| {
+                let shard = shard.clone();
+                async move { (tenant, shard.prepare_advance(uuid, sequence).await) }
+            };
+            preparations
+                .push(stream::iter(uuids).map(prepare).buffer_unordered(environment.get_core_count() * 2));
+        }
+        // Searches wait once the last advance began two intervals ago.
+        let timeout = self.node.config.refresh_interval / 2;
+        let (mut refreshes, mut deadline) = (Vec::new(), self.node.get_time() + timeout);
+        loop {
+            match environment.run_until(deadline, preparations.next()).await {
+                Some(Some((tenant, refresh))) => {
+                    pending_counts.entry(tenant).and_modify(|count| *count -= 1);
+                    refreshes.extend(refresh);
+                }
+                Some(None) => return (refreshes, None),
+                None if self.is_any_searched(|tenant| {
+                    pending_counts.get(&tenant).is_none_or(|&count| count == 0)
+                }) =>
+                {
+                    let late_refreshes = preparations.filter_map(|(_, refresh)| std::future::ready(refresh));
+                    return (refreshes, Some(late_refreshes.boxed()));
+                }
+                None => deadline = self.node.get_time() + timeout,
+            }
+        }
+    }
+
+    fn is_any_searched(&self, is_tenant_selected: impl Fn(u64) -> bool) -> bool {
+        let state = self.state.lock();
+        let is_selected =
+            |uuid: &IndexUuid| state.indexes.get(uuid).is_some_and(|index| is_tenant_selected(index.tenant));
+        self.views.lock().searched_indexes.iter().any(is_selected)
     }
 
     /// An index that fails here is refreshed on demand, where the error reaches a caller.
@@ -444,7 +506,7 @@ impl Shard {
         self: &Arc<Self>,
         uuid: IndexUuid,
         sequence: SequenceNumber,
-    ) -> Option<(OwnedMutexGuard<()>, Refresh)> {
+    ) -> Option<LockedRefresh> {
         if self.lacks_history_for_deletes(uuid) {
             return None;
         }

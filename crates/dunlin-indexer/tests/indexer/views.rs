@@ -158,3 +158,27 @@ async fn keeps_late_rows_of_large_index_apart() {
         .collect();
     assert_eq!(segments, [(2_000, now - 1_800 * SECOND), (98_000, now)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_tenants_slow_builds_delay_only_its_own_views() {
+    let cluster = Cluster::start(21, 1, dunlin_indexer::IndexerConfig::default()).await;
+    let (slow_index, other_index) = (create_index(1, 1), create_index(2, 1));
+    for index in [&slow_index, &other_index] {
+        cluster.write_documents(index, &create_lines(0..1)).await;
+    }
+    for index in [&slow_index, &other_index].repeat(2) {
+        cluster.assert_lines(index, 1).await;
+    }
+    let start_time = cluster.get_time();
+    for number in 1..4 {
+        let lines = create_lines(number..number + 1);
+        cluster
+            .send_batch(&WriteBatch { tenant: Some(20_000), ..cluster.create_batch(&slow_index, &lines) })
+            .await;
+        cluster.write_documents(&other_index, &lines).await;
+        cluster.assert_lines(&other_index, number + 1).await;
+    }
+    assert!((cluster.get_time() - start_time).as_secs() < 20);
+    cluster.assert_lines(&slow_index, 4).await;
+    assert!((cluster.get_time() - start_time).as_secs() >= 20);
+}
