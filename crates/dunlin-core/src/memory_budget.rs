@@ -1,7 +1,8 @@
 //! The memory that work in progress may hold on one node, with a share for each tenant. See `journal/memory-budget.md`.
 //!
 //! Invariants: a tenant gets only part of what the other tenants leave, so the total stays below the capacity, except
-//! through [`MemoryReservation::force_resize`]. Dropping a reservation releases it.
+//! through [`MemoryReservation::force_resize`]. Such an excess counts only against its own tenant. Dropping a reservation
+//! releases it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -28,18 +29,26 @@ fn compute_share(available_bytes: usize, reservation_bytes: usize) -> usize {
     available_bytes / 8 * if reservation_bytes <= MAX_SMALL_BYTES { 7 } else { 6 }
 }
 
+#[derive(Clone, Copy, Default)]
+struct TenantBytes {
+    reserved: usize,
+    /// The part that was forced past the tenant's share.
+    excess: usize,
+}
+
 pub struct MemoryBudget {
     capacity: usize,
-    /// Has no zero entries. Its lock also guards changes of `reserved_bytes` and of each reservation.
-    bytes_by_tenant: Mutex<HashMap<u64, usize>>,
+    /// Has no zero entries. Its lock also guards changes of the two sums and of each reservation.
+    bytes_by_tenant: Mutex<HashMap<u64, TenantBytes>>,
+    excess_bytes: AtomicUsize,
     reserved_bytes: Gauge,
     refusals: Counter,
 }
 
 impl MemoryBudget {
     pub fn new(capacity: usize) -> Arc<Self> {
-        let (bytes_by_tenant, reserved_bytes, refusals) = Default::default();
-        Arc::new(Self { capacity, bytes_by_tenant, reserved_bytes, refusals })
+        let (bytes_by_tenant, excess_bytes, reserved_bytes, refusals) = Default::default();
+        Arc::new(Self { capacity, bytes_by_tenant, excess_bytes, reserved_bytes, refusals })
     }
 
     pub(crate) fn register_metrics(&self, registry: &mut Registry) {
@@ -52,6 +61,10 @@ impl MemoryBudget {
             self.reserved_bytes.clone(),
         );
         registry.register("memory_refusals", "Reservations that the budget refused", self.refusals.clone());
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.capacity
     }
 
     pub fn get_reserved_bytes(&self) -> usize {
@@ -121,9 +134,11 @@ impl MemoryReservation {
         let mut bytes_by_tenant = budget.bytes_by_tenant.lock();
         let old_bytes = self.get_byte_count();
         let new_bytes = compute_size(old_bytes);
-        let old_tenant_bytes = bytes_by_tenant.get(&self.tenant).copied().unwrap_or(0);
-        let sibling_bytes = old_tenant_bytes - old_bytes;
-        let available_bytes = budget.capacity.saturating_sub(budget.get_reserved_bytes() - old_tenant_bytes);
+        let old_tenant_bytes = bytes_by_tenant.get(&self.tenant).copied().unwrap_or_default();
+        let sibling_bytes = old_tenant_bytes.reserved - old_bytes;
+        let other_excess = budget.excess_bytes.load(Ordering::Relaxed) - old_tenant_bytes.excess;
+        let other_bytes = budget.get_reserved_bytes() - old_tenant_bytes.reserved - other_excess;
+        let available_bytes = budget.capacity.saturating_sub(other_bytes);
         let share = compute_share(available_bytes, new_bytes);
         if may_refuse && new_bytes > old_bytes && sibling_bytes.saturating_add(new_bytes) > share {
             budget.refusals.inc();
@@ -138,17 +153,22 @@ impl MemoryReservation {
                 ),
                 false => format_error!(
                     Overloaded,
-                    "the request needs at least {needed_mib} MiB, and this tenant's other requests and unread responses \
+                    "the request needs at least {needed_mib} MiB, and this tenant's other requests, buffered writes and unread responses \
                      hold {} MiB of its share of {} MiB in the node's memory budget",
                     sibling_bytes >> 20,
                     share >> 20
                 ),
             });
         }
-        match sibling_bytes + new_bytes {
+        let reserved = sibling_bytes + new_bytes;
+        let granted_bytes = if may_refuse { share } else { compute_share(available_bytes, usize::MAX) };
+        let excess =
+            reserved.saturating_sub(granted_bytes.max(old_tenant_bytes.reserved - old_tenant_bytes.excess));
+        match reserved {
             0 => bytes_by_tenant.remove(&self.tenant),
-            tenant_bytes => bytes_by_tenant.insert(self.tenant, tenant_bytes),
+            _ => bytes_by_tenant.insert(self.tenant, TenantBytes { reserved, excess }),
         };
+        budget.excess_bytes.store(other_excess + excess, Ordering::Relaxed);
         budget.reserved_bytes.inc_by(new_bytes as i64 - old_bytes as i64);
         self.byte_count.store(new_bytes, Ordering::Relaxed);
         Ok(())
@@ -210,8 +230,21 @@ mod tests {
         assert!(large.grow_to(usize::MAX).is_err());
         assert_eq!(budget.get_reserved_bytes(), 78 << 20);
         large.force_resize(100 << 20);
-        assert_eq!(reserve_mib(4, 1).err(), Some(ErrorKind::Overloaded));
+        assert_eq!(reserve_mib(1, 1).err(), Some(ErrorKind::Overloaded));
+        assert_eq!([1, 2].map(|mib| reserve_mib(4, mib).err()), [None, Some(ErrorKind::Overloaded)]);
         drop((large, others));
         assert_eq!((budget.get_reserved_bytes(), budget.bytes_by_tenant.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn a_write_larger_than_the_budget_runs_alone_and_leaves_memory_for_other_tenants() {
+        let budget = MemoryBudget::new(80 << 20);
+        let reserve_mib =
+            |tenant, mib: usize| budget.reserve_for_write(tenant, mib << 20).map_err(|error| error.kind);
+        let reservations =
+            [reserve_mib(1, 10).unwrap(), reserve_mib(1, 500).unwrap(), reserve_mib(2, 15).unwrap()];
+        assert_eq!([1, 3].map(|tenant| reserve_mib(tenant, 500).err()), [Some(ErrorKind::Overloaded); 2]);
+        drop(reservations);
+        assert_eq!(reserve_mib(3, 500).unwrap().get_byte_count(), 500 << 20);
     }
 }

@@ -50,6 +50,7 @@ pub(crate) struct Node {
     pub checkpoint_bytes: ByteCounter,
     pub id_hash_bytes: ByteCounter,
     pub write_rates: Mutex<WriteRates>,
+    pub tombstone_budget: Arc<dunlin_core::MemoryBudget>,
     pub builds: BuildLimiter,
     /// One permit per byte of input. Small merges have their own, so that they never wait for a large one.
     pub small_merge_permits: Semaphore,
@@ -104,6 +105,9 @@ impl Node {
             checkpoint_bytes: ByteCounter::default(),
             id_hash_bytes: ByteCounter::default(),
             write_rates: Mutex::default(),
+            tombstone_budget: dunlin_core::MemoryBudget::new(
+                environment.get_memory_budget().get_capacity() / 2,
+            ),
             builds: BuildLimiter::new(environment, config.max_build_bytes),
             small_merge_permits: Semaphore::new(config.max_merge_bytes as usize / 4),
             large_merge_permits: Semaphore::new(config.max_merge_bytes as usize),

@@ -389,12 +389,8 @@ fn restore_state(
                 .map(|writes| INDEX_WRITES_BYTES + writes.rows.len() * OPERATION_BYTES)
                 .sum();
             let reservation = node.uncommitted_bytes.reserve_bytes(payload.len() + metadata.len() + overhead);
-            let uncommitted = UncommittedRecord {
-                last_sequence: record.last_sequence,
-                position: None,
-                reservation,
-                tenant: 0,
-            };
+            let uncommitted =
+                UncommittedRecord::new(&record, None, reservation, 0, node.environment.get_memory_budget());
             state.apply_record(record, &payload, record_epoch, uncommitted, now);
         }
     }

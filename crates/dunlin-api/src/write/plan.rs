@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
-use dunlin_core::{Error, Result, Timestamp, format_error, hash_tenant};
+use dunlin_core::{Error, MemoryReservation, Result, Timestamp, format_error, hash_tenant};
 use dunlin_dsl::SourceFilter;
 use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
@@ -19,8 +19,10 @@ use crate::security::Privileges;
 use crate::transport::Request;
 use crate::transport::response::create_validation_error;
 
-/// An action takes about 500 bytes of memory, however short its lines are.
+/// The memory of an action, its outcome and its part of the response, however short its lines are.
+const ACTION_BYTES: usize = 512;
 const MAX_ACTION_COUNT: usize = 1_000_000;
+const MAX_INLINE_ACTION_COUNT: usize = 32_768;
 const MAX_TARGET_COUNT: usize = 100_000;
 /// Before date math is evaluated. Every item may repeat the name.
 const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
@@ -55,6 +57,7 @@ pub(super) struct CompletedWrite {
     outcome: BulkOutcome,
     /// One for each successful action that has a source filter.
     updated_documents: Vec<Option<StoredDocument>>,
+    _memory: MemoryReservation,
 }
 
 pub(super) struct WrittenItem<'a> {
@@ -161,23 +164,34 @@ impl WritePlan {
     }
 
     pub(super) async fn execute(mut self, request: &Request<'_>) -> Result<CompletedWrite> {
+        let environment = &request.api.environment;
         // Freed now, its keys are still in the CPU cache when the next request allocates its own.
         self.target_positions = Default::default();
         if !self.routed_items.is_empty() {
             Box::pin(self.refuse_routed_items(request)).await?;
         }
         self.write.wait_until_visible = request.read_refresh()?;
+        // The batches hold a compressed copy of the body.
+        let byte_count = request.body.len() * 3 / 2 + self.actions.len() * ACTION_BYTES;
+        let memory = environment.get_memory_budget().reserve_for_write(request.get_tenant(), byte_count)?;
         request.admit_write().await?;
         if !request.principal.is_cluster_admin() {
-            self.refuse_unauthorized_items(request);
+            environment.run_blocking(self.actions.len() > MAX_INLINE_ACTION_COUNT, || {
+                self.refuse_unauthorized_items(request)
+            });
         }
         self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
         let write = Arc::new(self.write);
         let outcome = run_metered_write(request, &write).await?;
         request.session.record_write(&outcome.session);
-        let mut completed =
-            CompletedWrite { actions: self.actions, write, outcome, updated_documents: Vec::new() };
+        let mut completed = CompletedWrite {
+            actions: self.actions,
+            write,
+            outcome,
+            updated_documents: Vec::new(),
+            _memory: memory,
+        };
         if completed.actions.iter().any(|action| action.source_filter.is_some()) {
             Box::pin(completed.fetch_updated_documents(request)).await;
         }

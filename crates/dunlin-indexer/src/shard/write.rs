@@ -91,17 +91,31 @@ impl Shard {
         Ok(BatchResponse::Applied(outcome, headroom, later_outcomes))
     }
 
-    /// Tombstones outlive the commit, so the limit on uncommitted bytes does not bound them.
+    /// Tombstones outlive the commit, so the limit on uncommitted bytes does not bound them. Only their own budget
+    /// refuses them: in the node's, the bulk that carries them may hold its tenant's whole share.
     fn reserve_tombstone_memory(
         &self,
         batch: &WriteBatch,
         continuations: &[WriteBatch],
-    ) -> Result<Option<MemoryReservation>> {
+    ) -> Result<Option<[MemoryReservation; 2]>> {
         let operations = [batch].into_iter().chain(continuations).flat_map(|batch| &batch.operations);
         let deletes = operations.filter(|operation| matches!(operation.action, Action::Delete));
         let byte_count = deletes.map(|operation| estimate_tombstone_bytes(operation.id.len())).sum();
-        let (budget, tenant) = (self.node.environment.get_memory_budget(), batch.tenant.unwrap_or_default());
-        (byte_count > 0).then(|| budget.reserve_for_write(tenant, byte_count)).transpose()
+        if byte_count == 0 {
+            return Ok(None);
+        }
+        let tenant = batch.tenant.unwrap_or_default();
+        let limited_memory =
+            self.node.tombstone_budget.reserve_for_write(tenant, byte_count).map_err(|_| {
+                format_error!(
+                    Overloaded,
+                    "shard {} refuses deletes: those of the last minute fill the tenant's share of memory",
+                    self.id
+                )
+            })?;
+        let counted_memory = self.node.environment.get_memory_budget().create_reservation(tenant);
+        counted_memory.force_resize(byte_count);
+        Ok(Some([limited_memory, counted_memory]))
     }
 
     /// Sets `last_position` to that of the last record.
@@ -234,12 +248,13 @@ impl Shard {
         };
         self.overdue_bytes.store(overdue_bytes.min(state.uncommitted_bytes), Ordering::Relaxed);
         let position = self.log.append(self.id, self.epoch, &metadata, compressed_payload);
-        let uncommitted = UncommittedRecord {
-            last_sequence: record.last_sequence,
-            position: Some(position),
+        let uncommitted = UncommittedRecord::new(
+            &record,
+            Some(position),
             reservation,
             tenant,
-        };
+            node.environment.get_memory_budget(),
+        );
         let now = node.get_time();
         state.apply_record(record, payload, self.epoch, uncommitted, now);
         if self.is_busy(state) || self.needs_early_commit(state) {

@@ -23,7 +23,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::{
-    Epoch, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, SegmentId, SequenceNumber, Timestamp,
+    Epoch, HashMap, HashSet, IndexUuid, MemoryBudget, MemoryReservation, MonotonicTime, NodeId, SegmentId,
+    SequenceNumber, Timestamp,
 };
 use dunlin_log::LogPosition;
 use dunlin_protocol::{ObjectId, SegmentEntry};
@@ -49,7 +50,23 @@ pub(crate) struct UncommittedRecord {
     /// `None` for a record that was replayed from an earlier owner's stream.
     pub position: Option<LogPosition>,
     pub reservation: Reservation,
-    pub tenant: u64,
+    tenant: u64,
+    _memory: MemoryReservation,
+}
+
+impl UncommittedRecord {
+    /// Admission has bounded `reservation`. In `budget` it reduces what new requests may take.
+    pub(crate) fn new(
+        record: &Record,
+        position: Option<LogPosition>,
+        reservation: Reservation,
+        tenant: u64,
+        budget: &Arc<MemoryBudget>,
+    ) -> Self {
+        let memory = budget.create_reservation(tenant);
+        memory.force_resize(reservation.get_bytes());
+        Self { last_sequence: record.last_sequence, position, reservation, tenant, _memory: memory }
+    }
 }
 
 /// A set of indexes that are taken in rotation, so that a busy one starves no other.

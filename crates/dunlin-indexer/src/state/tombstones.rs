@@ -64,7 +64,7 @@ pub(crate) struct Tombstones {
     versions: HashMap<IndexUuid, Versions>,
     /// Both ascend by time.
     added_groups: VecDeque<(MonotonicTime, Arc<TombstoneGroup>)>,
-    reservations: VecDeque<(MonotonicTime, MemoryReservation)>,
+    reservations: VecDeque<(MonotonicTime, [MemoryReservation; 2])>,
     /// What the next commit writes.
     pub changes: Vec<Arc<TombstoneGroup>>,
 }
@@ -90,7 +90,7 @@ impl Tombstones {
     }
 
     /// Holds `memory` until the tombstones that were added by `now` have expired.
-    pub(crate) fn keep_reservation(&mut self, memory: MemoryReservation, now: MonotonicTime) {
+    pub(crate) fn keep_reservation(&mut self, memory: [MemoryReservation; 2], now: MonotonicTime) {
         self.reservations.push_back((now, memory));
     }
 
