@@ -9,9 +9,6 @@ use std::sync::Arc;
 use dunlin_core::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// A unit has at most this many replicas that its load does not call for.
-pub const MAX_STANDBY_COUNT: usize = 4;
-
 /// Identifies a set of segments that are placed together. Only searchers know which segments those are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UnitKey(pub u64);
@@ -34,6 +31,14 @@ pub enum ReplicaState {
     Serving,
     /// Serves until no replica of the unit is `Loading`.
     Draining,
+    /// Gets no searches, but keeps loading the searched chunks of large segments, so that it can serve at once.
+    Standby,
+}
+
+impl ReplicaState {
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Serving | Self::Draining)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,7 +124,7 @@ impl RowFetch<'_> {
         let (content, limits) = (self.request.content.clone(), slot.ticket.limits.clone());
         let run_job = move |reads: &SegmentReads, job: &mut SegmentJob, rows: &[u32]| {
             reads
-                .read_segment(job, Vec::new, |reader, chunks| {
+                .read_segment(job, FillCause::Fetch, Vec::new, |reader, chunks| {
                     read_rows(reader, chunks, index, rows, &content, &limits)
                 })
                 .transpose()

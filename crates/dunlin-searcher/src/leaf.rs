@@ -151,6 +151,7 @@ impl SegmentWork {
         }
         reads.read_segment(
             job,
+            FillCause::Search,
             || self.plan.list_first_chunks(&entry.summary),
             |reader, chunks| self.plan.search_segment(&context, reader, chunks),
         )

@@ -143,6 +143,7 @@ impl SegmentReads {
     pub(crate) fn read_segment<T>(
         &self,
         job: &mut SegmentJob,
+        cause: FillCause,
         list_first_chunks: impl FnOnce() -> Vec<ChunkRange>,
         read: impl FnOnce(&SegmentReader, &dyn ChunkSource) -> ReadResult<T>,
     ) -> Result<Option<T>> {
@@ -157,7 +158,7 @@ impl SegmentReads {
                 let mut chunks = CachedChunks { segment, pinned: &job.pinned, cache, borrowed, read_ranges };
                 chunks.read_ranges.get_mut().push(job.entry.summary.footer);
                 let result = read(&reader, &chunks);
-                if result.is_ok() {
+                if result.is_ok() && matches!(cause, FillCause::Search) {
                     self.working_set.record_reads(job.source, chunks.read_ranges.into_inner());
                 }
                 result

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_cluster::{MAX_STANDBY_COUNT, Replica, ReplicaReport, ReplicaState, UnitKey};
+use dunlin_cluster::{ReplicaReport, ReplicaState, UnitKey};
 use dunlin_core::MonotonicTime;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use crate::fill::{ChunkRead, FillCause, split_reads};
 use crate::messages::WorkingSetRequest;
@@ -20,29 +20,27 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// replicas report to an old report that still includes it.
 const SURGE_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const SURGE_DURATION: Duration = Duration::from_secs(3);
-/// For all moved and standby replicas together. A one-core searcher is saturated at about 50 MB/s.
-const PACED_BYTES_PER_CORE_SECOND: f64 = 12e6;
+const TRANSFERRED_BYTES_PER_CPU_SECOND: f64 = 70e6;
 /// Bounds what a new replica loads before it serves, as a share of the cache.
-const CACHE_SHARE_DIVISOR: u64 = 8;
+const CACHE_SHARE_DIVISOR: u64 = 4;
 /// Searches on both nodes wait behind at most one such batch.
-const BATCH_BYTES: u64 = 192 << 10;
 const SURGE_BATCH_BYTES: u64 = 512 << 10;
+const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(4);
+/// A smaller segment is soon merged away, so a standby does not load it.
+const MIN_STANDBY_SEGMENT_BYTES: u64 = 1 << 20;
 
 pub(crate) struct LocalReplicas {
     node: Arc<SearcherNode>,
     /// The units that this node has loaded and that the table still lists as `Loading` on it.
     loaded_units: Mutex<BTreeSet<UnitKey>>,
     unit_loaded: Notify,
-    /// Has one permit, so that paced units take turns.
-    pacer: Semaphore,
 }
 
 impl LocalReplicas {
     /// Runs until it is dropped.
     pub(crate) async fn run_tasks(node: Arc<SearcherNode>) {
         let (loaded_units, unit_loaded) = Default::default();
-        let pacer = Semaphore::new(1);
-        let replicas = Arc::new(Self { node, loaded_units, unit_loaded, pacer });
+        let replicas = Arc::new(Self { node, loaded_units, unit_loaded });
         futures::join!(replicas.send_reports(), replicas.load_assigned_units());
     }
 
@@ -50,7 +48,13 @@ impl LocalReplicas {
         let SearcherNode { environment, load_meter, reads, peers, .. } = &*self.node;
         let (mut start_time, mut surge_end_time) =
             (environment.get_monotonic_time(), MonotonicTime::default());
-        let mut cpu_time = environment.get_cpu_time();
+        // New replicas cause transfers, which must not count as a load that calls for more.
+        let get_cpu_time = || {
+            let transfer_seconds =
+                reads.loader.metrics.transferred_bytes.get() as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND;
+            environment.get_cpu_time().as_secs_f64() - transfer_seconds
+        };
+        let mut cpu_seconds = get_cpu_time();
         loop {
             let interval = if start_time < surge_end_time { SURGE_REPORT_INTERVAL } else { REPORT_INTERVAL };
             let wait_for_surge = async {
@@ -76,7 +80,7 @@ impl LocalReplicas {
                 surge_end_time = now + SURGE_DURATION;
             }
             let duration = now - std::mem::replace(&mut start_time, now);
-            let previous_cpu_time = std::mem::replace(&mut cpu_time, environment.get_cpu_time());
+            let previous_cpu_seconds = std::mem::replace(&mut cpu_seconds, get_cpu_time());
             let mut loads = load_meter.take_loads(duration);
             for (unit, byte_count) in reads.working_set.measure_units(now) {
                 loads.entry(unit).or_default().working_set_bytes = byte_count;
@@ -84,7 +88,7 @@ impl LocalReplicas {
             let report = ReplicaReport {
                 loads: loads.into_iter().collect(),
                 loaded_units: self.loaded_units.lock().iter().copied().collect(),
-                busy_cores: cpu_time.saturating_sub(previous_cpu_time).div_duration_f32(duration),
+                busy_cores: (cpu_seconds - previous_cpu_seconds).max(0.0) as f32 / duration.as_secs_f32(),
                 cache_bytes: reads.loader.cache.get_memory_capacity(),
                 is_urgent,
             };
@@ -92,10 +96,9 @@ impl LocalReplicas {
         }
     }
 
-    /// Keeps one task for each unit that is `Loading` on this node. Once a unit serves, searches load the rest.
+    /// Keeps one task for each replica on this node that does not serve. Once it does, searches load the rest.
     async fn load_assigned_units(self: &Arc<Self>) {
         let membership = &self.node.peers.membership;
-        let loading = Replica { node: membership.get_node_id(), state: ReplicaState::Loading };
         let (mut tasks, mut table) = (BTreeMap::new(), Arc::default());
         loop {
             table = membership
@@ -103,50 +106,52 @@ impl LocalReplicas {
                 .await
                 .assignment
                 .clone();
-            let units = table.units.iter().filter(|(_, replicas)| replicas.contains(&loading));
-            let start_task = |unit| self.node.environment.spawn_guarded_task(self.clone().load_unit(unit));
-            tasks = units
-                .map(|(unit, _)| (*unit, tasks.remove(unit).unwrap_or_else(|| start_task(*unit))))
-                .collect();
-            self.loaded_units.lock().retain(|unit| tasks.contains_key(unit));
+            let keys = table.units.iter().filter_map(|(unit, replicas)| {
+                let state = replicas.iter().find(|replica| replica.node == membership.get_node_id())?.state;
+                (!state.is_serving()).then_some((*unit, state == ReplicaState::Standby))
+            });
+            let start_task = |(unit, is_standby)| match is_standby {
+                true => self.node.environment.spawn_guarded_task(self.clone().run_standby(unit)),
+                false => self.node.environment.spawn_guarded_task(self.clone().load_unit(unit)),
+            };
+            tasks = keys.map(|key| (key, tasks.remove(&key).unwrap_or_else(|| start_task(key)))).collect();
+            self.loaded_units.lock().retain(|unit| tasks.contains_key(&(*unit, false)));
         }
     }
 
-    /// Loads the working set of a serving replica. A chunk that fails is loaded by the first search that needs it.
+    /// The chunks of a serving replica's working set that this node lacks.
+    async fn list_missing_reads(&self, unit: UnitKey) -> Vec<ChunkRead> {
+        let (peers, cache) = (&self.node.peers, &self.node.reads.loader.cache);
+        let sibling = (peers.topology.get_topology().list_replicas(unit, ReplicaState::is_serving))
+            .min_by_key(|member| (member.is_ejected, mix_hashes(member.id.0, self.node.local_member.id.0)))
+            .cloned();
+        let Some(sibling) = sibling else { return Vec::new() };
+        let request =
+            WorkingSetRequest { unit, max_bytes: cache.get_memory_capacity() / CACHE_SHARE_DIVISOR };
+        let segments = peers.call_peer(&sibling, &request).await.unwrap_or_default().into_iter();
+        let reads = segments
+            .flat_map(|(source, chunks)| chunks.into_iter().map(move |chunk| ChunkRead::new(source, chunk)));
+        reads.filter(|read| cache.get_from_memory(read.source.segment, read.chunk).is_none()).collect()
+    }
+
+    async fn run_standby(self: Arc<Self>, unit: UnitKey) {
+        loop {
+            let mut reads = self.list_missing_reads(unit).await;
+            reads.retain(|read| read.source.byte_count >= MIN_STANDBY_SEGMENT_BYTES);
+            self.node.reads.loader.load_paced(&reads, FillCause::Standby).await;
+            self.node.environment.sleep(self.node.environment.apply_jitter(STANDBY_LOAD_INTERVAL)).await;
+        }
+    }
+
+    /// A replacement is paced. Any other new replica is needed for the unit's load, so it is not.
     async fn load_unit(self: Arc<Self>, unit: UnitKey) {
-        let (peers, loader) = (&self.node.peers, &self.node.reads.loader);
-        let sibling = (peers
-            .topology
-            .get_topology()
-            .list_replicas(unit, |state| state != ReplicaState::Loading))
-        .min_by_key(|member| (member.is_ejected, mix_hashes(member.id.0, self.node.local_member.id.0)))
-        .cloned();
-        if let Some(sibling) = sibling {
-            let request = WorkingSetRequest {
-                unit,
-                max_bytes: loader.cache.get_memory_capacity() / CACHE_SHARE_DIVISOR,
-            };
-            let mut reads = Vec::new();
-            for (source, chunks) in peers.call_peer(&sibling, &request).await.unwrap_or_default() {
-                reads.extend(chunks.into_iter().map(|chunk| ChunkRead::new(source, chunk)));
-            }
-            reads.retain(|read| loader.cache.get_from_memory(read.source.segment, read.chunk).is_none());
-            let is_surge = peers.membership.get_state().assignment.units.get(&unit).is_some_and(|replicas| {
-                replicas.len() > MAX_STANDBY_COUNT
-                    && replicas.iter().all(|replica| replica.state != ReplicaState::Draining)
-            });
-            let bytes_per_second = PACED_BYTES_PER_CORE_SECOND * peers.environment.get_core_count() as f64;
-            for batch in split_reads(&reads, if is_surge { SURGE_BATCH_BYTES } else { BATCH_BYTES }) {
-                if !is_surge {
-                    let _permit = self.pacer.acquire().await;
-                    let byte_count: f64 = batch.iter().map(|read| f64::from(read.chunk.length)).sum();
-                    peers.environment.sleep(Duration::from_secs_f64(byte_count / bytes_per_second)).await;
-                }
+        let (loader, reads) = (&self.node.reads.loader, self.list_missing_reads(unit).await);
+        let topology = self.node.peers.topology.get_topology();
+        if topology.list_replicas(unit, |state| state == ReplicaState::Draining).count() > 0 {
+            loader.load_paced(&reads, FillCause::MovedReplica).await;
+        } else {
+            for batch in split_reads(&reads, SURGE_BATCH_BYTES) {
                 loader.load_chunks(batch, FillCause::NewReplica).await;
-                // A full cache evicts a chunk that has had no hit once 3% of its capacity has been inserted after it.
-                batch
-                    .iter()
-                    .for_each(|read| drop(loader.cache.get_from_memory(read.source.segment, read.chunk)));
             }
         }
         self.node.metrics.loaded_replicas.inc();

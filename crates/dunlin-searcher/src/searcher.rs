@@ -72,6 +72,11 @@ impl SearcherNode {
             node.serve_fetch_request(request).await
         });
         self.register_handler(server, |node, request: FillRequest| async move {
+            node.reads
+                .loader
+                .metrics
+                .transferred_bytes
+                .inc_by(request.reads.iter().map(|read| u64::from(read.chunk.length)).sum());
             Ok(node.reads.loader.load_chunks(&request.reads, FillCause::Child).await)
         });
         self.register_handler(server, |node, request: ShardSearchRequest| async move {

@@ -60,17 +60,18 @@ impl Topology {
         replicas.filter_map(|replica| self.state.get_member(replica.node))
     }
 
-    pub(crate) fn list_loading_replicas(&self, unit: UnitKey) -> impl Iterator<Item = &Arc<Member>> {
-        self.list_replicas(unit, |state| state == ReplicaState::Loading)
+    /// The loading replicas and the standbys.
+    fn list_spare_replicas(&self, unit: UnitKey) -> impl Iterator<Item = &Arc<Member>> {
+        self.list_replicas(unit, |state| !state.is_serving())
     }
 
     /// The searchers that get the requests of `unit`. It is empty only if there is no searcher.
     pub(crate) fn list_serving_replicas(&self, unit: UnitKey) -> Vec<&Arc<Member>> {
-        let replicas = self.list_replicas(unit, |state| state != ReplicaState::Loading);
+        let replicas = self.list_replicas(unit, ReplicaState::is_serving);
         let mut replicas: Vec<_> = replicas.filter(|member| !member.is_ejected).collect();
         if replicas.is_empty() {
             let find_default = || self.searchers.iter().max_by_key(|member| mix_hashes(unit.0, member.id.0));
-            replicas.extend(self.list_loading_replicas(unit).next().or_else(find_default));
+            replicas.extend(self.list_spare_replicas(unit).next().or_else(find_default));
         }
         replicas
     }
@@ -78,13 +79,13 @@ impl Topology {
     pub(crate) fn is_serving(&self, unit: UnitKey, node: NodeId) -> bool {
         match self.state.assignment.units.get(&unit) {
             Some(replicas) => {
-                replicas.iter().any(|replica| replica.node == node && replica.state != ReplicaState::Loading)
+                replicas.iter().any(|replica| replica.node == node && replica.state.is_serving())
             }
             None => self.list_serving_replicas(unit).iter().any(|member| member.id == node),
         }
     }
 
-    /// The serving replicas with the preferred one first, then the loading ones, then other searchers.
+    /// The serving replicas with the preferred one first, then the spare ones, then other searchers.
     pub(crate) fn rank_searchers(&self, unit: UnitKey, preference: &ReplicaPreference) -> Ranking<'_> {
         let mut members = self.list_serving_replicas(unit);
         let warm_count = members.len();
@@ -102,7 +103,7 @@ impl Topology {
         }
         // Every node falls back on the same searchers, so that few of them load the unit.
         let (earlier, later) = self.searchers.split_at((unit.0 >> 32) as usize % self.searchers.len().max(1));
-        for member in self.list_loading_replicas(unit).chain(later).chain(earlier).take(FALLBACK_COUNT) {
+        for member in self.list_spare_replicas(unit).chain(later).chain(earlier).take(FALLBACK_COUNT) {
             if members.iter().all(|listed| listed.id != member.id) {
                 members.push(member);
             }

@@ -1,4 +1,5 @@
 //! The chunks that searches on this node have read recently. A new replica loads those of its unit before it serves.
+//! Fetches are left out: they read several times the bytes, rarely again, and owners can serve them.
 //!
 //! Invariant: at most `MAX_CHUNK_COUNT` chunks, and those of one more read, are tracked.
 
@@ -14,10 +15,6 @@ use crate::fill::SegmentSource;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A chunk is forgotten after this many intervals without a read.
 const MAX_IDLE_INTERVAL_COUNT: u8 = 9;
-/// A new replica loads only chunks with this many reads, the last within this many intervals. Most chunks that
-/// fetches read are never read again, and would only evict others.
-const MIN_LISTED_READ_COUNT: u16 = 2;
-const MAX_LISTED_IDLE_INTERVAL_COUNT: u8 = 3;
 const MAX_CHUNK_COUNT: usize = 500_000;
 
 #[derive(Default)]
@@ -99,10 +96,6 @@ impl WorkingSet {
         for segment in state.segments.values().filter(|segment| segment.source.placement.unit == unit) {
             chunks.extend(segment.chunks.iter().map(|(range, chunk)| (&segment.source, *range, chunk)));
         }
-        chunks.retain(|(_, _, chunk)| {
-            chunk.read_count >= MIN_LISTED_READ_COUNT
-                && chunk.idle_interval_count <= MAX_LISTED_IDLE_INTERVAL_COUNT
-        });
         chunks.sort_by_key(|(_, _, chunk)| (Reverse(chunk.read_count), chunk.idle_interval_count));
         let mut byte_count = 0;
         chunks.retain(|(_, range, _)| {

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{MonotonicTime, NodeId};
+use dunlin_core::{MonotonicTime, NodeId, Timestamp};
 
 use self::capacity::{Capacity, Demand};
+use crate::ReplicaState::{Draining, Loading, Serving, Standby};
 use crate::{
-    AssignmentTable, MAX_STANDBY_COUNT, Member, MemberStatus, Replica, ReplicaReport, ReplicaState, Role,
-    UnitKey, UnitLoad,
+    AssignmentTable, Member, MemberStatus, Replica, ReplicaReport, ReplicaState, Role, UnitKey, UnitLoad,
 };
 
 mod capacity;
@@ -30,20 +30,30 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 const LOAD_WINDOW: Duration = Duration::from_secs(5);
 /// A load that is this many times both the smoothed load and what the replicas are meant for is not smoothed.
 const SURGE_FACTOR: f32 = 1.4;
-/// From this many requests a second a unit has two replicas, so that a hedge has a warm target.
+/// From this many requests a second a shard unit has two replicas, so that a hedge has a warm target.
 const MIN_REPLICATED_RATE: f32 = 20.0;
-/// A shard unit with this rate and this working set takes too long to load once its searches surge. So it gets up to
-/// `MAX_STANDBY_COUNT` replicas in advance, as far as the tier has a searcher for each such replica.
-const MIN_STANDBY_RATE: f32 = 5.0;
-const MIN_STANDBY_BYTES_PER_CORE: f32 = 16e6;
+/// A shard unit with this rate and this working set is large: it takes too long to load once its searches surge, and
+/// each of its serving replicas loads many fresh bytes.
+const MIN_LARGE_UNIT_RATE: f32 = 3.0;
+const MIN_LARGE_UNIT_BYTES_PER_CORE: f32 = 12e6;
+/// A replica of a large unit takes this many times the usual load.
+const LARGE_UNIT_LOAD_FACTOR: f32 = 1.5;
+/// A large unit has up to this many replicas with its standbys, as far as all standbys fit in this share of the caches.
+const MAX_WARM_COUNT: f32 = 4.0;
+const STANDBY_CACHE_SHARE: f32 = 0.08;
 /// Replicas are dropped once this many times the load has needed fewer for `SHRINK_DELAY`.
-const SHRINK_MARGIN: f32 = 1.5;
+const SHRINK_MARGIN: f32 = 1.3;
 const SHRINK_DELAY: Duration = Duration::from_secs(10);
 /// A `Loading` replica serves after this time even if it has not reported that it is loaded.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(8);
 /// The same while the unit needs over `SATURATED_SHARE` of each serving searcher: a queue is worse than cache misses.
 const SATURATED_LOADING_TIMEOUT: Duration = Duration::from_millis(300);
+/// That timeout is extended by the time that the working set takes at this rate.
+const SATURATED_LOAD_BYTES_PER_CORE_SECOND: f32 = 40e6;
 const SATURATED_SHARE: f32 = 0.7;
+/// What one serving replica sends to new ones at a time, unless one working set is larger. More would slow it down,
+/// and the backlog that it then works off would count as load.
+const MAX_SENT_BYTES_PER_CORE: f32 = 50e6;
 /// Bounds the correction of a searcher's reported costs by its measured CPU use.
 const MAX_COST_FACTOR: f32 = 4.0;
 /// A unit without a request for this long leaves the table.
@@ -59,7 +69,7 @@ struct UnitHistory {
     fully_used_time: MonotonicTime,
     /// When its current `Loading` replicas were first added.
     loading_time: MonotonicTime,
-    needs_standby: bool,
+    is_large: bool,
 }
 
 impl UnitHistory {
@@ -69,7 +79,7 @@ impl UnitHistory {
             request_time: now,
             fully_used_time: now,
             loading_time: now,
-            needs_standby: false,
+            is_large: false,
         }
     }
 
@@ -79,9 +89,15 @@ impl UnitHistory {
     }
 
     /// The replica count for `load_factor` times the unit's load.
-    fn compute_replica_count(&self, capacity: &Capacity, load_factor: f32) -> usize {
-        let count = (self.load.busy_cores * load_factor / capacity.get_cores_per_replica()).ceil() as usize;
-        count.max(1 + usize::from(self.load.requests_per_second * load_factor >= MIN_REPLICATED_RATE))
+    fn compute_replica_count(&self, key: UnitKey, capacity: &Capacity, load_factor: f32) -> usize {
+        let replica_cores =
+            capacity.get_cores_per_replica() * if self.is_large { LARGE_UNIT_LOAD_FACTOR } else { 1.0 };
+        let count = (self.load.busy_cores * load_factor / replica_cores).ceil() as usize;
+        count.max(
+            1 + usize::from(
+                key.is_shard_unit() && self.load.requests_per_second * load_factor >= MIN_REPLICATED_RATE,
+            ),
+        )
     }
 }
 
@@ -89,15 +105,21 @@ fn count_replicas(replicas: &[Replica], state: ReplicaState) -> usize {
     replicas.iter().filter(|replica| replica.state == state).count()
 }
 
-/// The nodes of the replicas that are not `Draining`.
-fn list_remaining_nodes(replicas: &[Replica]) -> impl Iterator<Item = NodeId> + Clone {
-    replicas.iter().filter(|replica| replica.state != ReplicaState::Draining).map(|replica| replica.node)
+/// The nodes of the replicas that share the unit's load once all have loaded.
+fn list_active_nodes(replicas: &[Replica]) -> impl Iterator<Item = NodeId> + Clone {
+    replicas.iter().filter(|replica| matches!(replica.state, Loading | Serving)).map(|replica| replica.node)
 }
 
 /// Adds `sign` times the unit's demand to the searchers of `replicas`.
 fn charge_replicas(capacity: &mut Capacity, history: &UnitHistory, replicas: &[Replica], sign: f32) {
-    let demand = history.compute_demand(list_remaining_nodes(replicas).count());
-    list_remaining_nodes(replicas).for_each(|node| capacity.add_demand(node, demand, sign));
+    let demand = history.compute_demand(list_active_nodes(replicas).count());
+    for Replica { node, state } in replicas {
+        match state {
+            Loading | Serving => capacity.add_demand(*node, demand, sign),
+            Standby => capacity.add_demand(*node, Demand { busy_cores: 0.0, ..demand }, sign),
+            Draining => {}
+        }
+    }
 }
 
 #[derive(Default)]
@@ -106,6 +128,8 @@ pub(super) struct ReplicaPlanner {
     histories: BTreeMap<UnitKey, UnitHistory>,
     plan_time: MonotonicTime,
     next_rebalance_time: MonotonicTime,
+    /// The join time of the searcher that drained last, and when the tier counts as settled again.
+    last_drain: Option<(Timestamp, MonotonicTime)>,
     is_plan_urgent: bool,
 }
 
@@ -130,25 +154,27 @@ impl ReplicaPlanner {
         self.reports.retain(|node, (_, time)| members.contains_key(node) && now - *time < REPORT_LIFETIME);
         let cache_bytes = self.reports.values().map(|(report, _)| report.cache_bytes).min();
         let busy_cores = self.histories.values().map(|history| history.load.busy_cores).sum();
-        let mut capacity = Capacity::new(members, busy_cores, cache_bytes.unwrap_or(u64::MAX));
+        let is_draining =
+            |member: &&Arc<Member>| member.role == Role::Searcher && member.status == MemberStatus::Draining;
+        let drain =
+            members.values().find(is_draining).map(|member| (member.join_time, now + SCALE_IN_SETTLING_TIME));
+        self.last_drain = drain.or(self.last_drain.filter(|(_, settled_time)| now < *settled_time));
+        let drained_join_time = self.last_drain.map(|(join_time, _)| join_time);
+        let mut capacity =
+            Capacity::new(members, busy_cores, cache_bytes.unwrap_or(u64::MAX), drained_join_time);
         let mut units = table.units.clone();
         self.update_histories(&mut units, &capacity, elapsed, now);
         units
             .iter()
             .for_each(|(key, replicas)| charge_replicas(&mut capacity, &self.histories[key], replicas, 1.0));
         capacity.update_memory_limit();
-        let standby_unit_count = self.histories.values().filter(|history| history.needs_standby).count();
-        let standby_count = (capacity.count_searchers() / standby_unit_count.max(1)).min(MAX_STANDBY_COUNT);
+        let large_units = self.histories.values().filter(|history| history.is_large);
+        let large_bytes: f32 = large_units.map(|history| history.load.working_set_bytes as f32).sum();
+        let warm_count = 1.0 + STANDBY_CACHE_SHARE * capacity.sum_cache_bytes() / large_bytes.max(1.0);
         // The largest units choose their searchers first.
         let mut ordered: Vec<_> = units.iter_mut().zip(self.histories.values_mut()).collect();
         ordered.sort_by(|first, second| second.1.load.busy_cores.total_cmp(&first.1.load.busy_cores));
-        if members
-            .values()
-            .any(|member| member.role == Role::Searcher && member.status == MemberStatus::Draining)
-        {
-            self.next_rebalance_time = now + SCALE_IN_SETTLING_TIME;
-        }
-        let may_rebalance = now >= self.next_rebalance_time;
+        let may_rebalance = now >= self.next_rebalance_time && self.last_drain.is_none();
         if may_rebalance {
             self.next_rebalance_time = now + PLAN_INTERVAL;
         }
@@ -158,18 +184,12 @@ impl ReplicaPlanner {
             charge_replicas(&mut capacity, history, listed, -1.0);
             let mut replicas = listed.to_vec();
             replicas.retain(|replica| members.contains_key(&replica.node));
-            if count_replicas(&replicas, ReplicaState::Loading) == 0 {
+            if count_replicas(&replicas, Loading) == 0 {
                 history.loading_time = now;
             }
-            let standby_count = if history.needs_standby { standby_count } else { 0 };
-            let adds_standby = replicas.len() < standby_count && std::mem::take(&mut may_add_standby);
-            let min_count = history.compute_replica_count(&capacity, 1.0).max(if adds_standby {
-                standby_count
-            } else {
-                0
-            });
-            let max_count = history.compute_replica_count(&capacity, SHRINK_MARGIN).max(standby_count);
-            resize_unit(&mut replicas, min_count, max_count, history, &capacity, now);
+            resize_unit(*key, &mut replicas, history, &capacity, now);
+            let warm_count = if history.is_large { warm_count.min(MAX_WARM_COUNT) } else { 0.0 };
+            resize_standbys(&mut replicas, warm_count, history, &capacity, &mut may_add_standby);
             if may_rebalance {
                 move_overloaded_replica(&mut replicas, history, &mut capacity);
             }
@@ -179,7 +199,7 @@ impl ReplicaPlanner {
             charge_replicas(&mut capacity, history, &replicas, 1.0);
             if replicas[..] != listed[..] {
                 let [old_count, new_count] =
-                    [&listed[..], &replicas[..]].map(|replicas| list_remaining_nodes(replicas).count());
+                    [&listed[..], &replicas[..]].map(|replicas| list_active_nodes(replicas).count());
                 if old_count != new_count && old_count.max(new_count) > 2 {
                     tracing::info!(unit = key.0, old_count, new_count, load = ?history.load, "changed a replica count");
                 }
@@ -235,7 +255,7 @@ impl ReplicaPlanner {
         }
         for (key, &(_, max_rate, node)) in &totals {
             if max_rate > 0.0 && units.len() < MAX_UNIT_COUNT {
-                units.entry(*key).or_insert_with(|| [Replica { node, state: ReplicaState::Serving }].into());
+                units.entry(*key).or_insert_with(|| [Replica { node, state: Serving }].into());
             }
         }
         let weight = 1.0 - (-elapsed.min(PLAN_INTERVAL).div_duration_f32(LOAD_WINDOW)).exp();
@@ -249,11 +269,11 @@ impl ReplicaPlanner {
             load.busy_cores += (sample.busy_cores - load.busy_cores) * weight;
             load.requests_per_second += (sample.requests_per_second - load.requests_per_second) * weight;
             load.working_set_bytes = sample.working_set_bytes;
-            let threshold_factor = if history.needs_standby { 0.4 } else { 1.0 };
-            history.needs_standby = key.is_shard_unit()
-                && load.requests_per_second >= MIN_STANDBY_RATE * threshold_factor
+            let threshold_factor = if history.is_large { 0.4 } else { 1.0 };
+            history.is_large = key.is_shard_unit()
+                && load.requests_per_second >= MIN_LARGE_UNIT_RATE * threshold_factor
                 && load.working_set_bytes as f32
-                    >= MIN_STANDBY_BYTES_PER_CORE * capacity.get_mean_core_count() * threshold_factor;
+                    >= MIN_LARGE_UNIT_BYTES_PER_CORE * capacity.get_mean_core_count() * threshold_factor;
             if sample.requests_per_second > 0.0 {
                 history.request_time = now;
             }
@@ -263,51 +283,82 @@ impl ReplicaPlanner {
     }
 }
 
-/// Retires the replicas of unavailable searchers, and adds or drops replicas until their count is within the bounds.
+/// Retires the replicas of unavailable searchers, and adds active replicas or makes them standbys as the load requires.
 fn resize_unit(
+    key: UnitKey,
     replicas: &mut Vec<Replica>,
-    min_count: usize,
-    max_count: usize,
     history: &mut UnitHistory,
     capacity: &Capacity,
     now: MonotonicTime,
 ) {
-    let previous_count = list_remaining_nodes(replicas).count();
-    replicas.retain(|replica| replica.state != ReplicaState::Loading || capacity.is_available(replica.node));
+    replicas.retain(|replica| replica.state.is_serving() || capacity.is_available(replica.node));
     for replica in replicas.iter_mut().filter(|replica| !capacity.is_available(replica.node)) {
-        replica.state = ReplicaState::Draining;
+        replica.state = Draining;
     }
-    let count = list_remaining_nodes(replicas).count();
-    for replica_index in count..min_count {
-        let is_replacement = replica_index < previous_count;
-        let Some(node) =
-            capacity.choose_searcher(replicas, history.compute_demand(min_count), is_replacement)
-        else {
-            break;
-        };
-        replicas.push(Replica { node, state: ReplicaState::Loading });
+    // During scale-in the load falls, and the smoothed load is too high.
+    let load_factor = if capacity.is_shrinking { 1.0 / SHRINK_MARGIN } else { 1.0 };
+    let [min_count, max_count] =
+        [load_factor, SHRINK_MARGIN].map(|factor| history.compute_replica_count(key, capacity, factor));
+    let (count, demand) = (list_active_nodes(replicas).count(), history.compute_demand(min_count));
+    let loads_per_source =
+        (MAX_SENT_BYTES_PER_CORE * capacity.get_mean_core_count() / demand.bytes.max(1.0)).max(1.0);
+    for _ in count..min_count {
+        let source_count = replicas.iter().filter(|replica| replica.state.is_serving()).count().max(1);
+        if let Some(standby) = replicas
+            .iter_mut()
+            .find(|replica| replica.state == Standby && !capacity.may_drain_next(replica.node))
+        {
+            standby.state = Serving;
+        } else if count_replicas(replicas, Loading) < (source_count as f32 * loads_per_source) as usize {
+            replicas.retain(|replica| replica.state != Standby);
+            replicas.extend(
+                capacity.choose_searcher(replicas, demand).map(|node| Replica { node, state: Loading }),
+            );
+        }
     }
-    if count <= max_count || count_replicas(replicas, ReplicaState::Loading) > 0 {
+    if count <= max_count || count_replicas(replicas, Loading) > 0 {
         history.fully_used_time = now;
     } else if now - history.fully_used_time >= SHRINK_DELAY {
         // Scale-in stops the newest searchers first.
-        replicas.sort_by_key(|replica| {
-            (replica.state == ReplicaState::Draining, capacity.get_join_number(replica.node))
-        });
-        replicas.truncate(max_count);
+        replicas.sort_by_key(|replica| capacity.get_join_number(replica.node));
+        let serving = replicas.iter_mut().filter(|replica| replica.state == Serving);
+        serving.skip(max_count).for_each(|replica| replica.state = Standby);
+    }
+}
+
+/// Adds or drops standbys until the number of replicas is `warm_count`, rounded either way.
+fn resize_standbys(
+    replicas: &mut Vec<Replica>,
+    warm_count: f32,
+    history: &UnitHistory,
+    capacity: &Capacity,
+    may_add: &mut bool,
+) {
+    while replicas.len() > warm_count.ceil() as usize
+        && let Some(index) = replicas.iter().rposition(|replica| replica.state == Standby)
+    {
+        replicas.remove(index);
+    }
+    if replicas.len() < warm_count as usize && std::mem::take(may_add) {
+        for _ in replicas.len()..warm_count as usize {
+            let node = capacity.choose_searcher(replicas, history.compute_demand(warm_count as usize));
+            replicas.extend(node.map(|node| Replica { node, state: Standby }));
+        }
     }
 }
 
 /// Starts to move one replica whose searcher is overloaded, if another has room. `capacity` excludes this unit.
 fn move_overloaded_replica(replicas: &mut Vec<Replica>, history: &UnitHistory, capacity: &mut Capacity) {
-    if count_replicas(replicas, ReplicaState::Serving) < replicas.len() {
+    if replicas.iter().any(|replica| matches!(replica.state, Loading | Draining)) {
         return;
     }
-    let demand = history.compute_demand(replicas.len());
+    let demand = history.compute_demand(count_replicas(replicas, Serving));
     for index in 0..replicas.len() {
-        if let Some(node) = capacity.plan_move(replicas[index].node, replicas, demand) {
-            replicas[index].state = ReplicaState::Draining;
-            return replicas.push(Replica { node, state: ReplicaState::Loading });
+        if replicas[index].state == Serving
+            && let Some(node) = capacity.plan_move(replicas[index].node, replicas, demand)
+        {
+            replicas[index].state = Draining;
+            return replicas.push(Replica { node, state: Loading });
         }
     }
 }
@@ -320,16 +371,23 @@ fn advance_states(
     is_loaded: impl Fn(NodeId) -> bool,
     now: MonotonicTime,
 ) {
-    let serving_count = replicas.len() - count_replicas(replicas, ReplicaState::Loading);
+    let serving_count = replicas.iter().filter(|replica| replica.state.is_serving()).count();
     let is_saturated =
         history.compute_demand(serving_count).busy_cores > SATURATED_SHARE * capacity.get_mean_core_count();
-    let timeout = if is_saturated { SATURATED_LOADING_TIMEOUT } else { LOADING_TIMEOUT };
-    for replica in replicas.iter_mut().filter(|replica| replica.state == ReplicaState::Loading) {
+    let load_seconds = history.load.working_set_bytes as f32
+        / SATURATED_LOAD_BYTES_PER_CORE_SECOND
+        / capacity.get_mean_core_count();
+    let timeout = if is_saturated {
+        (SATURATED_LOADING_TIMEOUT + Duration::from_secs_f32(load_seconds)).min(LOADING_TIMEOUT)
+    } else {
+        LOADING_TIMEOUT
+    };
+    for replica in replicas.iter_mut().filter(|replica| replica.state == Loading) {
         if serving_count == 0 || now - history.loading_time >= timeout || is_loaded(replica.node) {
-            replica.state = ReplicaState::Serving;
+            replica.state = Serving;
         }
     }
-    if count_replicas(replicas, ReplicaState::Loading) == 0 {
-        replicas.retain(|replica| replica.state == ReplicaState::Serving);
+    if count_replicas(replicas, Loading) == 0 {
+        replicas.retain(|replica| replica.state != Draining);
     }
 }

@@ -106,6 +106,8 @@ pub(crate) enum FillCause {
     Fetch,
     Prefetch,
     NewReplica,
+    MovedReplica,
+    Standby,
     /// The segment's owner has served several fetches that lacked them.
     RepeatedFetch,
     /// A child in the fill tree has asked for them.
@@ -114,7 +116,16 @@ pub(crate) enum FillCause {
 
 impl SegmentSource {
     fn list_labels(&self, cause: FillCause) -> FillLabels {
-        let cause = ["search", "fetch", "prefetch", "new_replica", "repeated_fetch", "child"][cause as usize];
+        let cause = [
+            "search",
+            "fetch",
+            "prefetch",
+            "new_replica",
+            "moved_replica",
+            "standby",
+            "repeated_fetch",
+            "child",
+        ][cause as usize];
         let unit = if self.placement.unit.is_shard_unit() { "shard" } else { "range_or_slot" };
         let age = ["fresh", "recent", "old"][self.get_class() as usize];
         let size = match self.byte_count {
@@ -130,6 +141,8 @@ type FillLabels = [(&'static str, &'static str); 4];
 
 pub(crate) struct FillMetrics {
     missed_bytes: Family<FillLabels, Counter>,
+    /// Received from any source, or sent to a child.
+    pub transferred_bytes: Counter,
     pub peer_bytes: Counter,
     pub owner_bytes: Counter,
     pub store_bytes: Counter,
@@ -168,6 +181,7 @@ impl ChunkLoader {
                 "Segment bytes that were not in memory, by cause and kind of segment",
                 Family::default(),
             ),
+            transferred_bytes: Counter::default(),
             peer_bytes: register("fill_peer_bytes", "Segment bytes loaded from other searchers"),
             owner_bytes: register("fill_owner_bytes", "Segment bytes loaded from shard owners"),
             store_bytes: register("fill_store_bytes", "Segment bytes loaded from the store"),
@@ -255,6 +269,7 @@ impl ChunkLoader {
     fn accept_bytes(&self, load: &ChunkRead, bytes: Bytes, byte_counter: &Counter) -> Result<()> {
         self.verify_bytes(load, &bytes)?;
         byte_counter.inc_by(bytes.len() as u64);
+        self.metrics.transferred_bytes.inc_by(bytes.len() as u64);
         let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
         // A fresh segment is merged away within seconds, and its owner has it until then.
         if load.source.location != SegmentLocation::Fresh {

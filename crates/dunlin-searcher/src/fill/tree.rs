@@ -1,12 +1,12 @@
 //! The shape of the fill tree.
 //!
 //! The serving replicas of a unit form a tree with `FAN_IN` children per node, whose top reads the origin. The
-//! loading replicas form another below that top. Each segment orders the replicas differently, so all of them send
-//! equally much.
+//! loading replicas form another below that top, and standbys are its children. Each segment orders the replicas
+//! differently, so all of them send equally much.
 
 use std::sync::Arc;
 
-use dunlin_cluster::{Member, UnitKey};
+use dunlin_cluster::{Member, ReplicaState, UnitKey};
 use dunlin_core::SegmentId;
 
 use super::SegmentSource;
@@ -46,18 +46,22 @@ impl<'a> FillTree<'a> {
     }
 
     fn compute_position(&self, (unit, segment): (UnitKey, SegmentId)) -> Option<TreePosition> {
-        let replicas =
-            [self.topology.list_serving_replicas(unit), self.topology.list_loading_replicas(unit).collect()];
-        let [serving, loading] = replicas.map(|mut members| {
+        let replicas = [
+            self.topology.list_serving_replicas(unit),
+            self.topology.list_replicas(unit, |state| state == ReplicaState::Loading).collect(),
+            self.topology.list_replicas(unit, |state| state == ReplicaState::Standby).collect(),
+        ];
+        let [serving, loading, standbys] = replicas.map(|mut members| {
             members.retain(|member| !self.peers.is_suspect(member.id));
             members.sort_unstable_by_key(|member| mix_hashes(hash_segment(segment), member.id.0));
             members
         });
-        let level = serving.iter().chain(&loading).position(|member| self.peers.is_local(member))?;
+        let level =
+            serving.iter().chain(&loading).chain(&standbys).position(|member| self.peers.is_local(member))?;
         let parent = match level.checked_sub(serving.len()) {
             None => serving[level.checked_sub(1)? / FAN_IN],
-            Some(0) => serving.first()?,
-            Some(rank) => loading[(rank - 1) / FAN_IN],
+            Some(rank) if (1..loading.len()).contains(&rank) => loading[(rank - 1) / FAN_IN],
+            Some(_) => serving.first()?,
         };
         Some(TreePosition { level: level as u32, parent: parent.clone() })
     }

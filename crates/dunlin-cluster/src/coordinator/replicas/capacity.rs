@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dunlin_core::NodeId;
+use dunlin_core::{NodeId, Timestamp};
 
 use crate::{Member, Replica, Role};
 
 /// A unit gets a replica for each such share of a searcher that it uses, or for half of the tier's mean utilization.
-const MIN_SHARE_PER_REPLICA: f32 = 0.15;
+const MIN_SHARE_PER_REPLICA: f32 = 0.2;
 /// The lowest limits, as shares of a searcher's cores and of its cache.
-const MIN_CPU_LIMIT: f32 = 0.35;
+const MIN_CPU_LIMIT: f32 = 0.4;
 const MIN_MEMORY_LIMIT: f32 = 0.7;
 /// The limits are at least this many times the tier's mean.
 const IMBALANCE_FACTOR: f32 = 1.3;
@@ -23,9 +23,10 @@ const MIN_MOVE_GAIN: f32 = 0.02;
 const MAX_TARGET_PRESSURE_RATIO: f32 = 0.8;
 /// The replicas that may start to leave one searcher in one plan. Each makes that searcher send its working set.
 const MAX_MOVE_COUNT: u32 = 1;
-/// Scale-in stops the newest searchers first, so for a replacement they count as having this much more pressure.
-const NEWEST_SEARCHER_PENALTY: f32 = 0.5;
-/// Nanoseconds. Searchers that all joined within a shorter time get only a part of that penalty.
+/// Scale-in stops the newest searchers first, and a rolling update the oldest. So those that joined at the same time as
+/// one that drains count as having this much more pressure.
+const MAX_DRAIN_PENALTY: f32 = 1.0;
+/// Nanoseconds. The penalty ends at this distance in join time, or at that of the most distant searcher.
 const MIN_JOIN_SPAN: u64 = 30_000_000_000;
 
 /// What one replica needs of its searcher.
@@ -38,7 +39,7 @@ pub(super) struct Demand {
 struct SearcherLoad {
     core_count: f32,
     join_number: u64,
-    /// From 0 for the oldest searcher to `NEWEST_SEARCHER_PENALTY`.
+    /// From 0 to `MAX_DRAIN_PENALTY`.
     penalty: f32,
     demand: Demand,
     replica_count: f32,
@@ -52,22 +53,29 @@ pub(super) struct Capacity {
     mean_utilization: f32,
     memory_limit_bytes: f32,
     cache_bytes: f32,
+    /// Whether a searcher has drained lately.
+    pub is_shrinking: bool,
 }
 
 impl Capacity {
     /// `busy_cores` is the load of all units, and `cache_bytes` the capacity of one searcher.
-    pub fn new(members: &BTreeMap<NodeId, Arc<Member>>, busy_cores: f32, cache_bytes: u64) -> Self {
+    pub fn new(
+        members: &BTreeMap<NodeId, Arc<Member>>,
+        busy_cores: f32,
+        cache_bytes: u64,
+        drained_join_time: Option<Timestamp>,
+    ) -> Self {
         let available = members
             .values()
             .filter(|member| member.role == Role::Searcher && member.is_ready() && !member.is_ejected);
-        let join_times = available.clone().map(|member| member.join_time);
-        let first_join_time = join_times.clone().min().unwrap_or(0);
-        let join_span = join_times.max().unwrap_or(0).abs_diff(first_join_time).max(MIN_JOIN_SPAN);
+        let get_distance = |member: &Member| drained_join_time.map(|time| member.join_time.abs_diff(time));
+        let join_span =
+            available.clone().filter_map(|member| get_distance(member)).fold(MIN_JOIN_SPAN, u64::max);
         let create_load = |member: &Member| SearcherLoad {
             core_count: f32::from(member.core_count.max(1)),
             join_number: member.join_number,
-            penalty: NEWEST_SEARCHER_PENALTY * member.join_time.abs_diff(first_join_time) as f32
-                / join_span as f32,
+            penalty: get_distance(member)
+                .map_or(0.0, |distance| MAX_DRAIN_PENALTY * (1.0 - distance as f32 / join_span as f32)),
             demand: Demand::default(),
             replica_count: 0.0,
             move_count: 0,
@@ -79,6 +87,7 @@ impl Capacity {
             mean_utilization: busy_cores / core_count,
             memory_limit_bytes: MIN_MEMORY_LIMIT * cache_bytes.max(1) as f32,
             cache_bytes: cache_bytes as f32,
+            is_shrinking: drained_join_time.is_some(),
             searchers,
         }
     }
@@ -90,8 +99,12 @@ impl Capacity {
         self.memory_limit_bytes = self.memory_limit_bytes.max(IMBALANCE_FACTOR * mean_bytes);
     }
 
-    pub fn count_searchers(&self) -> usize {
-        self.searchers.len()
+    pub fn sum_cache_bytes(&self) -> f32 {
+        self.cache_bytes * self.searchers.len() as f32
+    }
+
+    pub fn may_drain_next(&self, node: NodeId) -> bool {
+        self.searchers.get(&node).is_none_or(|searcher| searcher.penalty > MAX_DRAIN_PENALTY / 2.0)
     }
 
     pub fn get_mean_core_count(&self) -> f32 {
@@ -119,23 +132,26 @@ impl Capacity {
         }
     }
 
-    fn compute_pressure(&self, searcher: &SearcherLoad, added: Demand) -> f32 {
+    /// The CPU load and the working set, as multiples of their limits.
+    fn list_pressures(&self, searcher: &SearcherLoad, added: Demand) -> [f32; 2] {
         let cpu_limit = MIN_CPU_LIMIT.max(IMBALANCE_FACTOR * self.mean_utilization) * searcher.core_count;
-        ((searcher.demand.busy_cores + added.busy_cores) / cpu_limit)
-            .max((searcher.demand.bytes + added.bytes) / self.memory_limit_bytes)
+        [
+            (searcher.demand.busy_cores + added.busy_cores) / cpu_limit,
+            (searcher.demand.bytes + added.bytes) / self.memory_limit_bytes,
+        ]
     }
 
-    /// The searcher outside `replicas` that has the lowest pressure with `demand` added.
-    pub fn choose_searcher(
-        &self,
-        replicas: &[Replica],
-        demand: Demand,
-        prefers_oldest: bool,
-    ) -> Option<NodeId> {
+    fn compute_pressure(&self, searcher: &SearcherLoad, added: Demand) -> f32 {
+        self.list_pressures(searcher, added).into_iter().fold(0.0, f32::max)
+    }
+
+    /// The searcher outside `replicas` that has the lowest pressures with `demand` added. Both count, so that a
+    /// standby avoids a busy searcher.
+    pub fn choose_searcher(&self, replicas: &[Replica], demand: Demand) -> Option<NodeId> {
         let mut best = None;
         for (node, searcher) in &self.searchers {
             let score =
-                self.compute_pressure(searcher, demand) + if prefers_oldest { searcher.penalty } else { 0.0 };
+                self.list_pressures(searcher, demand).into_iter().fold(0.0, f32::hypot) + searcher.penalty;
             if best.is_none_or(|(best_score, _)| score < best_score)
                 && replicas.iter().all(|replica| replica.node != *node)
             {
@@ -154,7 +170,7 @@ impl Capacity {
         if pressure <= 1.0 || gain < MIN_MOVE_GAIN.min(0.5 / searcher.replica_count) {
             return None;
         }
-        let target = self.choose_searcher(replicas, demand, false)?;
+        let target = self.choose_searcher(replicas, demand)?;
         // A move into a full cache would only evict other units.
         if self.searchers[&target].demand.bytes + demand.bytes > self.cache_bytes
             || self.compute_pressure(&self.searchers[&target], demand) > MAX_TARGET_PRESSURE_RATIO * pressure

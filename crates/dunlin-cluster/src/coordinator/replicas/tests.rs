@@ -37,11 +37,7 @@ impl Tier {
 
     fn list_serving_nodes(&self, unit: u64) -> Vec<u64> {
         let Some(replicas) = self.table.units.get(&UnitKey::new(unit, true)) else { return vec![unit % 4] };
-        replicas
-            .iter()
-            .filter(|replica| replica.state != ReplicaState::Loading)
-            .map(|replica| replica.node.0)
-            .collect()
+        replicas.iter().filter(|replica| replica.state.is_serving()).map(|replica| replica.node.0).collect()
     }
 
     fn run_seconds(&mut self, count: u32) {
@@ -83,7 +79,7 @@ fn surge_adds_replicas_in_one_step_on_idle_searchers_and_scale_in_only_drops_the
     let mut tier = Tier::start(vec![0.01; 8]);
     let table = tier.table.clone();
     tier.add_searchers(26);
-    tier.busy_cores[..2].fill(1.4);
+    tier.busy_cores[..2].fill(1.9);
     tier.run_seconds(2);
     let mut nodes = [tier.list_serving_nodes(0), tier.list_serving_nodes(1)].concat();
     nodes.sort_unstable();
@@ -97,7 +93,7 @@ fn surge_adds_replicas_in_one_step_on_idle_searchers_and_scale_in_only_drops_the
 }
 
 #[test]
-fn unavailable_searcher_serves_until_an_old_searcher_has_loaded_its_unit() {
+fn unavailable_searcher_serves_until_another_has_loaded_its_unit() {
     for is_ejected in [false, true] {
         let mut tier = Tier::start(vec![0.01; 8]);
         tier.add_searchers(4);
@@ -110,13 +106,13 @@ fn unavailable_searcher_serves_until_an_old_searcher_has_loaded_its_unit() {
         assert_eq!(tier.list_serving_nodes(0), [0]);
         tier.is_loading_stalled = false;
         tier.run_seconds(1);
-        assert!(matches!(tier.list_serving_nodes(0)[..], [1..4]));
+        assert!(matches!(tier.list_serving_nodes(0)[..], [4..8]));
     }
 }
 
 #[test]
 fn overloaded_searchers_shed_units_until_they_fit() {
-    for (busy_cores, working_set_bytes) in [(0.08, 0), (0.001, 160_000_000)] {
+    for (busy_cores, working_set_bytes) in [(0.09, 0), (0.001, 160_000_000)] {
         let mut tier = Tier { working_set_bytes, ..Tier::start(vec![busy_cores; 40]) };
         tier.add_searchers(26);
         tier.run_seconds(20);
@@ -140,19 +136,41 @@ fn new_leader_keeps_the_table_and_idle_units_expire() {
 }
 
 #[test]
-fn large_units_get_standby_replicas_only_while_the_tier_has_spare_searchers() {
-    let mut tier = Tier { working_set_bytes: 50_000_000, ..Tier::start(vec![0.08; 4]) };
+fn large_units_get_standbys_that_serve_at_once_and_are_not_replaced_in_scale_in() {
+    let mut tier = Tier { working_set_bytes: 100_000_000, ..Tier::start(vec![0.08; 4]) };
     tier.run_seconds(10);
     let table = tier.table.clone();
     tier.add_searchers(26);
     tier.run_seconds(10);
-    assert!((0..4).all(|unit| tier.list_serving_nodes(unit).len() == MAX_STANDBY_COUNT));
+    assert!(tier.table.units.values().all(|replicas| count_replicas(replicas, Standby) == 3));
+    (tier.busy_cores[0], tier.is_loading_stalled) = (6.0, true);
+    tier.run_seconds(1);
+    let replicas = &tier.table.units[&UnitKey::new(0, true)];
+    assert_eq!([Serving, Loading].map(|state| count_replicas(replicas, state)), [4, 4]);
+    (tier.busy_cores[0], tier.is_loading_stalled) = (0.08, false);
+    tier.run_seconds(60);
     for number in (4..30).rev() {
         tier.get_member(number).status = MemberStatus::Draining;
         tier.run_seconds(1);
-        assert!(
-            tier.table.units.values().all(|replicas| count_replicas(replicas, ReplicaState::Loading) == 0)
-        );
+        assert!(tier.table.units.values().all(|replicas| count_replicas(replicas, Loading) == 0));
     }
     assert_eq!(tier.table, table);
+}
+
+#[test]
+fn scale_in_moves_each_unit_once() {
+    let mut tier = Tier::start(vec![0.08; 40]);
+    tier.add_searchers(26);
+    tier.run_seconds(20);
+    tier.busy_cores.fill(0.03);
+    tier.run_seconds(20);
+    let initial_nodes: Vec<_> = (0..40).map(|unit| tier.list_serving_nodes(unit)[0]).collect();
+    assert!(initial_nodes.iter().filter(|node| **node >= 4).count() >= 20);
+    for number in 4..30 {
+        tier.get_member(number).status = MemberStatus::Draining;
+        tier.run_seconds(2);
+        for (unit, initial_node) in (0..).zip(&initial_nodes) {
+            assert!(matches!(tier.list_serving_nodes(unit)[..], [node] if node < 4 || node == *initial_node));
+        }
+    }
 }
