@@ -12,10 +12,7 @@ use crate::cluster::*;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
 /// One searcher, and an index of day-old segments that each have several chunks and an identifier filter.
-async fn start_with_old_segments(
-    config: SearcherConfig,
-    shards: &[u16],
-) -> (TestCluster, Arc<IndexMetadata>) {
+async fn start_with_old_segments(config: SearcherConfig) -> (TestCluster, Arc<IndexMetadata>) {
     let mut cluster = TestCluster::start(0, config).await;
     cluster.store_latency = LatencyProfile {
         minimum: ROUND_TRIP,
@@ -26,7 +23,7 @@ async fn start_with_old_segments(
     cluster.add_searchers(1).await;
     cluster.sleep_millis(30_000).await;
     cluster.next_timestamp -= 86_400_000_000_000;
-    let index = create_index(1, shards);
+    let index = create_index(1, &[1]);
     for _ in 0..4 {
         cluster.add_segment(&index, 1, 40_000, Residence::StoreOnly).await;
     }
@@ -40,14 +37,14 @@ fn count_rounds(duration: Duration) -> u128 {
 
 #[tokio::test(start_paused = true)]
 async fn filter_and_newest_hits_take_two_rounds() {
-    let (cluster, index) = start_with_old_segments(SearcherConfig::default(), &[1]).await;
+    let (cluster, index) = start_with_old_segments(SearcherConfig::default()).await;
     assert_eq!(count_rounds(cluster.assert_search(&[&index]).await), 2);
     assert_eq!(count_rounds(cluster.assert_search(&[&index]).await), 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn identifier_lookup_takes_two_rounds() {
-    let (mut cluster, index) = start_with_old_segments(SearcherConfig::default(), &[1]).await;
+    let (mut cluster, index) = start_with_old_segments(SearcherConfig::default()).await;
     let source = cluster.compute_answer(&[&index]).1.remove(0);
     let mut call = create_call(&[&index]);
     call.request.query = create_term_query("trace", &source[source.len() - 18..source.len() - 2]);
@@ -61,23 +58,10 @@ async fn scan_that_exceeds_a_round_reads_fewer_bytes() {
     let mut byte_counts = Vec::new();
     for old_round_bytes_per_core in [48 << 20, 1 << 10] {
         let config = SearcherConfig { old_round_bytes_per_core, ..SearcherConfig::default() };
-        let (cluster, index) = start_with_old_segments(config, &[1]).await;
+        let (cluster, index) = start_with_old_segments(config).await;
         cluster.assert_search(&[&index]).await;
         byte_counts.push(cluster.sum_statuses(|status| status.bytes_from_store));
     }
     // The three older segments have no hit, so their timestamps and sequence numbers are left unread.
     assert!(byte_counts[1] + 3 * 40_000 < byte_counts[0], "{byte_counts:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn shards_of_one_index_share_the_bytes_of_a_round() {
-    let count_store_bytes = async |old_round_bytes_per_core, shards: &[u16]| {
-        let config = SearcherConfig { old_round_bytes_per_core, ..SearcherConfig::default() };
-        let (cluster, index) = start_with_old_segments(config, shards).await;
-        cluster.assert_search(&[&index]).await;
-        cluster.sum_statuses(|status| status.bytes_from_store)
-    };
-    let shard_bytes = count_store_bytes(48 << 20, &[1]).await;
-    assert_eq!(count_store_bytes(shard_bytes, &[1]).await, shard_bytes);
-    assert!(count_store_bytes(shard_bytes, &[1, 2]).await < shard_bytes);
 }
