@@ -247,7 +247,8 @@ impl LoadRun {
     async fn run_timeline(&self) {
         let (cluster, timeline, executor) = (&self.cluster, self.timeline, &self.cluster.executor);
         executor.sleep(timeline.ramp_start).await;
-        let added_count = (self.options.searchers as f64 * (self.options.surge_factor - 1.0)) as u32;
+        let added_factor = if self.options.control { 0.0 } else { self.options.surge_factor - 1.0 };
+        let added_count = (self.options.searchers as f64 * added_factor) as u32;
         (0..added_count).for_each(|_| _ = cluster.add_machine(Role::Searcher));
         let (ramp_duration, uploaded_bytes) =
             (timeline.plateau_start - timeline.ramp_start, cluster.store.inbound.get_byte_count());
