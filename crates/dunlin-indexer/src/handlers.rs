@@ -60,6 +60,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     });
     register_handler(node, server, |node, request: ViewRequest| async move {
         node.metrics.view_checks.inc_by(request.shards.len() as u64);
+        let request_interval = node.view_pacer.lock().record_request(node.get_time());
         // A search asks for an unconfirmed view only after it has waited for a takeover.
         if request.shards.iter().any(|request| request.requirement != ViewRequirement::Unconfirmed) {
             node.park_request(&request.shards, |request| request.shard, Shard::is_serving).await;
@@ -68,7 +69,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
             .shards
             .iter()
             .map(|request| async { node.get_served_shard(request.shard)?.get_view(request).await });
-        Ok(ViewResponse { views: join_all(views).await })
+        Ok(ViewResponse { views: join_all(views).await, request_interval })
     });
     register_handler(node, server, |node, request: ReadLeaseRequest| async move {
         node.metrics.view_checks.inc();

@@ -31,6 +31,7 @@ mod stream_sweep;
 mod takeover;
 mod upload_priority;
 mod verify;
+mod view_pacing;
 mod warming;
 
 use std::sync::Arc;

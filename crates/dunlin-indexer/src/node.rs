@@ -27,6 +27,7 @@ use crate::segment_storage::SegmentStorage;
 use crate::shard::Shard;
 use crate::shard::id_hashes::MAX_READ_ID_COUNT;
 use crate::upload_priority::UploadLimiter;
+use crate::view_pacing::ViewPacer;
 
 const PARKING_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(400);
@@ -52,6 +53,7 @@ pub(crate) struct Node {
     pub write_rates: Mutex<WriteRates>,
     pub tombstone_budget: Arc<dunlin_core::MemoryBudget>,
     pub builds: BuildLimiter,
+    pub view_pacer: Mutex<ViewPacer>,
     /// One permit per byte of input. Small merges have their own, so that they never wait for a large one.
     pub small_merge_permits: Semaphore,
     pub large_merge_permits: Semaphore,
@@ -109,6 +111,7 @@ impl Node {
                 environment.get_memory_budget().get_capacity() / 2,
             ),
             builds: BuildLimiter::new(environment, config.max_build_bytes),
+            view_pacer: Mutex::default(),
             small_merge_permits: Semaphore::new(config.max_merge_bytes as usize / 4),
             large_merge_permits: Semaphore::new(config.max_merge_bytes as usize),
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),

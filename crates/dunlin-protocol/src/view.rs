@@ -61,7 +61,12 @@ pub const UNCONFIRMED_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct ViewResponse {
     /// In the order of the request.
     pub views: Vec<Result<ShardView, Error>>,
+    /// The time that each node should leave between its requests to this owner. It is 0 unless the owner gets too many.
+    pub request_interval: Duration,
 }
+
+/// Bounds [`ViewResponse::request_interval`], and so what pacing adds to a search.
+pub const MAX_VIEW_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 
 declare_rpc!(120, ViewRequest => ViewResponse);
 

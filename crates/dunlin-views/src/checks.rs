@@ -1,14 +1,16 @@
-//! Sends view checks to shard owners in batches.
+//! Sends view checks to shard owners in batches. An owner that gets too many requests asks for an interval between
+//! them, which makes the batches larger.
 //!
 //! Invariant: a check is answered by a request that was sent after the check was submitted. Equal checks
 //! share an answer only while they wait to be sent.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dunlin_cluster::{Member, Membership};
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{Environment, HashMap, NodeId, Result, format_error};
-use dunlin_protocol::{ShardView, ShardViewRequest, ViewRequest};
+use dunlin_core::{Environment, HashMap, MonotonicTime, NodeId, Result, format_error};
+use dunlin_protocol::{MAX_VIEW_REQUEST_INTERVAL, ShardView, ShardViewRequest, ViewRequest};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
@@ -34,6 +36,8 @@ pub(crate) struct CheckBatcher {
     membership: Membership,
     /// By owner. A batch exists exactly while a task is about to send it.
     batches: Mutex<HashMap<(NodeId, CheckClass), Batch>>,
+    /// The earliest time of the next request to each owner that has asked for pacing.
+    send_times: Mutex<HashMap<NodeId, MonotonicTime>>,
     pub owner_request_count: Counter,
 }
 
@@ -43,6 +47,7 @@ impl CheckBatcher {
         Arc::new(Self {
             owner_request_count: environment.register_metric("view_checks", help, Counter::default()),
             batches: Mutex::default(),
+            send_times: Mutex::default(),
             environment: environment.clone(),
             membership: membership.clone(),
         })
@@ -70,6 +75,10 @@ impl CheckBatcher {
     }
 
     async fn send_batch(self: Arc<Self>, owner: Arc<Member>, class: CheckClass) {
+        let send_time = self.send_times.lock().get(&owner.id).copied();
+        if let Some(send_time) = send_time {
+            self.environment.sleep_until(send_time).await;
+        }
         let batch = self.batches.lock().remove(&(owner.id, class));
         let (shards, mut senders): (Vec<_>, Vec<_>) = batch.into_iter().flatten().unzip();
         let (client, request) = (self.membership.get_rpc_client(), ViewRequest { shards });
@@ -81,10 +90,16 @@ impl CheckBatcher {
         };
         let response = tokio::select! {
             biased;
-            response = client.call(&owner.rpc_address, &request, VIEW_TIMEOUT) => response.map(|response| response.views),
+            response = client.call(&owner.rpc_address, &request, VIEW_TIMEOUT) => response,
             () = cancellation => return,
         };
-        let views: Vec<CheckResult> = match response {
+        match response.as_ref().map(|response| response.request_interval.min(MAX_VIEW_REQUEST_INTERVAL)) {
+            Ok(Duration::ZERO) | Err(_) => self.send_times.lock().remove(&owner.id),
+            Ok(interval) => {
+                self.send_times.lock().insert(owner.id, self.environment.get_monotonic_time() + interval)
+            }
+        };
+        let views: Vec<CheckResult> = match response.map(|response| response.views) {
             Ok(views) if views.len() == senders.len() => {
                 views.into_iter().map(|view| view.map(Arc::new)).collect()
             }

@@ -32,6 +32,7 @@ pub struct OwnerState {
     pub cached_segments: BTreeMap<SegmentId, Bytes>,
     /// The time between computing a view and sending it.
     pub view_delay: Duration,
+    pub request_interval: Duration,
     /// No lease is invalidated, so a test that sets this changes no shard afterwards.
     pub grants_read_leases: bool,
     pub lease_request_count: usize,
@@ -100,10 +101,11 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
         let mut state = state.lock();
         let views: Vec<_> = request.shards.iter().map(|shard| state.create_shard_view(shard)).collect();
         state.view_requests.push(request);
+        let request_interval = state.request_interval;
         let delay = (!state.view_delay.is_zero()).then(|| environment.sleep(state.view_delay));
         async move {
             futures::future::OptionFuture::from(delay).await;
-            Ok(dunlin_protocol::ViewResponse { views })
+            Ok(dunlin_protocol::ViewResponse { views, request_interval })
         }
     });
     let state = shared_state.clone();

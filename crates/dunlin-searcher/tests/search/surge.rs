@@ -10,6 +10,7 @@ use dunlin_searcher::SearcherConfig;
 use futures::future::join_all;
 
 use crate::cluster::*;
+use crate::owner::OwnerState;
 
 /// Sends `search_count` searches through every searcher, all at once.
 pub async fn search_from_all(cluster: &TestCluster, index: &Arc<IndexMetadata>, search_count: usize) {
@@ -61,12 +62,21 @@ async fn new_replica_loads_from_its_sibling_before_it_serves() {
 
 #[tokio::test(start_paused = true)]
 async fn owner_that_grants_leases_sees_a_bounded_rate_of_checks() {
+    check_bounded_check_rate(|owner| owner.grants_read_leases = true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_grants_no_leases_sees_a_bounded_rate_of_checks() {
+    check_bounded_check_rate(|owner| owner.request_interval = Duration::from_secs(1)).await;
+}
+
+async fn check_bounded_check_rate(configure_owner: fn(&mut OwnerState)) {
     let mut cluster = TestCluster::start(24, SearcherConfig::default()).await;
     let index = create_index(1, &[1]);
     cluster.add_segment(&index, 1, 10, Residence::Fresh).await;
     cluster.assign_to_all_searchers(&index);
     cluster.owner.lock().view_requests.clear();
-    cluster.owner.lock().grants_read_leases = true;
+    configure_owner(&mut cluster.owner.lock());
     let search_after_delay = async |delay| {
         cluster.sleep_millis(delay).await;
         cluster.measure(search_from_all(&cluster, &index, 1)).await.1
