@@ -254,7 +254,7 @@ impl SearcherNode {
             .map(|hits| (hits[0].0, hits.iter().map(|(_, row)| *row).collect()))
             .collect();
         let placement = placement.place_fetches(|segment| rows_by_segment.contains_key(&segment));
-        let (local_tasks, groups) = placement.group_tasks(0..placement.tasks.len(), None);
+        let (local_tasks, groups) = self.group_tasks(&placement, None);
         let ticket = slot.ticket;
         let header = self.create_header(ticket, deadline + FETCH_GRACE_PERIOD);
         let mut create_request = |task_indexes: &[usize], candidates| {

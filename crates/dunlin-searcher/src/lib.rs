@@ -1,15 +1,25 @@
 //! Routes searches, runs them on cached segments and fills those caches.
 //!
-//! A [`SearchClient`] picks a root (`routing`). The root gets a view of each shard from its owner (`views`,
-//! `checks`), places the segments (`placement`), runs them (`leaf`) and fetches the winning rows (`fetch`).
-//! Both use `read_path`: missing bytes come through the fill tree (`reading`, `fill`), or the owner returns the rows
-//! (`owner_fetch`). A searcher serves the `units` that the coordinator assigns to it (`replicas`, `topology`), but
-//! owns nothing: every cache and every routing decision affects speed only.
+//! A searcher owns nothing: every cache and every routing decision affects speed only. The coordinator assigns it
+//! *units*, which are sets of segments that are cached together. The searcher that coordinates a search is its *root*.
+//!
+//! | Step of a search | Modules |
+//! |---|---|
+//! | The receiving node resolves the indexes and calls a root. | `client`, `routing` |
+//! | The root admits the search and gets a view of each shard. | `tasks`, `root` |
+//! | It finds each segment's unit, and a replica for each unit. | `placement`, `units`, `dispatch`, `topology` |
+//! | It calls them, and another replica if one is slow. | `peers`, `messages` |
+//! | Each searches its segments. Then the winning rows are fetched. | `leaf`, `fetch`, `owner_fetch` |
+//! | Both load the chunks that they lack. | `read_path`, `reading`, `fill` |
+//!
+//! In the background a searcher reports its load (`load_meter`, `working_set`), and loads its new replicas (`replicas`)
+//! and the segments that owners announce (`prefetch`). `searcher` starts all of these, and `node` holds what they share.
 
 mod api;
 mod client;
 mod compression;
 mod config;
+mod dispatch;
 mod fetch;
 mod fill;
 mod filters;

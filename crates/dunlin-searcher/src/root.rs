@@ -24,12 +24,13 @@ use dunlin_scheduler::{InlineSlot, Phase, Ticket};
 use dunlin_views::{Resolved, Snapshot, SnapshotRequest};
 use futures::future::{maybe_done, try_join_all};
 
+use crate::dispatch::TaskGroup;
 use crate::leaf::{Execution, is_segment_failure};
 use crate::load_meter::RequestCost;
 use crate::messages::{RootRequest, RootResponse, RootTarget, SegmentTask};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
-use crate::placement::{Placement, TaskGroup};
+use crate::placement::Placement;
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
 use crate::routing::compute_time_range;
@@ -266,15 +267,8 @@ impl RootSearch<'_> {
         loop {
             let mut slot = InlineSlot::new(self.ticket);
             slot.acquire().await;
-            let placement = Placement::new(
-                self.node,
-                self.unit,
-                self.indexes,
-                snapshot,
-                self.request,
-                self.time_range,
-                |id| excluded.contains_key(&id),
-            );
+            let mut placement = self.node.create_placement(self.unit, self.indexes, self.time_range);
+            placement.add_snapshot(snapshot, self.request, |id| excluded.contains_key(&id));
             let mut outcome = Outcome { failures: view_failures.clone(), ..Outcome::default() };
             for (segment, (index, error)) in &excluded {
                 outcome.failures.insert((*index, segment.shard), error.clone());
@@ -371,8 +365,7 @@ impl RootSearch<'_> {
             execution => execution?,
         };
         prefetch_announced_segments(&execution, placement);
-        let (local_tasks, groups) =
-            placement.group_tasks(0..placement.tasks.len(), execution.get_search_hash());
+        let (local_tasks, groups) = node.group_tasks(placement, execution.get_search_hash());
         outcome.leaf_count += groups.len() as u32;
         let run_tasks = async {
             if groups.is_empty() {

@@ -89,8 +89,8 @@ pub(crate) fn compute_fetch_placement(
     SegmentPlacement { unit, is_fetched_elsewhere: false }
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct PlacementRules<'a> {
-    pub table: &'a AssignmentTable,
     pub config: &'a SearcherConfig,
     pub core_count: u64,
     /// A segment that ends earlier is old.
@@ -102,6 +102,7 @@ impl PlacementRules<'_> {
     /// the end of their time range. The result is the same for all views that reach back to `recent_start`.
     pub(crate) fn create_placer(
         &self,
+        table: &AssignmentTable,
         index: &IndexMetadata,
         shard: ShardId,
         segments: &[Arc<SegmentEntry>],
@@ -118,7 +119,7 @@ impl PlacementRules<'_> {
         let max_local_rows = config.max_local_rows_per_core.saturating_mul(self.core_count);
         let unit = match row_count > max_local_rows / RANGE_ROW_DIVISOR {
             true => compute_shard_unit(uuid, shard),
-            false => find_unit(self.table, index, shard),
+            false => find_unit(table, index, shard),
         };
         move |summary| {
             let is_large = summary.row_count >= config.min_distributed_segment_rows;
@@ -176,8 +177,8 @@ mod tests {
         let segments: Vec<_> = (0..minute_count).map(create_entry).collect();
         let (table, config, index) =
             (&AssignmentTable::default(), &SearcherConfig::default(), create_index("logs"));
-        let rules = PlacementRules { table, config, core_count: 1, recent_start: -59 * MINUTE };
-        let place_segment = rules.create_placer(&index, ShardId(1), &segments);
+        let rules = PlacementRules { config, core_count: 1, recent_start: -59 * MINUTE };
+        let place_segment = rules.create_placer(table, &index, ShardId(1), &segments);
         segments.iter().map(|entry| place_segment(&entry.summary)).collect()
     }
 

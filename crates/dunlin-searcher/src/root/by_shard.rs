@@ -23,7 +23,6 @@ use crate::load_meter::RequestCost;
 use crate::messages::{ShardSearchRequest, ShardSearchResponse};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
-use crate::placement::Placement;
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
 use crate::routing::compute_time_range;
@@ -83,9 +82,9 @@ impl RootSearch<'_> {
             &[],
             false,
         )?;
-        let mut placement = Placement::create_empty(node, self.unit, indexes, self.time_range);
+        let mut placement = node.create_placement(self.unit, indexes, self.time_range);
         let (header, preference) =
-            (node.create_header(ticket, deadline), placement.create_preference(merged.get_search_hash()));
+            (node.create_header(ticket, deadline), node.create_preference(merged.get_search_hash()));
         let search_shard = async |shard: ShardId| {
             let unit = compute_shard_unit(indexes[0].uuid, shard);
             let mut call = ShardSearchRequest {
@@ -100,7 +99,7 @@ impl RootSearch<'_> {
                 tokio::task::yield_now().await;
                 Box::pin(node.search_shard(&call, ticket)).await?
             } else {
-                let group = placement.create_group(unit, &preference);
+                let group = node.create_group(&placement, unit, &preference);
                 call.header.add_candidates(&group.candidates);
                 let attempt = |member| node.call_or_serve(member, &call, node.serve_shard_search(&call));
                 node.peers
@@ -188,12 +187,11 @@ impl SearcherNode {
         let serve = |context| async move {
             let (mut slot, unit) = (InlineSlot::new(ticket), compute_shard_unit(index.uuid, *shard));
             slot.acquire().await;
-            let placement =
-                Placement::new(self, Some(unit), indexes, &snapshot, request, time_range, |_| false);
+            let mut placement = self.create_placement(Some(unit), indexes, time_range);
+            placement.add_snapshot(&snapshot, request, |_| false);
             let execution = Execution::new(self, ticket, context, request, indexes, &placement.tasks, false)?;
             prefetch_announced_segments(&execution, &placement);
-            let (local_tasks, groups) =
-                placement.group_tasks(0..placement.tasks.len(), execution.get_search_hash());
+            let (local_tasks, groups) = self.group_tasks(&placement, execution.get_search_hash());
             tokio::select! {
                 biased;
                 result = run_distributed(&execution, &local_tasks, &groups, &mut slot) => result?,
