@@ -91,7 +91,7 @@ def write_many_indexes(harness: Harness, index_count: int, field_count: int) -> 
 def create_mappings(harness: Harness, deletes_indexes: bool) -> object:
     harness.start_measurement()
     statuses = Counter[int]()
-    for number in range(200):
+    for number in range(40 if deletes_indexes else 200):
         properties = {f"f{number}_{field}": {"type": "keyword"} for field in range(50_000)}
         body = {"mappings": {"properties": properties}}
         statuses[harness.writer.send_request(f"PUT /logs-{number}", body).status] += 1

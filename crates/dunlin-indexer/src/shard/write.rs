@@ -11,28 +11,36 @@ use bytes::Bytes;
 use dunlin_core::codec::decode_message;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
-    CpuPriority, Error, ErrorKind, IndexUuid, MemoryReservation, MonotonicTime, Result, SequenceNumber,
-    format_error,
+    Error, ErrorKind, IndexUuid, MemoryReservation, MonotonicTime, Result, SequenceNumber, format_error,
 };
 use dunlin_log::{LogPayload, LogPosition};
-use dunlin_protocol::{Action, BatchOutcome, BatchResponse, IndexChange, WriteBatch, WriteCondition};
+use dunlin_protocol::{
+    Action, BatchOutcome, BatchResponse, Headroom, IndexChange, WriteBatch, WriteCondition,
+};
 
 use super::Shard;
 use crate::accounting::Reservation;
 use crate::admission::{admit_batch, count_buffered_bytes};
 use crate::format::record::Record;
 use crate::state::lookup::Lookups;
-use crate::state::resolve::{RequestProgress, Resolution, get_operation_id, resolve_batch, validate_batch};
+use crate::state::resolve::{
+    RequestProgress, Resolution, find_resume_point, get_operation_id, resolve_batch, validate_batch,
+};
 use crate::state::tombstones::estimate_tombstone_bytes;
 use crate::state::update::UpdateMerger;
 use crate::state::{ShardState, UncommittedRecord};
 
-/// Larger merges of updates run on the background pool, where they delay no build.
-const MAX_FOREGROUND_MERGE_BYTES: usize = 16 << 20;
-
 enum LoggedBatch {
     Applied(Arc<BatchOutcome>, LogPosition),
     NeedMetadata(Vec<IndexUuid>),
+}
+
+/// What follows an attempt that did not finish its batch, once the shard's lock is released.
+enum NextStep {
+    ReadSegments,
+    MergeUpdates,
+    /// The record at this position holds a part of the batch.
+    Continue(LogPosition),
 }
 
 async fn decode_continuations(batch: &mut WriteBatch) -> Result<Vec<WriteBatch>> {
@@ -52,33 +60,37 @@ impl Shard {
         validate_batch(&batch)?;
         let continuations = decode_continuations(&mut batch).await?;
         let mut request = RequestProgress::default();
-        let log_first_batch = async {
-            let (mut reservation, headroom) = admit_batch(self, &batch, &continuations).await?;
+        let (mut headroom, mut later_outcomes) = (Headroom::Low, Vec::new());
+        let log_all = async {
+            let mut reservation;
+            (reservation, headroom) = admit_batch(self, &batch, &continuations).await?;
             let tombstone_memory = self.reserve_tombstone_memory(&batch, &continuations)?;
             let remainder = reservation.split_off(continuations.iter().map(count_buffered_bytes).sum());
-            let logged_batch = self.log_batch(&batch, reservation, &mut request).await?;
-            if let (Some(memory), LoggedBatch::Applied(..)) = (tombstone_memory, &logged_batch) {
+            let mut logged_batch = self.log_batch(&batch, reservation, &mut request).await?;
+            let LoggedBatch::Applied(outcome, position) = &mut logged_batch else { return Ok(logged_batch) };
+            if let Some(memory) = tombstone_memory {
                 self.state.lock().tombstones.keep_reservation(memory, self.node.get_time());
             }
-            Ok::<_, Error>((logged_batch, remainder, headroom))
+            if !continuations.is_empty() {
+                request.record_outcome(&batch, outcome);
+                later_outcomes =
+                    Box::pin(self.log_continuations(continuations, remainder, &mut request, position))
+                        .await?;
+            }
+            Ok(logged_batch)
         };
+        let result = environment.run_until(deadline, log_all).await;
         let timeout_error =
-            || format_error!(Unavailable, "shard {} could not look up the ids in time", self.id);
-        let (logged_batch, remainder, headroom) =
-            environment.run_until(deadline, log_first_batch).await.ok_or_else(timeout_error)??;
-        let (outcome, mut position) = match logged_batch {
-            LoggedBatch::Applied(outcome, position) => (outcome, position),
-            LoggedBatch::NeedMetadata(indexes) => return Ok(BatchResponse::NeedMetadata(indexes)),
+            || Err(format_error!(Unavailable, "shard {} could not log the batch in time", self.id));
+        let (outcome, position) = match result.unwrap_or_else(timeout_error) {
+            Ok(LoggedBatch::Applied(outcome, position)) => (outcome, position),
+            Ok(LoggedBatch::NeedMetadata(indexes)) => return Ok(BatchResponse::NeedMetadata(indexes)),
+            // The sender repeats the message, and its logged operations are then duplicates.
+            Err(error) if request.has_effects => {
+                return Err(Error { kind: ErrorKind::OutcomeUnknown, ..error });
+            }
+            Err(error) => return Err(error),
         };
-        let mut later_outcomes = Vec::new();
-        if !continuations.is_empty() {
-            request.record_outcome(&batch, &outcome);
-            let log_all = Box::pin(self.log_continuations(continuations, remainder, request, &mut position));
-            let result =
-                environment.run_until(deadline, log_all).await.unwrap_or_else(|| Err(timeout_error()));
-            // The sender repeats the message, and the logged batches are then duplicates.
-            later_outcomes = result.map_err(|error| Error { kind: ErrorKind::OutcomeUnknown, ..error })?;
-        }
         let hot_indexes = self.list_hot_indexes(&batch);
         let must_be_visible = batch.wait_until_visible;
         drop(batch);
@@ -123,7 +135,7 @@ impl Shard {
         self: &Arc<Self>,
         continuations: Vec<WriteBatch>,
         mut reservation: Reservation,
-        mut request: RequestProgress,
+        request: &mut RequestProgress,
         last_position: &mut LogPosition,
     ) -> Result<Vec<BatchOutcome>> {
         let mut outcomes = Vec::new();
@@ -131,7 +143,7 @@ impl Shard {
             tokio::task::yield_now().await;
             let reservation = reservation.split_off(count_buffered_bytes(&batch));
             let LoggedBatch::Applied(outcome, position) =
-                self.log_batch(&batch, reservation, &mut request).await?
+                self.log_batch(&batch, reservation, request).await?
             else {
                 return Err(format_error!(
                     Internal,
@@ -154,17 +166,18 @@ impl Shard {
         if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
             self.wait_for_history().await?;
         }
-        let compressed_payload = LogPayload::from_compressed(batch.payload.get_compressed_bytes().clone());
         let first_update =
             batch.operations.iter().find(|operation| matches!(operation.action, Action::Update { .. }));
         let updated_index = first_update.map(|operation| batch.indexes[operation.index as usize].uuid);
         let mut lookups = Lookups::new(updated_index.is_some());
         lookups.windows = self.list_id_windows(batch);
         let (mut merger, mut update_guard, mut update_memory) = (UpdateMerger::default(), None, None);
+        let (node, tenant, mut previous_position) = (&self.node, batch.tenant.unwrap_or_default(), None);
         loop {
-            let needs_reads = {
+            let step = {
                 let mut state = self.lock_writable_state()?;
-                let arrival_time = self.node.clock.get_arrival_time();
+                let (arrival_time, max_id_count) =
+                    (node.clock.get_arrival_time(), node.config.get_max_id_count());
                 match resolve_batch(
                     &state,
                     batch,
@@ -172,60 +185,68 @@ impl Shard {
                     &mut merger,
                     request,
                     arrival_time,
-                    self.node.config.get_max_id_count(),
+                    max_id_count,
                 )? {
                     Resolution::Record(record, outcome) => {
+                        let payload =
+                            LogPayload::from_compressed(batch.payload.get_compressed_bytes().clone());
+                        let reservation = reservation.split_off(usize::MAX);
                         let position = self.append_record(
                             &mut state,
                             record,
                             &batch.payload,
-                            compressed_payload,
+                            payload,
                             reservation,
-                            batch.tenant.unwrap_or_default(),
+                            tenant,
                         )?;
-                        self.node.metrics.operations.inc_by(batch.operations.len() as u64);
-                        return Ok(LoggedBatch::Applied(outcome, position));
+                        request.has_effects = true;
+                        if find_resume_point(&outcome).is_none() {
+                            node.metrics.operations.inc_by(batch.operations.len() as u64);
+                            return Ok(LoggedBatch::Applied(outcome, position));
+                        }
+                        NextStep::Continue(position)
                     }
                     Resolution::Duplicate(outcome) => {
                         return Ok(LoggedBatch::Applied(outcome, self.log.create_barrier()));
                     }
                     Resolution::NeedMetadata(indexes) => return Ok(LoggedBatch::NeedMetadata(indexes)),
-                    Resolution::NeedReads => true,
-                    Resolution::NeedMerges => false,
+                    Resolution::NeedReads => NextStep::ReadSegments,
+                    Resolution::NeedMerges => NextStep::MergeUpdates,
                 }
             };
-            if !needs_reads && let Some(uuid) = updated_index {
-                let node = &self.node;
-                if update_guard.is_none() {
-                    update_guard =
-                        Some(node.update_locks[uuid.0 as usize % node.update_locks.len()].lock().await);
+            match step {
+                NextStep::Continue(position) => {
+                    // Other writes queue in the log behind at most two of these records.
+                    self.wait_until_durable(previous_position.replace(position)).await?;
+                    (reservation, _) = admit_batch(self, batch, &[]).await?;
+                }
+                NextStep::MergeUpdates if update_guard.is_none() => {
+                    let lock_index = updated_index.unwrap_or_default().0 as usize % node.update_locks.len();
+                    update_guard = Some(node.update_locks[lock_index].lock().await);
                     // The preceding holders may have logged far more than the bytes that they were admitted with.
                     drop(reservation);
                     (reservation, _) = admit_batch(self, batch, &[]).await?;
-                    continue;
                 }
-                let priority = match merger.count_pending_bytes() {
-                    ..=MAX_FOREGROUND_MERGE_BYTES => CpuPriority::Foreground,
-                    _ => CpuPriority::Background,
-                };
-                let memory = update_memory.unwrap_or_else(|| {
-                    node.environment.get_memory_budget().create_reservation(batch.tenant.unwrap_or_default())
-                });
-                let has_conditions =
-                    batch.operations.iter().any(|operation| operation.condition != WriteCondition::None);
-                let job = move || {
-                    merger.merge_pending_updates(&memory, has_conditions).map(|()| (merger, Some(memory)))
-                };
-                (merger, update_memory) = node.environment.run_on_cpu_pool(priority, job).await??;
-                continue;
+                NextStep::MergeUpdates => {
+                    let memory = update_memory
+                        .unwrap_or_else(|| node.environment.get_memory_budget().create_reservation(tenant));
+                    let has_conditions =
+                        batch.operations.iter().any(|operation| operation.condition != WriteCondition::None);
+                    let job = move || {
+                        merger.merge_pending_updates(&memory, has_conditions).map(|()| (merger, Some(memory)))
+                    };
+                    (merger, update_memory) = node.environment.run_tenant_job(tenant, job).await??;
+                }
+                NextStep::ReadSegments => {
+                    let operations = batch.operations.iter().filter(|operation| !operation.id.is_empty());
+                    let documents: Vec<_> = operations
+                        .map(|operation| {
+                            (batch.indexes[operation.index as usize].uuid, get_operation_id(batch, operation))
+                        })
+                        .collect();
+                    self.read_missing_segments(&mut lookups, &documents, true).await?;
+                }
             }
-            let operations = batch.operations.iter().filter(|operation| !operation.id.is_empty());
-            let documents: Vec<_> = operations
-                .map(|operation| {
-                    (batch.indexes[operation.index as usize].uuid, get_operation_id(batch, operation))
-                })
-                .collect();
-            self.read_missing_segments(&mut lookups, &documents, true).await?;
         }
     }
 

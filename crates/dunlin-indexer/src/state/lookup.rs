@@ -117,10 +117,15 @@ impl Lookups {
         self.missing_reads.is_empty() && self.missing_scans.is_empty()
     }
 
-    /// Ends an attempt and returns the reads and the scans that the next one needs.
-    pub(crate) fn take_missing_reads(&mut self) -> (Vec<SegmentRead>, BTreeSet<IndexUuid>) {
+    /// The shard's lock has been released since the last attempt, so segments and their deletes may have changed.
+    pub(crate) fn start_attempt(&mut self) {
         self.checked_indexes.clear();
         self.deleted_rows.clear();
+    }
+
+    /// Ends an attempt and returns the reads and the scans that the next one needs.
+    pub(crate) fn take_missing_reads(&mut self) -> (Vec<SegmentRead>, BTreeSet<IndexUuid>) {
+        self.start_attempt();
         let reads = std::mem::take(&mut self.missing_reads).into_values().collect();
         (reads, std::mem::take(&mut self.missing_scans))
     }

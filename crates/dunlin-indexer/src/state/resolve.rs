@@ -1,5 +1,8 @@
 //! Turns a write batch into a log record: decides each operation's outcome, version and sequence number.
 //! It changes no state, so an attempt that lacks a segment read or a merge is simply discarded.
+//!
+//! A batch that updates many large documents takes several records. The outcome in each lists every operation so far as an
+//! exception. Except in the last record, it ends with an `OutcomeUnknown` at the operation where any owner resumes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +19,15 @@ use super::lookup::{FoundRow, Lookups};
 use super::update::{Update, UpdateMerger, create_update_limit_error, get_memory_range, read_timestamp};
 use crate::format::record::{BatchRecord, IndexWrites, Record, Row, RowAddress, convert_range};
 
+/// A record ends with the update at which the documents that it rewrites reach this length.
+const MAX_REWRITTEN_BYTES: usize = 8 << 20;
+
+/// The first operation that is not logged yet, if any, and the outcomes of those before it.
+pub(crate) fn find_resume_point(outcome: &BatchOutcome) -> Option<(u32, &[(u32, OperationOutcome)])> {
+    let ((operation_index, result), earlier_outcomes) = outcome.exceptions.split_last()?;
+    (result.as_ref().err()?.kind == ErrorKind::OutcomeUnknown).then_some((*operation_index, earlier_outcomes))
+}
+
 pub(crate) enum Resolution {
     Record(Record, Arc<BatchOutcome>),
     /// The batch has been applied before.
@@ -30,6 +42,8 @@ pub(crate) enum Resolution {
 /// What the earlier batches of a request imply for its next one.
 #[derive(Default)]
 pub(crate) struct RequestProgress {
+    /// Whether any of its operations is logged.
+    pub has_effects: bool,
     updated_bytes: usize,
     /// The sender will route operations of these indexes again, so their later ones must not be applied first.
     stale_indexes: dunlin_core::HashSet<IndexUuid>,
@@ -102,9 +116,15 @@ pub(crate) fn resolve_batch(
     arrival_time: Timestamp,
     max_id_count: u64,
 ) -> Result<Resolution> {
+    let (mut first_operation, mut earlier_outcomes) = (0, &[][..]);
     if let Some((sender, _)) = state.senders.get(&batch.id.sender) {
         if let Some(outcome) = sender.outcomes.get(&batch.id.number) {
-            return Ok(Resolution::Duplicate(outcome.clone()));
+            request.has_effects = true;
+            let Some(resume_point) = find_resume_point(outcome) else {
+                return Ok(Resolution::Duplicate(outcome.clone()));
+            };
+            (first_operation, earlier_outcomes) = resume_point;
+            request.record_outcome(batch, outcome);
         }
         if batch.id.number < sender.lowest_pending_number {
             return Err(format_error!(OutcomeUnknown, "the sender has given up batch {}", batch.id.number));
@@ -129,17 +149,19 @@ pub(crate) fn resolve_batch(
     if !outdated_indexes.is_empty() {
         return Ok(Resolution::NeedMetadata(outdated_indexes));
     }
-    merger.start_attempt();
+    lookups.start_attempt();
+    merger.start_attempt(first_operation);
     let mut resolver = Resolver {
         remapped_indexes,
         updated_bytes: request.updated_bytes,
         ..Resolver::new(state, batch, lookups, merger, &record)
     };
-    let exceptions = resolver.resolve_operations(max_id_count)?;
+    let (exceptions, end_operation) = resolver.resolve_operations(first_operation, max_id_count)?;
     if !resolver.lookups.is_attempt_complete() {
         return Ok(Resolution::NeedReads);
     }
-    if resolver.merger.count_pending_bytes() > 0 {
+    if resolver.merger.has_pending_updates() {
+        resolver.merger.end_operation = Some(end_operation);
         return Ok(Resolution::NeedMerges);
     }
     record.last_sequence = record.first_sequence.max(SequenceNumber(resolver.next_sequence - 1));
@@ -147,8 +169,16 @@ pub(crate) fn resolve_batch(
     record.writes = resolver.finish_writes();
     let Record { first_sequence, last_sequence, .. } = record;
     let hot_indexes = Vec::new();
-    let outcome =
-        Arc::new(BatchOutcome { epoch: state.epoch, first_sequence, last_sequence, exceptions, hot_indexes });
+    let mut outcome =
+        BatchOutcome { epoch: state.epoch, first_sequence, last_sequence, exceptions, hot_indexes };
+    let is_unfinished = (end_operation as usize) < batch.operations.len();
+    if first_operation > 0 || is_unfinished {
+        let own_outcomes = outcome.expand_outcomes((end_operation - first_operation) as usize);
+        let marker = is_unfinished.then(|| Err(format_error!(OutcomeUnknown, "the batch is unfinished")));
+        let exceptions = (first_operation..).zip(own_outcomes.chain(marker));
+        outcome.exceptions = earlier_outcomes.iter().cloned().chain(exceptions).collect();
+    }
+    let outcome = Arc::new(outcome);
     let lowest_pending_number = batch.lowest_pending_number.min(batch.id.number);
     record.batch = Some(BatchRecord { id: batch.id, lowest_pending_number, outcome: outcome.clone() });
     Ok(Resolution::Record(record, outcome))
@@ -166,6 +196,9 @@ struct Resolver<'a> {
     /// The documents that earlier operations of the batch have written, with the range of their id.
     written_documents: HashMap<(u32, &'a str), (Document, Range<u32>)>,
     updated_bytes: usize,
+    /// The stored rows that this record updates, and the length of their sources.
+    rewritten_rows: dunlin_core::HashSet<SequenceNumber>,
+    rewritten_bytes: usize,
     /// The indexes whose documents the sender must validate again, with a newer mapping.
     remapped_indexes: dunlin_core::HashSet<IndexUuid>,
 }
@@ -199,14 +232,27 @@ impl<'a> Resolver<'a> {
             writes: writes.collect(),
             written_documents: HashMap::with_capacity_and_hasher(id_count, Default::default()),
             updated_bytes: 0,
+            rewritten_rows: Default::default(),
+            rewritten_bytes: 0,
             remapped_indexes: Default::default(),
         }
     }
 
-    fn resolve_operations(&mut self, max_id_count: u64) -> Result<Vec<(u32, OperationOutcome)>> {
+    /// Returns the exceptions, indexed from `first_operation`, and the end of the record's operations.
+    fn resolve_operations(
+        &mut self,
+        first_operation: u32,
+        max_id_count: u64,
+    ) -> Result<(Vec<(u32, OperationOutcome)>, u32)> {
         let mut full_indexes = vec![None; self.batch.indexes.len()];
         let mut exceptions = Vec::new();
-        for (operation_index, operation) in (0..).zip(&self.batch.operations) {
+        for (operation_index, operation) in
+            (first_operation..).zip(self.batch.operations.iter().skip(first_operation as usize))
+        {
+            let is_full = self.rewritten_bytes >= MAX_REWRITTEN_BYTES;
+            if self.merger.end_operation.map_or(is_full, |end_operation| operation_index == end_operation) {
+                return Ok((exceptions, operation_index));
+            }
             let uuid = self.batch.indexes[operation.index as usize].uuid;
             let outcome = if self.remapped_indexes.contains(&uuid) {
                 Err(format_error!(StaleCatalog, "the mapping has changed"))
@@ -231,10 +277,10 @@ impl<'a> Resolver<'a> {
                 self.resolve_operation(operation_index, operation, id, document)
             };
             if !matches!(outcome, Ok(WriteReceipt { effect: WriteEffect::Created, version: 1, .. })) {
-                exceptions.push((operation_index, outcome));
+                exceptions.push((operation_index - first_operation, outcome));
             }
         }
-        Ok(exceptions)
+        Ok((exceptions, first_operation.max(self.batch.operations.len() as u32)))
     }
 
     fn find_document(&mut self, batch_index: u32, uuid: IndexUuid, id: &'a str) -> Result<Document> {
@@ -284,6 +330,10 @@ impl<'a> Resolver<'a> {
                 return Err(create_update_limit_error());
             }
             (Action::Update { detect_noop, .. }, Some(row)) => {
+                let is_in_record = row.address.sequence > self.state.applied_sequence;
+                if !is_in_record && self.rewritten_rows.insert(row.address.sequence) {
+                    self.rewritten_bytes += row.source.len();
+                }
                 let merged = self.merger.merge_or_defer(Update {
                     operation_index,
                     stored: row.source.clone(),
@@ -295,8 +345,7 @@ impl<'a> Resolver<'a> {
                     return Ok(WriteReceipt { effect: WriteEffect::Noop, version, sequence, epoch });
                 }
                 let (source, timestamp) = merged.unwrap_or_else(|| (row.source.clone(), None));
-                let is_counted = row.address.sequence > self.state.applied_sequence
-                    && get_memory_range(&source) == get_memory_range(&row.source);
+                let is_counted = is_in_record && get_memory_range(&source) == get_memory_range(&row.source);
                 if !is_counted {
                     self.updated_bytes += source.len();
                     if self.updated_bytes > MAX_BODY_BYTES {

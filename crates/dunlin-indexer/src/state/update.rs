@@ -31,9 +31,12 @@ pub(super) struct Update {
 /// The validated source and its `@timestamp`, or `None` if the update changes nothing.
 type MergeResult = Result<Option<(Bytes, Option<Timestamp>)>>;
 
-/// The merges of one batch, across its attempts.
+/// The merges of one record, across its attempts.
 #[derive(Default)]
 pub(crate) struct UpdateMerger {
+    first_operation: u32,
+    /// Fixed once an update is deferred, since a result may include any update of the record.
+    pub(super) end_operation: Option<u32>,
     stored_sources: HashMap<SequenceNumber, Bytes>,
     /// By operation index, with `Update::stored`.
     results: HashMap<u32, (Bytes, MergeResult)>,
@@ -60,7 +63,10 @@ pub(super) fn get_memory_range(bytes: &Bytes) -> (usize, usize) {
 }
 
 impl UpdateMerger {
-    pub(super) fn start_attempt(&mut self) {
+    pub(super) fn start_attempt(&mut self, first_operation: u32) {
+        if first_operation != self.first_operation {
+            *self = Self { first_operation, ..Self::default() };
+        }
         self.pending_updates.clear();
         self.inline_bytes = 0;
     }
@@ -96,9 +102,8 @@ impl UpdateMerger {
         result
     }
 
-    /// 0 if no update is pending.
-    pub(crate) fn count_pending_bytes(&self) -> usize {
-        self.pending_updates.iter().map(|update| update.stored.len() + update.partial.len()).sum()
+    pub(super) fn has_pending_updates(&self) -> bool {
+        !self.pending_updates.is_empty()
     }
 
     /// Fails only if `memory` cannot hold the results. With `has_conditions`, a later attempt may apply other operations
@@ -338,10 +343,10 @@ mod tests {
                 partial: r#"{"b":1}"#.into(),
                 timestamp_format: None,
             };
-            merger.start_attempt();
+            merger.start_attempt(0);
             assert!(merger.merge_or_defer(create_update()).unwrap().is_none());
             merger.merge_pending_updates(&MemoryReservation::create_unlimited(), false).unwrap();
-            merger.start_attempt();
+            merger.start_attempt(0);
             let (source, _) = merger.merge_or_defer(create_update()).unwrap().unwrap();
             assert!(source == [&stored[..stored.len() - 1], br#","b":1}"#].concat());
         }

@@ -365,3 +365,31 @@ async fn only_the_update_that_makes_a_document_too_large_fails() {
     assert_eq!(summaries, [Some((Updated, 2)), None, Some((Noop, 2)), Some((Updated, 3))]);
     assert!(cluster.get_document(&index, "a").await == Some((3, format_large_source(r#","n":2"#))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_resumes_a_batch_of_large_updates_and_repeats_none() {
+    let (cluster, index) = (Cluster::start(18, 1, IndexerConfig::default()).await, create_index(1, 1));
+    for id in 0..20 {
+        cluster.write_document(&index, create_put(&id.to_string(), &format_large_source(""))).await.unwrap();
+    }
+    let updates = (0..40).map(|n| create_update(&(n % 20).to_string(), &format!(r#"{{"n":{n}}}"#)));
+    let batch = cluster.create_batch(&index, &updates.chain(create_lines(0..1)).collect::<Vec<_>>());
+    let get_version = async |id| cluster.get_document(&index, id).await.unwrap().0;
+    tokio::select! {
+        biased;
+        _ = cluster.call_node(0, &batch) => panic!("the batch needs five records"),
+        () = async { while get_version("0").await == 1 {} } => {}
+    }
+    cluster.restart_all_nodes().await;
+    assert!(get_version("0").await > 1 && get_version("19").await < 3);
+    let (outcomes, repeated_outcomes) =
+        futures::join!(cluster.send_batch(&batch), cluster.send_batch(&batch));
+    assert_eq!(outcomes, repeated_outcomes);
+    let expected = (0..40).map(|n| Ok((Updated, 2 + n / 20))).chain([Ok((Created, 1))]);
+    assert_eq!(Vec::from_iter(outcomes.into_iter().map(summarize_outcome)), Vec::from_iter(expected));
+    let documents = cluster.list_documents(&index).await;
+    assert_eq!(documents.len(), 21);
+    for id in 0..20 {
+        assert!(documents[&id.to_string()] == (3, format_large_source(&format!(r#","n":{}"#, id + 20))));
+    }
+}
