@@ -156,9 +156,10 @@ class Harness:
         )
 
     def count_documents(self, index: str = "logs") -> object:
-        """Counts every acknowledged document. Returns the error if the count fails."""
-        response = self.reader.send_request(f"GET /{index}/_count?wait_for_writes=true")
-        return response.parse_json()["count"] if response.status == 200 else response.body[:200]
+        """Counts every acknowledged document, once all are built."""
+        request_line = f"GET /{index}/_count?wait_for_writes=true"
+        self.reader.wait_for_success(request_line)
+        return self.reader.fetch_json(request_line)["count"]
 
     def start_measurement(self) -> None:
         """Starts the bystander in a process of its own, and returns after its warm-up."""

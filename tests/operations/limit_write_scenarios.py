@@ -1,9 +1,12 @@
 """The scenarios of `measure_limits.py` that write."""
 
+import contextlib
 import gzip
 import json
 import random
 import signal
+import socket
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -19,8 +22,18 @@ COMMIT_SECONDS = 15
 SUSTAINABLE_BYTES_PER_SECOND = INDEXER_COUNT * (12 << 20)
 
 
+def search_repeatedly(harness: Harness) -> None:
+    """An owner builds the segments of a searched index before it advances the shard, which others share."""
+    client = harness.create_client(harness.searchers[0])
+    with contextlib.suppress(OSError):
+        while True:
+            client.send_request("GET /logs/_count")
+            time.sleep(1)
+
+
 def write_bulks(harness: Harness, bulks: Sequence[str]) -> object:
     harness.start_measurement()
+    threading.Thread(target=search_repeatedly, args=[harness], daemon=True).start()
     statuses = sum(map(harness.write_bulk, bulks), Counter[int]())
     seconds = time.monotonic() - harness.start_time
     time.sleep(COMMIT_SECONDS)
@@ -41,6 +54,10 @@ def define_writes(create_document: Callable[[int], object], bulk_count: int, bul
 
 def create_widgets(number: int) -> object:
     return {"widgets": {f"{number * 10 + index:09x}": {"name": "a", "size": 1} for index in range(10)}}
+
+
+def create_words(_: int) -> object:
+    return {"a": " ".join(f"{word:x}" for word in range(2_300_000))}
 
 
 def replay_wide_lines(harness: Harness) -> object:
@@ -129,6 +146,58 @@ def send_concurrent_bulks(harness: Harness, create_body: Callable[[], bytes], en
     return f"{dict(statuses)}; count {harness.count_documents()}"
 
 
+def send_lasting_bulks(
+    harness: Harness, body_factories: Sequence[Callable[[], str]], has_one_key: bool
+) -> object:
+    """Each factory has a client and an index of its own, and writes for 90 s."""
+
+    def repeat_bulk(number: int) -> Counter[int]:
+        index, indexer = f"logs-{number}", harness.indexers[number % INDEXER_COUNT]
+        key = harness.authorization if has_one_key else harness.cluster.create_key(indexer, index)
+        client, statuses = harness.cluster.create_client(indexer, key), Counter[int]()
+        client.fetch_json(f"PUT /{index}")
+        while time.monotonic() < harness.start_time + 90:
+            statuses[
+                client.send_request(
+                    f"POST /{index}/_bulk?filter_path=errors", body_factories[number]()
+                ).status
+            ] += 1
+        return statuses
+
+    harness.start_measurement()
+    with ThreadPoolExecutor(len(body_factories)) as pool:
+        statuses = sum(pool.map(repeat_bulk, range(len(body_factories))), Counter[int]())
+    time.sleep(COMMIT_SECONDS)
+    return dict(statuses)
+
+
+def create_deletes() -> str:
+    prefix = random.randbytes(8).hex()
+    return "".join(f'{{"delete":{{"_id":"{number}-{prefix}"}}}}\n' for number in range(50_000))
+
+
+def write_with_many_keys(harness: Harness) -> object:
+    """Six tenants send wide lines, empty lines and distinct words at once."""
+    bodies = [
+        create_bulks(create, 1, mib)
+        for create, mib in [(create_widgets, 30), (lambda _: {}, 15), (create_words, 45)]
+    ]
+    return send_lasting_bulks(
+        harness, [partial(random.choice, body) for body in bodies] * 2, has_one_key=False
+    )
+
+
+def leave_responses_unread(harness: Harness) -> object:
+    """Each response has about 90 MB."""
+    [body], statuses = create_bulks(lambda _: {}, 1, 8), Counter[int]()
+    clients = [harness.create_client(harness.indexers[0]) for _ in range(30)]
+    harness.start_measurement()
+    for client in clients:
+        client.connection.request("POST", "/logs/_bulk", body, client.headers)
+        statuses[int(client.connection.sock.recv(12, socket.MSG_PEEK)[9:])] += 1
+    return dict(statuses)
+
+
 def measure_bulk_overload(harness: Harness) -> object:
     """Open loop, at ten times the rate that a key may write beside another."""
     bodies = ["".join('{"index":{}}\n' + create_log_line() for _ in range(4_000)).encode() for _ in range(50)]
@@ -156,6 +225,11 @@ WRITE_SCENARIOS = {
     "nested-update": Scenario(partial(update_documents, document_count=1, update_count=1, depth=100)),
     "many-deletes": Scenario(partial(write_many_ids, actions=["index", "delete", "delete"])),
     "many-overwrites": Scenario(partial(write_many_ids, actions=["index", "index", "update"])),
+    "lasting-deletes": Scenario(
+        partial(send_lasting_bulks, body_factories=[create_deletes] * 4, has_one_key=True)
+    ),
+    "many-keys": Scenario(write_with_many_keys),
+    "unread-bulk-responses": Scenario(leave_responses_unread),
     "many-indexes": Scenario(partial(write_many_indexes, index_count=40_000, field_count=1)),
     "many-wide-indexes": Scenario(partial(write_many_indexes, index_count=2_000, field_count=2_000)),
     "empty-documents": define_writes(lambda _: {}, 8, 15),
@@ -163,7 +237,7 @@ WRITE_SCENARIOS = {
     "many-fields": define_writes(lambda number: {str(number): dict.fromkeys(range(250_000), "a")}, 3, 89),
     "many-values": define_writes(lambda _: {"a": [f"{value:x}" for value in range(1_600_000)]}, 3, 89),
     "many-numbers": define_writes(lambda _: {"a": [0, 1] * 2_500_000}, 3, 89),
-    "many-words": define_writes(lambda _: {"a": " ".join(f"{word:x}" for word in range(2_300_000))}, 3, 89),
+    "many-words": define_writes(create_words, 3, 89),
     "incompressible-bulks": define_writes(lambda _: {"a": random.randbytes(5_000).hex()}, 4, 99),
     "compressed-bulks": Scenario(
         partial(
