@@ -225,6 +225,7 @@ impl Shard {
         );
         self.publish_commit(head.sequence, &uploads);
         for Upload { segment, pending, .. } in uploads {
+            tracing::trace!(id = %segment.get_id(), "committed a segment");
             let _ = pending.location.set(segment.entry.location);
             if segment.arrival_class == ArrivalClass::Backfill {
                 node.segments.resident.demote_segment(segment.get_id());

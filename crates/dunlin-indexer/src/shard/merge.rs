@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{CpuPriority, IndexUuid, Mapping, Result, SegmentId};
+use dunlin_core::{CpuPriority, IndexUuid, Mapping, Result, SegmentId, SegmentSummary};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
 use dunlin_segment::{BuiltSegment, MergeInput, MergedSegment, merge_segments};
 use futures::StreamExt;
@@ -300,6 +300,9 @@ impl Shard {
         }
         state.publish_list_change(change);
         drop(state);
+        let SegmentSummary { id, row_count, byte_count, .. } = entry.summary;
+        let (index, arrival_class) = (merge.index, inputs[0].arrival_class);
+        tracing::trace!(%id, %index, row_count, byte_count, ?arrival_class, inputs = ?merge.inputs, "merged segments");
         self.node.metrics.merges.inc();
         self.node.metrics.merged_rows.inc_by(entry.summary.row_count.into());
         Ok(())

@@ -343,7 +343,8 @@ impl Shard {
         for NewSegment { built, arrival_class, retention_start, id_hashes } in refresh.new_segments {
             self.node.metrics.built_segments.inc();
             self.node.metrics.built_rows.inc_by(built.summary.row_count.into());
-            let id = built.summary.id;
+            let (id, row_count, byte_count) = (built.summary.id, built.summary.row_count, built.bytes.len());
+            tracing::trace!(%id, index = %refresh.index, row_count, byte_count, ?arrival_class, "built a segment");
             let entry = Arc::new(SegmentEntry {
                 summary: built.summary,
                 location: SegmentLocation::Fresh,
