@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::{BatchSummary, Headroom, WriteBatch};
+use tokio::sync::Mutex;
 
 use crate::accounting::Reservation;
 use crate::node::create_not_owner_error;
@@ -36,6 +37,18 @@ const MIN_LOG_BUDGET_DIVISOR: usize = 16;
 const COMPRESSION_RATIO: usize = 5;
 /// How long a batch that passed after a delay counts as if it had arrived. Otherwise all delayed ones would pass at once.
 const EXPECTED_BATCH_PERIOD: Duration = Duration::from_millis(50);
+const QUEUE_COUNT: usize = 16;
+
+/// A shard's delayed writes, in one first-in, first-out queue for each range of thresholds. Only the first of a queue
+/// polls the pressure, so the cost of waiting does not grow with the number of waiters.
+#[derive(Default)]
+pub(crate) struct AdmissionQueues([Mutex<()>; QUEUE_COUNT]);
+
+impl AdmissionQueues {
+    fn get_queue(&self, threshold: f64) -> &Mutex<()> {
+        &self.0[((threshold / HARD_PRESSURE * QUEUE_COUNT as f64) as usize).min(QUEUE_COUNT - 1)]
+    }
+}
 
 /// From `HEAVIEST_WRITER_PRESSURE` to 1, by the shares of the node's recent writes that the batch's indexes and its
 /// tenant have.
@@ -93,24 +106,31 @@ pub(crate) fn get_headroom(shard: &Shard) -> Headroom {
 
 /// Waits until the pressure is below `threshold`. Returns whether it had to wait.
 async fn wait_for_budget(shard: &Shard, byte_count: usize, threshold: f64) -> Result<bool> {
+    let Some(cause) = find_exceeded_limit(shard, threshold) else { return Ok(false) };
     let node = &shard.node;
     // Writes for a shard that cannot commit leave half of the queue to the others.
     let queue_divisor = if shard.get_overdue_bytes() > 0 { 8.0 } else { 4.0 };
     let max_delayed_bytes = node.config.max_uncommitted_bytes as f64 / queue_divisor * threshold;
-    let may_wait = (node.delayed_bytes.get_bytes() as f64) < max_delayed_bytes;
-    let (deadline, mut delayed) = (node.get_time() + node.config.admission_timeout, None);
-    while let Some(cause) = find_exceeded_limit(shard, threshold) {
-        if !shard.is_writable() {
-            return Err(create_not_owner_error(shard.id));
-        }
-        if !may_wait || node.get_time() >= deadline {
-            node.metrics.refused_batches.inc();
-            return Err(format_error!(Overloaded, "shard {} refuses writes: {cause}", shard.id));
-        }
-        delayed.get_or_insert_with(|| node.delayed_bytes.reserve_bytes(byte_count));
-        node.environment.sleep(POLL_INTERVAL).await;
+    let mut has_passed = false;
+    if (node.delayed_bytes.get_bytes() as f64) < max_delayed_bytes {
+        let _reservation = node.delayed_bytes.reserve_bytes(byte_count);
+        let wait = async {
+            let _queue_guard = shard.admission_queues.get_queue(threshold).lock().await;
+            while shard.is_writable() && find_exceeded_limit(shard, threshold).is_some() {
+                node.environment.sleep(POLL_INTERVAL).await;
+            }
+        };
+        has_passed = node.environment.run_with_timeout(node.config.admission_timeout, wait).await.is_some();
     }
-    Ok(delayed.is_some())
+    if !shard.is_writable() {
+        return Err(create_not_owner_error(shard.id));
+    }
+    if !has_passed {
+        node.metrics.refused_batches.inc();
+        let cause = find_exceeded_limit(shard, threshold).unwrap_or(cause);
+        return Err(format_error!(Overloaded, "shard {} refuses writes: {cause}", shard.id));
+    }
+    Ok(true)
 }
 
 /// Answers a `CheckAdmissionRequest`.

@@ -39,7 +39,7 @@ use self::id_hashes::IdLoader;
 use self::phase::AtomicPhase;
 pub(crate) use self::phase::Phase;
 use self::read_leases::ReadLeases;
-use crate::admission::STORE_OUTAGE_THRESHOLD;
+use crate::admission::{AdmissionQueues, STORE_OUTAGE_THRESHOLD};
 use crate::format::entry::Segment;
 use crate::handover::HandoverOffer;
 use crate::node::{Node, create_not_owner_error};
@@ -56,6 +56,7 @@ pub(crate) struct Shard {
     pub log: LogWriter,
     pub state: Mutex<ShardState>,
     pub id_loader: IdLoader,
+    pub admission_queues: AdmissionQueues,
     views: Arc<Mutex<Views>>,
     read_leases: Mutex<ReadLeases>,
     /// Empty until the history is loaded.
@@ -125,6 +126,7 @@ impl Shard {
             read_leases: Mutex::default(),
             state: Mutex::new(state),
             id_loader: IdLoader::default(),
+            admission_queues: AdmissionQueues::default(),
             objects: Mutex::default(),
             serving_time,
             phase: AtomicPhase::default(),
