@@ -16,6 +16,8 @@ pub(super) struct ReceiptFormat {
     has_index: bool,
     has_id: bool,
     has_details: bool,
+    /// `_shards` is constant and a quarter of a receipt, so a bulk has it only if `filter_path` selects it.
+    has_shards: bool,
     is_forced_refresh: bool,
 }
 
@@ -27,9 +29,10 @@ impl ReceiptFormat {
         Self {
             has_index: may_keep("_index"),
             has_id: may_keep("_id"),
-            has_details: ["_version", "result", "forced_refresh", "_shards", "_seq_no", "_primary_term"]
+            has_details: ["_version", "result", "forced_refresh", "_seq_no", "_primary_term"]
                 .into_iter()
                 .any(may_keep),
+            has_shards: may_keep("_shards") && (path.is_empty() || request.path_filter.is_some()),
             is_forced_refresh: matches!(request.find_parameter("refresh"), Some("" | "true")),
         }
     }
@@ -66,7 +69,12 @@ impl ReceiptFormat {
             } else {
                 json.write_raw("\"");
             }
-            json.write_raw(r#","_shards":{"total":1,"successful":1,"failed":0},"_seq_no":"#);
+        }
+        if self.has_shards {
+            json.write_separator().write_raw(r#""_shards":{"total":1,"successful":1,"failed":0}"#);
+        }
+        if self.has_details {
+            json.write_raw(r#","_seq_no":"#);
             json.write_integer(receipt.sequence.0)
                 .write_raw(r#","_primary_term":"#)
                 .write_integer(receipt.epoch.0);

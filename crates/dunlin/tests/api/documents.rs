@@ -179,8 +179,11 @@ async fn filters_bulk_responses(client: Client) {
             expected
         );
     }
+    let item = &client.fetch_json("POST /filtered/_bulk", body).await["items"][0]["index"];
+    assert!(item["_shards"].is_null() && item["_seq_no"].is_u64(), "{item}");
     // JavaScript leaves half of a surrogate pair when it truncates a string.
-    client.fetch_json("PUT /filtered/_doc/2", r#"{"a":"\ud83e","b":1}"#).await;
+    let receipt = client.fetch_json("PUT /filtered/_doc/2", r#"{"a":"\ud83e","b":1}"#).await;
+    assert_eq!(receipt["_shards"]["successful"], 1);
     let response = client.send_request("GET /filtered/_doc/2?filter_path=_source.a", "").await;
     assert_eq!(response.text, r#"{"_source":{"a":"\ud83e"}}"#);
     client.assert_error("GET /absent/_search?filter_path=hits", "", 404, "index_not_found_exception").await;
