@@ -4,11 +4,11 @@
 //! Bytes count from when they arrive, so a client cannot hold the budget by announcing a length.
 
 use std::io::Read;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::limits::MAX_BODY_BYTES;
-use dunlin_core::{CpuPriority, Environment, Result, format_error};
+use dunlin_core::{CpuPriority, Environment, Error, Result, format_error};
 use futures::future::OptionFuture;
 use http::HeaderMap;
 use http::header::CONTENT_ENCODING;
@@ -16,20 +16,25 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::body_gate::{BodyGate, GatePermit};
+
 const BUDGET_BYTES: usize = 256 << 20;
 /// Smaller bodies take no budget, so that a flood of bulks cannot delay a search.
 const UNBUDGETED_BYTES: usize = 32 << 10;
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(1);
+/// Estimate the length of a body that is compressed or chunked, until it has been read.
+const EXPECTED_COMPRESSION_RATIO: usize = 8;
+const EXPECTED_CHUNKED_BYTES: usize = 256 << 10;
 /// A body has this long, plus the time that its bytes so far would take at the minimum rate.
 const INITIAL_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: usize = 64 << 10;
 /// Decompressing this much takes about 0.3 ms.
 const MAX_INLINE_DECOMPRESSED_BYTES: usize = 256 << 10;
 const MAX_DECOMPRESSIONS_PER_KEY: usize = 2;
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What one API key may use of a node.
 pub(crate) struct KeyBodyBudget {
+    gate: BodyGate,
     bytes: Semaphore,
     decompressions: Semaphore,
 }
@@ -37,6 +42,7 @@ pub(crate) struct KeyBodyBudget {
 impl Default for KeyBodyBudget {
     fn default() -> Self {
         Self {
+            gate: BodyGate::default(),
             bytes: Semaphore::new(MAX_BODY_BYTES),
             decompressions: Semaphore::new(MAX_DECOMPRESSIONS_PER_KEY),
         }
@@ -47,6 +53,7 @@ pub(crate) struct BodyReader {
     environment: Environment,
     decompression_priority: CpuPriority,
     budget: Semaphore,
+    keyless_gate: BodyGate,
 }
 
 /// Holds its share of the budget until it is dropped.
@@ -55,6 +62,7 @@ pub(crate) struct RequestBody<'a> {
     pub bytes: Bytes,
     /// Of the API key's budget and of the node's.
     permits: [Option<SemaphorePermit<'a>>; 2],
+    gate_permit: Option<GatePermit<'a>>,
     /// The total over all frames, which `BUDGET_TIMEOUT` bounds.
     budget_wait: Duration,
 }
@@ -65,6 +73,7 @@ impl BodyReader {
             environment: environment.clone(),
             decompression_priority,
             budget: Semaphore::new(BUDGET_BYTES),
+            keyless_gate: BodyGate::default(),
         }
     }
 
@@ -82,7 +91,20 @@ impl BodyReader {
         if announced_length > max_length {
             return Err(create_size_error("the request body"));
         }
-        let (mut body, start_time) = (RequestBody::default(), self.environment.get_monotonic_time());
+        let encoding = headers
+            .get(CONTENT_ENCODING)
+            .map(|value| String::from_utf8_lossy(value.as_bytes()).to_lowercase())
+            .filter(|encoding| encoding != "identity");
+        let expected_length = match incoming.size_hint().exact() {
+            None => EXPECTED_CHUNKED_BYTES,
+            Some(_) if encoding.is_some() => announced_length * EXPECTED_COMPRESSION_RATIO,
+            Some(_) => announced_length,
+        };
+        let mut body = RequestBody::default();
+        if max_length == MAX_BODY_BYTES && expected_length > UNBUDGETED_BYTES {
+            body.gate_permit = Some(self.acquire_gate_permit(expected_length, key_budget).await?);
+        }
+        let start_time = self.environment.get_monotonic_time();
         let budgets = [key_budget.map(|budget| &budget.bytes), Some(&self.budget)];
         let mut bytes = Vec::with_capacity(announced_length);
         while !incoming.is_end_stream() {
@@ -109,10 +131,7 @@ impl BodyReader {
                 tokio::task::yield_now().await;
             }
         }
-        let encoding = headers
-            .get(CONTENT_ENCODING)
-            .map(|value| String::from_utf8_lossy(value.as_bytes()).to_lowercase());
-        if let Some(encoding) = encoding.filter(|encoding| encoding != "identity" && !bytes.is_empty()) {
+        if let Some(encoding) = encoding.filter(|_| !bytes.is_empty()) {
             // Most bodies are small, and so never wait behind another client's large one.
             let inline_result = (bytes.len() <= MAX_INLINE_DECOMPRESSED_BYTES / 4)
                 .then(|| decompress_body(&encoding, &bytes, MAX_INLINE_DECOMPRESSED_BYTES));
@@ -130,8 +149,27 @@ impl BodyReader {
             };
             self.reserve_budget(budgets, &mut body, bytes.len()).await?;
         }
+        body.gate_permit.iter_mut().for_each(|permit| permit.set_byte_count(bytes.len()));
         body.bytes = bytes.into();
         Ok(body)
+    }
+
+    /// A sender's limit is a multiple of the node's unused budget, so busy senders get equal shares and leave some.
+    /// Alone, it has 85 MiB on one core and 128 MiB on two: less than an owner delays before it refuses.
+    async fn acquire_gate_permit<'a>(
+        &'a self,
+        byte_count: usize,
+        key_budget: Option<&'a KeyBodyBudget>,
+    ) -> Result<GatePermit<'a>> {
+        let (gate, max_limit, owner) = match key_budget {
+            Some(budget) => (&budget.gate, MAX_BODY_BYTES, "API key"),
+            None => (&self.keyless_gate, BUDGET_BYTES, "node"),
+        };
+        let get_limit =
+            || max_limit.min(self.budget.available_permits() * self.environment.get_core_count() / 2);
+        let permit =
+            self.environment.run_with_timeout(BUDGET_TIMEOUT, gate.acquire_permit(byte_count, get_limit));
+        permit.await.ok_or_else(|| create_budget_error(owner))
     }
 
     /// Raises the share of `body` in each of `budgets` to `byte_count`.
@@ -148,10 +186,7 @@ impl BodyReader {
             let (start_time, timeout) =
                 (self.environment.get_monotonic_time(), BUDGET_TIMEOUT.saturating_sub(body.budget_wait));
             let Some(Ok(permit)) = self.environment.run_with_timeout(timeout, acquire).await else {
-                return Err(format_error!(
-                    Overloaded,
-                    "the {owner} has its limit of request body bytes in progress"
-                ));
+                return Err(create_budget_error(owner));
             };
             body.budget_wait += self.environment.get_monotonic_time() - start_time;
             match held {
@@ -163,21 +198,8 @@ impl BodyReader {
     }
 }
 
-/// Reads the rest of a refused request, since most clients read no response until they have sent it. The reads are
-/// spread evenly over the time until `end_time`.
-pub(super) async fn discard_body(incoming: &mut Incoming, end_time: Instant) {
-    let (start_time, length) = (Instant::now(), incoming.size_hint().lower().max(1));
-    let discard = async {
-        while let Some(Ok(_)) = incoming.frame().await {
-            let fraction = 1.0 - incoming.size_hint().lower() as f64 / length as f64;
-            let resume_time = start_time + end_time.saturating_duration_since(start_time).mul_f64(fraction);
-            match resume_time > Instant::now() {
-                true => tokio::time::sleep_until(resume_time.into()).await,
-                false => tokio::task::yield_now().await,
-            }
-        }
-    };
-    let _ = tokio::time::timeout(DISCARD_TIMEOUT, discard).await;
+fn create_budget_error(owner: &str) -> Error {
+    format_error!(Overloaded, "the {owner} has its limit of request body bytes in progress")
 }
 
 /// Returns `None` if the result has over `max_length` bytes.

@@ -1,7 +1,7 @@
 //! Takes one request through the origin check, routing, authorization, its handler and response formatting.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,8 +14,8 @@ use http::{HeaderMap, Method, StatusCode};
 use http_body_util::Full;
 use hyper::body::{Body, Incoming};
 
-use super::body::discard_body;
 use super::compression::{ContentEncoding, MIN_COMPRESSED_BYTES};
+use super::discard::discard_short_body;
 use super::filter_path::PathFilter;
 use super::request::{Request, check_parameters};
 use super::response::Reply;
@@ -42,13 +42,14 @@ const RSYSLOG_RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const MIN_REPEATED_ATTEMPT_DURATION: Duration = Duration::from_secs(2);
 
 impl Api {
-    /// An error closes the connection without a response.
+    /// An error closes the connection without a response. Sets `has_unread_body` if the client may still be sending.
     pub(super) async fn serve_request(
         &self,
         request: http::Request<Incoming>,
         connection: Arc<ConnectionSession>,
         connection_expiry_time: Instant,
         lacks_required_tls: bool,
+        has_unread_body: &AtomicBool,
     ) -> Result<http::Response<Full<Bytes>>> {
         let (head, mut body) = request.into_parts();
         let result = match lacks_required_tls && !PLAIN_HTTP_PATHS.contains(&head.uri.path()) {
@@ -57,11 +58,12 @@ impl Api {
             false => self.dispatch_request(&head, &mut body, connection).await,
         };
         let reply = result.or_else(|error| self.report_failure(&head, error))?;
-        if reply.status.is_client_error() || reply.status.is_server_error() {
-            Box::pin(discard_body(&mut body, Instant::now())).await;
-        }
+        let is_failure = reply.status.is_client_error() || reply.status.is_server_error();
+        let is_body_unread = is_failure && !Box::pin(discard_short_body(&mut body)).await;
+        has_unread_body.store(is_body_unread, Ordering::Relaxed);
         self.metrics.response_bytes.inc_by(reply.body.len() as u64);
-        let closes_connection = !self.is_ready.load(Ordering::Relaxed)
+        let closes_connection = is_body_unread
+            || !self.is_ready.load(Ordering::Relaxed)
             || self.membership.is_slow()
             || Instant::now() >= connection_expiry_time;
         let mut response = reply.into_response(closes_connection);
@@ -119,10 +121,9 @@ impl Api {
         let session = Session::read_from(&head.headers, connection)?;
         let (max_body_bytes, announced_length) =
             (endpoint.access.get_max_body_bytes(), incoming.size_hint().lower());
-        let delay_refusal = async |error: &Error, incoming: &mut Incoming| {
+        let delay_refusal = async |error: &Error| {
             if principal.key_id.is_some() {
                 let end_time = start_time + compute_refusal_delay(error, announced_length);
-                discard_body(incoming, end_time).await;
                 tokio::time::sleep_until(end_time.into()).await;
             }
         };
@@ -133,7 +134,7 @@ impl Api {
         {
             Ok(body) => body,
             Err(error) => {
-                Box::pin(delay_refusal(&error, incoming)).await;
+                Box::pin(delay_refusal(&error)).await;
                 return Err(error);
             }
         };
@@ -174,7 +175,7 @@ impl Api {
             Err(error) if is_pretty && !error.kind.is_transient() => Reply::from_error(&error),
             Err(error) => {
                 drop((request, body));
-                Box::pin(delay_refusal(&error, incoming)).await;
+                Box::pin(delay_refusal(&error)).await;
                 return Err(error);
             }
         };

@@ -1,7 +1,9 @@
 //! HTTP itself: connections, bodies, routing and responses.
 
 pub mod body;
+mod body_gate;
 mod compression;
+mod discard;
 pub mod dispatch;
 pub mod filter_path;
 pub mod request;

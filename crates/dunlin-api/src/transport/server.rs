@@ -19,6 +19,7 @@ use tokio::task::JoinHandle;
 use tokio_io_timeout::TimeoutWriter;
 
 use super::body::BodyReader;
+use super::discard::discard_input;
 use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
 use super::tls::TlsIdentity;
@@ -158,9 +159,22 @@ async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_recei
 }
 
 /// Once `stop_receiver` is true, returns once the request in progress has been answered.
-async fn serve_connection(api: Arc<Api>, stream: TcpStream, mut stop_receiver: watch::Receiver<bool>) {
+async fn serve_connection(api: Arc<Api>, mut stream: TcpStream, mut stop_receiver: watch::Receiver<bool>) {
+    let has_unread_body = AtomicBool::new(false);
+    serve_requests(api, &mut stream, &mut stop_receiver, &has_unread_body).await;
+    if has_unread_body.into_inner() {
+        discard_input(&stream).await;
+    }
+}
+
+async fn serve_requests(
+    api: Arc<Api>,
+    stream: &mut TcpStream,
+    stop_receiver: &mut watch::Receiver<bool>,
+    has_unread_body: &AtomicBool,
+) {
     let idle_timeout = api.config.idle_timeout;
-    let (stream, is_encrypted): (Box<dyn ByteStream>, _) = match &api.config.tls_identity {
+    let (stream, is_encrypted): (Box<dyn ByteStream + '_>, _) = match &api.config.tls_identity {
         None => (Box::new(stream), false),
         Some(identity) => {
             let result = tokio::select! {
@@ -178,7 +192,9 @@ async fn serve_connection(api: Arc<Api>, stream: TcpStream, mut stop_receiver: w
     let service = service_fn(move |request| {
         let (api, session) = (api.clone(), session.clone());
         // Boxed, so that an idle connection does not hold the memory of a request.
-        Box::pin(async move { api.serve_request(request, session, expiry_time, lacks_required_tls).await })
+        Box::pin(async move {
+            api.serve_request(request, session, expiry_time, lacks_required_tls, has_unread_body).await
+        })
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_header_size(MAX_HEADER_BYTES);

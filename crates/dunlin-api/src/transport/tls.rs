@@ -51,10 +51,10 @@ impl TlsIdentity {
     }
 
     /// Runs the handshake if the client starts one. Returns the stream, and whether it is encrypted.
-    pub(super) async fn accept_stream(
+    pub(super) async fn accept_stream<'a>(
         &self,
-        stream: TcpStream,
-    ) -> std::io::Result<(Box<dyn ByteStream>, bool)> {
+        stream: &'a mut TcpStream,
+    ) -> std::io::Result<(Box<dyn ByteStream + 'a>, bool)> {
         let mut first_byte = [0];
         stream.peek(&mut first_byte).await?;
         if first_byte != [HANDSHAKE_RECORD_TYPE] {

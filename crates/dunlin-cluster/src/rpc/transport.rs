@@ -38,9 +38,9 @@ impl fmt::Display for Address {
 }
 
 /// A reliable, ordered stream. Dropping it closes it.
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> ByteStream for T {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 #[async_trait]
 pub trait Transport: Send + Sync + 'static {
