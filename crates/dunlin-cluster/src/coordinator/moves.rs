@@ -67,6 +67,11 @@ impl PlannedMoves {
         entries.map(|(index, _)| ShardId(*index as u16))
     }
 
+    pub fn list_arriving_shards(&self, id: NodeId) -> impl Iterator<Item = ShardId> {
+        let moves = self.moves.iter().filter(move |(_, (_, target))| *target == id);
+        moves.map(|(index, _)| ShardId(*index as u16))
+    }
+
     pub fn list_departing_shards(&self, id: NodeId) -> Vec<ShardId> {
         self.moves
             .iter()

@@ -3,7 +3,7 @@
 //! A move makes a shard's requests wait for a commit and a claim, so balancing is reluctant: it starts only for
 //! an indexer that is nearly empty or short of CPU, and every move strictly narrows a gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dunlin_core::limits::MAX_SHARD_COUNT;
@@ -34,7 +34,7 @@ const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Balancing proceeds in steps that move one shard in this many, so that few requests wait at any time.
 const SHARDS_PER_MOVE: usize = 32;
 /// A bulk for many indexes waits for any moving shard, so fewer and larger steps delay fewer bulks.
-const MIN_MOVES_PER_STEP: usize = 8;
+const MIN_MOVES_PER_STEP: usize = 16;
 const STEP_INTERVAL: Duration = Duration::from_millis(1_900);
 /// The pause after balancing, unless an indexer has no shard at all.
 const REBALANCE_INTERVAL: Duration = Duration::from_secs(30);
@@ -91,9 +91,16 @@ pub(super) struct ShardPlacer {
     heavy_shed_times: BTreeMap<usize, MonotonicTime>,
     change_time: MonotonicTime,
     rebalance_time: Option<MonotonicTime>,
-    /// Set from the first step until no move narrows a gap: the multiple of the mean weight above which an
-    /// indexer gives shards away.
-    source_ratio: Option<f64>,
+    /// Set from the first step until no move narrows a gap.
+    goal: Option<BalancingGoal>,
+}
+
+/// One indexer that is empty or busy must not cause moves between the others.
+enum BalancingGoal {
+    /// Move shards to these underloaded indexers.
+    Fill(BTreeSet<NodeId>),
+    /// Move shards from the indexers above `OVERLOADED_RATIO`.
+    Offload,
 }
 
 /// The total weight of each indexer that can take shards.
@@ -285,18 +292,21 @@ impl ShardPlacer {
                 && ((shard_count * totals.0.len()) as f64) < UNDERLOADED_RATIO * owners.len() as f64
         };
         if is_due && totals.0.iter().any(is_underloaded) {
-            self.source_ratio = Some(0.0);
+            let ids = totals.0.iter().filter(|&entry| is_underloaded(entry)).map(|(id, _)| *id);
+            match &mut self.goal {
+                Some(BalancingGoal::Fill(targets)) => targets.extend(ids),
+                goal => *goal = Some(BalancingGoal::Fill(ids.collect())),
+            }
         } else if is_due && self.busy_sample_count >= BUSY_SAMPLE_COUNT {
-            // One busy indexer must not cause moves between all the others.
-            self.source_ratio.get_or_insert(OVERLOADED_RATIO);
+            self.goal.get_or_insert(BalancingGoal::Offload);
         }
         let step_interval = if is_settled { STEP_INTERVAL } else { SETTLE_TIMEOUT };
-        let Some(source_ratio) = self.source_ratio.filter(|_| now - self.change_time >= step_interval) else {
+        let Some(goal) = self.goal.as_ref().filter(|_| now - self.change_time >= step_interval) else {
             return;
         };
         for _ in 0..owners.len().div_ceil(SHARDS_PER_MOVE).max(MIN_MOVES_PER_STEP) {
-            let Some((index, target)) = find_move(owners, &weights, &totals, mean, source_ratio) else {
-                self.source_ratio = None;
+            let Some((index, target)) = find_move(owners, &weights, &totals, mean, goal) else {
+                self.goal = None;
                 return;
             };
             totals.add_weight(owners[index], -weights[index]);
@@ -312,30 +322,34 @@ impl ShardPlacer {
     }
 }
 
-/// The shard whose move to the lightest indexer narrows the gap most, from the heaviest indexer that has one
-/// and weighs over `source_ratio` times `mean`.
+/// A move that narrows the gap between the lightest target of `goal` and the heaviest source that has one. It takes the
+/// shard that brings either closest to `mean`, since a source that falls far below it would need a move itself.
 fn find_move(
     owners: &[Option<NodeId>],
     weights: &[f64],
     totals: &Totals,
     mean: f64,
-    source_ratio: f64,
+    goal: &BalancingGoal,
 ) -> Option<(usize, NodeId)> {
     let totals = totals.list_ascending();
-    let &(target, target_total) = totals.first()?;
+    let (&(target, target_total), source_ratio) = match goal {
+        BalancingGoal::Fill(targets) => (totals.iter().find(|(id, _)| targets.contains(id))?, 1.0),
+        BalancingGoal::Offload => (totals.first()?, OVERLOADED_RATIO),
+    };
     totals.iter().rev().filter(|(_, total)| *total > source_ratio * mean).find_map(
         |&(source, source_total)| {
             let gap = source_total - target_total;
-            let compute_remaining_gap = |index: usize| (gap - 2.0 * weights[index]).abs();
+            let ideal_weight = (source_total - mean).min(mean - target_total);
+            let compute_error = |index: usize| (weights[index] - ideal_weight).abs();
             // The catalog stays, since every node that resolves a name would wait for it.
             (1..owners.len())
                 .filter(|&index| {
                     // A gap of many shards cannot be narrowed by a tenth in one move.
                     owners[index] == Some(source)
                         && gap > 0.15 * mean
-                        && compute_remaining_gap(index) < gap - 0.1 * gap.min(weights[index])
+                        && (gap - 2.0 * weights[index]).abs() < gap - 0.1 * gap.min(weights[index])
                 })
-                .min_by(|&left, &right| compute_remaining_gap(left).total_cmp(&compute_remaining_gap(right)))
+                .min_by(|&left, &right| compute_error(left).total_cmp(&compute_error(right)))
                 .map(|index| (index, target))
         },
     )
@@ -350,7 +364,8 @@ mod tests {
     fn spreads_shards_from_one_indexer_over_many() {
         let (mut owners, weights) = (vec![Some(NodeId(0)); 480], vec![1.0; 480]);
         let mut totals = Totals((0..60).map(|id| (NodeId(id), if id == 0 { 480.0 } else { 0.0 })).collect());
-        while let Some((index, target)) = find_move(&owners, &weights, &totals, 8.0, 0.0) {
+        let goal = BalancingGoal::Fill((1..60).map(NodeId).collect());
+        while let Some((index, target)) = find_move(&owners, &weights, &totals, 8.0, &goal) {
             totals.add_weight(owners[index].replace(target), -1.0);
             totals.add_weight(Some(target), 1.0);
         }
@@ -358,11 +373,12 @@ mod tests {
     }
 
     #[test]
-    fn moves_shards_only_from_indexers_above_source_ratio() {
+    fn moves_shards_only_to_underloaded_or_from_overloaded_indexers() {
         let owners: Vec<_> = (0..24).map(|index| Some(NodeId(index / 8))).collect();
         let weights: Vec<_> = (0..24).map(|index| [1.15, 1.0, 0.85][index / 8]).collect();
         let totals = Totals([(NodeId(0), 9.2), (NodeId(1), 8.0), (NodeId(2), 6.8)].into());
-        assert_eq!(find_move(&owners, &weights, &totals, 8.0, 0.0), Some((1, NodeId(2))));
-        assert_eq!(find_move(&owners, &weights, &totals, 8.0, OVERLOADED_RATIO), None);
+        let find_fill = |id| find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Fill([NodeId(id)].into()));
+        assert_eq!((find_fill(2), find_fill(1)), (Some((1, NodeId(2))), None));
+        assert_eq!(find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Offload), None);
     }
 }
