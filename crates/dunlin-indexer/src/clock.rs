@@ -53,6 +53,17 @@ impl RetentionClock {
         self.offset.lock().upper_bound = Some((upper_bound, write_time));
     }
 
+    pub(crate) fn get_upper_bound(&self) -> Timestamp {
+        let upper_bound = self.offset.lock().upper_bound;
+        self.apply_offset(upper_bound.map(|(offset, _)| offset))
+    }
+
+    /// `max_store_time` is [`Self::get_upper_bound`] of a synchronized node, after `request_time`.
+    pub(crate) fn adopt_upper_bound(&self, max_store_time: Timestamp, request_time: MonotonicTime) {
+        let upper_bound = max_store_time.saturating_sub(count_nanoseconds(request_time));
+        self.offset.lock().upper_bound.get_or_insert((upper_bound, request_time));
+    }
+
     /// No arrival may be dated before this.
     pub(crate) fn is_synchronized(&self) -> bool {
         self.offset.lock().upper_bound.is_some()

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_cluster::Member;
-use dunlin_core::ShardId;
+use dunlin_core::{ShardId, Timestamp};
 use dunlin_protocol::{ObjectId, declare_rpc};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub(crate) struct HandoverOffer {
     pub head: Bytes,
     /// Any of its pages.
     pub pages: Vec<(ObjectId, Bytes)>,
+    /// An upper bound on the store's time, which saves a new node a request before its first write.
+    pub max_store_time: Timestamp,
 }
 
 declare_rpc!(130, HandoverRequest => Option<HandoverOffer>);

@@ -5,12 +5,12 @@
 //! Nothing can fail after the swap, except the load of the shard's history.
 //!
 //! While the owner is only suspected, its successor prepares: it reads the head, the manifest, the id hashes and
-//! the log, and writes nothing. `journal/failover.md` has the timeline.
+//! the log, and writes nothing. `journal/failover.md` has the timeline. The target of a planned move prepares too.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_cluster::Address;
+use dunlin_cluster::ClusterState;
 use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, CLOCK_DRIFT_FACTOR, OWNERSHIP_LEASE};
 use dunlin_core::{CpuPriority, Epoch, MonotonicTime, NodeId, Result, ShardId, TaskGuard, format_error};
 use dunlin_log::{LogRecord, LogWriter, ReplayTarget, StreamReplay};
@@ -68,7 +68,7 @@ struct Takeover {
     start_time: MonotonicTime,
     /// The node to ask for a handover before the head is read.
     previous_owner: Option<NodeId>,
-    offering_owner: Option<Address>,
+    has_offer: bool,
     pages: PageCache,
     id_prefetch: Option<IdPrefetch>,
     /// Read before the assignment.
@@ -93,7 +93,7 @@ pub(crate) async fn own_shard(
         shard,
         start_time: node.get_time(),
         previous_owner,
-        offering_owner: None,
+        has_offer: false,
         id_prefetch: None,
         prepared_head: None,
         log_prefetch: None,
@@ -132,16 +132,16 @@ pub(crate) async fn own_shard(
             }
         }
     }
+    node.segments.set_previous_owner(shard, None);
 }
 
 async fn wait_while_expected(node: &Node, shard: ShardId) {
-    loop {
-        let expected_shards = node.membership.list_expected_shards();
-        if !expected_shards.contains(&shard) {
-            return;
-        }
-        node.membership.wait_for_expected_shards(&expected_shards).await;
-    }
+    let membership = &node.membership;
+    let is_decided = |cluster: &ClusterState| {
+        cluster.get_shard_owner(shard).is_some_and(|owner| owner.id == membership.get_node_id())
+            || !membership.list_expected_shards().contains(&shard)
+    };
+    membership.wait_until(is_decided).await;
 }
 
 async fn read_head(node: &Node, shard: ShardId, is_duplicated: bool) -> Result<ObtainedHead> {
@@ -164,6 +164,9 @@ impl Takeover {
     async fn prepare_claim(&mut self) -> Result<()> {
         let obtained = read_head(&self.node, self.shard, true).await?;
         let head = obtained.head.clone();
+        if self.node.membership.list_departing_shards().contains(&self.shard) {
+            return self.prepare_handover(&head).await;
+        }
         self.prepared_head = Some(obtained);
         let (replays, shards) = (self.open_replays(&head), list_replayed_shards(&self.node));
         self.log_prefetch = Some(self.node.environment.spawn_guarded_task(async move {
@@ -173,6 +176,22 @@ impl Takeover {
         self.prepared_head =
             self.prepared_head.take().map(|obtained| ObtainedHead { committed_state, ..obtained });
         Ok(())
+    }
+
+    /// Loads the pages and the id hashes of `head`, most of which the offered head will share.
+    async fn prepare_handover(&mut self, head: &Head) -> Result<()> {
+        let owner = self.node.membership.get_state().get_shard_owner(self.shard).cloned();
+        self.node.segments.set_previous_owner(self.shard, owner.map(|owner| owner.rpc_address.clone()));
+        let manifest = self.load_manifest(split_history(&self.node, head).0).await?;
+        self.id_prefetch = Some(prefetch_id_hashes(&self.node, &manifest, None));
+        Ok(())
+    }
+
+    async fn load_manifest(&mut self, head: Head) -> Result<Manifest> {
+        fetch_pages(&self.node.store, &head, &mut self.pages).await?;
+        let pages = self.pages.clone();
+        let decode_manifest = move || Manifest::decode(&head, &pages);
+        self.node.environment.run_on_cpu_pool(CpuPriority::Foreground, decode_manifest).await?
     }
 
     fn open_replays(&mut self, head: &Head) -> Vec<(Arc<StreamReplay>, ReplayTarget)> {
@@ -187,15 +206,12 @@ impl Takeover {
     }
 
     async fn load_committed_state(&mut self, head: &Head) -> Result<CommittedState> {
-        let node = &self.node;
+        let node = &self.node.clone();
         let (recent_head, history_pages) = split_history(node, head);
         let history = HistoryLoad::start(node, head, history_pages, &self.pages);
-        fetch_pages(&node.store, &recent_head, &mut self.pages).await?;
-        let pages = self.pages.clone();
-        let decode_manifest = move || Manifest::decode(&recent_head, &pages);
-        let manifest = node.environment.run_on_cpu_pool(CpuPriority::Foreground, decode_manifest).await??;
-        if !head.streams.is_empty() && history.is_none() {
-            self.id_prefetch.get_or_insert_with(|| prefetch_id_hashes(node, &manifest));
+        let manifest = self.load_manifest(recent_head).await?;
+        if self.has_offer || (!head.streams.is_empty() && history.is_none()) {
+            self.id_prefetch = Some(prefetch_id_hashes(node, &manifest, self.id_prefetch.take()));
         }
         let checkpoints = fetch_checkpoints(&node.store, self.shard, &manifest).await?;
         Ok((manifest, history, checkpoints))
@@ -326,7 +342,6 @@ impl Takeover {
                 "took over a shard"
             );
         }
-        node.segments.set_previous_owner(self.shard, self.offering_owner.take());
         let claim = ClaimedHead { head, etag, manifest, history };
         let mut shard = Shard::new(node, self.log.clone(), self.shard, state, swap_time, serving_time);
         shard.acknowledgement_time = acknowledgement_time.unwrap_or_default();
@@ -341,11 +356,15 @@ impl Takeover {
         }
         let (node, cluster) = (&self.node, self.node.membership.get_state());
         let other_node = self.previous_owner.take().filter(|&id| id != node.membership.get_node_id());
+        let request_time = node.get_time();
         if let Some(owner) = other_node.and_then(|id| cluster.get_member(id))
-            && let Some(HandoverOffer { etag, head, pages }) = request_offer(node, owner, self.shard).await
+            && let Some(HandoverOffer { etag, head, pages, max_store_time }) =
+                request_offer(node, owner, self.shard).await
         {
             self.pages.extend(pages);
-            self.offering_owner = Some(owner.rpc_address.clone());
+            self.has_offer = true;
+            node.segments.set_previous_owner(self.shard, Some(owner.rpc_address.clone()));
+            node.clock.adopt_upper_bound(max_store_time, request_time);
             let head = Head::decode(self.shard, Some(&head))?;
             return Ok(ObtainedHead { head, etag: Some(ETag(etag)), committed_state: None });
         }

@@ -45,7 +45,11 @@ fn list_id_indexes<'a>(node: &Node, segments: impl Iterator<Item = &'a Segment>)
         .collect()
 }
 
-pub(crate) fn prefetch_id_hashes(node: &Arc<Node>, manifest: &Manifest) -> IdPrefetch {
+pub(crate) fn prefetch_id_hashes(
+    node: &Arc<Node>,
+    manifest: &Manifest,
+    previous: Option<IdPrefetch>,
+) -> IdPrefetch {
     let now = node.clock.get_arrival_time();
     let mut id_counts = BTreeMap::<IndexUuid, u64>::new();
     for segment in manifest.list_segments() {
@@ -63,7 +67,7 @@ pub(crate) fn prefetch_id_hashes(node: &Arc<Node>, manifest: &Manifest) -> IdPre
                 .get(&segment.index)
                 .is_some_and(|window| window.as_ref().is_none_or(|window| window.includes_segment(segment)))
     });
-    IdPrefetch::start(node, segments.map(|segment| segment.entry.clone()).collect())
+    IdPrefetch::start(node, segments.map(|segment| segment.entry.clone()).collect(), previous)
 }
 
 /// Loads id hashes for writes, then copies recent segments into the cache for searchers, the newest first.

@@ -313,9 +313,11 @@ impl Leader {
     ) -> Result<HeartbeatResponse> {
         let can_update = self.history.get_stamp().term == self.term && known_stamp.term <= self.term;
         let updates = if can_update { self.history.list_updates(known_stamp)? } else { Vec::new() };
+        let mut expected_shards = self.placer.list_expected_shards(id);
+        expected_shards.extend(self.planned_moves.list_arriving_shards(id, self.tick_time));
         Ok(HeartbeatResponse::Updates {
             updates,
-            expected_shards: self.placer.list_expected_shards(id),
+            expected_shards,
             departing_shards: self.planned_moves.list_departing_shards(id),
             is_record_fresh: can_update && self.is_record_fresh(),
             is_assignment_current: can_update && self.is_assignment_current,
@@ -430,7 +432,8 @@ impl Leader {
     }
 
     fn count_active_shards(&mut self, now: MonotonicTime) {
-        let mut shards: BTreeSet<_> = self.planned_moves.list_released_shards(now).collect();
+        let mut shards: BTreeSet<_> =
+            self.planned_moves.list_released_shards(now).map(|(shard, _)| shard).collect();
         for Tracker { load, heartbeat_time, .. } in self.trackers.values() {
             // A silent indexer stays a member during a store outage.
             if !load.is_store_unreachable && now - *heartbeat_time < LOAD_REPORT_LIFETIME {

@@ -18,8 +18,8 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct PlannedMoves {
     /// By shard number, the owner and the target.
     moves: BTreeMap<usize, (NodeId, NodeId)>,
-    /// By shard number, when the owner reported its release.
-    release_times: BTreeMap<usize, MonotonicTime>,
+    /// By shard number, when the owner reported its release, and the target.
+    releases: BTreeMap<usize, (MonotonicTime, NodeId)>,
 }
 
 impl PlannedMoves {
@@ -40,13 +40,16 @@ impl PlannedMoves {
         indexers: &[IndexerLoad],
         now: MonotonicTime,
     ) -> bool {
+        self.releases.retain(|_, (time, _)| now - *time < HANDOVER_TIMEOUT);
         let old_moves = std::mem::take(&mut self.moves);
         for (index, (owner, &target)) in owners.iter_mut().zip(targets).enumerate() {
             let has_released = |indexer: &IndexerLoad| {
                 Some(indexer.member.id) == *owner && indexer.member.is_live() && !indexer.serves_shard(index)
             };
-            if old_moves.contains_key(&index) && indexers.iter().any(has_released) {
-                self.release_times.insert(index, now);
+            if let Some(&(_, target)) = old_moves.get(&index)
+                && indexers.iter().any(has_released)
+            {
+                self.releases.insert(index, (now, target));
             }
             let commits_first = |indexer: &IndexerLoad| {
                 Some(indexer.member.id) == *owner
@@ -62,20 +65,24 @@ impl PlannedMoves {
         self.moves != old_moves
     }
 
-    pub fn list_released_shards(&self, now: MonotonicTime) -> impl Iterator<Item = ShardId> {
-        let entries = self.release_times.iter().filter(move |(_, time)| now - **time < HANDOVER_TIMEOUT);
-        entries.map(|(index, _)| ShardId(*index as u16))
+    /// Each with its target.
+    pub fn list_released_shards(&self, now: MonotonicTime) -> impl Iterator<Item = (ShardId, NodeId)> {
+        let releases = self.releases.iter().filter(move |(_, (time, _))| now - *time < HANDOVER_TIMEOUT);
+        releases.map(|(index, (_, target))| (ShardId(*index as u16), *target))
     }
 
-    pub fn list_arriving_shards(&self, id: NodeId) -> impl Iterator<Item = ShardId> {
-        let moves = self.moves.iter().filter(move |(_, (_, target))| *target == id);
-        moves.map(|(index, _)| ShardId(*index as u16))
+    /// The shards that `id` is to get. A released one stays listed, since its assignment may not be published yet.
+    pub fn list_arriving_shards(&self, id: NodeId, now: MonotonicTime) -> impl Iterator<Item = ShardId> {
+        let planned = self.moves.iter().map(|(index, (_, target))| (ShardId(*index as u16), *target));
+        let shards = planned.chain(self.list_released_shards(now));
+        shards.filter(move |(_, target)| *target == id).map(|(shard, _)| shard)
     }
 
+    /// The shards of the moves whose owner or target is `id`.
     pub fn list_departing_shards(&self, id: NodeId) -> Vec<ShardId> {
         self.moves
             .iter()
-            .filter(|(_, (owner, _))| *owner == id)
+            .filter(|(_, (owner, target))| *owner == id || *target == id)
             .map(|(index, _)| ShardId(*index as u16))
             .collect()
     }

@@ -377,7 +377,8 @@ mod tests {
         let owners: Vec<_> = (0..24).map(|index| Some(NodeId(index / 8))).collect();
         let weights: Vec<_> = (0..24).map(|index| [1.15, 1.0, 0.85][index / 8]).collect();
         let totals = Totals([(NodeId(0), 9.2), (NodeId(1), 8.0), (NodeId(2), 6.8)].into());
-        let find_fill = |id| find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Fill([NodeId(id)].into()));
+        let find_fill =
+            |id| find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Fill([NodeId(id)].into()));
         assert_eq!((find_fill(2), find_fill(1)), (Some((1, NodeId(2))), None));
         assert_eq!(find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Offload), None);
     }

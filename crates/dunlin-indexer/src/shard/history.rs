@@ -124,7 +124,7 @@ async fn decode_history(
     };
     let _permit = node.builds.acquire_background_permits(0).await;
     let mut history = node.environment.run_on_cpu_pool(CpuPriority::Foreground, job).await??;
-    history.id_prefetch = needs_replay.then(|| prefetch_id_hashes(node, &history.manifest));
+    history.id_prefetch = needs_replay.then(|| prefetch_id_hashes(node, &history.manifest, None));
     Ok(history)
 }
 
@@ -150,7 +150,9 @@ impl Shard {
                 // A shard that cannot commit would fill the memory that all shards share for their writes.
                 let history = result.inspect_err(|_| _ = node.damaged_histories.lock().insert(self.id))?;
                 let LoadedHistory { manifest, segments_by_index, id_prefetch } = history;
-                *self.id_loader.prefetch.lock() = id_prefetch;
+                if id_prefetch.is_some() {
+                    *self.id_loader.prefetch.lock() = id_prefetch;
+                }
                 let job = move || create_tables(manifest);
                 (node.environment.run_on_cpu_pool(CpuPriority::Foreground, job).await??, segments_by_index)
             }

@@ -63,9 +63,19 @@ pub(crate) struct IdLoader {
 }
 
 impl IdPrefetch {
-    pub(crate) fn start(node: &Arc<Node>, mut entries: Vec<Arc<SegmentEntry>>) -> Self {
+    /// Keeps what `previous` has loaded of `entries`.
+    pub(crate) fn start(
+        node: &Arc<Node>,
+        mut entries: Vec<Arc<SegmentEntry>>,
+        previous: Option<Self>,
+    ) -> Self {
         entries.sort_by_key(|entry| entry.summary.client_id_count);
-        let loads: Vec<_> = entries.into_iter().map(|entry| (entry, HashCell::default())).collect();
+        let mut previous_cells = previous.map(|previous| previous.cells).unwrap_or_default();
+        let attach_cell = |entry: Arc<SegmentEntry>| {
+            let cell = previous_cells.remove(&entry.summary.id).unwrap_or_default();
+            (entry, cell)
+        };
+        let loads: Vec<_> = entries.into_iter().map(attach_cell).collect();
         let cells = loads.iter().map(|(entry, cell)| (entry.summary.id, cell.clone())).collect();
         let task_node = node.clone();
         let load_segment = move |(entry, cell): (Arc<SegmentEntry>, HashCell)| {

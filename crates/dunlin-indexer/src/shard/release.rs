@@ -97,7 +97,8 @@ impl Shard {
         let head = head.encode()?;
         let mut pages = committer.manifest.list_stored_pages();
         pages.truncate(MAX_OFFERED_PAGE_COUNT);
-        let offer = HandoverOffer { etag: committer.etag.0.clone(), head: head.clone(), pages };
+        let offer =
+            HandoverOffer { etag: committer.etag.0.clone(), head: head.clone(), pages, max_store_time: 0 };
         let _ = self.handover_offer.set(offer);
         self.progress_signal.notify_waiters();
         if self.has_successor.load(Ordering::Acquire) {
@@ -116,6 +117,7 @@ impl Shard {
         self.has_successor.store(true, Ordering::Release);
         let has_offer = self.wait_until(|| self.handover_offer.get().is_some());
         self.node.environment.run_with_timeout(OFFER_TIMEOUT, has_offer).await;
-        self.handover_offer.get().cloned()
+        let offer = self.handover_offer.get()?.clone();
+        Some(HandoverOffer { max_store_time: self.node.clock.get_upper_bound(), ..offer })
     }
 }
