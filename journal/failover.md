@@ -86,6 +86,20 @@ thousands of bulks failed. Dunlin used 0.9 to 1.2 of its 2 cores. System time, m
 
 Warming now pauses while log uploads average over 280 ms. That is about a tenth of the bytes, and it was neither reproduced nor measured on one machine.
 
+## Survivors that ran out of CPU
+
+A `tenth` run of 98643cc failed 1,119 bulks after a kill, although its takeovers ended in 3.3 s. We suspected replays, id look-ups, merges and zstd. The machines' counters ruled them out:
+
+- The time of the pool threads, which run at a lower priority, stayed at 0.1 to 0.2 cores. The added 0.5 core was on the I/O threads.
+- It began 6 s **before** the kill, on the victim too, and ended 35 s later on all survivors at once.
+- Each survivor had received 16,000 `ShardStatusRequest`s.
+
+The benchmark asked `_cat/shards` once per service and generator, to learn which services the fault would hit. Each call went to every indexer, which summed all its segments and
+buffers under the shard locks, for a total that only `_cat/owners` shows. The survivors used about 24 CPU-seconds more, or 1.5 ms per call. The calls also ended after the fault,
+so the failed shards' requests were counted among the others.
+
+A monitoring script could do the same, so both sides changed: a status request now goes only to the index's owners and reads only that index, and the benchmark sends one.
+
 ## Two half hours of real faults
 
 Both ran on a shared machine at a load average of 95 to 185, where a process sometimes took 10 s to start. No promise was broken, and no deleted object was read.

@@ -10,7 +10,7 @@ for 30 s. On real machines with one saturated part of the store, 226 shards were
 Committing first is useless while requests already go to the successor, so the assignment has to change last.
 
 1. The leader's heartbeat response names the departing shard. The owner commits it and keeps serving.
-2. If that took under 3 s, the shard is `Closing`: writes wait, views are served, and the final commit is uploaded. After 3 s it takes writes again, and that commit becomes an ordinary one.
+2. Once such a commit took under 3 s, the shard is `Closing`: writes wait, views are served, and the final commit is uploaded. After 3 s it takes writes again, and that commit becomes an ordinary one.
 3. The owner stops serving and reports it at once. The leader assigns the shard, and the successor swaps in the offered head.
 
 Nothing new is stored, and the release itself is unchanged. A plan that an election loses costs nothing: the owner claims its released shard again.
@@ -33,8 +33,29 @@ A killed indexer returns and gets 8 shards. Counts are for the 30 s around it, o
 We had assumed that small steps are gentler. But a bulk waits for any of its shards, so the number of steps matters and their size hardly does. An indexer that was
 ejected still gets one shard per step, since it may relapse. The last row's gain is close to the noise.
 
-**A return still misses the acknowledgement target in its own window**: 1.2% of 30 s, which is 0.1% of a 300 s surge. A write that meets a move waits for up to four
-store requests in series. Removing them needs a head that names both owners' streams, which changes the ownership protocol and was not tried.
+## A shorter wait for writes
+
+On real machines a return still gave its 10 s window a bulk p99 of 1,687 ms. Two of its five moves were between other indexers, and two more followed 50 s later.
+The slowest bulk of a return, for seeds 0 to 2 of `dunlin-sim load --time-scale 0.2 --searchers 3 --surge-factor 1 --search-rate 20 --services 100 --line-rate 1000 --bulk-rate 30 --client-ids --disturbance indexer-killed`:
+
+| Changes, added to the rows above | Slowest bulk, ms | p90 of its 5 s window, ms |
+|---|---|---|
+| None | 1,236, 1,094, 1,067 | 548, 463, 371 |
+| Shards go only to the returned indexer. It loads id hashes during the first commit, and the offer carries the store's time. | 924, 1,193, 1,126 | 322, 539, 333 |
+| All final commits start 1.5 s after the plan, with nearly everything built, and write no checkpoint and rarely a page. | 621, 726, 872 | 313, 305, 303 |
+
+The middle row gains little in simulation, whose shards have few ids and whose builds are free. The last works because the first commits end up to a second apart: the same waits now delay the same bulks.
+
+Filling an indexer took the shard that halved the gap, which is the heaviest. Its source then became the lightest indexer and was filled in turn. A move now takes the shard that
+brings its source or target closest to the mean.
+
+An overloaded owner was the slowest to shed. Its departing shard's builds queued for the node's one background permit, and a first commit of over 3 s was followed by a 5 s pause, in which the backlog grew again.
+Those builds now need no permit, and the first commit is repeated at once until it is fast. Neither was measured alone.
+
+We did not build a handover without a final commit, in which the head names both owners' streams and the offer carries the uncommitted records. By arithmetic it saves one store request of three.
+It would also make searches wait for the log and a rebuild, and a successor's death would fence the old owner's other shards.
+
+A released shard counts as active for 3 s, so health stays green. `_stats` and `_cat` ask again while the leader says so.
 
 ## Splitting `Shard`
 

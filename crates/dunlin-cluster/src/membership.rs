@@ -197,7 +197,8 @@ impl Membership {
         }
     }
 
-    /// The shards that this indexer will be assigned if their owners, which the leader suspects, stay silent.
+    /// The shards that this indexer will be assigned if their owners, which the leader suspects, stay silent,
+    /// or when their planned moves end.
     /// It is a hint to prefetch, and allows nothing else. A shard leaves it no earlier than its assignment arrives.
     pub fn list_expected_shards(&self) -> Vec<ShardId> {
         self.link.local.lock().expected_shards.clone()
@@ -208,7 +209,8 @@ impl Membership {
         self.wait_until(|_| self.link.local.lock().expected_shards != known_shards).await;
     }
 
-    /// The shards that the leader will assign to another indexer once this one stops reporting them as served.
+    /// The shards of the planned moves from or to this indexer. The leader reassigns each once its owner stops
+    /// reporting it as served.
     pub fn list_departing_shards(&self) -> Vec<ShardId> {
         if self.has_leader_contact() { self.link.local.lock().departing_shards.clone() } else { Vec::new() }
     }

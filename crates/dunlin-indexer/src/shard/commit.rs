@@ -13,9 +13,9 @@ use dunlin_log::LogPosition;
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_store::{ETag, Store, SwapOutcome};
 
-use super::Shard;
 use super::release::MOVE_RETRY_DELAY;
 use super::upload::ObjectAllocator;
+use super::{Phase, Shard};
 use crate::format::bundle::Bundle;
 use crate::format::entry::{ArrivalClass, Change, Key, Segment, Value};
 use crate::format::head::{Head, StreamReference};
@@ -360,9 +360,12 @@ impl Shard {
 
     /// Returns the pages that the new ones replace.
     async fn upload_pages(&self, committer: &mut Committer) -> Result<Vec<ObjectId>> {
+        // Writes wait for a final commit, so its head may hold more changes before it needs a page.
+        let page_bytes =
+            self.node.config.manifest_page_bytes * if self.get_phase() == Phase::Closing { 4 } else { 1 };
         let Committer { manifest, allocator, .. } = committer;
         let mut allocate_object = || allocator.allocate_object(&self.node.store);
-        let mut pages = manifest.flush_pages(self.node.config.manifest_page_bytes, &mut allocate_object)?;
+        let mut pages = manifest.flush_pages(page_bytes, &mut allocate_object)?;
         while !pages.written.is_empty() {
             let objects = pages.written.into_iter().map(|(object, bytes)| (object, vec![bytes])).collect();
             let abandoned_objects = self.upload_objects(objects).await;
@@ -379,7 +382,8 @@ impl Shard {
     ) -> Result<()> {
         let node = &self.node;
         let mut plan = CheckpointPlan::default();
-        if node.checkpoint_bytes.get_bytes() < node.config.max_uncommitted_bytes / 2 {
+        // A checkpoint would add two store requests to the wait of a moving shard's writes.
+        if node.checkpoint_bytes.get_bytes() < node.config.max_uncommitted_bytes / 2 && !self.is_departing() {
             plan = self.state.lock().plan_checkpoint(
                 sequence,
                 committer.swap_count,

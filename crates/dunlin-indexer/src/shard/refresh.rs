@@ -186,9 +186,9 @@ impl Shard {
         tenant: u64,
         urgency: Urgency,
     ) -> Option<[SemaphorePermit<'_>; 2]> {
-        // Requests wait for a release, and so for its builds.
+        // Requests wait for a release, and so for its builds. An overloaded node recovers only once a move has ended.
         if urgency != Urgency::Background
-            || self.get_phase() == Phase::Closing
+            || self.is_departing()
             || self.is_release_requested.load(Ordering::Acquire)
         {
             return None;

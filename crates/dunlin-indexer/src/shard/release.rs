@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_core::{Result, SequenceNumber};
+use dunlin_core::{HashSet, Result, SequenceNumber};
 use dunlin_store::SwapOutcome;
 
 use super::commit::UploadedCommit;
@@ -20,9 +20,12 @@ use crate::handover::{HandoverOffer, OFFER_TIMEOUT};
 
 /// How long the old owner's own swap waits for the successor's, which it would make fail.
 const SUCCESSOR_CLAIM_PERIOD: Duration = Duration::from_secs(1);
-/// A planned move is abandoned if one of its commits takes longer, and is tried again after the delay.
+/// A planned move is abandoned if its final commit takes longer, and is tried again after the delay.
 const MOVE_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// From a plan to the final commit. It covers most first commits, so the moves of one step hold their writes back at
+/// the same time, and delay the same bulks. The target prepares meanwhile.
+const PREPARATION_PERIOD: Duration = Duration::from_millis(1_500);
 const MAX_OFFERED_PAGE_COUNT: usize = 32;
 
 impl Shard {
@@ -36,10 +39,23 @@ impl Shard {
         self: &Arc<Self>,
         committer: &mut Committer,
     ) -> Result<Option<Head>> {
-        // This commit shows that the store accepts one, and leaves little for the one that writes wait for.
+        // The target reads this node's cache from now on, and may be the previous owner.
+        self.node.segments.set_previous_owner(self.id, None);
+        let is_planned = || self.is_departing() && !self.is_release_requested.load(Ordering::Acquire);
         let start_time = self.node.get_time();
-        self.commit_state(committer).await?;
-        if self.node.get_time() - start_time > MOVE_COMMIT_TIMEOUT || !self.is_departing() {
+        // A fast commit shows that the store accepts one, and leaves little for the one that writes wait for.
+        while is_planned() {
+            let commit_time = self.node.get_time();
+            self.commit_state(committer).await?;
+            if self.node.get_time() - commit_time <= MOVE_COMMIT_TIMEOUT {
+                break;
+            }
+        }
+        self.wait_for_time(start_time + PREPARATION_PERIOD).await;
+        self.wait_until_visible(self.get_durable_sequence()).await?;
+        // The final commit repeats whatever fails here.
+        let _ = self.refresh_buffers(&HashSet::default()).await;
+        if !is_planned() {
             return Ok(None);
         }
         self.set_phase(Phase::Closing);
