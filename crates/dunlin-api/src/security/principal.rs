@@ -105,6 +105,11 @@ pub(crate) struct Principal {
 }
 
 impl Principal {
+    /// Requests without an API key are one tenant.
+    pub fn get_tenant(&self) -> u64 {
+        self.key_id.as_deref().map_or(0, dunlin_core::hash_tenant)
+    }
+
     pub(super) fn create_without_key(name: &str, cluster: ClusterPrivilege) -> Self {
         Self {
             key_id: None,

@@ -1,7 +1,6 @@
 //! Takes one request through the origin check, routing, authorization, its handler and response formatting.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,13 +19,15 @@ use super::filter_path::PathFilter;
 use super::request::{Request, check_parameters};
 use super::response::Reply;
 use super::routes::{RouteMatch, decode_path, find_route};
-use super::server::{Api, create_coordinator_error};
-use super::session::{ConnectionSession, Session};
+use super::server::{Api, Connection, create_coordinator_error};
+use super::session::Session;
 use crate::security::{Access, check_origin};
 use crate::write::otlp;
 
 /// Probes and scrapers address a node by its IP address, which its certificate rarely names. They send no secret.
 const PLAIN_HTTP_PATHS: [&str; 2] = ["/_ready", "/metrics"];
+/// Like the public endpoints, it is served over the limit of connections.
+const HEALTH_PATH: &str = "/_cluster/health";
 const OVERLOAD_REFUSAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 /// The rate at which one connection with an API key can have its request bodies refused.
@@ -42,17 +43,15 @@ const RSYSLOG_RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const MIN_REPEATED_ATTEMPT_DURATION: Duration = Duration::from_secs(2);
 
 impl Api {
-    /// An error closes the connection without a response. Sets `has_unread_body` if the client may still be sending.
+    /// An error closes the connection without a response.
     pub(super) async fn serve_request(
         &self,
         request: http::Request<Incoming>,
-        connection: Arc<ConnectionSession>,
-        connection_expiry_time: Instant,
-        lacks_required_tls: bool,
-        has_unread_body: &AtomicBool,
+        connection: &Connection,
     ) -> Result<http::Response<Full<Bytes>>> {
         let (head, mut body) = request.into_parts();
-        let result = match lacks_required_tls && !PLAIN_HTTP_PATHS.contains(&head.uri.path()) {
+        connection.permit.set_busy(true);
+        let result = match connection.lacks_required_tls && !PLAIN_HTTP_PATHS.contains(&head.uri.path()) {
             true if self.config.tls_identity.is_none() => Err(create_coordinator_error()),
             true => Err(format_error!(InvalidArgument, "this node requires TLS: use https:// in the URL")),
             false => self.dispatch_request(&head, &mut body, connection).await,
@@ -60,12 +59,14 @@ impl Api {
         let reply = result.or_else(|error| self.report_failure(&head, error))?;
         let is_failure = reply.status.is_client_error() || reply.status.is_server_error();
         let is_body_unread = is_failure && !Box::pin(discard_short_body(&mut body)).await;
-        has_unread_body.store(is_body_unread, Ordering::Relaxed);
+        connection.has_unread_body.store(is_body_unread, Ordering::Relaxed);
         self.metrics.response_bytes.inc_by(reply.body.len() as u64);
-        let closes_connection = is_body_unread
+        let closes_connection = connection.has_unread_body.load(Ordering::Relaxed)
             || !self.is_ready.load(Ordering::Relaxed)
             || self.membership.is_slow()
-            || Instant::now() >= connection_expiry_time;
+            || connection.permit.is_in_reserve()
+            || Instant::now() >= connection.expiry_time;
+        connection.permit.set_busy(false);
         let mut response = reply.into_response(closes_connection);
         // The web page has its own sign-in form, which a challenge would cover with the browser's.
         if response.status() == StatusCode::UNAUTHORIZED && head.headers.contains_key("x-requested-with") {
@@ -96,7 +97,7 @@ impl Api {
         &self,
         head: &Parts,
         incoming: &mut Incoming,
-        connection: Arc<ConnectionSession>,
+        connection: &Connection,
     ) -> Result<Reply> {
         let start_time = Instant::now();
         if head.uri.path_and_query().is_some_and(|url| url.as_str().len() > MAX_URL_BYTES) {
@@ -113,12 +114,15 @@ impl Api {
             _ => self.authenticator.authenticate_request(&head.headers).await?,
         };
         principal.check_access(endpoint.access)?;
+        if !matches!(endpoint.access, Access::Public) && head.uri.path() != HEALTH_PATH {
+            connection.permit.assign_tenant(principal.get_tenant())?;
+        }
         let query = head.uri.query().unwrap_or_default().as_bytes();
         let parameters: Vec<_> = url::form_urlencoded::parse(query).into_owned().collect();
         check_parameters(&parameters, endpoint.parameters)?;
         let is_pretty = read_flag(&parameters, "pretty")?;
         let path_filter = find_parameter(&parameters, "filter_path").map(PathFilter::parse).transpose()?;
-        let session = Session::read_from(&head.headers, connection)?;
+        let session = Session::read_from(&head.headers, connection.session.clone())?;
         let (max_body_bytes, announced_length) =
             (endpoint.access.get_max_body_bytes(), incoming.size_hint().lower());
         let delay_refusal = async |error: &Error| {

@@ -3,6 +3,7 @@
 pub mod body;
 mod body_gate;
 mod compression;
+mod connections;
 mod discard;
 pub mod dispatch;
 pub mod filter_path;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dunlin_catalog::{CatalogClient, ResolveOptions};
-use dunlin_core::{MemoryReservation, Result, Timestamp, format_error, hash_tenant};
+use dunlin_core::{MemoryReservation, Result, Timestamp, format_error};
 use dunlin_dsl::json::{Json, Node, ObjectReader, trim_body};
 use dunlin_dsl::{Parameters, find_parameter, is_search_parameter, parse_duration, read_flag, split_list};
 use http::request::Parts;
@@ -72,9 +72,8 @@ impl Request<'_> {
         Ok(self.get_catalog()?.with_quota(self.principal.create_index_quota()))
     }
 
-    /// Requests without an API key are one tenant.
     pub fn get_tenant(&self) -> u64 {
-        self.principal.key_id.as_deref().map_or(0, hash_tenant)
+        self.principal.get_tenant()
     }
 
     pub fn reserve_memory(&self, byte_count: usize) -> Result<MemoryReservation> {

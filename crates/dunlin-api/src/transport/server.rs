@@ -2,7 +2,6 @@
 //!
 //! When a client disconnects, its request's future is dropped, which cancels a search.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -10,15 +9,17 @@ use std::time::{Duration, Instant};
 use dunlin_cluster::{ByteStream, Membership, Role};
 use dunlin_core::{CpuPriority, Environment, Result, format_error};
 use dunlin_node::{Node, NodeClients};
+use futures::future::Abortable;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio_io_timeout::TimeoutWriter;
 
 use super::body::BodyReader;
+use super::connections::{ConnectionPermit, ConnectionTable};
 use super::discard::discard_input;
 use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
@@ -82,6 +83,17 @@ pub(crate) struct Api {
     large_job_priority: CpuPriority,
 }
 
+/// What the requests of one connection share.
+pub(super) struct Connection {
+    pub permit: ConnectionPermit,
+    pub session: Arc<ConnectionSession>,
+    /// A load balancer that assigns connections gives a new node work only when clients reconnect.
+    pub expiry_time: Instant,
+    /// The client may still be sending the body of a refused request.
+    pub has_unread_body: AtomicBool,
+    pub lacks_required_tls: bool,
+}
+
 pub struct ApiServer {
     api: Arc<Api>,
     stop_sender: oneshot::Sender<()>,
@@ -131,8 +143,8 @@ impl ApiServer {
 }
 
 async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_receiver: oneshot::Receiver<()>) {
-    let max_connection_count = api.config.max_connection_count;
-    let (stop_sender, permits) = (watch::Sender::new(false), Arc::new(Semaphore::new(max_connection_count)));
+    let (stop_sender, table) =
+        (watch::Sender::new(false), ConnectionTable::new(api.config.max_connection_count));
     loop {
         let stream = tokio::select! {
             _ = &mut stop_receiver => break,
@@ -145,13 +157,12 @@ async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_recei
                 }
             },
         };
-        let Ok(permit) = permits.clone().try_acquire_owned() else {
-            refuse_connection(stream, max_connection_count);
-            continue;
-        };
         let _ = stream.set_nodelay(true);
-        let connection = serve_connection(api.clone(), stream, stop_sender.subscribe());
-        tokio::spawn(async move { (connection.await, permit) });
+        let (permit, eviction) = table.add_connection();
+        tokio::spawn(Abortable::new(
+            serve_connection(api.clone(), stream, permit, stop_sender.subscribe()),
+            eviction,
+        ));
     }
     drop(listener);
     stop_sender.send_replace(true);
@@ -159,63 +170,62 @@ async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_recei
 }
 
 /// Once `stop_receiver` is true, returns once the request in progress has been answered.
-async fn serve_connection(api: Arc<Api>, mut stream: TcpStream, mut stop_receiver: watch::Receiver<bool>) {
-    let has_unread_body = AtomicBool::new(false);
-    serve_requests(api, &mut stream, &mut stop_receiver, &has_unread_body).await;
-    if has_unread_body.into_inner() {
+async fn serve_connection(
+    api: Arc<Api>,
+    mut stream: TcpStream,
+    permit: ConnectionPermit,
+    mut stop_receiver: watch::Receiver<bool>,
+) {
+    if let Some(connection) = serve_requests(api, &mut stream, permit, &mut stop_receiver).await
+        && connection.has_unread_body.load(Ordering::Relaxed)
+    {
         discard_input(&stream).await;
     }
 }
 
+/// Returns `None` if the TLS handshake did not finish.
 async fn serve_requests(
     api: Arc<Api>,
     stream: &mut TcpStream,
+    permit: ConnectionPermit,
     stop_receiver: &mut watch::Receiver<bool>,
-    has_unread_body: &AtomicBool,
-) {
+) -> Option<Arc<Connection>> {
     let idle_timeout = api.config.idle_timeout;
     let (stream, is_encrypted): (Box<dyn ByteStream + '_>, _) = match &api.config.tls_identity {
         None => (Box::new(stream), false),
         Some(identity) => {
             let result = tokio::select! {
                 result = Box::pin(tokio::time::timeout(idle_timeout, identity.accept_stream(stream))) => result,
-                _ = stop_receiver.wait_for(|&is_stopping| is_stopping) => return,
+                _ = stop_receiver.wait_for(|&is_stopping| is_stopping) => return None,
             };
-            let Ok(Ok(accepted)) = result else { return };
-            accepted
+            result.ok()?.ok()?
         }
     };
-    let lacks_required_tls = !is_encrypted && !api.config.allows_plain_api;
-    let session = Arc::<ConnectionSession>::default();
-    // A load balancer that assigns connections gives a new node work only when clients reconnect.
-    let expiry_time = Instant::now() + api.environment.apply_jitter(api.config.max_connection_age);
-    let service = service_fn(move |request| {
-        let (api, session) = (api.clone(), session.clone());
+    let connection = Arc::new(Connection {
+        permit,
+        session: Arc::default(),
+        expiry_time: Instant::now() + api.environment.apply_jitter(api.config.max_connection_age),
+        has_unread_body: AtomicBool::new(false),
+        lacks_required_tls: !is_encrypted && !api.config.allows_plain_api,
+    });
+    let service = service_fn(|request| {
+        let (api, connection) = (api.clone(), connection.clone());
         // Boxed, so that an idle connection does not hold the memory of a request.
-        Box::pin(async move {
-            api.serve_request(request, session, expiry_time, lacks_required_tls, has_unread_body).await
-        })
+        Box::pin(async move { api.serve_request(request, &connection).await })
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_header_size(MAX_HEADER_BYTES);
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(idle_timeout));
     let stream = TokioIo::new(EscapingStream::new(Box::pin(stream)));
-    let mut connection = std::pin::pin!(builder.serve_connection(stream, service));
+    let mut server = std::pin::pin!(builder.serve_connection(stream, service));
     tokio::select! {
-        _ = &mut connection => return,
+        _ = &mut server => return Some(connection.clone()),
         _ = stop_receiver.wait_for(|&is_stopping| is_stopping) => {}
     }
-    connection.as_mut().graceful_shutdown();
-    let _ = connection.await;
-}
-
-/// The response fits in a new socket's buffer, so the write does not block.
-fn refuse_connection(stream: TcpStream, limit: usize) {
-    let response = format!(
-        "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\nthe node has its limit of {limit} connections\n"
-    );
-    let _ = stream.into_std().and_then(|mut stream| stream.write_all(response.as_bytes()));
+    server.as_mut().graceful_shutdown();
+    let _ = server.await;
+    Some(connection.clone())
 }
 
 impl Api {

@@ -172,13 +172,29 @@ async fn closes_idle_and_slow_connections() {
 }
 
 #[tokio::test]
-async fn refuses_connections_over_the_limit() {
+async fn serves_only_probes_over_the_limit_of_connections() {
     let (_cluster, client) = start_cluster(&[("DUNLIN_MAX_CONNECTIONS", "16")]).await;
     let address = &client.node_urls[0]["http://".len()..];
-    let streams = futures::future::try_join_all((0..16).map(|_| TcpStream::connect(address))).await.unwrap();
-    assert!(exchange_bytes(address, "").await.contains("limit of 16 connections"));
+    // Connections that send nothing fill the limit and the reserve, and are evicted for those that send a request.
+    let mut streams =
+        futures::future::try_join_all((0..32).map(|_| TcpStream::connect(address))).await.unwrap();
+    let mut status_line = *b"HTTP/1.1 200";
+    while status_line.ends_with(b"200") {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(b"GET /_alias HTTP/1.1\r\n\r\n").await.unwrap();
+        stream.read_exact(&mut status_line).await.unwrap();
+        streams.push(stream);
+        assert!(streams.len() <= 32 + 17);
+    }
+    assert!(streams.len() > 33);
+    let request = "GET /_alias HTTP/1.0\r\n\r\n";
+    assert!(exchange_bytes(address, request).await.contains("limit of 16 connections"));
+    for path in ["/_ready", "/metrics", "/_cluster/health"] {
+        let response = exchange_bytes(address, &format!("GET {path} HTTP/1.1\r\n\r\n")).await;
+        assert!(response.starts_with("HTTP/1.1 200"), "{path}: {response}");
+    }
     drop(streams);
-    wait_until(async || match exchange_bytes(address, "GET / HTTP/1.0\r\n\r\n").await {
+    wait_until(async || match exchange_bytes(address, request).await {
         response if response.contains("200 OK") => Ok(()),
         response => Err(response),
     })

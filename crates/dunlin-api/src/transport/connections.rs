@@ -1,0 +1,178 @@
+//! Divides a node's limit of connections between tenants. See `journal/connection-limit.md`.
+//!
+//! A connection over the limit is accepted into a small reserve, since only its request shows whether it is a probe
+//! or which tenant it belongs to.
+//!
+//! Invariants: at most `max_count` connections are admitted, and at most `reserve_size` more are open. An evicted
+//! connection is in no group, and its task ends.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use dunlin_core::{HashMap, Result, format_error};
+use futures::future::{AbortHandle, AbortRegistration};
+use parking_lot::Mutex;
+
+const MAX_RESERVE_SIZE: usize = 1_024;
+/// The oldest connections of a group, among which an idle one is evicted if there is one.
+const EVICTION_CANDIDATE_COUNT: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Group {
+    Reserve,
+    /// Admitted, without an authenticated request so far.
+    Anonymous,
+    /// The tenant of the latest request.
+    Tenant(u64),
+}
+
+struct ConnectionState {
+    abort_handle: AbortHandle,
+    is_busy: AtomicBool,
+}
+
+#[derive(Default)]
+struct Groups {
+    /// By connection number, so the oldest is first. No group is empty.
+    members: HashMap<Group, BTreeMap<u64, Arc<ConnectionState>>>,
+    admitted_count: usize,
+    next_number: u64,
+}
+
+impl Groups {
+    fn count_members(&self, group: Group) -> usize {
+        self.members.get(&group).map_or(0, BTreeMap::len)
+    }
+
+    fn insert_member(&mut self, group: Group, number: u64, state: Arc<ConnectionState>) {
+        self.admitted_count += usize::from(group != Group::Reserve);
+        self.members.entry(group).or_default().insert(number, state);
+    }
+
+    fn remove_member(&mut self, group: Group, number: u64) -> Option<Arc<ConnectionState>> {
+        let members = self.members.get_mut(&group)?;
+        let state = members.remove(&number)?;
+        if members.is_empty() {
+            self.members.remove(&group);
+        }
+        self.admitted_count -= usize::from(group != Group::Reserve);
+        Some(state)
+    }
+
+    fn evict_member(&mut self, group: Group) -> Option<()> {
+        let candidates = self.members.get(&group)?.iter().take(EVICTION_CANDIDATE_COUNT);
+        let (&number, _) = candidates.min_by_key(|(_, state)| state.is_busy.load(Ordering::Relaxed))?;
+        self.remove_member(group, number).map(|state| state.abort_handle.abort())
+    }
+
+    /// Evicts a connection of the largest group, if that has over twice as many as `group` will. The margin keeps
+    /// tenants of similar size from evicting each other's connections in turn.
+    fn evict_for_group(&mut self, group: Group) -> Option<()> {
+        let admitted_groups = self.members.iter().filter(|(group, _)| **group != Group::Reserve);
+        let (&largest_group, members) = admitted_groups.max_by_key(|(_, members)| members.len())?;
+        (members.len() > 2 * (self.count_members(group) + 1)).then(|| self.evict_member(largest_group))?
+    }
+}
+
+pub(super) struct ConnectionTable {
+    max_count: usize,
+    reserve_size: usize,
+    groups: Mutex<Groups>,
+}
+
+/// A connection's entry in the table. Dropping it removes the entry.
+pub(super) struct ConnectionPermit {
+    table: Arc<ConnectionTable>,
+    number: u64,
+    group: Mutex<Group>,
+    state: Arc<ConnectionState>,
+}
+
+impl ConnectionTable {
+    pub fn new(max_count: usize) -> Arc<Self> {
+        let reserve_size = max_count.div_ceil(4).min(MAX_RESERVE_SIZE);
+        Arc::new(Self { max_count, reserve_size, groups: Mutex::default() })
+    }
+
+    /// The registration is aborted when the connection is evicted.
+    pub fn add_connection(self: &Arc<Self>) -> (ConnectionPermit, AbortRegistration) {
+        let (abort_handle, registration) = AbortHandle::new_pair();
+        let state = Arc::new(ConnectionState { abort_handle, is_busy: AtomicBool::new(false) });
+        let mut groups = self.groups.lock();
+        let group = if groups.admitted_count < self.max_count { Group::Anonymous } else { Group::Reserve };
+        if group == Group::Reserve && groups.count_members(group) >= self.reserve_size {
+            groups.evict_member(group);
+        }
+        groups.next_number += 1;
+        let number = groups.next_number;
+        groups.insert_member(group, number, state.clone());
+        (ConnectionPermit { table: self.clone(), number, group: Mutex::new(group), state }, registration)
+    }
+}
+
+impl ConnectionPermit {
+    /// A connection in the reserve is closed after its first response.
+    pub fn is_in_reserve(&self) -> bool {
+        *self.group.lock() == Group::Reserve
+    }
+
+    pub fn set_busy(&self, is_busy: bool) {
+        self.state.is_busy.store(is_busy, Ordering::Relaxed);
+    }
+
+    /// Counts the connection for `tenant`. Fails with `Unavailable` if it must stay in the reserve.
+    pub fn assign_tenant(&self, tenant: u64) -> Result<()> {
+        let (mut group, new_group, max_count) =
+            (self.group.lock(), Group::Tenant(tenant), self.table.max_count);
+        if *group == new_group {
+            return Ok(());
+        }
+        let mut groups = self.table.groups.lock();
+        let is_admitted = *group != Group::Reserve
+            || groups.admitted_count < max_count
+            || groups.evict_for_group(new_group).is_some();
+        let Some(state) = is_admitted.then(|| groups.remove_member(*group, self.number)).flatten() else {
+            let tenant_count = groups.count_members(new_group);
+            return Err(format_error!(
+                Unavailable,
+                "the node has its limit of {max_count} connections, {tenant_count} of them for this tenant"
+            ));
+        };
+        groups.insert_member(new_group, self.number, state);
+        *group = new_group;
+        Ok(())
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        self.table.groups.lock().remove_member(*self.group.get_mut(), self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_evicted_indexes(permits: &[ConnectionPermit]) -> Vec<usize> {
+        (0..permits.len()).filter(|&index| permits[index].state.abort_handle.is_aborted()).collect()
+    }
+
+    #[test]
+    fn evicts_idle_connections_of_the_largest_tenant_for_a_smaller_one() {
+        let table = ConnectionTable::new(12);
+        let add_connections = |count| Vec::from_iter((0..count).map(|_| table.add_connection().0));
+        let first_permits = add_connections(12);
+        first_permits.iter().for_each(|permit| permit.assign_tenant(1).unwrap());
+        first_permits[0].set_busy(true);
+        assert!(table.add_connection().0.assign_tenant(1).is_err());
+        let add_second = || Some(table.add_connection().0).filter(|permit| permit.assign_tenant(2).is_ok());
+        let second_permits: Vec<_> = std::iter::from_fn(add_second).collect();
+        assert_eq!((second_permits.len(), list_evicted_indexes(&first_permits)), (4, vec![1, 2, 3, 4]));
+        assert_eq!(list_evicted_indexes(&add_connections(5)), [0, 1]);
+        drop((first_permits, second_permits));
+        let groups = table.groups.lock();
+        assert_eq!((groups.admitted_count, groups.members.len()), (0, 0));
+    }
+}
