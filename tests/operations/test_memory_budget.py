@@ -1,9 +1,12 @@
 """Reads more than a searcher's memory budget. Nodes have a 256 MiB limit, so a searcher allows one tenant 32 MiB."""
 
+import gzip
+import http.client
 import json
 import random
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from typing import Any
 
 import pytest
 from secured_cluster import Client, Cluster, Node, format_bulk, wait_until
@@ -71,37 +74,93 @@ def test_multi_get_keeps_its_order_across_batches(tenants: Tenants, source: str)
         )
 
 
-@pytest.mark.parametrize(
-    ("request_line", "body"),
-    [
-        ("POST /large/_search", {"size": 10_000}),
-        ("POST /large/_mget", {"ids": ["1"] * 10_000}),
-        ("POST /large/_search", {"size": 0, "aggs": {"texts": {"terms": {"field": "text"}}}}),
-    ],
-    ids=["hits", "gets", "terms"],
-)
-def test_request_larger_than_the_share_is_refused(tenants: Tenants, request_line: str, body: object) -> None:
-    response = tenants.create_client().send_request(request_line, body)
+def test_terms_larger_than_the_share_are_refused(tenants: Tenants) -> None:
+    body = {"size": 0, "aggs": {"texts": {"terms": {"field": "text"}}}}
+    response = tenants.create_client().send_request("POST /large/_search", body)
     assert (response.status, b"memory budget" in response.body) == (400, True), response.body[:500]
     tenants.wait_for_release()
 
 
-def test_listing_of_too_many_fields_is_refused(tenants: Tenants) -> None:
+def check_sources(documents: list[dict[str, Any]], expected_numbers: Iterable[int]) -> None:
+    assert [document["_source"]["n"] for document in documents] == list(expected_numbers)
+    assert all(document["_source"]["text"] == create_text(int(document["_id"])) for document in documents)
+
+
+def test_hits_larger_than_the_share_are_streamed(tenants: Tenants) -> None:
+    body = {"size": 10_000, "sort": {"n": "desc"}, "aggs": {"first": {"top_hits": {"size": 2, "sort": "n"}}}}
+    response = tenants.create_client().fetch_json("POST /large/_search", body)
+    check_sources(response["hits"]["hits"], reversed(range(DOCUMENT_COUNT)))
+    check_sources(response["aggregations"]["first"]["hits"]["hits"], range(2))
+    tenants.wait_for_release()
+
+
+def test_scroll_pages_larger_than_the_share_are_streamed(tenants: Tenants) -> None:
     client = tenants.create_client()
-    body = "".join(format_bulk({"index": {}}, {f"w{number}": 1}) for number in range(20_000))
+    first_page = client.fetch_json("POST /large/_search?size=70&sort=n&scroll=5m")
+    second_page = client.fetch_json("POST /_search/scroll", {"scroll_id": first_page["_scroll_id"]})
+    check_sources(first_page["hits"]["hits"] + second_page["hits"]["hits"], range(DOCUMENT_COUNT))
+
+
+def test_gets_larger_than_the_share_are_streamed(tenants: Tenants) -> None:
+    numbers = [number * 7 % DOCUMENT_COUNT for number in range(60)]
+    response = tenants.create_client().fetch_json("POST /large/_mget", {"ids": list(map(str, numbers))})
+    check_sources(response["docs"], numbers)
+    tenants.wait_for_release()
+
+
+@pytest.mark.parametrize("filter_path", ["hits", "hits.hits._id,**.n,**.text", "-took,-timed_out,-_shards"])
+def test_streamed_response_is_filtered_indented_and_compressed(tenants: Tenants, filter_path: str) -> None:
+    request_line = f"POST /large/_search?size=12&sort=n&pretty&filter_path={filter_path}"
+    response = tenants.create_client().send_request(request_line, headers={"Accept-Encoding": "gzip"})
+    text = gzip.decompress(response.body)
+    assert (text[:12], text[-7:]) == (b'{\n  "hits": ', b"\n  }\n}\n")
+    check_sources(json.loads(text)["hits"]["hits"], range(12))
+
+
+def test_streamed_hits_come_from_one_snapshot(tenants: Tenants) -> None:
+    reader, writer = tenants.create_client(), tenants.create_client()
+    for number in range(40):
+        writer.fetch_json(f"PUT /changed/_doc/{number}", {"n": number, "text": create_text(number)})
+    reader.connection.request("GET", "/changed/_search?size=50&sort=n&wait_for_writes", None, reader.headers)
+    response = reader.connection.getresponse()
+    assert response.headers["Transfer-Encoding"] == "chunked"
+    deletions = [{"delete": {"_id": str(number)}} for number in range(40)]
+    assert not writer.fetch_json("POST /changed/_bulk?refresh", format_bulk(*deletions))["errors"]
+    check_sources(json.load(response)["hits"]["hits"], range(40))
+
+
+def test_failed_stream_has_no_final_chunk(tenants: Tenants) -> None:
+    client = tenants.create_client()
+    point_in_time = {"id": client.fetch_json("POST /large/_pit?keep_alive=5m")["id"]}
+    body = json.dumps({"size": DOCUMENT_COUNT, "pit": point_in_time})
+    client.connection.request("POST", "/_search", body, client.headers)
+    response = client.connection.getresponse()
+    tenants.create_client().fetch_json("DELETE /_pit", point_in_time)
+    with pytest.raises(http.client.IncompleteRead):
+        response.read()
+    tenants.wait_for_release()
+
+
+def test_field_capabilities_are_streamed_where_a_mapping_is_refused(tenants: Tenants) -> None:
+    client, names = tenants.create_client(), {f"w{number}" for number in range(70_000)}
+    body = "".join(format_bulk({"index": {}}, {name: 1}) for name in names)
     assert not client.fetch_json("POST /wide/_bulk?refresh", body)["errors"]
-    for path in ("/wide/_field_caps?fields=*", "/wide/_mapping", "/wide"):
+    assert client.fetch_json("GET /wide/_field_caps?fields=w*")["fields"].keys() == names
+    for path in ("/wide/_mapping", "/wide"):
         response = client.send_request(f"GET {path}")
         assert (response.status, b"memory budget" in response.body) == (400, True), response.body[:500]
 
 
 def test_unread_responses_hold_only_their_own_tenants_share(tenants: Tenants) -> None:
     tenants.wait_for_release()
-    clients, responses = [tenants.create_client() for _ in range(8)], []
+    clients, responses = [tenants.create_client() for _ in range(60)], []
     for client in clients:
-        client.connection.request("POST", "/large/_search", json.dumps({"size": 10}), client.headers)
+        client.connection.request("POST", "/large/_search", json.dumps({"size": 30}), client.headers)
         responses.append(client.connection.getresponse())
-    assert (responses[0].status, responses[-1].status) == (200, 429)
+    statuses = [response.status for response in responses]
+    assert (set(statuses[:8]), set(statuses) - {429}) == ({200}, {200})
+    budget_bytes = tenants.searcher.read_metric("dunlin_memory_budget_bytes")
+    assert 0 < tenants.searcher.read_metric("dunlin_memory_reserved_bytes") < budget_bytes
     assert tenants.create_client("second").send_request("POST /large/_search?size=3").status == 200
     assert tenants.create_client().send_request("POST /large/_search?_source=n").status == 200
     for client in clients:

@@ -67,6 +67,10 @@ impl MemoryBudget {
         self.capacity
     }
 
+    pub fn get_tenant_bytes(&self, tenant: u64) -> usize {
+        self.bytes_by_tenant.lock().get(&tenant).map_or(0, |bytes| bytes.reserved)
+    }
+
     pub fn get_reserved_bytes(&self) -> usize {
         self.reserved_bytes.get() as usize
     }

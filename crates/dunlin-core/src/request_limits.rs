@@ -1,6 +1,6 @@
 //! What synchronous work checks between its steps: its request's deadline, cancellation and memory.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use crate::{Environment, MemoryReservation, MonotonicTime, Result, format_error};
 
@@ -8,6 +8,9 @@ pub struct RequestLimits {
     deadline: Option<(Environment, MonotonicTime)>,
     is_cancelled: AtomicBool,
     pub memory: MemoryReservation,
+    /// Bounds the total of `reserve_source_bytes`.
+    pub max_source_bytes: Option<usize>,
+    source_bytes: AtomicUsize,
 }
 
 impl RequestLimits {
@@ -15,6 +18,8 @@ impl RequestLimits {
         Self {
             deadline: Some((environment.clone(), deadline)),
             is_cancelled: AtomicBool::new(false),
+            max_source_bytes: None,
+            source_bytes: AtomicUsize::new(0),
             memory: environment.get_memory_budget().create_reservation(tenant),
         }
     }
@@ -24,6 +29,8 @@ impl RequestLimits {
         Self {
             deadline: None,
             is_cancelled: AtomicBool::new(false),
+            max_source_bytes: None,
+            source_bytes: AtomicUsize::new(0),
             memory: MemoryReservation::create_unlimited(),
         }
     }
@@ -31,6 +38,17 @@ impl RequestLimits {
     pub fn set_deadline(&mut self, new_deadline: MonotonicTime) {
         if let Some((_, deadline)) = &mut self.deadline {
             *deadline = new_deadline;
+        }
+    }
+
+    /// Grows `memory` for the sources of hits. Fails with `BodyTooLarge` once they exceed `max_source_bytes`.
+    pub fn reserve_source_bytes(&self, byte_count: usize) -> Result<()> {
+        let total_bytes = self.source_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        match self.max_source_bytes.filter(|max_bytes| total_bytes > *max_bytes) {
+            Some(max_bytes) => {
+                Err(format_error!(BodyTooLarge, "the sources of the hits exceed {max_bytes} bytes"))
+            }
+            None => self.memory.grow_by(byte_count),
         }
     }
 

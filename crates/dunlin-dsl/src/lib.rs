@@ -24,7 +24,7 @@ mod value_format;
 
 pub use literal::parse_duration;
 pub use mapping::{
-    FieldCapsRequest, IndexFields, parse_field_caps, parse_mapping, write_field_caps, write_mapping,
+    FieldCapsRequest, FieldCapsWriter, IndexFields, parse_field_caps, parse_mapping, write_mapping,
 };
 pub use multi_search::{MultiSearchItem, parse_multi_search};
 pub use parameters::{Parameters, find_parameter, is_search_parameter, read_flag, split_list};

@@ -417,6 +417,13 @@ impl Ticket {
         self
     }
 
+    pub fn with_source_limit(mut self, max_source_bytes: Option<usize>) -> Self {
+        if let Some(limits) = Arc::get_mut(&mut self.limits) {
+            limits.max_source_bytes = max_source_bytes;
+        }
+        self
+    }
+
     /// Refuses the search if too much work like it is in progress. Only a ticket's first call has any effect.
     pub fn admit_work(&self, estimate: Duration) -> Result<()> {
         if self.work_class.get().is_none() {

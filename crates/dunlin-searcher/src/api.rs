@@ -6,8 +6,8 @@ use std::time::Duration;
 use dunlin_catalog::ResolveOptions;
 use dunlin_core::{Result, SessionToken, Timestamp};
 use dunlin_protocol::IndexMetadata;
+use dunlin_query::{Hit, Query, SearchRequest};
 pub use dunlin_query::{HitContent, HitRow, SearchResponse, ShardFailure};
-use dunlin_query::{Query, SearchRequest};
 pub use dunlin_segment::RowMetadata;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,10 @@ pub struct SearchOptions {
     /// Tenants get equal shares of a busy node. If it is `None`, each set of indexes counts as a tenant.
     pub tenant: Option<String>,
     pub hit_content: HitContent,
+    /// If the sources of the hits have more bytes, the search fails with `BodyTooLarge`.
+    pub max_source_bytes: Option<usize>,
+    /// Hits of an earlier search of the same point in time. They are appended to the result, and so are fetched.
+    pub known_hits: Vec<Hit>,
 }
 
 #[derive(Clone, Debug)]

@@ -33,7 +33,9 @@ fn reserve_received_rows(
     result: Result<FetchResponse, AttemptError>,
 ) -> Result<FetchResponse> {
     let response = result.map_err(AttemptError::into_error)?;
-    ticket.limits.memory.grow_by(response.0.iter().flatten().flatten().map(|row| row.source.len()).sum())?;
+    ticket
+        .limits
+        .reserve_source_bytes(response.0.iter().flatten().flatten().map(|row| row.source.len()).sum())?;
     Ok(response)
 }
 
@@ -68,7 +70,9 @@ impl RowFetch<'_> {
                 let FetchTask { segment, rows } = &self.request.tasks[job.task_index];
                 match results.next().flatten().filter(|fetched| fetched.len() == rows.len()) {
                     Some(fetched) => {
-                        ticket.limits.memory.grow_by(fetched.iter().map(|row| row.source.len()).sum())?;
+                        ticket
+                            .limits
+                            .reserve_source_bytes(fetched.iter().map(|row| row.source.len()).sum())?;
                         let rows = create_hit_rows(job.source.segment, segment.index, rows, fetched);
                         self.results.lock().push((job.task_index, Ok(rows)));
                     }

@@ -34,7 +34,7 @@ pub(crate) fn read_rows(
         if unchecked_bytes >= CHECK_INTERVAL_BYTES {
             // A partial result fetches its hits after the deadline.
             limits.check_cancellation()?;
-            limits.memory.grow_by(sources.len() - reserved_bytes)?;
+            limits.reserve_source_bytes(sources.len() - reserved_bytes)?;
             (unchecked_bytes, reserved_bytes) = (0, sources.len());
         }
         Ok(())
@@ -45,7 +45,8 @@ pub(crate) fn read_rows(
         }
         _ => reader.fetch_rows_with(chunks, rows, finish_source)?,
     };
-    limits.memory.grow_by(fetched.iter().map(|row| row.source.len()).sum::<usize>() - reserved_bytes)?;
+    limits
+        .reserve_source_bytes(fetched.iter().map(|row| row.source.len()).sum::<usize>() - reserved_bytes)?;
     Ok(create_hit_rows(reader.get_summary().id, index, rows, fetched))
 }
 

@@ -59,6 +59,7 @@ pub(crate) struct RequestHeader {
     pub class: SearchClass,
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
+    pub max_source_bytes: Option<usize>,
     /// The sender's suspects, and then the request's candidates in order. Those before the receiver have not
     /// answered, so its fills avoid them.
     pub attempt_order: Vec<NodeId>,

@@ -73,7 +73,7 @@ impl SearcherNode {
             tenant: ticket.get_tenant(),
             class: ticket.get_class(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
-
+            max_source_bytes: ticket.limits.max_source_bytes,
             attempt_order: self.peers.list_suspects(),
         }
     }
@@ -81,7 +81,7 @@ impl SearcherNode {
     pub(crate) fn admit_from_header(&self, header: &RequestHeader) -> Result<Ticket> {
         let ticket = self.scheduler.admit_leaf_request(header.tenant)?;
         ticket.set_class(header.class);
-        Ok(ticket.with_timeout(Some(header.remaining_time)))
+        Ok(ticket.with_timeout(Some(header.remaining_time)).with_source_limit(header.max_source_bytes))
     }
 
     /// Runs the future that `serve` returns, for at most `header.remaining_time`.

@@ -289,6 +289,7 @@ impl RootSearch<'_> {
                     .run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart)
                     .await?;
             }
+            result.hits.extend_from_slice(&self.options.known_hits);
             let (mut rows, excluded_count) = (Vec::new(), excluded.len());
             let fetch =
                 self.node.fetch_hit_rows(slot, self.deadline, &placement, &result, &self.options.hit_content);

@@ -125,7 +125,11 @@ impl SearcherNode {
         let tenant = options.tenant.as_deref().map_or_else(|| compute_routing_key(&indexes), hash_tenant);
         let (abort_handle, abort_registration) = AbortHandle::new_pair();
         let task = &Arc::new(SearchTask {
-            ticket: self.scheduler.admit_search(tenant)?.with_timeout(options.timeout),
+            ticket: self
+                .scheduler
+                .admit_search(tenant)?
+                .with_timeout(options.timeout)
+                .with_source_limit(options.max_source_bytes),
             tenant: options.tenant.clone(),
             indexes,
             request: call.request.clone(),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use dunlin_catalog::IndexDescription;
 use dunlin_core::{ErrorKind, MemoryReservation, Result};
-use dunlin_dsl::IndexFields;
 use dunlin_dsl::json::JsonWriter;
+use dunlin_dsl::{FieldCapsWriter, IndexFields};
 use dunlin_query::{Query, RequestKind, SearchRequest, TrackTotalHits, ValueKinds};
 use dunlin_searcher::{SearchCall, SearchIndex, SearchOptions, SearchTarget};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -15,10 +15,12 @@ use serde_json::{Map, Value};
 
 use crate::admin::parse_stored_json;
 use crate::transport::request::read_resolve_options;
+use crate::transport::streaming::ResponseStream;
 use crate::transport::{Reply, Request};
 
 const CONCURRENT_SEARCH_COUNT: usize = 32;
-const LISTED_BYTES_PER_FIELD: usize = 192;
+/// Besides its name.
+const LISTED_BYTES_PER_FIELD: usize = 72;
 /// While one index is being described, or for each index of a response that is built as a JSON tree.
 const DESCRIBED_BYTES_PER_FIELD: usize = 2 << 10;
 const MAPPING_CACHE_BYTES: u64 = 8 << 20;
@@ -102,7 +104,10 @@ async fn list_index(
                 let is_current =
                     response.indexes.iter().all(|index| index.version == description.metadata.version);
                 let index = ListedIndex { description, stored_fields: response.result.fields };
-                memory.grow_by(index.count_fields() * LISTED_BYTES_PER_FIELD).map(|()| (index, is_current))
+                let name_bytes: usize = index.stored_fields.keys().map(String::len).sum();
+                memory
+                    .grow_by(name_bytes + index.count_fields() * LISTED_BYTES_PER_FIELD)
+                    .map(|()| (index, is_current))
             })
             .transpose(),
     }
@@ -173,14 +178,10 @@ fn estimate_bytes(indexes: &[ListedIndex]) -> usize {
     indexes.iter().map(ListedIndex::count_fields).sum::<usize>() * DESCRIBED_BYTES_PER_FIELD
 }
 
-fn reserve_largest_description(memory: &MemoryReservation, indexes: &[ListedIndex]) -> Result<()> {
-    memory.grow_by(indexes.chunks(1).map(estimate_bytes).max().unwrap_or(0))
-}
-
 pub(crate) async fn serve_mapping(request: &Request<'_>) -> Result<Reply> {
     let memory = request.reserve_memory(0)?;
     let indexes = list_mappings(request, &Query::MatchAll, &memory).await?;
-    reserve_largest_description(&memory, &indexes)?;
+    memory.grow_by(indexes.chunks(1).map(estimate_bytes).max().unwrap_or(0))?;
     request
         .api
         .run_sized_job(estimate_bytes(&indexes), move || {
@@ -205,18 +206,30 @@ pub(crate) async fn serve_field_caps(request: &Request<'_>) -> Result<Reply> {
         dunlin_dsl::parse_field_caps(&request.body, request.parameters, request.get_wall_time())?;
     let memory = request.reserve_memory(0)?;
     let indexes = list_mappings(request, &capabilities.index_filter, &memory).await?;
-    reserve_largest_description(&memory, &indexes)?;
-    request
-        .api
-        .run_sized_job(estimate_bytes(&indexes), move || {
-            let mut body = Vec::new();
-            dunlin_dsl::write_field_caps(
-                &mut body,
-                &capabilities,
-                &Vec::from_iter(indexes.iter().map(ListedIndex::get_fields)),
-                &memory,
-            )?;
-            Ok(Reply::from_json_bytes(body).with_memory(memory))
-        })
-        .await
+    let mut job_bytes = estimate_bytes(&indexes);
+    let describe = move || {
+        let indexes = indexes.iter().map(ListedIndex::get_fields).collect();
+        Ok((FieldCapsWriter::new(&capabilities, indexes, &memory)?, memory))
+    };
+    let (mut writer, table_memory) = request.api.run_sized_job(job_bytes, describe).await?;
+    table_memory.force_resize(writer.get_memory_size());
+    job_bytes = job_bytes.max(writer.estimate_response_bytes());
+    let (mut stream, mut body) = (ResponseStream::new(request), Vec::new());
+    loop {
+        let max_length = stream.compute_flush_limit();
+        let memory = match request.reserve_memory(max_length.min(writer.estimate_response_bytes())) {
+            Ok(memory) => memory,
+            Err(error) => {
+                stream.wait_for_retry(error).await?;
+                continue;
+            }
+        };
+        let is_complete;
+        let write = move || Ok((writer.write_part(&mut body, max_length), writer, body));
+        (is_complete, writer, body) = request.api.run_sized_job(job_bytes, write).await?;
+        if is_complete {
+            return stream.finish_response(body, memory).await;
+        }
+        body = stream.send_part(body, memory).await?;
+    }
 }

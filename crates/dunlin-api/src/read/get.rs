@@ -7,6 +7,7 @@ use dunlin_protocol::GetOptions;
 use dunlin_router::{GetItem, GetResult};
 
 use crate::transport::response::{create_validation_error, write_error_member};
+use crate::transport::streaming::ResponseStream;
 use crate::transport::{Reply, Request};
 use crate::write::action::read_source_filter;
 
@@ -82,6 +83,7 @@ impl DocumentRequest {
 async fn fetch_documents(
     request: &Request<'_>,
     documents: &[DocumentRequest],
+    max_source_bytes: usize,
 ) -> Result<Vec<Result<GetResult>>> {
     let create_item = |document: &DocumentRequest| {
         Ok(GetItem { target: request.authorize_name(&document.index)?, id: document.id.clone() })
@@ -100,7 +102,7 @@ async fn fetch_documents(
     let options = GetOptions {
         tenant: request.get_tenant(),
         omits_sources: !documents.iter().any(|document| document.source_filter.is_enabled()),
-        max_source_bytes: Some(MAX_BATCH_BYTES),
+        max_source_bytes: Some(max_source_bytes),
     };
     let outcome =
         router.get_leading_documents(&Vec::from_iter(items.iter().flatten().cloned()), options).await;
@@ -129,7 +131,8 @@ async fn fetch_documents(
 async fn fetch_path_document(request: &Request<'_>) -> Result<(DocumentRequest, GetResult)> {
     let document = request.read_body_with(|body| DocumentRequest::take_from(request, body))?;
     request.admit_search()?;
-    let result = fetch_documents(request, std::slice::from_ref(&document)).await?.remove(0)?;
+    let result =
+        fetch_documents(request, std::slice::from_ref(&document), MAX_BATCH_BYTES).await?.remove(0)?;
     Ok((document, result))
 }
 
@@ -177,19 +180,38 @@ pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {
     request.admit_search()?;
     let (mut body, mut memory) = (br#"{"docs":["#.to_vec(), request.reserve_memory(0)?);
     let (mut batch_size, mut remaining_documents) = (documents.len(), documents.into_iter());
+    let mut stream = ResponseStream::new(request);
     while let Some(candidates) = remaining_documents.as_slice().chunks(batch_size).next() {
-        let results = fetch_documents(request, candidates).await?;
-        let stored_documents = results.iter().flatten().filter_map(|result| result.document.as_ref());
-        let byte_count: usize = stored_documents.map(|document| document.source.len()).sum();
-        memory.grow_to(body.len() + 2 * byte_count)?;
-        let may_grow = results.len() == batch_size && byte_count < MAX_BATCH_BYTES / 3;
+        let max_batch_bytes = request.compute_buffer_limit().min(MAX_BATCH_BYTES);
+        let fetch_batch = async {
+            let results = fetch_documents(request, candidates, max_batch_bytes).await?;
+            // A client would take an entry with such an error for a missing document.
+            let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+            errors.find(|error| error.kind.is_transient()).cloned().map_or(Ok(()), Err)?;
+            let stored_documents = results.iter().flatten().filter_map(|result| result.document.as_ref());
+            let byte_count: usize = stored_documents.map(|document| document.source.len()).sum();
+            memory.grow_to(body.len() + 2 * byte_count).map(|()| (results, byte_count))
+        };
+        let (results, byte_count) = match fetch_batch.await {
+            Ok(fetched) => fetched,
+            Err(error) => {
+                stream.wait_for_retry(error).await?;
+                continue;
+            }
+        };
+        let may_grow = results.len() == batch_size && byte_count < max_batch_bytes / 3;
         batch_size = results.len() << usize::from(may_grow);
         let batch: Vec<_> = results.into_iter().zip(&mut remaining_documents).collect();
         let write = move || write_batch(&mut body, batch, &memory).map(|()| (body, memory));
         (body, memory) = request.api.run_sized_job(byte_count, write).await?;
+        memory.force_resize(body.len());
+        if body.len() > stream.compute_flush_limit() && remaining_documents.len() > 0 {
+            request.session.record_unlisted_reads();
+            (body, memory) = (stream.send_part(body, memory).await?, request.reserve_memory(0)?);
+        }
     }
     body.extend(b"]}");
-    Ok(Reply::from_json_bytes(body).with_memory(memory))
+    stream.finish_response(body, memory).await
 }
 
 fn write_batch(
@@ -202,8 +224,6 @@ fn write_batch(
         json.write_separator();
         match result {
             Ok(result) => document.write_result(json, &result)?,
-            // A client would take the entry for a missing document.
-            Err(error) if error.kind.is_transient() => return Err(error),
             Err(error) => {
                 json.write_raw(r#"{"_index":"#).write_string(&document.index);
                 write_error_member(json.write_key("_id").write_string(&document.id), &error);

@@ -12,11 +12,12 @@ use dunlin_core::{Result, Timestamp};
 use dunlin_dsl::json::{Json, JsonWriter, Node};
 use dunlin_dsl::{ParsedSearch, parse_duration, split_list};
 use dunlin_query::{Hit, TotalHits, TrackTotalHits};
-use dunlin_searcher::{SearchResponse, SearchTarget};
+use dunlin_searcher::SearchTarget;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::contexts::{ContextKind, SearchContext};
+use super::large_pages::SearchPage;
 use crate::transport::response::{create_missing_context_error, create_validation_error};
 use crate::transport::{Reply, Request};
 
@@ -50,7 +51,7 @@ pub(super) async fn start_scroll(request: &Request<'_>, keep_alive: Duration) ->
     let mut id =
         ScrollId { point_in_time_id, body, parameters, now, total: None, last_hit: None, is_first: true };
     match id.fetch_page(request, &search, Some(keep_alive)).await {
-        Ok(response) => id.write_page(request, search, response).await,
+        Ok(page) => id.write_page(request, search, page).await,
         Err(error) => {
             let _ = SearchContext::close(request, &id.point_in_time_id).await;
             Err(error)
@@ -79,18 +80,26 @@ pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
     };
     id.last_hit = stored_context.as_ref().and_then(|(context, _)| context.last_hit.clone()).or(id.last_hit);
     search.request.scroll_after = id.last_hit.clone();
-    let response = id.fetch_page(request, &search, keep_alive).await?;
-    if let Some((context, stored_bytes)) = stored_context.filter(|_| !response.result.hits.is_empty()) {
-        let context = SearchContext { last_hit: id.last_hit.clone(), ..context };
-        if let Err(error) = context.store(request, ResourceCondition::Equals(stored_bytes)).await {
-            // The position may have moved, so a retry could skip this page.
-            let _ = request.api.get_clients()?.search.close_point_in_time(&id.point_in_time_id).await;
-            return Err(create_missing_context_error(format_args!(
-                "the scroll's position could not be saved: {error}"
-            )));
-        }
+    let page = id.fetch_page(request, &search, keep_alive).await?;
+    let Some((context, stored_bytes)) = stored_context.filter(|_| !page.response.result.hits.is_empty())
+    else {
+        return id.write_page(request, search, page).await;
+    };
+    let context = SearchContext { last_hit: id.last_hit.clone(), ..context };
+    let send_page = async {
+        context.store(request, ResourceCondition::Equals(stored_bytes)).await?;
+        id.write_page(request, search, page).await
+    };
+    let result = send_page.await;
+    if result.is_err() {
+        // The position may have moved, so a retry could skip this page.
+        let _ = request.api.get_clients()?.search.close_point_in_time(&id.point_in_time_id).await;
     }
-    id.write_page(request, search, response).await
+    result.map_err(|error| {
+        create_missing_context_error(format_args!(
+            "the scroll's position could not be saved, or its page not sent: {error}"
+        ))
+    })
 }
 
 pub(crate) async fn serve_clearing(request: &Request<'_>) -> Result<Reply> {
@@ -126,22 +135,23 @@ impl ScrollId {
         request: &Request<'_>,
         search: &ParsedSearch,
         keep_alive: Option<Duration>,
-    ) -> Result<SearchResponse> {
+    ) -> Result<SearchPage> {
         let target = SearchTarget::PointInTime { id: self.point_in_time_id.clone(), keep_alive };
-        let mut response = request.run_search(request.create_search_call(target, search, &[])?).await?;
+        let mut page = SearchPage::run_search(request, target, search, &[]).await?;
+        let response = &mut page.response;
         self.total = self.total.or(response.result.total);
         response.result.total = self.total;
         self.last_hit = response.result.hits.last().cloned().or(self.last_hit.take());
-        Ok(response)
+        Ok(page)
     }
 
     async fn write_page(
         &self,
         request: &Request<'_>,
         search: ParsedSearch,
-        response: SearchResponse,
+        page: SearchPage,
     ) -> Result<Reply> {
         let text = request.api.token_signer.encode_token(ID_FORMAT, request.principal, self)?;
-        request.create_search_reply(search, response, Some(text), false).await
+        page.send_response(request, search, Some(text)).await
     }
 }

@@ -1,6 +1,8 @@
 //! `_search`, `_msearch` and `_count`, and the steps that every kind of search shares.
 
-use dunlin_core::{ErrorKind, Result, SessionToken, ShardId, format_error};
+use std::borrow::Borrow;
+
+use dunlin_core::{ErrorKind, MemoryReservation, Result, SessionToken, ShardId, format_error};
 use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{
     MultiSearchItem, Parameters, ParsedSearch, ResponseMetadata, check_response_size, read_flag,
@@ -9,6 +11,7 @@ use dunlin_query::AggregationResult;
 use dunlin_searcher::{IndexExpression, SearchCall, SearchOptions, SearchResponse, SearchTarget};
 use futures::stream::{self, StreamExt};
 
+use super::large_pages::SearchPage;
 use super::{point_in_time, scroll};
 use crate::transport::dispatch::compute_refusal_delay;
 use crate::transport::request::read_resolve_options;
@@ -103,14 +106,25 @@ impl Request<'_> {
         Ok(response)
     }
 
-    /// Writes the response, on the CPU pool if it is large.
     pub async fn create_search_reply(
         &self,
         search: ParsedSearch,
         response: SearchResponse,
         scroll_id: Option<String>,
-        has_status: bool,
+        metadata: ResponseMetadata<'static>,
     ) -> Result<Reply> {
+        let (body, memory) = self.write_search_body(search, response, scroll_id, metadata).await?;
+        Ok(Reply::from_json_bytes(body).with_memory(memory))
+    }
+
+    /// Writes the response, on the CPU pool if it is large. Only the flags of `metadata` are used.
+    pub(super) async fn write_search_body(
+        &self,
+        search: impl Borrow<ParsedSearch> + Send + 'static,
+        response: SearchResponse,
+        scroll_id: Option<String>,
+        metadata: ResponseMetadata<'static>,
+    ) -> Result<(Vec<u8>, MemoryReservation)> {
         let hit_bytes: usize =
             response.rows.iter().map(|row| row.source.len() + RESPONSE_BYTES_PER_HIT).sum();
         let byte_count = hit_bytes + count_buckets(&response.result.aggregations) * RESPONSE_BYTES_PER_BUCKET;
@@ -118,17 +132,19 @@ impl Request<'_> {
         let memory = self.reserve_memory(2 * byte_count + RESPONSE_HEADER_BYTES)?;
         let took_milliseconds = self.get_elapsed_milliseconds();
         let write = move || {
+            let search = search.borrow();
             let point_in_time_id = search.point_in_time.as_ref().map(|reference| reference.id.as_str());
             let metadata = ResponseMetadata {
                 took_milliseconds,
                 scroll_id: scroll_id.as_deref(),
                 point_in_time_id,
-                has_status,
                 memory: Some(&memory),
+                ..metadata
             };
-            let mut body = Vec::new();
-            dunlin_dsl::write_search_response(&mut body, &search, &response, metadata)?;
-            Ok(Reply::from_json_bytes(body).with_memory(memory))
+            // See `ResponseStream::send_part`.
+            let mut body = Vec::from_iter(metadata.omits_start.then_some(b'}'));
+            dunlin_dsl::write_search_response(&mut body, search, &response, metadata)?;
+            Ok((body, memory))
         };
         self.api.run_sized_job(byte_count, write).await
     }
@@ -145,19 +161,28 @@ impl Request<'_> {
     }
 
     /// `expression` is `None` if the client named no index.
+    async fn select_target(
+        &self,
+        expression: Option<&str>,
+        parameters: &Parameters,
+        search: &ParsedSearch,
+    ) -> Result<SearchTarget> {
+        match (&search.point_in_time, expression) {
+            (None, expression) => self.create_search_target(expression.unwrap_or("_all"), parameters).await,
+            (Some(reference), None) => point_in_time::decode_target(self, reference),
+            (Some(_), Some(_)) => {
+                Err(format_error!(InvalidArgument, "[indices] cannot be used with point in time"))
+            }
+        }
+    }
+
     async fn search_indexes(
         &self,
         expression: Option<&str>,
         parameters: &Parameters,
         search: &ParsedSearch,
     ) -> Result<SearchResponse> {
-        let target = match (&search.point_in_time, expression) {
-            (None, expression) => self.create_search_target(expression.unwrap_or("_all"), parameters).await?,
-            (Some(reference), None) => point_in_time::decode_target(self, reference)?,
-            (Some(_), Some(_)) => {
-                return Err(format_error!(InvalidArgument, "[indices] cannot be used with point in time"));
-            }
-        };
+        let target = self.select_target(expression, parameters, search).await?;
         self.run_search(self.create_search_call(target, search, parameters)?).await
     }
 }
@@ -179,8 +204,9 @@ pub(crate) async fn serve_search(request: &Request<'_>) -> Result<Reply> {
     }
     let mut search = request.parse_body(dunlin_dsl::parse_search).await?;
     search.timeout = search.timeout.map(|timeout| timeout.saturating_sub(request.start_time.elapsed()));
-    let response = request.search_indexes(request.index, request.parameters, &search).await?;
-    request.create_search_reply(search, response, None, false).await
+    let target = request.select_target(request.index, request.parameters, &search).await?;
+    let page = SearchPage::run_search(request, target, &search, request.parameters).await?;
+    page.send_response(request, search, None).await
 }
 
 pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
@@ -207,7 +233,8 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
             }
             result => result?,
         };
-        request.create_search_reply(search, response, None, true).await
+        let metadata = ResponseMetadata { has_status: true, ..ResponseMetadata::default() };
+        request.create_search_reply(search, response, None, metadata).await
     };
     let mut results = stream::iter(items).map(run_item).buffered(CONCURRENT_SEARCH_COUNT);
     let (mut body, memory) = (br#"{"responses":["#.to_vec(), request.reserve_memory(0)?);

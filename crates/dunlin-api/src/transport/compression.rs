@@ -1,6 +1,6 @@
 //! Compresses responses for clients that ask. See `journal/response-compression.md`.
 
-use std::io::Read;
+use std::io::{Read, Write};
 
 use dunlin_core::{Result, format_error};
 use http::HeaderMap;
@@ -46,6 +46,38 @@ impl ContentEncoding {
             }
         };
         compressed.map_err(|error| format_error!(Internal, "cannot compress the response: {error}"))
+    }
+}
+
+/// Compresses the parts of one response.
+pub(super) enum StreamEncoder {
+    Zstd(zstd::Encoder<'static, Vec<u8>>),
+    Gzip(flate2::write::GzEncoder<Vec<u8>>),
+}
+
+impl StreamEncoder {
+    pub fn new(encoding: ContentEncoding) -> std::io::Result<Self> {
+        Ok(match encoding {
+            ContentEncoding::Zstd => Self::Zstd(zstd::Encoder::new(Vec::new(), 1)?),
+            ContentEncoding::Gzip => {
+                Self::Gzip(flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast()))
+            }
+        })
+    }
+
+    pub fn compress_part(&mut self, part: &[u8], is_last: bool) -> std::io::Result<Vec<u8>> {
+        Ok(std::mem::take(match self {
+            Self::Zstd(encoder) => {
+                encoder.write_all(part)?;
+                if is_last { encoder.do_finish() } else { encoder.flush() }?;
+                encoder.get_mut()
+            }
+            Self::Gzip(encoder) => {
+                encoder.write_all(part)?;
+                if is_last { encoder.try_finish() } else { encoder.flush() }?;
+                encoder.get_mut()
+            }
+        }))
     }
 }
 

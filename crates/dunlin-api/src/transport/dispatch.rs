@@ -10,7 +10,6 @@ use dunlin_dsl::{find_parameter, read_flag};
 use http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT, WWW_AUTHENTICATE};
 use http::request::Parts;
 use http::{HeaderMap, Method, StatusCode};
-use http_body_util::Full;
 use hyper::body::{Body, Incoming};
 
 use super::compression::{ContentEncoding, MIN_COMPRESSED_BYTES};
@@ -48,7 +47,7 @@ impl Api {
         &self,
         request: http::Request<Incoming>,
         connection: &Connection,
-    ) -> Result<http::Response<Full<Bytes>>> {
+    ) -> Result<http::Response<Bytes>> {
         let (head, mut body) = request.into_parts();
         connection.permit.set_busy(true);
         let result = match connection.lacks_required_tls && !PLAIN_HTTP_PATHS.contains(&head.uri.path()) {
@@ -60,19 +59,23 @@ impl Api {
         let is_failure = reply.status.is_client_error() || reply.status.is_server_error();
         let is_body_unread = is_failure && !Box::pin(discard_short_body(&mut body)).await;
         connection.has_unread_body.store(is_body_unread, Ordering::Relaxed);
+        connection.permit.set_busy(false);
+        let mut response = self.create_response(reply, connection);
+        // The web page has its own sign-in form, which a challenge would cover with the browser's.
+        if response.status() == StatusCode::UNAUTHORIZED && head.headers.contains_key("x-requested-with") {
+            response.headers_mut().remove(WWW_AUTHENTICATE);
+        }
+        Ok(response)
+    }
+
+    pub(super) fn create_response(&self, reply: Reply, connection: &Connection) -> http::Response<Bytes> {
         self.metrics.response_bytes.inc_by(reply.body.len() as u64);
         let closes_connection = connection.has_unread_body.load(Ordering::Relaxed)
             || !self.is_ready.load(Ordering::Relaxed)
             || self.membership.is_slow()
             || connection.permit.is_in_reserve()
             || Instant::now() >= connection.expiry_time;
-        connection.permit.set_busy(false);
-        let mut response = reply.into_response(closes_connection);
-        // The web page has its own sign-in form, which a challenge would cover with the browser's.
-        if response.status() == StatusCode::UNAUTHORIZED && head.headers.contains_key("x-requested-with") {
-            response.headers_mut().remove(WWW_AUTHENTICATE);
-        }
-        Ok(response)
+        reply.into_response(closes_connection)
     }
 
     /// Counts a refusal, and formats `error` for the endpoint's protocol. An error closes the connection.
@@ -152,6 +155,7 @@ impl Api {
         }
         let request = Request {
             api: self,
+            connection,
             head,
             index,
             name,
@@ -175,6 +179,7 @@ impl Api {
             }
         };
         let mut reply = match result {
+            Ok(reply) if reply.is_part => return Ok(reply),
             Ok(reply) => reply,
             Err(error) if is_pretty && !error.kind.is_transient() => Reply::from_error(&error),
             Err(error) => {

@@ -99,25 +99,123 @@ impl PathFilter {
     }
 
     /// `json` is valid, since Dunlin wrote it and has validated the documents in it.
-    pub fn filter_json(&self, json: &[u8]) -> Vec<u8> {
-        let mut copier = Copier { filter: self, json, position: 0, output: Vec::with_capacity(json.len()) };
-        match copier.copy_value(self.root, 0) {
-            true => copier.output,
-            false => if json.starts_with(b"[") { b"[]" } else { b"{}" }.to_vec(),
+    pub fn filter_json(self, json: &[u8]) -> Vec<u8> {
+        FilterStream::new(self).filter_part(json)
+    }
+}
+
+/// An open object or array.
+struct Container {
+    state: State,
+    is_object: bool,
+    has_input: bool,
+    has_output: bool,
+    /// The length of `FilterStream::pending` before this container's key and opening bracket.
+    pending_length: usize,
+}
+
+/// Filters one JSON value that arrives in parts. A part ends before a bracket that follows no key.
+pub(crate) struct FilterStream {
+    filter: PathFilter,
+    containers: Vec<Container>,
+    /// The keys and opening brackets that are written once something inside them is kept.
+    pending: Vec<u8>,
+    /// The depth within a value that the previous part left unfinished, and whether all of that value is kept.
+    unfinished_value: (isize, bool),
+}
+
+impl FilterStream {
+    pub fn new(filter: PathFilter) -> Self {
+        Self { filter, containers: Vec::new(), pending: Vec::new(), unfinished_value: (0, false) }
+    }
+
+    pub fn filter_part(&mut self, json: &[u8]) -> Vec<u8> {
+        let (mut output, (depth, mut is_kept)) = (Vec::with_capacity(json.len()), self.unfinished_value);
+        let mut scanner = Scanner { json, position: 0, depth };
+        if depth > 0 {
+            let rest = scanner.read_value();
+            output.extend_from_slice(if is_kept { rest } else { &[] });
+        }
+        while let token = scanner.peek_token()
+            && scanner.position < json.len()
+        {
+            if matches!(token, b'}' | b']') {
+                scanner.position += 1;
+                self.close_container(token, &mut output);
+            } else {
+                is_kept = self.start_member(&mut scanner, &mut output);
+            }
+        }
+        self.unfinished_value = (scanner.depth, is_kept);
+        output
+    }
+
+    /// Opens the next value, or reads it whole if the filter does not divide it. Returns whether it was copied.
+    fn start_member(&mut self, scanner: &mut Scanner, output: &mut Vec<u8>) -> bool {
+        let (mut state, pending_length) = (Some(self.filter.root), self.pending.len());
+        if let Some(parent) = self.containers.last_mut() {
+            parent.has_input = true;
+            let key = parent.is_object.then(|| scanner.read_value());
+            state = key
+                .map_or(Some(parent.state), |key| self.filter.advance_state(parent.state, &decode_key(key)));
+            if state.is_some() {
+                self.pending.extend(parent.has_output.then_some(b','));
+                self.pending.extend_from_slice(key.unwrap_or_default());
+                self.pending.extend(key.map(|_| b':'));
+            }
+        }
+        let opening = scanner.peek_token();
+        if let Some(state) = state
+            && (!state.is_included || state.active_steps & self.filter.exclusion_mask != 0)
+            && self.containers.len() <= MAX_DEPTH
+            && matches!(opening, b'{' | b'[')
+        {
+            scanner.position += 1;
+            self.pending.push(opening);
+            let is_object = opening == b'{';
+            self.containers.push(Container {
+                state,
+                is_object,
+                has_input: false,
+                has_output: false,
+                pending_length,
+            });
+            return false;
+        }
+        let is_kept = state.is_some_and(|state| state.is_included);
+        self.finish_member(Some(scanner.read_value()).filter(|_| is_kept), pending_length, output);
+        is_kept
+    }
+
+    fn close_container(&mut self, bracket: u8, output: &mut Vec<u8>) {
+        let Some(container) = self.containers.pop() else { return };
+        let is_kept = container.has_output
+            || !container.has_input && container.state.is_included
+            || self.containers.is_empty();
+        self.finish_member(is_kept.then_some(&[bracket]), container.pending_length, output);
+    }
+
+    /// `kept_bytes` is `None` if the member is removed.
+    fn finish_member(&mut self, kept_bytes: Option<&[u8]>, pending_length: usize, output: &mut Vec<u8>) {
+        let Some(bytes) = kept_bytes else { return self.pending.truncate(pending_length) };
+        output.append(&mut self.pending);
+        output.extend_from_slice(bytes);
+        if let Some(parent) = self.containers.last_mut() {
+            parent.has_output = true;
         }
     }
 }
 
 /// It only finds the ends of values. A validating parser would refuse the lone surrogate escapes that documents
 /// may hold.
-struct Copier<'a> {
-    filter: &'a PathFilter,
+struct Scanner<'a> {
     json: &'a [u8],
     position: usize,
-    output: Vec<u8>,
+    /// Above 0 if the input ended within the last value that was read.
+    depth: isize,
 }
 
-impl<'a> Copier<'a> {
+impl<'a> Scanner<'a> {
     /// Moves past whitespace and separators. The end of the input reads as a closing brace.
     fn peek_token(&mut self) -> u8 {
         loop {
@@ -130,21 +228,24 @@ impl<'a> Copier<'a> {
 
     fn read_value(&mut self) -> &'a [u8] {
         self.peek_token();
-        let (start, mut depth) = (self.position, 0_isize);
+        let start = self.position;
         loop {
             let token = self.peek_token();
+            if self.position >= self.json.len() {
+                return self.json.get(start..).unwrap_or_default();
+            }
             self.position += 1;
             match token {
                 b'"' => self.skip_rest_of_string(),
-                b'{' | b'[' => depth += 1,
-                b'}' | b']' => depth -= 1,
+                b'{' | b'[' => self.depth += 1,
+                b'}' | b']' => self.depth -= 1,
                 _ => {
                     while !matches!(self.json.get(self.position), None | Some(b',' | b'}' | b']' | ..=b' ')) {
                         self.position += 1;
                     }
                 }
             }
-            if depth <= 0 {
+            if self.depth <= 0 {
                 return self.json.get(start..self.position).unwrap_or_default();
             }
         }
@@ -160,44 +261,6 @@ impl<'a> Copier<'a> {
             }
             self.position += 1;
         }
-    }
-
-    /// Returns whether anything was kept. If not, the caller truncates the output.
-    fn copy_value(&mut self, state: State, depth: usize) -> bool {
-        let opening = self.peek_token();
-        let is_decided = state.is_included && state.active_steps & self.filter.exclusion_mask == 0;
-        if is_decided || depth > MAX_DEPTH || !matches!(opening, b'{' | b'[') {
-            let value = self.read_value();
-            self.output.extend_from_slice(value);
-            return state.is_included;
-        }
-        self.position += 1;
-        self.output.push(opening);
-        let (content_start, was_empty) = (self.output.len(), matches!(self.peek_token(), b'}' | b']'));
-        while !matches!(self.peek_token(), b'}' | b']') {
-            let member_start = self.output.len();
-            let key = (opening == b'{').then(|| self.read_value());
-            let Some(child_state) =
-                key.map_or(Some(state), |key| self.filter.advance_state(state, &decode_key(key)))
-            else {
-                self.read_value();
-                continue;
-            };
-            if member_start > content_start {
-                self.output.push(b',');
-            }
-            if let Some(key) = key {
-                self.output.extend_from_slice(key);
-                self.output.push(b':');
-            }
-            if !self.copy_value(child_state, depth + 1) {
-                self.output.truncate(member_start);
-            }
-        }
-        self.position += 1;
-        let is_kept = self.output.len() > content_start || (was_empty && state.is_included);
-        self.output.push(if opening == b'{' { b'}' } else { b']' });
-        is_kept
     }
 }
 
@@ -228,6 +291,12 @@ mod tests {
         ] {
             let filtered = PathFilter::parse(patterns).unwrap().filter_json(json.as_bytes());
             assert_eq!(String::from_utf8(filtered).unwrap(), expected, "{patterns}");
+            for (offset, _) in json.match_indices(['}', ']']) {
+                let mut stream = FilterStream::new(PathFilter::parse(patterns).unwrap());
+                let parts =
+                    [&json[..offset], &json[offset..]].map(|part| stream.filter_part(part.as_bytes()));
+                assert_eq!(parts.concat(), expected.as_bytes(), "{patterns} with a part of {offset} bytes");
+            }
         }
         let spaced = br#"{ "k\ud800" : [ "]\\\"\ud800" , -1e3 ] , "z" : { "y" : null } }"#;
         let filtered = PathFilter::parse("-z.y").unwrap().filter_json(spaced);

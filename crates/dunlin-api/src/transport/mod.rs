@@ -13,6 +13,7 @@ pub mod response;
 pub mod routes;
 pub mod server;
 pub mod session;
+pub mod streaming;
 pub mod tls;
 
 pub(crate) use request::Request;

@@ -11,7 +11,7 @@ use http::request::Parts;
 
 use super::Reply;
 use super::filter_path::PathFilter;
-use super::server::Api;
+use super::server::{Api, Connection};
 use super::session::Session;
 use crate::security::{Principal, Privileges};
 
@@ -34,6 +34,7 @@ const LISTING_BYTES_PER_ITEM: usize = 4 << 10;
 
 pub(crate) struct Request<'a> {
     pub api: &'a Api,
+    pub connection: &'a Connection,
     pub head: &'a Parts,
     /// The path's `{index}`, not yet authorized.
     pub index: Option<&'a str>,

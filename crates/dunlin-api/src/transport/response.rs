@@ -7,7 +7,6 @@ use dunlin_dsl::json::JsonWriter;
 use http::StatusCode;
 use http::header::{self, HeaderValue};
 use http::request::Parts;
-use http_body_util::Full;
 use serde_json::json;
 
 use super::compression::ContentEncoding;
@@ -26,6 +25,8 @@ pub(crate) struct Reply {
     pub session: Option<String>,
     /// `filter_path` does not apply to an error.
     pub is_error: bool,
+    /// A part of a streamed response is already formatted.
+    pub is_part: bool,
     allowed_methods: Option<String>,
     encoding: Option<ContentEncoding>,
 }
@@ -50,6 +51,7 @@ impl Reply {
             memory: None,
             session: None,
             is_error: false,
+            is_part: false,
             allowed_methods: None,
             encoding: None,
         }
@@ -57,6 +59,10 @@ impl Reply {
 
     pub fn from_json_bytes(body: Vec<u8>) -> Self {
         Self::from_bytes(JSON, body)
+    }
+
+    pub(super) fn from_formatted_part(body: Vec<u8>, encoding: Option<ContentEncoding>) -> Self {
+        Self { is_part: true, encoding, ..Self::from_json_bytes(body) }
     }
 
     pub fn from_json(value: impl Into<serde_json::Value>) -> Self {
@@ -129,12 +135,12 @@ impl Reply {
     }
 
     /// With `closes_connection`, the client is told to reconnect, so that it reaches another node.
-    pub(super) fn into_response(self, closes_connection: bool) -> http::Response<Full<Bytes>> {
+    pub(super) fn into_response(self, closes_connection: bool) -> http::Response<Bytes> {
         let body = match self.memory {
             Some(memory) => Bytes::from_owner(ReservedBody { bytes: self.body, _memory: memory }),
             None => self.body.into(),
         };
-        let mut response = http::Response::new(Full::new(body));
+        let mut response = http::Response::new(body);
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(self.content_type));

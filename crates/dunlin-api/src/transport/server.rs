@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use dunlin_cluster::{ByteStream, Membership, Role};
 use dunlin_core::{CpuPriority, Environment, Result, format_error};
 use dunlin_node::{Node, NodeClients};
@@ -13,6 +14,7 @@ use futures::future::Abortable;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
@@ -23,6 +25,7 @@ use super::connections::{ConnectionPermit, ConnectionTable};
 use super::discard::discard_input;
 use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
+use super::streaming::ResponseBody;
 use super::tls::TlsIdentity;
 use crate::read::fields::MappingCache;
 use crate::security::{Authenticator, RecentWriters, TokenSigner};
@@ -84,14 +87,16 @@ pub(crate) struct Api {
 }
 
 /// What the requests of one connection share.
-pub(super) struct Connection {
-    pub permit: ConnectionPermit,
+pub(crate) struct Connection {
+    pub(super) permit: ConnectionPermit,
     pub session: Arc<ConnectionSession>,
     /// A load balancer that assigns connections gives a new node work only when clients reconnect.
     pub expiry_time: Instant,
     /// The client may still be sending the body of a refused request.
     pub has_unread_body: AtomicBool,
     pub lacks_required_tls: bool,
+    /// Passes one part of a streamed response from its handler to its body.
+    pub pending_part: Mutex<Option<http::Response<Bytes>>>,
 }
 
 pub struct ApiServer {
@@ -203,15 +208,17 @@ async fn serve_requests(
     };
     let connection = Arc::new(Connection {
         permit,
+        pending_part: Mutex::default(),
         session: Arc::default(),
         expiry_time: Instant::now() + api.environment.apply_jitter(api.config.max_connection_age),
         has_unread_body: AtomicBool::new(false),
         lacks_required_tls: !is_encrypted && !api.config.allows_plain_api,
     });
     let service = service_fn(|request| {
-        let (api, connection) = (api.clone(), connection.clone());
+        let (api, handler_connection) = (api.clone(), connection.clone());
         // Boxed, so that an idle connection does not hold the memory of a request.
-        Box::pin(async move { api.serve_request(request, &connection).await })
+        let handler = Box::pin(async move { api.serve_request(request, &handler_connection).await });
+        ResponseBody::start_response(handler, connection.clone())
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_header_size(MAX_HEADER_BYTES);

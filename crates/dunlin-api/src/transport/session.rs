@@ -132,6 +132,11 @@ impl Session {
         self.connection.0.lock().merge_token(read);
     }
 
+    /// For gets that follow the response's headers, so that the token cannot list them.
+    pub fn record_unlisted_reads(&self) {
+        self.extend_token(Dependency::UnlistedWrites, &SessionToken::default());
+    }
+
     pub fn record_search(&self, read: &SessionToken) {
         self.extend_token(Dependency::Searches, read);
         self.connection.0.lock().merge_token(read);

@@ -1,6 +1,8 @@
 //! The fields of an index: those that its mappings declare, and those that its documents have.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use dunlin_core::{Mapping, Result};
@@ -28,7 +30,8 @@ pub(super) type Definition<'a> = BTreeMap<&'a str, &'a Json<'a>>;
 #[derive(Default)]
 pub(super) struct Description<'a> {
     root: Definition<'a>,
-    pub fields: BTreeMap<String, Definition<'a>>,
+    /// Undeclared fields share their definitions, since an index may have millions.
+    pub fields: BTreeMap<Cow<'a, str>, Rc<Definition<'a>>>,
 }
 
 pub(super) fn get_type_name<'a>(definition: &Definition<'a>) -> &'a str {
@@ -60,6 +63,7 @@ impl IndexFields<'_> {
                 }
             }
         }
+        let mut shared_definitions = BTreeMap::new();
         for (path, kinds) in self.stored_fields {
             if path != dunlin_core::TIMESTAMP_FIELD
                 && templates.find_excluding_option(path, false).is_some_and(|option| option != "type: nested")
@@ -77,9 +81,11 @@ impl IndexFields<'_> {
                 kinds.has_booleans,
             ];
             let Some(index) = has_kind.iter().position(|&has_kind| has_kind) else { continue };
-            description.fields.entry(path.clone()).or_insert_with(|| {
-                let rule = templates.find_template_index(path).map(|index| &templates.rules[index]);
-                let rule = rule.filter(|_| kinds.has_strings || templates.find_field(path).is_some());
+            let rule_index = templates
+                .find_template_index(path)
+                .filter(|_| kinds.has_strings || templates.find_field(path).is_some());
+            let create_definition = || {
+                let rule = rule_index.map(|index| &templates.rules[index]);
                 if let Some(mut definition) =
                     rule.and_then(|rule| template_definitions.get(&*rule.name)).cloned()
                 {
@@ -94,7 +100,10 @@ impl IndexFields<'_> {
                     .into_iter()
                     .chain(kinds.has_strings.then_some(("fields", &subfields)))
                     .collect()
-            });
+            };
+            let definition =
+                shared_definitions.entry((rule_index, index)).or_insert_with(|| Rc::new(create_definition()));
+            description.fields.entry(path.into()).or_insert_with(|| definition.clone());
         }
         read(&description)
     }
@@ -110,7 +119,8 @@ impl<'a> Description<'a> {
                     }
                 }
                 (_, Some(path)) => {
-                    self.fields.entry(path.to_owned()).or_default().insert(key, value.value);
+                    Rc::make_mut(self.fields.entry(path.to_owned().into()).or_default())
+                        .insert(key, value.value);
                 }
                 (_, None) => {
                     self.root.insert(key, value.value);

@@ -1,8 +1,10 @@
 //! `_field_caps`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use dunlin_core::{MemoryReservation, Result, Timestamp, format_error, matches_wildcard};
+use dunlin_core::{MemoryReservation, ReservationPart, Result, Timestamp, format_error, matches_wildcard};
 use dunlin_query::Query;
 
 use super::describe::{Definition, Description, IndexFields, get_type_name};
@@ -10,7 +12,10 @@ use crate::json::{Json, JsonWriter, Node};
 use crate::parameters::{Parameters, find_parameter, read_flag, split_list};
 use crate::query::QueryParser;
 
-const BYTES_PER_DISTINCT_FIELD: usize = 768;
+/// What the description of an index takes.
+const BYTES_PER_STORED_FIELD: usize = 64;
+const BYTES_PER_MAPPING_BYTE: usize = 32;
+const RESPONSE_BYTES_PER_ENTRY: usize = 160;
 const METADATA_FIELDS: [(&str, Capability); 2] = [
     ("_id", Capability { is_searchable: true, is_aggregatable: false }),
     ("_index", Capability { is_searchable: true, is_aggregatable: true }),
@@ -30,8 +35,33 @@ struct Capability {
     is_aggregatable: bool,
 }
 
-/// The type and capability of each field of one index.
-type IndexCapabilities = BTreeMap<String, (String, Capability)>;
+/// One field of one index.
+struct FieldEntry {
+    /// A range of `FieldCapsWriter::field_names`.
+    name: Range<u32>,
+    index: u32,
+    type_index: u16,
+    capability: Capability,
+}
+
+impl FieldEntry {
+    fn get_name<'a>(&self, field_names: &'a str) -> &'a str {
+        &field_names[self.name.start as usize..self.name.end as usize]
+    }
+}
+
+/// Writes a response in parts, from a table that is far smaller than the response.
+#[derive(Default)]
+pub struct FieldCapsWriter {
+    includes_unmapped: bool,
+    /// Ascending.
+    index_names: Vec<String>,
+    type_names: Vec<String>,
+    field_names: String,
+    /// Ascending by name, type name and index.
+    entries: Vec<FieldEntry>,
+    written_count: usize,
+}
 
 /// Reads `fields` and `include_unmapped` from the URL, and `fields` and `index_filter` from the body.
 pub fn parse_field_caps(body: &[u8], parameters: &Parameters, now: Timestamp) -> Result<FieldCapsRequest> {
@@ -55,52 +85,138 @@ pub fn parse_field_caps(body: &[u8], parameters: &Parameters, now: Timestamp) ->
     })
 }
 
-/// Appends the whole response, with which `memory` grows.
-pub fn write_field_caps(
-    output: &mut Vec<u8>,
-    request: &FieldCapsRequest,
-    indexes: &[IndexFields],
-    memory: &MemoryReservation,
-) -> Result<()> {
-    let mut indexes = indexes.to_vec();
-    indexes.sort_by_key(|index| index.name);
-    // By field, then by type.
-    let mut fields: BTreeMap<String, BTreeMap<String, Vec<_>>> = BTreeMap::new();
-    let mut memory = memory.create_part();
-    for index in &indexes {
-        memory.grow_to(fields.len() * BYTES_PER_DISTINCT_FIELD)?;
-        for (name, (type_name, capability)) in
-            index.describe_with(|description| list_capabilities(request, description))?
+impl FieldCapsWriter {
+    /// `memory` covers the table only while it is built.
+    pub fn new(
+        request: &FieldCapsRequest,
+        mut indexes: Vec<IndexFields>,
+        memory: &MemoryReservation,
+    ) -> Result<Self> {
+        indexes.sort_by_key(|index| index.name);
+        let mut writer = Self { includes_unmapped: request.includes_unmapped, ..Self::default() };
+        let mut table_memory = memory.create_part();
+        for index in indexes {
+            let mut description_memory = memory.create_part();
+            let source_bytes: usize = index.mapping_sources.iter().map(|source| source.len()).sum();
+            description_memory.grow_to(
+                index.stored_fields.len() * BYTES_PER_STORED_FIELD + source_bytes * BYTES_PER_MAPPING_BYTE,
+            )?;
+            index.describe_with(|description| writer.add_fields(request, description, &mut table_memory))?;
+            writer.index_names.push(index.name.to_owned());
+        }
+        let Self { entries, field_names, type_names, .. } = &mut writer;
+        entries
+            .sort_by_key(|entry| (entry.get_name(field_names), &type_names[usize::from(entry.type_index)]));
+        Ok(writer)
+    }
+
+    fn add_entry(&mut self, name: &str, (type_name, capability): (&str, Capability)) -> Result<()> {
+        let type_index = self.type_names.iter().position(|name| name == type_name).unwrap_or_else(|| {
+            self.type_names.push(type_name.to_owned());
+            self.type_names.len() - 1
+        });
+        let start = self.field_names.len() as u32;
+        self.field_names.push_str(name);
+        let (Ok(end), Ok(type_index)) = (self.field_names.len().try_into(), type_index.try_into()) else {
+            return Err(format_error!(LimitExceeded, "[fields] matches over 4 GiB of names or 65,536 types"));
+        };
+        self.entries.push(FieldEntry {
+            name: start..end,
+            index: self.index_names.len() as u32,
+            type_index,
+            capability,
+        });
+        Ok(())
+    }
+
+    /// Adds the entries of the next index.
+    fn add_fields(
+        &mut self,
+        request: &FieldCapsRequest,
+        description: &Description,
+        memory: &mut ReservationPart,
+    ) -> Result<()> {
+        let (start_index, mut previous_name) = (self.entries.len(), String::new());
+        visit_fields(description, |name, capability| {
+            if !request.patterns.iter().any(|pattern| matches_wildcard(pattern, name)) {
+                return Ok(());
+            }
+            // The objects above a listed field are listed too. A multi-field's parent is no object.
+            for (offset, _) in name.match_indices('.').take(20) {
+                let parent = &name[..offset];
+                if !previous_name.starts_with(&name[..=offset])
+                    && let type_name @ ("object" | "nested") = description
+                        .fields
+                        .get(parent)
+                        .map_or("object", |definition| get_type_name(definition))
+                {
+                    self.add_entry(parent, (type_name, Capability::default()))?;
+                }
+            }
+            name.clone_into(&mut previous_name);
+            self.add_entry(name, capability)?;
+            memory.grow_to(self.field_names.len() + 2 * size_of_val(&self.entries[..]))
+        })?;
+        // Of the entries with one name, the last that is no object is kept.
+        let mut entries = self.entries.split_off(start_index);
+        let is_object = |entry: &FieldEntry| self.type_names[usize::from(entry.type_index)] == "object";
+        entries.sort_unstable_by_key(|entry| {
+            (entry.get_name(&self.field_names), is_object(entry), Reverse(entry.name.start))
+        });
+        entries.dedup_by_key(|entry| entry.get_name(&self.field_names));
+        self.entries.append(&mut entries);
+        Ok(())
+    }
+
+    pub fn get_memory_size(&self) -> usize {
+        self.field_names.len() + size_of_val(&self.entries[..]) + self.count_index_bytes()
+    }
+
+    fn count_index_bytes(&self) -> usize {
+        self.index_names.iter().map(|name| name.len() + size_of::<String>()).sum()
+    }
+
+    /// It errs upward, since a field may list every index.
+    pub fn estimate_response_bytes(&self) -> usize {
+        self.entries.len() * (RESPONSE_BYTES_PER_ENTRY + self.count_index_bytes()) + self.get_memory_size()
+    }
+
+    /// Appends fields until `output` has over `max_length` bytes. Returns whether the response is complete. From the
+    /// second call on, `output` must end with the last byte of the previous part.
+    pub fn write_part(&mut self, output: &mut Vec<u8>, max_length: usize) -> bool {
+        let mut json = JsonWriter { output };
+        if self.written_count == 0 {
+            let index_names = self.index_names.iter().map(String::as_str);
+            json.write_raw(r#"{"indices":"#).write_strings(index_names).write_raw(r#","fields":{"#);
+        }
+        let get_name = |entry: &FieldEntry| entry.get_name(&self.field_names);
+        for entries in
+            self.entries[self.written_count..].chunk_by(|first, second| get_name(first) == get_name(second))
         {
-            fields.entry(name).or_default().entry(type_name).or_default().push((index.name, capability));
+            let mut types = BTreeMap::<&str, Vec<_>>::new();
+            for entry in entries {
+                let indexes = types.entry(&self.type_names[usize::from(entry.type_index)]).or_default();
+                indexes.push((&*self.index_names[entry.index as usize], entry.capability));
+            }
+            if self.includes_unmapped && entries.len() < self.index_names.len() {
+                let mut unmapped = Vec::from_iter(
+                    self.index_names.iter().map(|name| Some((&**name, Capability::default()))),
+                );
+                entries.iter().for_each(|entry| unmapped[entry.index as usize] = None);
+                types.insert("unmapped", unmapped.into_iter().flatten().collect());
+            }
+            json.write_key(get_name(&entries[0])).write_raw("{");
+            for (type_name, indexes) in &types {
+                write_type(&mut json, type_name, indexes, types.len() > 1);
+            }
+            self.written_count += entries.len();
+            if json.write_raw("}").output.len() > max_length {
+                return false;
+            }
         }
+        json.write_raw("}}");
+        true
     }
-    let mut json = JsonWriter { output };
-    json.write_raw(r#"{"indices":"#)
-        .write_strings(indexes.iter().map(|index| index.name))
-        .write_raw(r#","fields":{"#);
-    let table_bytes = fields.len() * BYTES_PER_DISTINCT_FIELD;
-    for (name, mut types) in fields {
-        memory.grow_to(table_bytes + json.output.len())?;
-        if request.includes_unmapped {
-            let is_mapped = |name| {
-                types.values().any(|entries| entries.binary_search_by_key(&name, |entry| entry.0).is_ok())
-            };
-            let unmapped: Vec<_> = indexes
-                .iter()
-                .filter(|index| !is_mapped(index.name))
-                .map(|index| (index.name, Capability::default()))
-                .collect();
-            types.extend((!unmapped.is_empty()).then(|| ("unmapped".to_owned(), unmapped)));
-        }
-        json.write_key(&name).write_raw("{");
-        for (type_name, entries) in &types {
-            write_type(&mut json, type_name, entries, types.len() > 1);
-        }
-        json.write_raw("}");
-    }
-    json.write_raw("}}");
-    Ok(())
 }
 
 fn write_type(json: &mut JsonWriter, type_name: &str, entries: &[(&str, Capability)], lists_indexes: bool) {
@@ -126,21 +242,18 @@ fn write_type(json: &mut JsonWriter, type_name: &str, entries: &[(&str, Capabili
     json.write_raw("}");
 }
 
-fn list_capabilities(request: &FieldCapsRequest, description: &Description) -> Result<IndexCapabilities> {
-    let mut capabilities = IndexCapabilities::new();
-    let mut add_field = |name: &str, (type_name, capability): (&str, Capability)| {
-        if request.patterns.iter().any(|pattern| matches_wildcard(pattern, name)) {
-            capabilities.insert(name.to_owned(), (type_name.to_owned(), capability));
-        }
-    };
+fn visit_fields(
+    description: &Description,
+    mut add_field: impl FnMut(&str, (&str, Capability)) -> Result<()>,
+) -> Result<()> {
     for (name, capability) in METADATA_FIELDS {
-        add_field(name, (name, capability));
+        add_field(name, (name, capability))?;
     }
     for (path, definition) in &description.fields {
         let target = definition
             .get("path")
             .and_then(|path| description.fields.get(Node::from_root(path).read_text().ok()?));
-        add_field(path, describe_capability(target.unwrap_or(definition)));
+        add_field(path, describe_capability(target.unwrap_or(definition)))?;
         for (name, subfield) in definition
             .get("fields")
             .map(|fields| Node::from_root(fields).read_members())
@@ -149,23 +262,10 @@ fn list_capabilities(request: &FieldCapsRequest, description: &Description) -> R
         {
             let definition =
                 subfield.read_members()?.into_iter().map(|(key, node)| (key, node.value)).collect();
-            add_field(&format!("{path}.{name}"), describe_capability(&definition));
+            add_field(&format!("{path}.{name}"), describe_capability(&definition))?;
         }
     }
-    // The objects above a listed field are listed too. A multi-field's parent is no object.
-    let names: Vec<_> = capabilities.keys().cloned().collect();
-    for parent in
-        names.iter().flat_map(|name| name.match_indices('.').take(20).map(|(offset, _)| &name[..offset]))
-    {
-        if let type_name @ ("object" | "nested") =
-            description.fields.get(parent).map_or("object", get_type_name)
-        {
-            capabilities
-                .entry(parent.to_owned())
-                .or_insert_with(|| (type_name.to_owned(), Capability::default()));
-        }
-    }
-    Ok(capabilities)
+    Ok(())
 }
 
 fn describe_capability<'a>(definition: &Definition<'a>) -> (&'a str, Capability) {

@@ -7,7 +7,7 @@ mod options;
 mod parse;
 
 pub use describe::{IndexFields, write_mapping};
-pub use field_caps::{FieldCapsRequest, parse_field_caps, write_field_caps};
+pub use field_caps::{FieldCapsRequest, FieldCapsWriter, parse_field_caps};
 pub use parse::parse_mapping;
 
 use dunlin_core::Result;

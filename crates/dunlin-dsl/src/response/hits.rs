@@ -33,6 +33,13 @@ struct IndexState<'a> {
 
 impl ResponseWriter<'_> {
     pub(super) fn write_hits(&mut self, list: HitList, options: &HitOptions) -> Result<()> {
+        self.write_hits_start(&list);
+        self.write_hit_elements(&list, options)?;
+        self.json.write_raw("]}");
+        Ok(())
+    }
+
+    pub(super) fn write_hits_start(&mut self, list: &HitList) {
         let json = &mut self.json;
         json.write_key("hits").write_raw("{");
         if self.search.writes_total_as_integer {
@@ -46,6 +53,10 @@ impl ResponseWriter<'_> {
             });
         }
         json.write_key("max_score").write_score(list.max_score).write_raw(r#","hits":["#);
+    }
+
+    pub(super) fn write_hit_elements(&mut self, list: &HitList, options: &HitOptions) -> Result<()> {
+        let json = &mut self.json;
         // The writers in `states` borrow the compiled queries of their index.
         let compiled_highlights =
             vec![OnceCell::new(); if list.hits.is_empty() { 0 } else { self.response.indexes.len() }];
@@ -116,7 +127,6 @@ impl ResponseWriter<'_> {
             }
             json.write_raw("}");
         }
-        json.write_raw("]}");
         Ok(())
     }
 }

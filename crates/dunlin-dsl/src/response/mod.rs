@@ -27,6 +27,10 @@ pub struct ResponseMetadata<'a> {
     pub point_in_time_id: Option<&'a str>,
     /// Adds `"status":200`, for an element of `_msearch`'s `responses`.
     pub has_status: bool,
+    /// For a response in parts: leaves out what precedes the hits. The output must end with an earlier hit.
+    pub omits_start: bool,
+    /// Leaves out what follows the hits.
+    pub omits_end: bool,
     /// Grows with the response.
     pub memory: Option<&'a MemoryReservation>,
 }
@@ -132,17 +136,24 @@ struct ResponseWriter<'a> {
 impl ResponseWriter<'_> {
     fn write_response(&mut self, metadata: ResponseMetadata) -> Result<()> {
         let result = &self.response.result;
-        self.json.write_raw("{");
-        for (key, id) in [("_scroll_id", metadata.scroll_id), ("pit_id", metadata.point_in_time_id)] {
-            if let Some(id) = id {
-                self.json.write_key(key).write_string(id);
-            }
-        }
-        self.json.write_key("took").write_integer(metadata.took_milliseconds);
-        self.json.write_key("timed_out").write_boolean(self.response.timed_out);
-        write_shards(&mut self.json, self.response);
         let hits = HitList { total: result.total, max_score: result.max_score, hits: &result.hits };
-        self.write_hits(hits, &self.search.hit_options)?;
+        if !metadata.omits_start {
+            self.json.write_raw("{");
+            for (key, id) in [("_scroll_id", metadata.scroll_id), ("pit_id", metadata.point_in_time_id)] {
+                if let Some(id) = id {
+                    self.json.write_key(key).write_string(id);
+                }
+            }
+            self.json.write_key("took").write_integer(metadata.took_milliseconds);
+            self.json.write_key("timed_out").write_boolean(self.response.timed_out);
+            write_shards(&mut self.json, self.response);
+            self.write_hits_start(&hits);
+        }
+        self.write_hit_elements(&hits, &self.search.hit_options)?;
+        if metadata.omits_end {
+            return Ok(());
+        }
+        self.json.write_raw("]}");
         if !self.search.aggregations.is_empty() {
             self.json.write_raw(r#","aggregations":{"#);
             self.write_aggregations(&self.search.aggregations, &result.aggregations)?;

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use dunlin_core::{FieldMapping, FieldType};
-use dunlin_dsl::{IndexFields, parse_field_caps, parse_mapping, write_field_caps, write_mapping};
+use dunlin_dsl::{FieldCapsWriter, IndexFields, parse_field_caps, parse_mapping, write_mapping};
 use dunlin_query::ValueKinds;
 use serde_json::{Map, Value, json};
 
@@ -106,13 +106,13 @@ fn describes_declared_and_stored_fields() {
 
     let request = parse_field_caps(b"", &build_parameters("fields=host*"), NOW).unwrap();
     let mut output = Vec::new();
-    write_field_caps(
-        &mut output,
+    let mut writer = FieldCapsWriter::new(
         &request,
-        &[dynamic, declared],
+        vec![dynamic, declared],
         &dunlin_core::MemoryReservation::create_unlimited(),
     )
     .unwrap();
+    while !writer.write_part(&mut output, 0) {}
     let fields = &serde_json::from_slice::<Value>(&output).unwrap()["fields"];
     let names: Vec<_> = fields.as_object().unwrap().keys().collect();
     assert_eq!(names, ["host", "host.name", "host.name.text", "host.port", "host.port.keyword", "hostname"]);

@@ -62,7 +62,9 @@ impl RootSearch<'_> {
                 let call_count = (response.shard_count - 1) * (1 + u32::from(!response.rows.is_empty()));
                 Ok(Some((response, call_count)))
             }
-            Some(Err(error)) if error.kind == ErrorKind::Overloaded => Err(error),
+            Some(Err(error)) if matches!(error.kind, ErrorKind::Overloaded | ErrorKind::BodyTooLarge) => {
+                Err(error)
+            }
             _ => {
                 self.node.metrics.restarts.inc();
                 Ok(None)
