@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Principal, Privileges};
 use crate::transport::Request;
 use crate::transport::body::KeyBodyBudget;
+use crate::transport::overload::OverloadState;
 
 /// A key that was idle may use this much of its rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(2);
@@ -71,6 +72,7 @@ pub(super) struct KeyUsage {
     searches: RateLimiter,
     write_bytes: RateLimiter,
     body_budget: KeyBodyBudget,
+    overload_state: OverloadState,
 }
 
 /// The time at which the admitted work is paid for.
@@ -120,6 +122,10 @@ impl Principal {
                 max_index_count: self.limits.max_indexes,
             })
         })
+    }
+
+    pub fn get_overload_state(&self) -> &OverloadState {
+        &self.usage.overload_state
     }
 
     pub fn get_body_budget(&self) -> Option<&KeyBodyBudget> {

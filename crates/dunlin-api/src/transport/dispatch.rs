@@ -20,7 +20,7 @@ use super::response::Reply;
 use super::routes::{RouteMatch, decode_path, find_route};
 use super::server::{Api, Connection, create_coordinator_error};
 use super::session::Session;
-use crate::security::{Access, check_origin};
+use crate::security::{Access, Privileges, check_origin};
 use crate::write::otlp;
 
 /// Probes and scrapers address a node by its IP address, which its certificate rarely names. They send no secret.
@@ -184,7 +184,13 @@ impl Api {
             Err(error) if is_pretty && !error.kind.is_transient() => Reply::from_error(&error),
             Err(error) => {
                 drop((request, body));
-                Box::pin(delay_refusal(&error)).await;
+                if error.kind == ErrorKind::Overloaded && endpoint.access.get_privileges() == Privileges::READ
+                {
+                    let min_delay = compute_refusal_delay(&error, announced_length);
+                    principal.get_overload_state().pace_refusal(self, min_delay).await;
+                } else {
+                    Box::pin(delay_refusal(&error)).await;
+                }
                 return Err(error);
             }
         };

@@ -1,0 +1,176 @@
+"""Measures the goodput of a one-core searcher that is offered ten times its sustainable rate of searches.
+
+Usage: DUNLIN_BINARY=target/release/dunlin python3 tests/operations/measure_search_goodput.py [WORKLOAD...]
+
+The peak is the best of several closed loops. The overload is an open loop. A search that finds all of
+`--connection-count` connections busy is not sent, as in a client with a bounded pool.
+"""
+
+import argparse
+import json
+import multiprocessing
+import random
+import resource
+import select
+import socket
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from measure_isolation import create_bulk, create_search
+from secured_cluster import Cluster, Node
+
+CLIENT_TIMEOUT_SECONDS = 10
+PROCESS_COUNT = 2
+CLOSED_LOOP_RATE = 1e9
+
+
+def create_slow_search() -> object:
+    pattern = f"*request*user*{random.randrange(100)}*{random.randrange(1_000)}*"
+    return {"query": {"wildcard": {"message.keyword": pattern}}, "track_total_hits": True}
+
+
+def create_cheap_search() -> object:
+    """Its bounds are random, so that the result cache does not answer it."""
+    bounds = {"gte": random.randrange(5_000), "lte": random.randrange(45_000, 50_000)}
+    return json.loads(json.dumps(create_search())) | {"query": {"range": {"user": bounds}}}
+
+
+# The line count and the search of each workload.
+WORKLOADS: dict[str, tuple[int, Callable[[], object]]] = {
+    "cheapest": (10_000, create_cheap_search),
+    "cheap": (1_000_000, create_cheap_search),
+    "slow": (2_000_000, create_slow_search),
+}
+
+
+@dataclass
+class Load:
+    """What one process sends."""
+
+    address: str
+    authorization: str
+    create_body: Callable[[], object]
+    rate: float = CLOSED_LOOP_RATE
+    connection_count: int = 1
+    seconds: float = 6
+
+    def format_request(self) -> bytes:
+        body = json.dumps(self.create_body())
+        headers = f"Host: localhost\r\nAuthorization: {self.authorization}\r\nContent-Length: {len(body)}"
+        return f"POST /logs/_search HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode()
+
+
+@dataclass
+class Connection:
+    stream: socket.socket
+    send_time: float = 0
+    head: bytes = b""
+    remaining_bytes: int = 0
+
+    def receive_response(self) -> bool:
+        """Reads what has arrived, and returns whether the response is complete."""
+        data = self.stream.recv(1 << 16)
+        assert data, "the node closed a connection without a response"
+        if not self.head:
+            self.head, _, data = data.partition(b"\r\n\r\n")
+            self.remaining_bytes = int(self.head.partition(b"content-length: ")[2].partition(b"\r")[0])
+        self.remaining_bytes -= len(data)
+        return self.remaining_bytes == 0
+
+
+def send_load(load: Load) -> dict[int, list[float]]:
+    """Returns the latencies of the responses that arrive within `load.seconds`, by status. Status 0 is a timeout."""
+    host, port = load.address.split(":")
+    requests, poller = [load.format_request() for _ in range(50_000)], select.epoll()
+    connections: dict[int, Connection] = {}
+    idle_connections: list[Connection] = []
+    latencies: dict[int, list[float]] = defaultdict(list)
+    start_time, scheduled_count, sent_count = time.monotonic(), 0, 0
+    while (now := time.monotonic()) < start_time + load.seconds:
+        due_count = int((now - start_time) * load.rate) - scheduled_count
+        free_count = len(idle_connections) + load.connection_count - len(connections)
+        batch_size = min(due_count, free_count, 256)
+        scheduled_count += due_count if batch_size == free_count else batch_size
+        for _ in range(batch_size):
+            if not idle_connections:
+                stream = socket.create_connection((host, int(port)))
+                poller.register(stream, select.EPOLLIN)
+                idle_connections.append(connections.setdefault(stream.fileno(), Connection(stream)))
+            connection, sent_count = idle_connections.pop(), sent_count + 1
+            connection.send_time, connection.head = now, b""
+            connection.stream.sendall(requests[sent_count % len(requests)])
+        for descriptor, _ in poller.poll(0.001):
+            if not (connection := connections[descriptor]).receive_response():
+                continue
+            latency = time.monotonic() - connection.send_time
+            latencies[int(connection.head[9:12]) if latency < CLIENT_TIMEOUT_SECONDS else 0].append(latency)
+            if b"connection: close" in connection.head:
+                connections.pop(descriptor).stream.close()
+            else:
+                idle_connections.append(connection)
+    return latencies
+
+
+def measure_goodput(searcher: Node, load: Load) -> tuple[float, float]:
+    """Returns the successful searches per second, and per CPU-second of `searcher`."""
+    start_cpu_seconds = searcher.read_cpu_seconds()
+    with multiprocessing.get_context("fork").Pool(PROCESS_COUNT) as pool:
+        results = pool.map(send_load, [load] * PROCESS_COUNT)
+    cpu_seconds = searcher.read_cpu_seconds() - start_cpu_seconds
+    summaries = [f"{load.connection_count * PROCESS_COUNT} connections, {cpu_seconds / load.seconds:.0%} CPU"]
+    for status in sorted({status for result in results for status in result}):
+        values = sorted(latency * 1e3 for result in results for latency in result[status])
+        p50, p99 = (values[len(values) * percent // 100] for percent in (50, 99))
+        summaries.append(f"{status}: {len(values) / load.seconds:.1f}/s, p50 {p50:.0f} ms, p99 {p99:.0f} ms")
+    print("  " + "; ".join(summaries), flush=True)
+    success_count = sum(len(result[200]) for result in results)
+    return success_count / load.seconds, success_count / cpu_seconds
+
+
+def run_workload(cluster: Cluster, name: str, arguments: argparse.Namespace) -> None:
+    line_count, create_body = WORKLOADS[name]
+    cluster.start_blob_service()
+    _, indexer = cluster.start_nodes("coordinator", "indexer")
+    [searcher] = cluster.start_nodes("searcher", launcher=["taskset", "--cpu-list", arguments.searcher_core])
+    client, batch_size = cluster.create_client(indexer), min(line_count, 100_000)
+    for _ in range(line_count // batch_size):
+        client.fetch_json("POST /logs/_bulk?filter_path=errors&refresh", create_bulk(batch_size))
+    load = Load(searcher.address, cluster.create_key(indexer, "logs"), create_body)
+    # Lets merges finish and warms the cache.
+    send_load(replace(load, seconds=20))
+    peaks = [measure_goodput(searcher, replace(load, connection_count=count)) for count in (1, 4, 16)]
+    peak_rate, peak_cpu_rate = map(max, zip(*peaks, strict=True))
+    for connection_count in arguments.connection_count:
+        rate, process_connection_count = 10 * peak_rate / PROCESS_COUNT, connection_count // PROCESS_COUNT
+        load = replace(load, rate=rate, connection_count=process_connection_count, seconds=arguments.seconds)
+        goodput, cpu_goodput = measure_goodput(searcher, load)
+        print(
+            f"{name}: goodput is {goodput / peak_rate:.0%} of the peak of {peak_rate:.1f}/s,",
+            f"and {cpu_goodput / peak_cpu_rate:.0%} per CPU-second; {searcher.read_peak_memory_mb()} MB",
+            flush=True,
+        )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", nargs="*", default=list(WORKLOADS))
+    parser.add_argument("--seconds", type=int, default=300)
+    parser.add_argument("--connection-count", type=int, nargs="+", default=[4_000, 16_000])
+    parser.add_argument("--searcher-core", default="0")
+    arguments = parser.parse_args()
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    for name in arguments.workloads:
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            Cluster(Path(directory), has_certificate=False) as cluster,
+        ):
+            run_workload(cluster, name, arguments)
+
+
+if __name__ == "__main__":
+    main()
