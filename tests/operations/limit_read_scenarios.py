@@ -3,10 +3,13 @@
 import asyncio
 import json
 import random
+import resource
 import socket
 import time
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 
 from limit_harness import OVERLOAD_SECONDS, Harness, Scenario
@@ -15,6 +18,7 @@ from secured_cluster import format_bulk
 
 CLIENT_TIMEOUT_SECONDS = 10
 MAX_CONNECTION_COUNT = 4_000
+FLOOD_SECONDS = 20
 
 
 def write_lines(harness: Harness, line_count: int) -> None:
@@ -193,12 +197,83 @@ def define_overload(line_count: int, create_body: Callable[[], object], factor: 
     )
 
 
+def send_flood(harness: Harness, request_line: str, body: object) -> object:
+    """Repeats the request on 8 connections, which close at the end. Status 0 is a request that was cut off then."""
+    harness.start_measurement()
+    text, end_time = json.dumps(body), time.monotonic() + FLOOD_SECONDS
+
+    def send_requests(number: int) -> Counter[int]:
+        client, statuses = harness.create_client(harness.searchers[number % 2]), Counter[int]()
+        while (remaining_seconds := end_time - time.monotonic()) > 0:
+            client.connection.timeout = remaining_seconds
+            try:
+                statuses[client.send_request(request_line, text).status] += 1
+            except OSError:
+                statuses[0] += 1
+            client.connection.close()
+        return statuses
+
+    with ThreadPoolExecutor(8) as pool:
+        statuses = sum(pool.map(send_requests, range(8)), Counter[int]())
+    measure_remaining_cpu(harness)
+    return dict(statuses)
+
+
+def define_flood(request_line: str, create_body: Callable[[], object]) -> Scenario:
+    def run_flood(harness: Harness) -> object:
+        document = {f"field{number}": number for number in range(30)} | {"message": "word " * 20}
+        harness.write_bulk("".join(format_bulk({"index": {}}, document | {"n": n}) for n in range(5_000)))
+        return send_flood(harness, request_line, create_body())
+
+    return Scenario(run_flood)
+
+
+def create_highlighted_search() -> object:
+    patterns = [{"regexp": {"message": f".*{number}.*a.{{9}}"}} for number in range(500)]
+    return {"highlight": {"fields": {"message": {}}, "highlight_query": {"bool": {"should": patterns}}}}
+
+
+def create_repeated_metadata_search() -> object:
+    child = {"max": {"field": "n"}, "meta": {"numbers": list(range(20_000))}}
+    return {"size": 0, "aggs": {"n": {"terms": {"field": "n", "size": 3_000}, "aggs": {"child": child}}}}
+
+
+def measure_field_caps_flood(harness: Harness) -> object:
+    for start in range(0, 300_000, 20_000):
+        documents = ({"widgets": {f"w{key}": 1}} for key in range(start, start + 20_000))
+        harness.write_bulk("".join(format_bulk({"index": {}}, document) for document in documents))
+    return send_flood(harness, "POST /logs/_field_caps", {"fields": "widgets.w1"})
+
+
+def measure_idle_connections(harness: Harness) -> object:
+    """Holds more connections than the searcher's limit, for longer than the bystander's connections last."""
+    host, port = harness.searchers[0].address.split(":")
+    connection_count = min(20_000, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2) + 2_500
+    harness.start_measurement()
+    with ExitStack() as stack:
+        for remaining_count in reversed(range(connection_count)):
+            stack.enter_context(socket.create_connection((host, int(port))))
+            time.sleep(0.01 if remaining_count < 2_500 else 0)
+    return f"{connection_count} connections"
+
+
 READ_SCENARIOS = {
     "large-documents": Scenario(partial(measure_large_documents, is_compressible=True)),
     "large-random-documents": Scenario(partial(measure_large_documents, is_compressible=False)),
     "field-caps": Scenario(measure_field_caps),
     "unread-responses": Scenario(measure_unread_responses),
     "timeout": Scenario(measure_timeout),
+    "source-patterns": define_flood(
+        "POST /logs/_search", lambda: {"size": 1_000, "_source": [f"*x{number}*" for number in range(4_000)]}
+    ),
+    "highlight-patterns": define_flood("POST /logs/_search", create_highlighted_search),
+    "repeated-metadata": define_flood("POST /logs/_search", create_repeated_metadata_search),
+    "multi-get-patterns": define_flood(f"POST /logs/_mget?_source={'a,' * 7_000}", lambda: {"ids": ["1"] * 6_000}),
+    "large-scroll-bodies": define_flood(
+        "POST /logs/_search?scroll=1m", lambda: {"query": {"ids": {"values": [{"a": [1.5]}] * 300_000}}}
+    ),
+    "field-caps-flood": Scenario(measure_field_caps_flood),
+    "idle-connections": Scenario(measure_idle_connections),
     "slow-overload-2x": define_overload(5_000_000, create_slow_search, 2),
     "slow-overload": define_overload(5_000_000, create_slow_search, 10),
     "cheap-overload": define_overload(1_000_000, create_search, 10),

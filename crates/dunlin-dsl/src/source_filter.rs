@@ -7,6 +7,9 @@ use dunlin_query::{HitContent, SourcePatterns};
 use crate::json::{DocumentCursor, Json, JsonWriter, Node};
 use crate::parameters::{Parameters, find_parameter, split_list};
 
+/// A heavier filter is left to the response writer, which runs it at low priority.
+const MAX_FETCH_WEIGHT: usize = 8;
+
 /// The default keeps everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SourceFilter {
@@ -67,12 +70,19 @@ impl SourceFilter {
     pub(crate) fn get_hit_content(&self) -> HitContent {
         if self.is_disabled {
             HitContent::Metadata
-        } else if self.includes.is_empty() && self.excludes.is_empty() {
+        } else if self.includes.is_empty() && self.excludes.is_empty()
+            || self.estimate_weight() > MAX_FETCH_WEIGHT
+        {
             HitContent::Source
         } else {
             let (includes, excludes) = (self.includes.clone(), self.excludes.clone());
             HitContent::FilteredSource(SourcePatterns { includes, excludes }.into())
         }
+    }
+
+    /// The cost of matching a document's keys with the patterns, in multiples of that of reading it.
+    pub fn estimate_weight(&self) -> usize {
+        weigh_patterns(self.includes.iter().chain(&self.excludes))
     }
 
     /// Whether a response has a `_source` member at all.
@@ -97,6 +107,13 @@ impl SourceFilter {
         copier.copy_object(self.includes.is_empty(), true);
         Ok(())
     }
+}
+
+pub(crate) fn weigh_patterns<'a>(patterns: impl Iterator<Item = &'a String>) -> usize {
+    patterns
+        .map(|pattern| if pattern.contains('*') { 8 + pattern.len() / 4 } else { 1 + pattern.len() / 32 })
+        .sum::<usize>()
+        / 32
 }
 
 fn read_patterns(node: Node) -> Result<Vec<String>> {

@@ -2,8 +2,8 @@
 //!
 //! The scheduler can reorder searches only between steps, and one step of a heavy search (compiling its patterns,
 //! merging a million terms) takes up to seconds. Such a search is therefore polled on the background pool, which the
-//! operating system preempts. Its request shows whether a search is heavy, except for the number of distinct terms: a
-//! `terms` search that finds many is restarted as a heavy one, and so are its tenant's next ones.
+//! operating system preempts. Its request shows whether a search is heavy, except for the number of distinct terms or
+//! fields: a search that finds many is restarted as a heavy one, and so are its tenant's next ones.
 //!
 //! Invariant: a search never changes its class while it runs, so it cannot hold a slot of an ordinary lane while it
 //! waits for the background pool.
@@ -15,7 +15,7 @@ use std::time::Duration;
 use dunlin_core::{
     CpuPriority, Environment, ErrorKind, HashMap, MonotonicTime, RequestLimits, Result, format_error,
 };
-use dunlin_query::{Aggregation, AggregationKind, SearchRequest};
+use dunlin_query::{Aggregation, AggregationKind, RequestKind, SearchRequest};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -37,6 +37,10 @@ pub struct Isolation {
     heavy_search_count: Counter,
 }
 
+fn has_unbounded_result(request: &SearchRequest) -> bool {
+    request.kind == RequestKind::ListFields || has_terms_aggregation(&request.aggregations)
+}
+
 fn has_terms_aggregation(aggregations: &[Aggregation]) -> bool {
     aggregations.iter().any(|aggregation| {
         matches!(aggregation.kind, AggregationKind::Terms(_)) || has_terms_aggregation(&aggregation.children)
@@ -55,8 +59,7 @@ impl Isolation {
 
     fn is_demoted(&self, tenant: u64, request: &SearchRequest) -> bool {
         let is_current = |end_time: &MonotonicTime| *end_time > self.environment.get_monotonic_time();
-        has_terms_aggregation(&request.aggregations)
-            && self.demotion_end_times.lock().get(&tenant).is_some_and(is_current)
+        has_unbounded_result(request) && self.demotion_end_times.lock().get(&tenant).is_some_and(is_current)
     }
 
     /// Called between the steps of a search, with the size of its result so far. An error ends an ordinary search,
@@ -67,7 +70,7 @@ impl Isolation {
         request: &SearchRequest,
         byte_count: usize,
     ) -> Result<()> {
-        if byte_count > MAX_ORDINARY_RESULT_BYTES && has_terms_aggregation(&request.aggregations) {
+        if byte_count > MAX_ORDINARY_RESULT_BYTES && has_unbounded_result(request) {
             let (now, mut end_times) =
                 (self.environment.get_monotonic_time(), self.demotion_end_times.lock());
             end_times.retain(|_, end_time| *end_time > now);

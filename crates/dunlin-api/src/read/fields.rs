@@ -202,11 +202,10 @@ pub(crate) async fn serve_mapping(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_field_caps(request: &Request<'_>) -> Result<Reply> {
-    let capabilities =
-        dunlin_dsl::parse_field_caps(&request.body, request.parameters, request.get_wall_time())?;
+    let capabilities = request.parse_body(dunlin_dsl::parse_field_caps).await?;
     let memory = request.reserve_memory(0)?;
     let indexes = list_mappings(request, &capabilities.index_filter, &memory).await?;
-    let mut job_bytes = estimate_bytes(&indexes);
+    let mut job_bytes = estimate_bytes(&indexes) * (1 + capabilities.estimate_weight() / 16);
     let describe = move || {
         let indexes = indexes.iter().map(ListedIndex::get_fields).collect();
         Ok((FieldCapsWriter::new(&capabilities, indexes, &memory)?, memory))

@@ -1,8 +1,10 @@
 //! Gets by id: `_doc`, `_source` and `_mget`. They are always real-time.
 
+use std::sync::Arc;
+
 use dunlin_core::{MemoryReservation, Result, format_error};
 use dunlin_dsl::json::{Json, JsonWriter, Node, ObjectReader};
-use dunlin_dsl::{SourceFilter, check_response_size, split_list};
+use dunlin_dsl::{Parameters, SourceFilter, check_response_size, find_parameter, split_list};
 use dunlin_protocol::GetOptions;
 use dunlin_router::{GetItem, GetResult};
 
@@ -18,48 +20,70 @@ const MAX_BATCH_BYTES: usize = 16 << 20;
 struct DocumentRequest {
     index: String,
     id: String,
-    source_filter: SourceFilter,
+    source_filter: Arc<SourceFilter>,
     version: Option<u64>,
     has_routing: bool,
 }
 
+/// What the URL says of every document. It is parsed once, since an `_mget` has up to 10,000.
+struct DocumentDefaults {
+    index: Option<String>,
+    id: Option<String>,
+    source_filter: Option<Arc<SourceFilter>>,
+    stored_fields_filter: Result<SourceFilter>,
+    version: Option<u64>,
+    has_routing: bool,
+}
+
+impl DocumentDefaults {
+    fn new(index: Option<&str>, id: Option<&str>, parameters: &Parameters) -> Result<Self> {
+        let read_version = |text| Node::from_root(&Json::from_text(text)).read_integer();
+        Ok(Self {
+            index: index.map(str::to_owned),
+            id: id.map(str::to_owned),
+            source_filter: SourceFilter::from_parameters(parameters).map(Arc::new),
+            stored_fields_filter: find_parameter(parameters, "stored_fields")
+                .map_or(Ok(SourceFilter::default()), |list| convert_stored_fields(split_list(list))),
+            version: find_parameter(parameters, "version").map(read_version).transpose()?,
+            has_routing: find_parameter(parameters, "routing").is_some_and(|routing| !routing.is_empty()),
+        })
+    }
+}
+
+/// The filter that `stored_fields` implies.
+fn convert_stored_fields<'a>(mut names: impl Iterator<Item = &'a str>) -> Result<SourceFilter> {
+    names.try_fold(SourceFilter::DISABLED, |filter, name| match name {
+        "_source" => Ok(SourceFilter::default()),
+        "_none_" => Ok(filter),
+        _ => Err(format_error!(
+            Unsupported,
+            "the stored field [{name}] is not supported; use [_source_includes]"
+        )),
+    })
+}
+
 impl DocumentRequest {
-    /// The members of `object` override the URL.
-    fn take_from(request: &Request, object: &mut ObjectReader) -> Result<Self> {
+    /// The members of `object` override `defaults`.
+    fn take_from(defaults: &DocumentDefaults, object: &mut ObjectReader) -> Result<Self> {
         object.ignore_keys(&["_type", "version_type"]);
-        let take_name = |object: &mut ObjectReader, key: &str, default: Option<&str>| {
-            let name = object.take_value(key, Node::read_string)?.or(default.map(str::to_owned));
+        let take_name = |object: &mut ObjectReader, key: &str, default: &Option<String>| {
+            let name = object.take_value(key, Node::read_string)?.or_else(|| default.clone());
             name.ok_or_else(|| create_validation_error(format_args!("{} is missing", &key[1..])))
         };
-        let url_fields =
-            request.find_parameter("stored_fields").map(|list| split_list(list).map(str::to_owned).collect());
-        let stored_fields: Option<Vec<String>> =
-            object.take_value("stored_fields", Node::read_strings)?.or(url_fields);
-        if let Some(name) =
-            stored_fields.iter().flatten().find(|name| !matches!(name.as_str(), "_source" | "_none_"))
-        {
-            return Err(format_error!(
-                Unsupported,
-                "the stored field [{name}] is not supported; use [_source_includes]"
-            ));
-        }
-        let default_filter = match stored_fields {
-            Some(names) if !names.iter().any(|name| name == "_source") => SourceFilter::DISABLED,
-            _ => SourceFilter::default(),
+        let stored_fields_filter = match object.take_value("stored_fields", Node::read_strings)? {
+            Some(names) => convert_stored_fields(names.iter().map(String::as_str))?,
+            None => defaults.stored_fields_filter.clone()?,
         };
-        let url_version = request
-            .find_parameter("version")
-            .map(|text| Node::from_root(&Json::from_text(text)).read_integer());
-        let source_filter = object.take_value("_source", read_source_filter)?;
-        let routing = object.take_value("routing", Node::read_text)?.or(request.find_parameter("routing"));
+        let source_filter = object.take_value("_source", read_source_filter)?.map(Arc::new);
+        let routing = object.take_value("routing", Node::read_text)?;
         Ok(Self {
-            has_routing: routing.is_some_and(|routing| !routing.is_empty()),
-            index: take_name(object, "_index", request.index)?,
-            id: take_name(object, "_id", request.name)?,
+            has_routing: routing.map_or(defaults.has_routing, |routing| !routing.is_empty()),
+            index: take_name(object, "_index", &defaults.index)?,
+            id: take_name(object, "_id", &defaults.id)?,
             source_filter: source_filter
-                .or_else(|| SourceFilter::from_parameters(request.parameters))
-                .unwrap_or(default_filter),
-            version: object.take_integer("version")?.or(url_version.transpose()?),
+                .or(defaults.source_filter.clone())
+                .unwrap_or_else(|| stored_fields_filter.into()),
+            version: object.take_integer("version")?.or(defaults.version),
         })
     }
 
@@ -129,7 +153,8 @@ async fn fetch_documents(
 }
 
 async fn fetch_path_document(request: &Request<'_>) -> Result<(DocumentRequest, GetResult)> {
-    let document = request.read_body_with(|body| DocumentRequest::take_from(request, body))?;
+    let defaults = DocumentDefaults::new(request.index, request.name, request.parameters)?;
+    let document = request.read_body_with(|body| DocumentRequest::take_from(&defaults, body))?;
     request.admit_search()?;
     let result =
         fetch_documents(request, std::slice::from_ref(&document), MAX_BATCH_BYTES).await?.remove(0)?;
@@ -156,9 +181,10 @@ pub(crate) async fn serve_source(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {
-    let documents = request.read_body_with(|body| {
+    let defaults = DocumentDefaults::new(request.index, None, request.parameters)?;
+    let read_documents = move |body: &mut ObjectReader| {
         let read_document =
-            |node: Node| node.read_object_with(|object| DocumentRequest::take_from(request, object));
+            |node: Node| node.read_object_with(|object| DocumentRequest::take_from(&defaults, object));
         let read_id = |node: Node| {
             read_document(Node::from_root(&Json::Object(vec![("_id".into(), node.value.clone())])))
         };
@@ -173,7 +199,11 @@ pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {
         }
         let [documents, ids] = lists.map(|list| list.into_iter().flat_map(Node::iterate_elements));
         documents.map(read_document).chain(ids.map(read_id)).collect::<Result<Vec<_>>>()
-    })?;
+    };
+    let parse = move |body: &[u8], _: &Parameters, _| {
+        Node::from_root(&Json::parse(body)?).read_object_with(read_documents)
+    };
+    let documents = request.parse_body(parse).await?;
     if documents.is_empty() {
         return Err(create_validation_error("no documents to get"));
     }
@@ -202,8 +232,11 @@ pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {
         let may_grow = results.len() == batch_size && byte_count < max_batch_bytes / 3;
         batch_size = results.len() << usize::from(may_grow);
         let batch: Vec<_> = results.into_iter().zip(&mut remaining_documents).collect();
+        let filters = batch
+            .chunk_by(|(_, first), (_, second)| Arc::ptr_eq(&first.source_filter, &second.source_filter));
+        let weight = 1 + filters.map(|items| items[0].1.source_filter.estimate_weight()).max().unwrap_or(0);
         let write = move || write_batch(&mut body, batch, &memory).map(|()| (body, memory));
-        (body, memory) = request.api.run_sized_job(byte_count, write).await?;
+        (body, memory) = request.api.run_sized_job(byte_count * weight, write).await?;
         memory.force_resize(body.len());
         if body.len() > stream.compute_flush_limit() && remaining_documents.len() > 0 {
             request.session.record_unlisted_reads();

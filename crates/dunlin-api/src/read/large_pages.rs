@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{ErrorKind, Result};
+use dunlin_core::{ErrorKind, Result, format_error};
 use dunlin_dsl::{Parameters, ParsedSearch, ResponseMetadata};
 use dunlin_query::{Hit, SearchRequest, TrackTotalHits, Value};
 use dunlin_searcher::{
@@ -98,16 +98,17 @@ impl SearchPage {
         search: ParsedSearch,
         scroll_id: Option<String>,
     ) -> Result<Reply> {
-        match self.fetcher {
-            Some(fetcher) => {
-                Box::pin(fetcher.stream_hits(request, Arc::new(search), self.response, scroll_id)).await
-            }
-            None => {
-                request
-                    .create_search_reply(search, self.response, scroll_id, ResponseMetadata::default())
-                    .await
-            }
+        if let Some(fetcher) = self.fetcher {
+            return Box::pin(fetcher.stream_hits(request, Arc::new(search), self.response, scroll_id)).await;
         }
+        // A partial result is written after its deadline, and a scroll has already moved past its page.
+        let is_exempt = scroll_id.is_some() || request.read_flag("allow_partial_search_results")?;
+        let timeout = search.timeout.filter(|_| !is_exempt);
+        let reply =
+            request.create_search_reply(search, self.response, scroll_id, ResponseMetadata::default());
+        let Some(timeout) = timeout else { return reply.await };
+        let reply = tokio::time::timeout(timeout.saturating_sub(request.start_time.elapsed()), reply).await;
+        reply.map_err(|_| format_error!(Unavailable, "the search is incomplete: it exceeded its timeout"))?
     }
 }
 

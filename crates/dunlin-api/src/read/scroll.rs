@@ -10,7 +10,7 @@ use dunlin_catalog::ResourceCondition;
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::{Result, Timestamp};
 use dunlin_dsl::json::{Json, JsonWriter, Node};
-use dunlin_dsl::{ParsedSearch, parse_duration, split_list};
+use dunlin_dsl::{Parameters, ParsedSearch, parse_duration, split_list};
 use dunlin_query::{Hit, TotalHits, TrackTotalHits};
 use dunlin_searcher::SearchTarget;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use serde_json::json;
 
 use super::contexts::{ContextKind, SearchContext};
 use super::large_pages::SearchPage;
+use super::search::QUERY_PARSING_WEIGHT;
 use crate::transport::response::{create_missing_context_error, create_validation_error};
 use crate::transport::{Reply, Request};
 
@@ -37,14 +38,17 @@ struct ScrollId {
 }
 
 pub(super) async fn start_scroll(request: &Request<'_>, keep_alive: Duration) -> Result<Reply> {
-    let now = request.get_wall_time();
-    let search = dunlin_dsl::parse_search(&request.body, request.parameters, now)?;
-    let mut tree = Json::parse(&request.body)?;
-    if let Json::Object(members) = &mut tree {
-        members.retain(|(key, _)| key != "aggs" && key != "aggregations");
-    }
-    let mut body = Vec::new();
-    JsonWriter { output: &mut body }.write_tree(&tree);
+    let parse = |body: &[u8], parameters: &Parameters, now| {
+        let search = dunlin_dsl::parse_search(body, parameters, now)?;
+        let mut tree = Json::parse(body)?;
+        if let Json::Object(members) = &mut tree {
+            members.retain(|(key, _)| key != "aggs" && key != "aggregations");
+        }
+        let mut body = Vec::new();
+        JsonWriter { output: &mut body }.write_tree(&tree);
+        Ok((search, body, now))
+    };
+    let (search, body, now) = request.parse_body(parse).await?;
     let SearchContext { point_in_time_id, .. } =
         SearchContext::open(request, ContextKind::Scroll, keep_alive).await?;
     let parameters = request.parameters.to_vec();
@@ -69,9 +73,10 @@ pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
         ))
     })?;
     let text = text.as_deref().or(request.name).or(request.find_parameter("scroll_id"));
-    let mut id =
-        ScrollId::decode(request, text.ok_or_else(|| create_validation_error("scrollId is missing"))?)?;
-    let mut search = dunlin_dsl::parse_search(&id.body, &id.parameters, id.now)?;
+    let id = ScrollId::decode(request, text.ok_or_else(|| create_validation_error("scrollId is missing"))?)?;
+    let cost = id.body.len() * QUERY_PARSING_WEIGHT;
+    let parse = move || Ok((dunlin_dsl::parse_search(&id.body, &id.parameters, id.now)?, id));
+    let (mut search, mut id) = request.api.run_sized_job(cost, parse).await?;
     search.writes_total_as_integer = request.read_flag("rest_total_hits_as_int")?;
     search.request.track_total_hits = TrackTotalHits::Disabled;
     let stored_context = match std::mem::take(&mut id.is_first) {

@@ -1,6 +1,7 @@
 //! `_search`, `_msearch` and `_count`, and the steps that every kind of search shares.
 
 use std::borrow::Borrow;
+use std::sync::Arc;
 
 use dunlin_core::{ErrorKind, MemoryReservation, Result, SessionToken, ShardId, format_error};
 use dunlin_dsl::json::JsonWriter;
@@ -20,7 +21,7 @@ use crate::transport::{Reply, Request};
 
 const CONCURRENT_SEARCH_COUNT: usize = 16;
 /// Parsing a query costs about this many times as much per byte as splitting a bulk.
-const QUERY_PARSING_WEIGHT: usize = 16;
+pub(super) const QUERY_PARSING_WEIGHT: usize = 16;
 const RESPONSE_HEADER_BYTES: usize = 1 << 10;
 const RESPONSE_BYTES_PER_HIT: usize = 256;
 const RESPONSE_BYTES_PER_BUCKET: usize = 128;
@@ -127,7 +128,14 @@ impl Request<'_> {
     ) -> Result<(Vec<u8>, MemoryReservation)> {
         let hit_bytes: usize =
             response.rows.iter().map(|row| row.source.len() + RESPONSE_BYTES_PER_HIT).sum();
-        let byte_count = hit_bytes + count_buckets(&response.result.aggregations) * RESPONSE_BYTES_PER_BUCKET;
+        let bucket_count = count_buckets(&response.result.aggregations);
+        let byte_count = hit_bytes + bucket_count * RESPONSE_BYTES_PER_BUCKET;
+        // Any part of the request may be repeated in each bucket.
+        let cost = byte_count
+            + search.borrow().estimate_hit_cost(&response, hit_bytes)
+            + bucket_count * self.body.len() / 8;
+        let caller = Arc::new(());
+        let weak_caller = Arc::downgrade(&caller);
         // The rows and buckets, and their copy in the body.
         let memory = self.reserve_memory(2 * byte_count + RESPONSE_HEADER_BYTES)?;
         let took_milliseconds = self.get_elapsed_milliseconds();
@@ -139,6 +147,7 @@ impl Request<'_> {
                 scroll_id: scroll_id.as_deref(),
                 point_in_time_id,
                 memory: Some(&memory),
+                caller: Some(&weak_caller),
                 ..metadata
             };
             // See `ResponseStream::send_part`.
@@ -146,13 +155,13 @@ impl Request<'_> {
             dunlin_dsl::write_search_response(&mut body, search, &response, metadata)?;
             Ok((body, memory))
         };
-        self.api.run_sized_job(byte_count, write).await
+        self.api.run_sized_job(cost, write).await
     }
 
     /// Parses the body, on the CPU pool if it is large.
-    async fn parse_body<T: Send + 'static>(
+    pub(super) async fn parse_body<T: Send + 'static>(
         &self,
-        parse: fn(&[u8], &Parameters, i64) -> Result<T>,
+        parse: impl FnOnce(&[u8], &Parameters, i64) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (body, parameters, now) = (self.body.clone(), self.parameters.to_vec(), self.get_wall_time());
         self.api

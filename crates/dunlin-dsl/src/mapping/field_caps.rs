@@ -29,6 +29,13 @@ pub struct FieldCapsRequest {
     includes_unmapped: bool,
 }
 
+impl FieldCapsRequest {
+    /// In the units of [`SourceFilter::estimate_weight`](crate::SourceFilter::estimate_weight).
+    pub fn estimate_weight(&self) -> usize {
+        crate::source_filter::weigh_patterns(self.patterns.iter())
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Capability {
     is_searchable: bool,

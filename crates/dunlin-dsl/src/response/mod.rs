@@ -1,12 +1,15 @@
 //! Writes responses as Elasticsearch 8 does: compact, and with its order of members.
 
 mod aggregations;
+mod cost;
 mod fields;
 mod highlight;
 mod hits;
 mod metrics;
 mod ranges;
 mod source_walk;
+
+use std::sync::Weak;
 
 use dunlin_core::{Error, ErrorKind, FieldMapping, MemoryReservation, Result, format_error};
 use dunlin_date::DateFormat;
@@ -33,6 +36,8 @@ pub struct ResponseMetadata<'a> {
     pub omits_end: bool,
     /// Grows with the response.
     pub memory: Option<&'a MemoryReservation>,
+    /// Writing fails with `Cancelled` at the next hit once this has no strong reference.
+    pub caller: Option<&'a Weak<()>>,
 }
 
 /// The `error.type` that Elasticsearch gives to such an error.
@@ -73,8 +78,13 @@ pub fn write_search_response(
     output.reserve(
         1_024 + response.rows.iter().map(|row| row.source.len() + HIT_OVERHEAD_BYTES).sum::<usize>(),
     );
-    let mut writer =
-        ResponseWriter { json: JsonWriter { output }, search, response, memory: metadata.memory };
+    let mut writer = ResponseWriter {
+        json: JsonWriter { output },
+        search,
+        response,
+        memory: metadata.memory,
+        caller: metadata.caller,
+    };
     writer.write_response(metadata).inspect_err(|_| output.truncate(initial_length))
 }
 
@@ -131,6 +141,7 @@ struct ResponseWriter<'a> {
     search: &'a ParsedSearch,
     response: &'a SearchResponse,
     memory: Option<&'a MemoryReservation>,
+    caller: Option<&'a Weak<()>>,
 }
 
 impl ResponseWriter<'_> {

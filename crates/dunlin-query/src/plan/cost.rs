@@ -21,6 +21,7 @@ const MAX_BOUNDED_HIT_COUNT: usize = 1_000;
 const GROUP_ROW_COUNT: u64 = 32_768;
 /// The cost of a row for a `terms` aggregation in which most rows have a key of their own.
 const DISTINCT_TERM_COST: u64 = 100;
+const LISTED_FIELD_COST: u64 = 300;
 /// Fewer rows are cheap whatever their columns hold.
 const MIN_INSPECTED_ROW_COUNT: u64 = 10_000;
 
@@ -170,6 +171,13 @@ impl SearchPlan {
         row_count: u64,
         find_reader: impl FnOnce() -> Option<Arc<SegmentReader>>,
     ) -> u64 {
+        if self.kind == RequestKind::ListFields {
+            // A footer has at least about 8 bytes for each column.
+            let max_column_count = summary.footer.length as usize / 8;
+            let column_count =
+                find_reader().map_or(max_column_count, |reader| reader.list_columns().size_hint().0);
+            return column_count as u64 * LISTED_FIELD_COST;
+        }
         let reads_one_end = matches!(self.root, Node::All(_))
             && self.post_filter.is_none()
             && self.hits.is_led_by_time

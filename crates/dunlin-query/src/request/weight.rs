@@ -18,6 +18,13 @@ impl SearchRequest {
     }
 }
 
+impl Query {
+    /// In the units of [`SearchRequest::estimate_weight`].
+    pub fn estimate_weight(&self) -> usize {
+        weigh_query(self)
+    }
+}
+
 fn weigh_query(query: &Query) -> usize {
     match query {
         Query::Bool(BoolQuery { must, filter, should, must_not, .. }) => {
