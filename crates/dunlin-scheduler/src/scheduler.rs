@@ -70,10 +70,12 @@ const MIN_SLICE_COST: Duration = Duration::from_micros(1);
 /// The measured queue delay counts as 0 once no slot has been granted for this long.
 const QUEUE_DELAY_LIFETIME: Duration = Duration::from_millis(200);
 /// A queue that has not been shorter than `SHORT_QUEUE_DELAY` for this long is an overload, not a burst. Searches then
-/// also wait in the runtime and in sockets, so only `STANDING_COUNT_PER_CORE` are admitted at a time.
+/// also wait in the runtime and in sockets, so beyond `STANDING_COUNT_PER_CORE` only those of small tenants are admitted.
 const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(4);
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const STANDING_COUNT_PER_CORE: usize = 64;
+/// That limit shortens the queue itself, so it lasts until it has refused nothing for this long.
+const STANDING_COOL_DOWN: Duration = Duration::from_secs(3);
 /// With fewer slots held and awaited, the cores are not what blocked searches lack.
 const MIN_CONGESTED_SLOTS_PER_CORE: usize = 32;
 /// A search passes through the runtime's queue at least this many times outside its slots.
@@ -153,6 +155,7 @@ struct State {
     admission_count: u64,
     next_waiter_number: u64,
     time_since_yield: Duration,
+    standing_end_time: MonotonicTime,
 }
 
 pub struct Scheduler {
@@ -312,21 +315,34 @@ impl Scheduler {
     fn admit_request(self: &Arc<Self>, tenant: u64, is_leaf: bool) -> Result<Ticket> {
         let now = self.environment.get_monotonic_time();
         let mut state = self.state.lock();
-        let (lane, mut max_count) = (&state.lanes[Lane::Inline as usize], self.max_admitted_count);
+        let (lane, max_count) = (&state.lanes[Lane::Inline as usize], self.max_admitted_count);
         let is_exempt = is_leaf || self.is_mostly_blocked(&state);
-        if !is_exempt && lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD {
-            max_count = max_count.min(STANDING_COUNT_PER_CORE * self.environment.get_core_count());
+        let tenant_count = state.admitted_counts.get(&tenant).copied().unwrap_or(0);
+        let standing_count = STANDING_COUNT_PER_CORE * self.environment.get_core_count();
+        // A small tenant has under half of the mean number of searches.
+        if !is_exempt
+            && state.admitted_count >= standing_count
+            && (now < state.standing_end_time
+                || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD)
+            && 2 * (tenant_count + 1) * state.admitted_counts.len() > state.admitted_count
+        {
+            state.standing_end_time = now + STANDING_COOL_DOWN;
+            return Err(format_error!(
+                Overloaded,
+                "the searcher has {} searches in progress, {tenant_count} of them for this tenant \
+                 (the limit is {standing_count} in a lasting overload)",
+                state.admitted_count
+            ));
         }
         if !is_exempt && lane.waiter_count > 0 {
             state.work.check_capacity(tenant, Duration::ZERO, false, now)?;
         }
         // One tenant gets at most half of what the others leave, so a new tenant always finds room.
-        let tenant_count = state.admitted_counts.get(&tenant).copied().unwrap_or(0);
         if state.admitted_count + tenant_count >= max_count {
             return Err(format_error!(
                 Overloaded,
                 "the searcher has {} searches in progress, {tenant_count} of them for this tenant \
-                 (the limit is {max_count} at its present load)",
+                 (the limit is {max_count})",
                 state.admitted_count
             ));
         }

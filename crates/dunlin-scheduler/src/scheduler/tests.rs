@@ -223,3 +223,26 @@ async fn lasting_slow_runtime_bounds_the_searches_in_progress() {
         assert_eq!(tickets.len(), expected_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn standing_limit_lasts_through_an_overload_and_spares_a_small_tenant() {
+    let scheduler = &create_scheduler(SchedulerConfig::default());
+    // A search of one slice learns its size only when it has a slot, so it is never counted as work in progress.
+    let run_unsized_search = async |tenant| {
+        let ticket = scheduler.admit_search(tenant)?;
+        let _slot = ticket.acquire_slot(Lane::Inline).await;
+        scheduler.environment.sleep(MILLISECOND).await;
+        Result::<_>::Ok(scheduler.environment.get_monotonic_time() - ticket.arrival_time)
+    };
+    // The last 300 ms of each second have no arrivals, so a limited queue drains.
+    let arrival_times =
+        (0..45_000).map(|number| MILLISECOND * number / 3).filter(|time| time.subsec_millis() < 700);
+    let flood = join_all(arrival_times.map(|time| run_later(scheduler, time, run_unsized_search(1))));
+    let others = join_all(
+        (0..150).map(|number| run_later(scheduler, MILLISECOND * 100 * number, run_unsized_search(2))),
+    );
+    let (flood, others) = futures::join!(flood, others);
+    assert!(others.iter().all(Result::is_ok));
+    let max_duration = flood[flood.len() * 9 / 10..].iter().flatten().max().unwrap();
+    assert!(*max_duration < MILLISECOND * 200, "{max_duration:?}");
+}
