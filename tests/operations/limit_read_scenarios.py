@@ -268,7 +268,9 @@ READ_SCENARIOS = {
     ),
     "highlight-patterns": define_flood("POST /logs/_search", create_highlighted_search),
     "repeated-metadata": define_flood("POST /logs/_search", create_repeated_metadata_search),
-    "multi-get-patterns": define_flood(f"POST /logs/_mget?_source={'a,' * 7_000}", lambda: {"ids": ["1"] * 6_000}),
+    "multi-get-patterns": define_flood(
+        f"POST /logs/_mget?_source={'a,' * 7_000}", lambda: {"ids": ["1"] * 6_000}
+    ),
     "large-scroll-bodies": define_flood(
         "POST /logs/_search?scroll=1m", lambda: {"query": {"ids": {"values": [{"a": [1.5]}] * 300_000}}}
     ),
