@@ -205,6 +205,8 @@ def test_explains_likely_mistakes(secured: SecuredCluster, page: Page) -> None:
     sign_in(page, f"{secured.url}/_ui#index=shop-web&{TIME_RANGE}")
     for query, hint in [
         ("levl:ERROR", '"shop-web" has no field "levl".'),
+        ("NOT lvl:ERROR", '"shop-web" has no field "lvl".'),
+        ("_exists_:leve", '"shop-web" has no field "leve".'),
         ("line and 10", '"and" is searched as a word. The operator is AND.'),
         ('level:"a: and b"', ""),
     ]:
@@ -212,6 +214,9 @@ def test_explains_likely_mistakes(secured: SecuredCluster, page: Page) -> None:
         expect(page.locator("#hints")).to_have_text(hint)
     page.goto(f"{secured.url}/_ui#index=shpo-*")
     expect(page.locator("#hints")).to_have_text('No index matches "shpo-*".')
+    page.goto(f"{secured.url}/_ui#index=shop-web")
+    page.get_by_role("link", name="The newest line is from").click()
+    expect(page.locator(".line").first).to_contain_text("line 119")
 
 
 def test_tail_marks_skipped_lines_and_pauses(secured: SecuredCluster, page: Page) -> None:

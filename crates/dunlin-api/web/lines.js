@@ -13,7 +13,7 @@ import { addFilter } from "./state.js";
  * @typedef {Hit & {precedesGap?: boolean}} Line With `precedesGap`, the live tail has skipped lines below it.
  */
 
-const MESSAGE_FIELDS = ["message", "msg", "body.text", "log"];
+const MESSAGE_FIELDS = ["message", "msg", "body.text", "log", "MESSAGE"];
 /** Names such as `host.name` and `kubernetes.pod_name`, which tell the writers of an index apart. */
 const ORIGIN_FIELD = /(^|\.)_?(host|pod|container)([._]?name)?$/i;
 const CONTEXT_LINE_COUNT = 10;

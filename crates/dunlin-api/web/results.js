@@ -6,7 +6,7 @@ import { createElement, getElement, getInput, hideBanner } from "./dom.js";
 import { exportLines } from "./export.js";
 import { openFields, renderFields } from "./fields.js";
 import { formatCount, formatTime } from "./format.js";
-import { listHints } from "./hints.js";
+import { createTimeRangeHint, listHints } from "./hints.js";
 import { renderHistogram } from "./histogram.js";
 import { getLineKey, renderLines } from "./lines.js";
 import { createHistogramRequest, createSort, fetchFields, LEVEL_FIELDS, runSearch } from "./search.js";
@@ -134,6 +134,12 @@ class Results {
     this.lines = mergeTail(hits.hits, this.lines);
     renderLines(this.lines, this.fields);
     getElement("more").hidden = this.lines.length >= total;
+    if (total === 0 && !isPartial && !state.isLive) {
+      // The result is complete without the hint.
+      const showHint = (/** @type {string | Element} */ hint) =>
+        hint && getElement("hints").append(" ", hint);
+      createTimeRangeHint(state, this.signal).then(showHint, () => {});
+    }
   }
 
   async refreshResults() {

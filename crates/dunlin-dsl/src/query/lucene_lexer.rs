@@ -89,6 +89,13 @@ pub(super) fn split_tokens(text: &str, matches_fragments: bool) -> Result<Vec<(T
     Ok(tokens)
 }
 
+/// Each word of `text` as pasted text, with its byte offset. `None` if there are too many.
+pub(super) fn split_words(text: &str) -> Option<Vec<(Token<'_>, usize)>> {
+    let words = text.split(WHITESPACE).filter(|word| !word.is_empty()).take(MAX_TOKEN_COUNT + 1);
+    let tokens = words.map(|word| (Token::Verbatim(word), word.as_ptr().addr() - text.as_ptr().addr()));
+    Some(Vec::from_iter(tokens)).filter(|tokens| tokens.len() <= MAX_TOKEN_COUNT)
+}
+
 pub(super) fn read_token<'a>(input: &mut &'a str) -> LexResult<Token<'a>> {
     let operator = alt((
         // An operator before whitespace is a term.

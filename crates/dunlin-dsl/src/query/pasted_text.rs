@@ -9,8 +9,13 @@ use super::lucene_lexer::{Token, WHITESPACE, read_token};
 pub(super) fn find_pasted_text(input: &str, follows_colon: bool) -> Option<&str> {
     let mut rest = input;
     let is_syntax = match read_token(&mut rest) {
-        Ok(Token::Not) => !rest.starts_with(['-', '>', '=']),
-        Ok(Token::And | Token::Or | Token::Plus | Token::Open | Token::Close) => true,
+        // An Objective-C method, as in `-[View draw]`.
+        Ok(Token::Not | Token::Plus) if rest.starts_with('[') => read_token(&mut rest).is_ok(),
+        // A sign without an operand, as in `--force`, `->` and `[id - -]`.
+        Ok(Token::Not | Token::Plus) if !input.starts_with("NOT") => {
+            !rest.is_empty() && !rest.starts_with(['-', '+', '!', '>', '=', ']', '}', ')', ':', ',', ';'])
+        }
+        Ok(Token::And | Token::Or | Token::Not | Token::Open | Token::Close) => true,
         Ok(Token::Boost(_) | Token::Proximity(_)) => !rest.starts_with('/'),
         Ok(Token::Colon) => !rest.starts_with(':'),
         Ok(Token::Term(">" | ">=" | "<" | "<=")) if rest.starts_with('"') => true,
@@ -22,6 +27,11 @@ pub(super) fn find_pasted_text(input: &str, follows_colon: bool) -> Option<&str>
             false
         }
         Ok(Token::Term(name)) if rest.starts_with(':') => !follows_colon && may_name_field(name, &rest[1..]),
+        // A name such as `1.2~rc1` has no edit distance.
+        Ok(Token::Term(_)) if rest.starts_with('~') && !follows_colon => {
+            let distance = rest[1..].split([' ', '\t', '\n', '\r', ')', '^']).next().unwrap_or_default();
+            distance.is_empty() || distance.parse::<f64>().is_ok() || distance.eq_ignore_ascii_case("auto")
+        }
         Ok(_) => rest.is_empty() || rest.starts_with(WHITESPACE) || rest.starts_with([')', '^', '~']),
         // An unclosed phrase and a field's malformed range stay errors.
         Err(_) => input.starts_with('"') || follows_colon && starts_like_range(input),
@@ -35,6 +45,20 @@ pub(super) fn find_pasted_text(input: &str, follows_colon: bool) -> Option<&str>
         depth < 0 || WHITESPACE.contains(&character)
     };
     input.split(is_end).next()
+}
+
+/// Whether `query` has an operator or a `name:value`, so that a syntax error in it is more likely a mistake than pasted text.
+pub(super) fn has_query_syntax(query: &str) -> bool {
+    query.split(WHITESPACE).any(|word| {
+        let mut rest = word.trim_start_matches(['(', '+', '-', '!']);
+        match read_token(&mut rest) {
+            Ok(Token::And | Token::Or | Token::Not) => true,
+            Ok(Token::Term(name)) if !name.starts_with(|character: char| character.is_ascii_digit()) => {
+                rest.strip_prefix(':').is_some_and(|value| may_name_field(name, value))
+            }
+            _ => false,
+        }
+    })
 }
 
 fn may_name_field(name: &str, value: &str) -> bool {

@@ -3,19 +3,20 @@
 //! As in Lucene, `AND` and `OR` have no precedence: they mark their neighbours as required or optional.
 //! Adjacent plain terms are one text, which each field analyzes as a whole. With `match_fragments`, each is a clause.
 
-use dunlin_core::{Error, Result, format_error};
+use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_query::{
     CaseMode, Clause, FieldPattern, FieldQuery, FragmentScope, Fuzziness, Literal, MatchOptions,
     MinimumShouldMatch, Occurrence, Operator, Predicate, Query, QuerySyntax, RangeBound, selects_one_field,
 };
 
 use super::full_text::MatchType;
-use super::lucene_lexer::{Bound, Token, find_wildcard, remove_escapes, split_tokens};
+use super::lucene_lexer::{Bound, Token, find_wildcard, remove_escapes, split_tokens, split_words};
 use super::options::{
     EXPANSION_KEYS, apply_boost, check_regexp_length, parse_boost, parse_fuzziness,
     read_minimum_should_match, select_field, take_field_patterns, take_fuzziness, take_fuzzy_defaults,
     take_leniency, take_operator, take_tie_breaker,
 };
+use super::pasted_text::has_query_syntax;
 use super::{QueryParser, check_depth};
 use crate::json::{Node, ObjectReader};
 use crate::literal::DateOptions;
@@ -62,12 +63,12 @@ pub(super) fn read_query_string(
         query.create_error(error.kind, format_args!("Failed to parse query [{text:.200}]: {error}"))
     };
     let matches_fragments = object.take_flag("match_fragments")?;
-    let tokens = split_tokens(text, matches_fragments).map_err(describe_error)?;
+    let tokens = split_tokens(text, matches_fragments);
     let match_type = MatchType::take_from(object)?;
     let fuzzy_defaults = take_fuzzy_defaults(object, "fuzzy_prefix_length", "fuzzy_transpositions")?;
     let mut syntax_parser = SyntaxParser {
         parser,
-        tokens: &tokens,
+        tokens: tokens.as_deref().unwrap_or_default(),
         default_operator: take_operator(object, "default_operator")?,
         match_type,
         tie_breaker: take_tie_breaker(object)?.unwrap_or(match_type.get_default_tie_breaker()),
@@ -84,9 +85,19 @@ pub(super) fn read_query_string(
         dates: parser.dates.clone().take_time_zone(object)?,
     };
     let minimum_should_match = object.take_value("minimum_should_match", read_minimum_should_match)?;
-    if tokens.is_empty() {
-        return Ok(Query::MatchNone);
-    }
+    let result = match &tokens {
+        Ok(tokens) if tokens.is_empty() => return Ok(Query::MatchNone),
+        Ok(_) => syntax_parser.read_root(minimum_should_match.clone(), depth),
+        Err(error) => Err(error.clone()),
+    };
+    let mut error = match result {
+        Err(error) if matches_fragments && error.kind != ErrorKind::LimitExceeded => error,
+        result => return result.map_err(describe_error),
+    };
+    // A fragment of a line may end inside a parenthesis or a quotation.
+    let words = split_words(text).filter(|_| !has_query_syntax(text));
+    error.message += "; to search for text literally, put it in double quotes";
+    syntax_parser.tokens = words.as_deref().ok_or_else(|| describe_error(error))?;
     syntax_parser.read_root(minimum_should_match, depth).map_err(describe_error)
 }
 
@@ -321,8 +332,8 @@ impl<'a> SyntaxParser<'a> {
         // Over all fields, a comparison with text such as `<html>` would match almost every document.
         let is_comparison = has_field
             || self.has_default_field && !selects_all_fields(&self.default_fields)
-            || bound.value.time_range.is_some()
-            || bound.value.text.parse().is_ok_and(f64::is_finite);
+            || !self.matches_fragments
+                && (bound.value.time_range.is_some() || bound.value.text.parse().is_ok_and(f64::is_finite));
         let (lower, upper) = if text.starts_with('>') { (Some(bound), None) } else { (None, Some(bound)) };
         is_comparison.then_some(Predicate::Range { lower, upper })
     }

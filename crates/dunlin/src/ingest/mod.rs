@@ -116,13 +116,14 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
         tokio::task::spawn_blocking(move || input::read_lines(input, format, arguments.encoding, &sender));
     let id_prefix = &format!("{:016x}", fastrand::u64(..));
     let parser = TimeParser::new(arguments.time.clone(), modification_time);
-    let records = RecordReader::new(receiver, parser, !arguments.no_multiline, modification_time.is_none());
-    let bulks = stream::unfold(records, |mut records| async {
-        collect_bulk(&mut records).await.map(|bulk| (bulk, records))
+    let mut records =
+        RecordReader::new(receiver, parser, !arguments.no_multiline, modification_time.is_none());
+    let bulks = stream::unfold(&mut records, |records| async move {
+        collect_bulk(records).await.map(|bulk| (bulk, records))
     });
     let results =
         bulks.map(|bulk| send_bulk(&client, index, id_prefix, bulk)).buffered(arguments.concurrency.into());
-    let mut results = std::pin::pin!(results);
+    let mut results = Box::pin(results);
     let (mut stored_count, mut refused_count) = (0, 0);
     while let Some(result) = results.next().await {
         let (line_count, refused_lines) = result?;
@@ -138,6 +139,13 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     }
     progress.finish_and_clear();
     println!("Stored {stored_count} lines in {index}.");
+    drop(results);
+    if records.undated_count > 0 {
+        eprintln!(
+            "note: {} lines have no recognized time, and got the current time; --time-format or --time-field reads other formats",
+            records.undated_count
+        );
+    }
     reader.await?.with_context(describe_input)?;
     ensure!(refused_count == 0, "refused lines: {refused_count}");
     Ok(())

@@ -77,6 +77,8 @@ pub struct RecordReader {
     /// The pauses of a pipe since `last_time`. A line without a time is that much later.
     total_idle_time: Duration,
     idle_start: Option<Instant>,
+    /// The records that got the current time, since neither they nor an earlier one stated a time.
+    pub undated_count: u64,
 }
 
 fn parse_stream(name: &str) -> Option<Stream> {
@@ -119,6 +121,7 @@ impl RecordReader {
             last_time: None,
             total_idle_time: Duration::ZERO,
             idle_start: None,
+            undated_count: 0,
         }
     }
 
@@ -289,7 +292,10 @@ impl RecordReader {
             Some((time, tie_count)) if own_time.is_none_or(|own| own == time) => {
                 (time, MAX_TIE_NANOSECONDS.min(tie_count + 1))
             }
-            _ => (own_time?, 0),
+            _ => {
+                self.undated_count += u64::from(own_time.is_none());
+                (own_time?, 0)
+            }
         };
         self.last_time = Some((time, tie_count));
         if own_time.is_some() {

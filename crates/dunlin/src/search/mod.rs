@@ -65,6 +65,8 @@ pub struct SearchResponse {
     pub hits: Hits,
     #[serde(default)]
     pub aggregations: Value,
+    #[serde(default, rename = "_shards")]
+    shards: Value,
 }
 
 #[derive(Deserialize)]
@@ -156,8 +158,11 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     request["sort"] = create_time_sort("desc");
     request["size"] = limit.min(if is_ascending { 1 } else { PAGE_SIZE }).into();
     request["track_total_hits"] = true.into();
-    let Hits { total, mut hits } =
-        selection.send_search(&client, "wait_for_writes=true", &request).await?.hits;
+    let SearchResponse { hits: Hits { total, mut hits }, shards, .. } =
+        selection.send_search(&client, "wait_for_writes=true", &request).await?;
+    if shards["total"] == 0 {
+        eprintln!("note: no index matches --index [{}]", selection.index);
+    }
     let newest_key = hits.first().map(|hit| hit.sort);
     let mut has_next_page = hits.len() == PAGE_SIZE;
     if is_ascending {

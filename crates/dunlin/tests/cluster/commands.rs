@@ -68,6 +68,8 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
     assert_eq!(output.stdout, "Stored 3 lines in files.\n", "{}", output.stderr);
     let prefixes: Vec<&str> = output.stderr.lines().filter_map(|line| line.split(':').next()).collect();
     assert_eq!(prefixes, ["line 3", "line 4", "error"]);
+    let output = run_with_input(url, &["search", "--index", "absent-*"], b"").await;
+    assert!(output.is_success && output.stderr.contains("no index matches"), "{}", output.stderr);
 
     let text = cluster.run_command(&["search"]).await;
     let rows: Vec<&str> = text.lines().collect();
@@ -90,14 +92,14 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
         (&["search", "--index", "absent"], b"", "absent"),
         (&["search", "--since", "15"], b"", "a duration such as"),
         (&["search", "--since", "1h", "--until", "2h"], b"", "not before --until"),
-        (&["search", "(unclosed"], b"", "400"),
+        (&["search", "level:(unclosed"], b"", "400"),
+        (&["search", "(one OR two"], b"", "double quotes"),
     ] {
         let output = run_with_input(url, arguments, input).await;
         assert!(!output.is_success && output.stderr.contains(expected_cause), "{}", output.stderr);
     }
-    assert!(
-        run_with_input(url, &["ingest", "-", "--encoding", "latin1"], b"caf\xe9 closed").await.is_success
-    );
+    let output = run_with_input(url, &["ingest", "-", "--encoding", "latin1"], b"caf\xe9 closed").await;
+    assert!(output.is_success && output.stderr.contains("--time-format"), "{}", output.stderr);
     let text = cluster.run_command(&["search", "closed"]).await;
     assert!(text.contains("caf\u{fffd} closed") && text.contains("café closed"), "{text}");
 }
