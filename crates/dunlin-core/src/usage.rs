@@ -55,7 +55,7 @@ impl DailyUsage {
 
     /// A request without an API key counts only for its indexes.
     pub fn add_to_key(&mut self, key_id: Option<&str>, counters: UsageCounters) {
-        let Some(key_id) = key_id else { return };
+        let Some(key_id) = key_id.filter(|_| counters != UsageCounters::default()) else { return };
         match self.keys.get_mut(key_id) {
             Some(sum) => *sum += counters,
             None => drop(self.keys.insert(key_id.to_owned(), counters)),

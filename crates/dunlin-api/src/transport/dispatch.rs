@@ -28,6 +28,8 @@ const PLAIN_HTTP_PATHS: [&str; 2] = ["/_ready", "/metrics"];
 /// Like the public endpoints, it is served over the limit of connections.
 const HEALTH_PATH: &str = "/_cluster/health";
 const OVERLOAD_REFUSAL_DELAY: Duration = Duration::from_millis(50);
+/// A quota lasts for hours, and some clients retry without a pause.
+const QUOTA_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 /// The rate at which one connection with an API key can have its request bodies refused.
 const REFUSED_BYTES_PER_SECOND: f64 = 4e6;
@@ -225,7 +227,11 @@ impl Api {
 /// A client that retries at once would otherwise keep the I/O threads busy with receiving and refusing its requests.
 /// The delay counts from the request's arrival, so it does not lengthen one that has timed out.
 pub(crate) fn compute_refusal_delay(error: &Error, body_length: u64) -> Duration {
-    let min_delay = if error.kind == ErrorKind::Overloaded { OVERLOAD_REFUSAL_DELAY } else { Duration::ZERO };
+    let min_delay = match error.kind {
+        ErrorKind::Overloaded => OVERLOAD_REFUSAL_DELAY,
+        ErrorKind::QuotaExceeded => QUOTA_REFUSAL_DELAY,
+        _ => Duration::ZERO,
+    };
     Duration::from_secs_f64(body_length as f64 / REFUSED_BYTES_PER_SECOND).clamp(min_delay, MAX_REFUSAL_DELAY)
 }
 

@@ -218,7 +218,7 @@ async fn matches_fragments_at_punctuation() {
             ("pipe ()", &[0]),
             ("8080 -", &[1, 2]),
             ("- -] connect", &[1]),
-            ("java~io~IOException AND ordinal:0", &[0]),
+            ("Broken~pipe~at AND ordinal:0", &[0]),
             ("-[Pool take]", &[0]),
             ("<42", &[0]),
             ("ordinal:2", &[2]),

@@ -67,7 +67,7 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
     assert!(!output.is_success);
     assert_eq!(output.stdout, "Stored 3 lines in files.\n", "{}", output.stderr);
     let prefixes: Vec<&str> = output.stderr.lines().filter_map(|line| line.split(':').next()).collect();
-    assert_eq!(prefixes, ["line 3", "line 4", "error"]);
+    assert_eq!(prefixes, ["line 3", "line 4", "note", "error"]);
     let output = run_with_input(url, &["search", "--index", "absent-*"], b"").await;
     assert!(output.is_success && output.stderr.contains("no index matches"), "{}", output.stderr);
 
