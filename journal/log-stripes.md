@@ -35,8 +35,22 @@ With real processes on one busy machine, `dunlin-bench faults --scenarios slow-l
 A successor polls the seal marker of a live owner, which cannot release once it is sealed. That poll still read only stripe 0. With a marker in stripe 1 alone, as after
 a crash between the two PUTs, the takeover took 32.3 s of simulated time. A slow stripe 0 also blocked the poll of the head. It now reads both, and waits 300 ms for the second.
 
+## Replacing the stream
+
+An indexer that died while one of its prefixes was slow could not be taken over. No takeover can avoid that alone: a record that either prefix may confirm has to be looked for in both.
+So the writer must give the prefix up first.
+
+| Option | Verdict |
+|---|---|
+| A marker that retires the stripe for good | The stream then depends on one prefix until the process ends. |
+| A flag in each slot: "no slot in the other stripe until a later one here is confirmed" | No request waits. But it changes the format, the lease's start and truncation, which could delete the slot that clears the flag and leave an older one. |
+| **A new stream, and a planned move of each shard to the same node** | The first option of this page. The stripes removed its objection, since the old stream still confirms its records. It adds no rule to the protocol. |
+
+The replacement starts after 3 s of lag and ends about 3 s later. In `--disturbance slow-log-prefix-and-kill`, two of six indexers die 10 s after the prefix slowed. With three seeds nothing failed, and the slowest
+bulk and search took 3.4 and 3.1 s. Without the replacement, the test of that case fails 108 requests. The cost, without a kill, is one 5 s window with a bulk p99 of 700 to 840 ms and searches of up to 180 ms. The stripes alone had none.
+
 ## Costs
 
-- An indexer that dies while one of its prefixes is slow cannot be taken over until that prefix answers. That now applies to half of the indexers, not a quarter.
+- An indexer that dies before it has replaced its stream cannot be taken over until the slow prefix answers. That applies to half of the indexers, not a quarter.
 - By arithmetic, a failover takes about 70 ms longer, for the slower of two seals and of two listings.
 - Only reads are probed. A prefix that refuses only writes is not skipped, and halves the slot rate.

@@ -1,7 +1,10 @@
-//! Follows the coordinator's assignment with one log stream at a time, and reports the node's load.
+//! Follows the coordinator's assignment, and reports the node's load.
 //!
 //! Invariants: a shard has at most one task per stream. When a stream ends, its tasks are dropped, and the
 //! shards that are still assigned are taken over from it as from any other node's.
+//!
+//! A takeover needs both prefixes of a stream. So when one is slow, the node starts a stream without it, and hands its
+//! shards over to itself as in a planned move. The old stream is not truncated meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,10 +25,20 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(25);
 /// How long a draining node waits for its shards to be assigned to others before it releases them anyway.
 const REASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A stream is replaced once one stripe has lagged for this long, but at most once per interval.
+const SLOW_STRIPE_TIMEOUT: Duration = Duration::from_secs(3);
+const STREAM_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
+
 struct ShardTask {
     /// The task holds a clone until it ends.
     token: Arc<()>,
     _guard: TaskGuard,
+}
+
+impl ShardTask {
+    fn is_running(&self) -> bool {
+        Arc::strong_count(&self.token) > 1
+    }
 }
 
 struct Supervisor {
@@ -33,6 +46,11 @@ struct Supervisor {
     log: LogWriter,
     start_time: MonotonicTime,
     tasks: BTreeMap<ShardId, ShardTask>,
+    /// The ownerships of the stream that `log` has replaced.
+    previous_tasks: Vec<ShardTask>,
+    /// The stripe that has lagged in every pass since the time.
+    lagging_stripe: Option<(usize, MonotonicTime)>,
+    next_replacement_time: MonotonicTime,
     /// The state that the last pass followed.
     previous_cluster: Arc<ClusterState>,
     drain_start_time: Option<MonotonicTime>,
@@ -101,6 +119,9 @@ impl Supervisor {
             log,
             start_time,
             tasks: BTreeMap::new(),
+            previous_tasks: Vec::new(),
+            lagging_stripe: None,
+            next_replacement_time: start_time,
             previous_cluster: Arc::default(),
             drain_start_time: None,
             refused_fraction: 0.0,
@@ -114,6 +135,7 @@ impl Supervisor {
             let expected_shards = node.membership.list_expected_shards();
             let departing_shards = node.membership.list_departing_shards();
             let cluster = node.membership.get_state();
+            self.replace_slow_stream();
             self.follow_assignment(&cluster, &expected_shards);
             departing_shards
                 .iter()
@@ -129,7 +151,7 @@ impl Supervisor {
             node.store.set_upload_congestion(self.log.is_congested());
             node.segments.resident.evict_segments();
             node.evict_id_hashes();
-            if node.is_draining() && self.tasks.is_empty() {
+            if node.is_draining() && self.tasks.is_empty() && self.previous_tasks.is_empty() {
                 return;
             }
             tokio::select! {
@@ -144,9 +166,30 @@ impl Supervisor {
         }
     }
 
+    fn replace_slow_stream(&mut self) {
+        let (node, now) = (&self.node, self.node.get_time());
+        self.previous_tasks.retain(ShardTask::is_running);
+        let continue_lag =
+            |stripe| self.lagging_stripe.filter(|lag| lag.0 == stripe).unwrap_or((stripe, now));
+        self.lagging_stripe = self.log.find_lagging_stripe().map(continue_lag);
+        // A running takeover would claim its shard with the old stream.
+        if let Some((stripe, lag_time)) = self.lagging_stripe
+            && now >= self.next_replacement_time.max(lag_time + SLOW_STRIPE_TIMEOUT)
+            && self.previous_tasks.is_empty()
+            && !node.is_draining()
+            && self.tasks.keys().all(|&shard| node.get_served_shard(shard).is_ok())
+        {
+            tracing::warn!(stream = %self.log.get_stream_id(), stripe, "replacing a log stream with a slow prefix");
+            self.previous_tasks.extend(std::mem::take(&mut self.tasks).into_values());
+            self.log = self.log.start_replacement(stripe);
+            (self.start_time, self.blanked_position) = (now, self.log.get_next_position());
+            self.next_replacement_time = now + STREAM_REPLACEMENT_INTERVAL;
+        }
+    }
+
     fn follow_assignment(&mut self, cluster: &ClusterState, expected_shards: &[ShardId]) {
         let (node, node_id) = (&self.node, self.node.membership.get_node_id());
-        self.tasks.retain(|_, task| Arc::strong_count(&task.token) > 1);
+        self.tasks.retain(|_, task| task.is_running());
         let releases_all = node.is_draining() && {
             let has_successor = cluster
                 .list_members(dunlin_cluster::Role::Indexer)
@@ -203,7 +246,8 @@ impl Supervisor {
                 / (refused_count + self.period_start.1 - start_admitted_count).max(1) as f32;
         }
         let (mut shards, mut loading_shards) = (Vec::new(), Vec::new());
-        for shard in node.list_shards().iter().filter(|shard| shard.is_serving()) {
+        for shard in node.list_shards().iter().filter(|shard| shard.is_serving() || shard.is_moving_locally())
+        {
             let bytes_per_second = shard.state.lock().write_rate.get_bytes_per_second(now) as u64;
             shards.push(ShardLoad { shard: shard.id, bytes_per_second });
             loading_shards.extend((!shard.has_history()).then_some(shard.id));

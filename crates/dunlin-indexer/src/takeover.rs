@@ -69,6 +69,8 @@ struct Takeover {
     /// The node to ask for a handover before the head is read.
     previous_owner: Option<NodeId>,
     has_offer: bool,
+    /// From this node's ownership with a replaced stream.
+    local_offer: Option<HandoverOffer>,
     pages: PageCache,
     id_prefetch: Option<IdPrefetch>,
     /// Read before the assignment.
@@ -94,6 +96,7 @@ pub(crate) async fn own_shard(
         start_time: node.get_time(),
         previous_owner,
         has_offer: false,
+        local_offer: None,
         id_prefetch: None,
         prepared_head: None,
         log_prefetch: None,
@@ -101,7 +104,10 @@ pub(crate) async fn own_shard(
         replays: Vec::new(),
         release_wait: None,
     };
-    if !node.is_assigned(shard) {
+    if let Ok(ownership) = node.get_shard(shard, |ownership| !ownership.log.is_fenced()) {
+        takeover.local_offer = ownership.hand_over_locally().await;
+        takeover.start_time = node.get_time();
+    } else if !node.is_assigned(shard) {
         let prepare = async {
             // The claim repeats whatever has failed here.
             let _ = takeover.prepare_claim().await;
@@ -357,13 +363,14 @@ impl Takeover {
         let (node, cluster) = (&self.node, self.node.membership.get_state());
         let other_node = self.previous_owner.take().filter(|&id| id != node.membership.get_node_id());
         let request_time = node.get_time();
-        if let Some(owner) = other_node.and_then(|id| cluster.get_member(id))
-            && let Some(HandoverOffer { etag, head, pages, max_store_time }) =
-                request_offer(node, owner, self.shard).await
-        {
+        let mut offer = self.local_offer.take();
+        if let Some(owner) = other_node.and_then(|id| cluster.get_member(id)).filter(|_| offer.is_none()) {
+            offer = request_offer(node, owner, self.shard).await;
+            node.segments.set_previous_owner(self.shard, offer.is_some().then(|| owner.rpc_address.clone()));
+        }
+        if let Some(HandoverOffer { etag, head, pages, max_store_time }) = offer {
             self.pages.extend(pages);
             self.has_offer = true;
-            node.segments.set_previous_owner(self.shard, Some(owner.rpc_address.clone()));
             node.clock.adopt_upper_bound(max_store_time, request_time);
             let head = Head::decode(self.shard, Some(&head))?;
             return Ok(ObtainedHead { head, etag: Some(ETag(etag)), committed_state: None });

@@ -135,8 +135,39 @@ pub struct LogWriter {
 impl LogWriter {
     /// Starts a new stream. It writes nothing until a record or barrier is appended.
     pub fn start(environment: &Environment, store: &Store, config: LogConfig, metrics: LogMetrics) -> Self {
+        let id = layout::create_stream_id(environment.generate_random_u64());
+        Self::start_stream(id, environment, store, config, metrics)
+    }
+
+    /// The stripe whose probes lag behind the other's, if any.
+    pub fn find_lagging_stripe(&self) -> Option<usize> {
+        let state = self.stream.state.lock();
+        layout::list_stripes(self.stream.id).find(|&stripe| state.is_lagging(stripe))
+    }
+
+    /// Starts a new stream that does not use the prefix of this one's `slow_stripe`.
+    pub fn start_replacement(&self, slow_stripe: usize) -> Self {
+        let Stream { id, environment, store, config, metrics, .. } = &*self.stream;
+        let slow_prefix_index = layout::get_log_prefix_index(*id, slow_stripe);
+        loop {
+            let id = layout::create_stream_id(environment.generate_random_u64());
+            if layout::list_stripes(id)
+                .all(|stripe| layout::get_log_prefix_index(id, stripe) != slow_prefix_index)
+            {
+                return Self::start_stream(id, environment, store, config.clone(), metrics.clone());
+            }
+        }
+    }
+
+    fn start_stream(
+        id: StreamId,
+        environment: &Environment,
+        store: &Store,
+        config: LogConfig,
+        metrics: LogMetrics,
+    ) -> Self {
         let stream = Arc::new(Stream {
-            id: layout::create_stream_id(environment.generate_random_u64()),
+            id,
             environment: environment.clone(),
             store: store.clone(),
             config,

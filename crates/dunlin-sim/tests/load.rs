@@ -104,3 +104,12 @@ fn searches_do_not_wait_for_the_catalog_while_their_index_gains_shards() {
         "{report}"
     );
 }
+
+#[test]
+fn indexers_are_taken_over_while_a_log_prefix_is_slow() {
+    let report = run_checked_load(
+        "--indexers 12 --searchers 2 --surge-factor 1 --search-rate 10 --services 100 --line-rate 300 --bulk-rate 15 \
+         --modelled-indexer-line-rate 3000 --time-scale 0.13 --disturbance slow-log-prefix-and-kill",
+    );
+    assert!(report.error_counts.is_empty() && report.shard_moves.len() >= 32, "{report}");
+}

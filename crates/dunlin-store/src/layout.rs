@@ -76,9 +76,14 @@ pub fn get_stripe(stream: StreamId, slot: u64) -> usize {
     slot as usize % list_stripes(stream).len()
 }
 
+/// Below `LOG_PREFIX_COUNT`.
+pub fn get_log_prefix_index(stream: StreamId, stripe: usize) -> u64 {
+    (stream.0 as u64).wrapping_add(stripe as u64) % LOG_PREFIX_COUNT
+}
+
 /// The list prefix of one stripe's slots and seal marker.
 pub fn format_stripe_prefix(stream: StreamId, stripe: usize) -> String {
-    format!("log-{}/{stream}/", (stream.0 as u64).wrapping_add(stripe as u64) % LOG_PREFIX_COUNT)
+    format!("log-{}/{stream}/", get_log_prefix_index(stream, stripe))
 }
 
 pub fn format_slot_key(stream: StreamId, slot: u64) -> String {

@@ -67,6 +67,7 @@ pub(crate) struct Shard {
     /// The end of the previous owner's `ACKNOWLEDGEMENT_LEASE`. No write is answered before it.
     pub acknowledgement_time: MonotonicTime,
     is_release_requested: AtomicBool,
+    is_stream_replaced: AtomicBool,
     /// Whether another node has asked for `handover_offer`.
     has_successor: AtomicBool,
     handover_offer: OnceLock<HandoverOffer>,
@@ -132,6 +133,7 @@ impl Shard {
             phase: AtomicPhase::default(),
             acknowledgement_time: serving_time,
             is_release_requested: AtomicBool::new(false),
+            is_stream_replaced: AtomicBool::new(false),
             has_successor: AtomicBool::new(false),
             handover_offer: OnceLock::new(),
             swap_time: Mutex::new(swap_time),

@@ -29,9 +29,10 @@ const PREPARATION_PERIOD: Duration = Duration::from_millis(1_500);
 const MAX_OFFERED_PAGE_COUNT: usize = 32;
 
 impl Shard {
-    /// Whether the coordinator plans to move the shard.
+    /// Whether the coordinator plans to move the shard, or this node to replace its stream.
     pub(super) fn is_departing(&self) -> bool {
-        self.node.membership.list_departing_shards().contains(&self.id)
+        self.is_stream_replaced.load(Ordering::Acquire)
+            || self.node.membership.list_departing_shards().contains(&self.id)
     }
 
     /// Returns a head with every operation, in phase `Closing`, or `None` if the shard goes on serving.
@@ -127,6 +128,20 @@ impl Shard {
         }
         tracing::info!(shard = %self.id, epoch = %self.epoch, "released shard");
         Ok(())
+    }
+
+    pub(crate) fn is_moving_locally(&self) -> bool {
+        self.is_stream_replaced.load(Ordering::Acquire)
+            && !self.log.is_fenced()
+            && self.node.is_assigned(self.id)
+    }
+
+    /// Starts a planned move to this node's new stream. `None` if the ownership ends without an offer.
+    pub(crate) async fn hand_over_locally(&self) -> Option<HandoverOffer> {
+        self.is_stream_replaced.store(true, Ordering::Release);
+        self.request_commit();
+        self.wait_until(|| self.handover_offer.get().is_some()).await.ok()?;
+        self.wait_for_offer().await
     }
 
     pub(crate) async fn wait_for_offer(&self) -> Option<HandoverOffer> {

@@ -291,6 +291,13 @@ impl LoadRun {
             Some(Disturbance::AllIndexersSlow) => throttle_processes(&indexers).await,
             Some(Disturbance::SlowDataPrefix) => store.add_slow_prefix("data-3/".to_owned(), duration),
             Some(Disturbance::SlowLogPrefix) => store.add_slow_prefix("log-1/".to_owned(), duration),
+            Some(Disturbance::SlowLogPrefixAndKill) => {
+                store.add_slow_prefix("log-1/".to_owned(), duration);
+                let victims = &indexers[..indexers.len() / 3];
+                self.avoided_machines.lock().extend(victims.iter().map(|process| process.machine));
+                executor.sleep_seconds(10.0).await;
+                crash_processes(cluster, victims, fault_duration).await
+            }
             Some(Disturbance::Stalls) => {
                 for index in 0..duration.div_duration_f64(FAULT_DURATION).ceil() as u32 {
                     executor.sleep_seconds(if index == 0 { 0.0 } else { 29.0 }).await;

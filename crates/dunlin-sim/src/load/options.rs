@@ -15,6 +15,8 @@ pub enum Disturbance {
     SlowDataPrefix,
     /// One log prefix answers after 20 s.
     SlowLogPrefix,
+    /// The same, and 10 s later a third of the indexers are killed.
+    SlowLogPrefixAndKill,
     /// The whole store stalls for 1 s every 30 s.
     Stalls,
     /// For 30 s, the store takes half the bytes that were sent before.
