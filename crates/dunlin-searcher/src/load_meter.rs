@@ -45,6 +45,8 @@ pub(crate) struct RequestCost {
 #[derive(Default)]
 pub(crate) struct LoadMeter {
     units: Mutex<HashMap<UnitKey, UnitMeter>>,
+    /// The time that the requests which ended in this window held a core.
+    slot_time: Mutex<Duration>,
     /// Is notified when a unit has had `MIN_REQUEST_COUNT` more requests.
     pub requests_arrived: Notify,
 }
@@ -79,6 +81,7 @@ impl LoadMeter {
     pub(crate) fn record_cost(&self, units: &[UnitKey], cost: RequestCost) {
         let total = cost.cpu_time + CALL_COST * (1 + cost.sent_call_count) + HIT_COST * cost.hit_count as u32;
         let seconds = total.min(MAX_REQUEST_COST).as_secs_f32() / units.len() as f32;
+        *self.slot_time.lock() += cost.cpu_time.min(MAX_REQUEST_COST);
         let mut meters = self.units.lock();
         for unit in units {
             if let Some(meter) = meters.get_mut(unit) {
@@ -95,8 +98,15 @@ impl LoadMeter {
         })
     }
 
-    /// Ends the window that has lasted `duration`, and returns the units that had requests in it.
-    pub(crate) fn take_loads(&self, duration: Duration) -> BTreeMap<UnitKey, UnitLoad> {
+    /// Ends the window that has lasted `duration`, and returns the units that had requests in it. Costs are
+    /// elapsed times, so they are scaled down if the process was preempted and got a lower `cpu_time`.
+    pub(crate) fn take_loads(&self, duration: Duration, cpu_time: Duration) -> BTreeMap<UnitKey, UnitLoad> {
+        let slot_time = std::mem::take(&mut *self.slot_time.lock());
+        let running_share = if slot_time > cpu_time && !cpu_time.is_zero() {
+            cpu_time.div_duration_f32(slot_time)
+        } else {
+            1.0
+        };
         let mut loads = BTreeMap::<_, UnitLoad>::new();
         self.units.lock().retain(|unit, meter| {
             let request_count = std::mem::take(&mut meter.request_count);
@@ -109,7 +119,7 @@ impl LoadMeter {
                     meter.range.filter(|_| request_count < MIN_REQUEST_COUNT || rate < MIN_OWN_UNIT_RATE);
                 let load = loads.entry(range.unwrap_or(*unit)).or_default();
                 load.requests_per_second += rate;
-                load.busy_cores += meter.reported_cores;
+                load.busy_cores += meter.reported_cores * running_share;
             }
             meter.idle_window_count < MAX_IDLE_WINDOW_COUNT
         });

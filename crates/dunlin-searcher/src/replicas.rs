@@ -26,7 +26,7 @@ const CACHE_SHARE_DIVISOR: u64 = 4;
 /// Searches on both nodes wait behind at most one such batch.
 const SURGE_BATCH_BYTES: u64 = 512 << 10;
 const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(4);
-/// A smaller segment is soon merged away, so a standby does not load it.
+/// A smaller recent segment is soon merged away, so a standby does not load it.
 const MIN_STANDBY_SEGMENT_BYTES: u64 = 1 << 20;
 
 pub(crate) struct LocalReplicas {
@@ -48,13 +48,7 @@ impl LocalReplicas {
         let SearcherNode { environment, load_meter, reads, peers, .. } = &*self.node;
         let (mut start_time, mut surge_end_time) =
             (environment.get_monotonic_time(), MonotonicTime::default());
-        // New replicas cause transfers, which must not count as a load that calls for more.
-        let get_cpu_time = || {
-            let transfer_seconds =
-                reads.loader.metrics.transferred_bytes.get() as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND;
-            environment.get_cpu_time().as_secs_f64() - transfer_seconds
-        };
-        let mut cpu_seconds = get_cpu_time();
+        let (mut cpu_total, mut byte_total) = (environment.get_cpu_time(), 0);
         loop {
             let interval = if start_time < surge_end_time { SURGE_REPORT_INTERVAL } else { REPORT_INTERVAL };
             let wait_for_surge = async {
@@ -80,15 +74,19 @@ impl LocalReplicas {
                 surge_end_time = now + SURGE_DURATION;
             }
             let duration = now - std::mem::replace(&mut start_time, now);
-            let previous_cpu_seconds = std::mem::replace(&mut cpu_seconds, get_cpu_time());
-            let mut loads = load_meter.take_loads(duration);
+            let cpu_time = environment.get_cpu_time().saturating_sub(cpu_total);
+            let byte_count = reads.loader.metrics.transferred_bytes.get() - byte_total;
+            (cpu_total, byte_total) = (cpu_total + cpu_time, byte_total + byte_count);
+            // New replicas cause transfers, which must not count as a load that calls for more.
+            let transfer_time = Duration::from_secs_f64(byte_count as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND);
+            let mut loads = load_meter.take_loads(duration, cpu_time);
             for (unit, byte_count) in reads.working_set.measure_units(now) {
                 loads.entry(unit).or_default().working_set_bytes = byte_count;
             }
             let report = ReplicaReport {
                 loads: loads.into_iter().collect(),
                 loaded_units: self.loaded_units.lock().iter().copied().collect(),
-                busy_cores: (cpu_seconds - previous_cpu_seconds).max(0.0) as f32 / duration.as_secs_f32(),
+                busy_cores: cpu_time.saturating_sub(transfer_time).div_duration_f32(duration),
                 cache_bytes: reads.loader.cache.get_memory_capacity(),
                 is_urgent,
             };
@@ -137,7 +135,8 @@ impl LocalReplicas {
     async fn run_standby(self: Arc<Self>, unit: UnitKey) {
         loop {
             let mut reads = self.list_missing_reads(unit).await;
-            reads.retain(|read| read.source.byte_count >= MIN_STANDBY_SEGMENT_BYTES);
+            reads
+                .retain(|read| !read.source.is_recent || read.source.byte_count >= MIN_STANDBY_SEGMENT_BYTES);
             self.node.reads.loader.load_paced(&reads, FillCause::Standby).await;
             self.node.environment.sleep(self.node.environment.apply_jitter(STANDBY_LOAD_INTERVAL)).await;
         }

@@ -1,5 +1,5 @@
 //! The chunks that searches on this node have read recently. A new replica loads those of its unit before it serves.
-//! Fetches are left out: they read several times the bytes, rarely again, and owners can serve them.
+//! Fetches from recent segments are left out: they read several times the bytes, and owners can serve them.
 //!
 //! Invariant: at most `MAX_CHUNK_COUNT` chunks, and those of one more read, are tracked.
 
@@ -14,7 +14,7 @@ use crate::fill::SegmentSource;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A chunk is forgotten after this many intervals without a read.
-const MAX_IDLE_INTERVAL_COUNT: u8 = 9;
+const MAX_IDLE_INTERVAL_COUNT: u8 = 30;
 const MAX_CHUNK_COUNT: usize = 500_000;
 
 #[derive(Default)]

@@ -9,6 +9,7 @@ mod sources;
 mod store;
 mod tree;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,7 +25,7 @@ use prometheus_client::metrics::family::Family;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
-use self::sources::list_sources;
+use self::sources::Source;
 use self::tree::FillTree;
 use crate::peers::{FILL_METHOD, Peers, Reply};
 use crate::units::SegmentPlacement;
@@ -41,28 +42,6 @@ pub(crate) struct SegmentSource {
     pub byte_count: u64,
     /// Whether it has rows of about the last hour.
     pub is_recent: bool,
-}
-
-/// In descending order of priority. Loads of different classes are never batched together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum FillClass {
-    Fresh,
-    Recent,
-    Old,
-}
-
-impl FillClass {
-    const ALL: [Self; 3] = [Self::Fresh, Self::Recent, Self::Old];
-}
-
-impl SegmentSource {
-    fn get_class(&self) -> FillClass {
-        match self.location {
-            SegmentLocation::Fresh => FillClass::Fresh,
-            _ if self.is_recent => FillClass::Recent,
-            _ => FillClass::Old,
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -115,6 +94,15 @@ pub(crate) enum FillCause {
 }
 
 impl SegmentSource {
+    /// Loads of different classes are never batched together, since the older ones may wait for the store.
+    fn get_age_class(&self) -> &'static str {
+        match self.location {
+            SegmentLocation::Fresh => "fresh",
+            _ if self.is_recent => "recent",
+            _ => "old",
+        }
+    }
+
     fn list_labels(&self, cause: FillCause) -> FillLabels {
         let cause = [
             "search",
@@ -127,7 +115,7 @@ impl SegmentSource {
             "child",
         ][cause as usize];
         let unit = if self.placement.unit.is_shard_unit() { "shard" } else { "range_or_slot" };
-        let age = ["fresh", "recent", "old"][self.get_class() as usize];
+        let age = self.get_age_class();
         let size = match self.byte_count {
             ..262_144 => "under_256_kib",
             262_144..2_097_152 => "under_2_mib",
@@ -213,7 +201,7 @@ impl ChunkLoader {
         cause: FillCause,
     ) -> Vec<Result<Bytes>> {
         let mut tree = self.create_tree();
-        let mut new_loads = FillClass::ALL.map(|class| (class, Vec::new()));
+        let mut new_loads = BTreeMap::<_, Vec<_>>::new();
         let mut waits = Vec::with_capacity(reads.len());
         for read in reads {
             if let Some(bytes) = self.cache.get_from_memory(read.source.segment, read.chunk) {
@@ -233,12 +221,12 @@ impl ChunkLoader {
                     .missed_bytes
                     .get_or_create(&load.source.list_labels(cause))
                     .inc_by(load.chunk.length.into());
-                new_loads[load.source.get_class() as usize].1.push(load);
+                new_loads.entry(load.source.get_age_class()).or_default().push(load);
             }
             senders.push(sender);
         }
-        for (class, loads) in new_loads.into_iter().filter(|(_, loads)| !loads.is_empty()) {
-            self.peers.environment.spawn_task(self.clone().run_loads(class, loads));
+        for loads in new_loads.into_values() {
+            self.peers.environment.spawn_task(self.clone().run_loads(loads));
         }
         let mut results = Vec::with_capacity(waits.len());
         for wait in waits {
@@ -279,8 +267,12 @@ impl ChunkLoader {
         Ok(())
     }
 
-    /// Completes every one of `loads`.
-    async fn run_loads(self: Arc<Self>, class: FillClass, loads: Vec<ChunkRead>) {
+    /// Completes every one of `loads`, which are of one age class and not empty.
+    async fn run_loads(self: Arc<Self>, loads: Vec<ChunkRead>) {
+        let sources: &[_] = match loads[0].source.location {
+            SegmentLocation::Fresh => &[Source::Parent, Source::Owner],
+            SegmentLocation::Committed { .. } => &[Source::Parent, Source::Owner, Source::Store],
+        };
         let load_from_disk = async |load: ChunkRead| {
             let Some(bytes) = self.read_from_disk(&load).await else { return Some(load) };
             let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
@@ -288,7 +280,7 @@ impl ChunkLoader {
             None
         };
         let loads = join_all(loads.into_iter().map(load_from_disk)).await.into_iter().flatten().collect();
-        for (load, error) in self.load_from_sources(list_sources(class), loads).await {
+        for (load, error) in self.load_from_sources(sources, loads).await {
             self.complete_load(&load, Err(error));
         }
     }

@@ -14,7 +14,7 @@ use dunlin_protocol::ReadChunksRequest;
 use futures::future::{BoxFuture, Either, join_all, select};
 
 use super::store::{FULL_READ_BYTES, Hedge};
-use super::{ChunkLoader, ChunkRead, FillClass, FillRequest, split_reads};
+use super::{ChunkLoader, ChunkRead, FillRequest, split_reads};
 
 /// Bounds the time for which one response occupies the I/O thread of either side.
 const MAX_BATCH_BYTES: u64 = 2 << 20;
@@ -32,13 +32,6 @@ pub(super) enum Source {
 
 /// Loads that are not complete, each with the error of the last source.
 pub(super) type FailedLoads = Vec<(ChunkRead, Error)>;
-
-pub(super) fn list_sources(class: FillClass) -> &'static [Source] {
-    match class {
-        FillClass::Fresh => &[Source::Parent, Source::Owner],
-        FillClass::Recent | FillClass::Old => &[Source::Parent, Source::Owner, Source::Store],
-    }
-}
 
 fn fail_loads(loads: &[ChunkRead], cause: &str) -> FailedLoads {
     let create_error = |segment| format_error!(SegmentUnavailable, "cannot read segment {segment}: {cause}");
