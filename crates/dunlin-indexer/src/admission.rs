@@ -26,8 +26,12 @@ const AMPLE_HEADROOM_PRESSURE: f64 = 0.5;
 /// The threshold of an index with all of the node's writes.
 const HEAVIEST_WRITER_PRESSURE: f64 = 0.7;
 const HARD_PRESSURE: f64 = 1.25;
-/// A router's check cannot foresee a batch's new columns. A batch with more waits until they fit, even if it is admitted.
-const MAX_UNCHECKED_COLUMN_BYTES: usize = 16 << 20;
+/// A router's check foresees neither new columns nor other routers' batches. A batch that takes more memory than this
+/// waits until all of it fits below `LARGE_BATCH_PRESSURE`, even if it is admitted, so that light writers still pass.
+const MAX_UNCHECKED_BYTES: usize = 16 << 20;
+const LARGE_BATCH_PRESSURE: f64 = 0.8;
+/// A batch of any size passes below this pressure.
+const MIN_THRESHOLD: f64 = 0.35;
 /// The most that one batch's columns add, so that it delays the next such batch but no light index.
 const MAX_COLUMN_PRESSURE: f64 = 0.35;
 /// The log's budget is what it has recently confirmed, which bounds the wait for it at any bandwidth. It is at least
@@ -181,17 +185,23 @@ pub(crate) async fn admit_batch(
     }
     let column_bytes = column_bytes.min((budget * MAX_COLUMN_PRESSURE) as usize);
     let headroom = get_headroom(shard);
-    if column_bytes > MAX_UNCHECKED_COLUMN_BYTES {
-        let threshold = HEAVIEST_WRITER_PRESSURE - column_bytes as f64 / budget;
+    let total_bytes = byte_count + column_bytes;
+    if total_bytes > MAX_UNCHECKED_BYTES {
+        let (weight, min_threshold) =
+            if shard.get_overdue_bytes() > 0 { (5.0, 0.0) } else { (1.0, MIN_THRESHOLD) };
+        let threshold = LARGE_BATCH_PRESSURE - weight * total_bytes as f64 / budget;
+        let threshold = threshold.clamp(min_threshold, HEAVIEST_WRITER_PRESSURE);
+        // With its whole size, it would fill the queue of delayed writes alone.
+        let wait = wait_for_budget(shard, byte_count.min(2 * MAX_UNCHECKED_BYTES), threshold);
         // A router repeats an admitted batch with less than `admission_timeout` left, and must get the refusal in time.
-        let wait = wait_for_budget(shard, byte_count, threshold);
         node.environment.run_with_timeout(node.config.admission_timeout / 2, wait).await.ok_or_else(
             || {
                 node.metrics.refused_batches.inc();
                 format_error!(
                     Overloaded,
-                    "shard {} refuses writes: too many new fields wait for a commit",
-                    shard.id
+                    "shard {} refuses {} MiB of lines and new fields: too many bytes wait for a commit",
+                    shard.id,
+                    total_bytes >> 20
                 )
             },
         )??;
@@ -201,7 +211,6 @@ pub(crate) async fn admit_batch(
         wait_for_budget(shard, byte_count, threshold).await?;
     }
     node.metrics.admitted_batches.inc();
-    let payload_bytes = [batch].into_iter().chain(continuations).map(|part| part.payload.len()).sum();
-    node.write_rates.lock().add_bytes(batch.tenant, payload_bytes, node.get_time());
-    Ok((node.uncommitted_bytes.reserve_bytes(byte_count + column_bytes), headroom))
+    node.write_rates.lock().add_bytes(batch.tenant, total_bytes, node.get_time());
+    Ok((node.uncommitted_bytes.reserve_bytes(total_bytes), headroom))
 }

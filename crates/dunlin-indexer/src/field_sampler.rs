@@ -19,6 +19,8 @@ const SAMPLE_INTERVAL_BYTES: usize = 128 << 10;
 const MAX_INLINE_SCAN_BYTES: usize = 256 << 10;
 /// What a segment stores for a column, apart from its key and its values.
 const BYTES_PER_COLUMN: usize = 32;
+/// A footer shares the prefixes of paths, but stores at least this fraction of each.
+const PATH_BYTES_PER_STORED_BYTE: usize = 32;
 const SLOT_COUNT: usize = 1 << 15;
 
 pub(crate) struct FieldSampler {
@@ -61,15 +63,15 @@ impl FieldSampler {
     /// Each sample is a source and the number of written bytes that it represents.
     fn scan_samples(&self, samples: &[(Bytes, usize)]) -> usize {
         let scan_sample = |(source, represented_bytes): &(Bytes, usize)| {
-            let mut new_path_count = 0;
-            visit_field_paths(source, |hash, _| {
+            let mut column_bytes = 0;
+            visit_field_paths(source, |hash, path_length| {
                 let (slot, tag) = (&self.recent_paths[hash as usize % SLOT_COUNT], (hash >> 32) as u32);
                 if slot.load(Ordering::Relaxed) != tag {
                     slot.store(tag, Ordering::Relaxed);
-                    new_path_count += 1;
+                    column_bytes += BYTES_PER_COLUMN + path_length / PATH_BYTES_PER_STORED_BYTE;
                 }
             });
-            new_path_count * BYTES_PER_COLUMN * represented_bytes / source.len().max(1)
+            column_bytes * represented_bytes / source.len().max(1)
         };
         samples.iter().map(scan_sample).sum()
     }

@@ -32,6 +32,9 @@ use crate::view_pacing::ViewPacer;
 const PARKING_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(400);
 
+/// Each has about 8 MiB at most, and one message counts as at most half of them.
+pub(crate) const MAX_DECODED_CONTINUATION_COUNT: usize = 24;
+
 pub(crate) struct Node {
     pub environment: Environment,
     pub store: Store,
@@ -52,6 +55,8 @@ pub(crate) struct Node {
     pub id_hash_bytes: ByteCounter,
     pub write_rates: Mutex<WriteRates>,
     pub tombstone_budget: Arc<dunlin_core::MemoryBudget>,
+    /// One permit per decoded continuation of a write batch.
+    pub continuation_permits: Semaphore,
     pub builds: BuildLimiter,
     pub view_pacer: Mutex<ViewPacer>,
     /// One permit per byte of input. Small merges have their own, so that they never wait for a large one.
@@ -110,6 +115,7 @@ impl Node {
             tombstone_budget: dunlin_core::MemoryBudget::new(
                 environment.get_memory_budget().get_capacity() / 2,
             ),
+            continuation_permits: Semaphore::new(MAX_DECODED_CONTINUATION_COUNT),
             builds: BuildLimiter::new(environment, config.max_build_bytes),
             view_pacer: Mutex::default(),
             small_merge_permits: Semaphore::new(config.max_merge_bytes as usize / 4),

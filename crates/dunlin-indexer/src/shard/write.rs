@@ -17,11 +17,13 @@ use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{
     Action, BatchOutcome, BatchResponse, Headroom, IndexChange, WriteBatch, WriteCondition,
 };
+use tokio::sync::SemaphorePermit;
 
 use super::Shard;
 use crate::accounting::Reservation;
 use crate::admission::{admit_batch, count_buffered_bytes};
 use crate::format::record::Record;
+use crate::node::{MAX_DECODED_CONTINUATION_COUNT, Node};
 use crate::state::lookup::Lookups;
 use crate::state::resolve::{
     RequestProgress, Resolution, find_resume_point, get_operation_id, resolve_batch, validate_batch,
@@ -43,7 +45,24 @@ enum NextStep {
     Continue(LogPosition),
 }
 
-async fn decode_continuations(batch: &mut WriteBatch) -> Result<Vec<WriteBatch>> {
+/// Admission sees a batch only once it is decoded, so the permit bounds the memory until then.
+async fn decode_continuations<'a>(
+    node: &'a Node,
+    batch: &mut WriteBatch,
+) -> Result<(Vec<WriteBatch>, Option<SemaphorePermit<'a>>)> {
+    if batch.continuations.is_empty() {
+        return Ok((Vec::new(), None));
+    }
+    let permit_count = batch.continuations.len().min(MAX_DECODED_CONTINUATION_COUNT / 2) as u32;
+    let permit = Box::pin(node.continuation_permits.acquire_many(permit_count));
+    let permit = node.environment.run_with_timeout(node.config.admission_timeout / 2, permit).await;
+    let permit = permit.ok_or_else(|| {
+        format_error!(
+            Overloaded,
+            "shard {} refuses writes: too many large bulks are in progress",
+            batch.shard
+        )
+    })?;
     let mut continuations = Vec::new();
     for bytes in std::mem::take(&mut batch.continuations) {
         tokio::task::yield_now().await;
@@ -51,14 +70,14 @@ async fn decode_continuations(batch: &mut WriteBatch) -> Result<Vec<WriteBatch>>
         validate_batch(&continuation)?;
         continuations.push(continuation);
     }
-    Ok(continuations)
+    Ok((continuations, permit.ok()))
 }
 
 impl Shard {
     pub(crate) async fn write_batch(self: &Arc<Self>, mut batch: WriteBatch) -> Result<BatchResponse> {
         let (environment, deadline) = (&self.node.environment, self.node.get_time() + WRITE_TIMEOUT);
         validate_batch(&batch)?;
-        let continuations = decode_continuations(&mut batch).await?;
+        let (continuations, permit) = decode_continuations(&self.node, &mut batch).await?;
         let mut request = RequestProgress::default();
         let (mut headroom, mut later_outcomes) = (Headroom::Low, Vec::new());
         let log_all = async {
@@ -93,7 +112,7 @@ impl Shard {
         };
         let hot_indexes = self.list_hot_indexes(&batch);
         let must_be_visible = batch.wait_until_visible;
-        drop(batch);
+        drop((batch, permit));
         self.confirm_record(position, deadline).await?;
         self.wait_for_time(self.acknowledgement_time).await;
         if must_be_visible {
