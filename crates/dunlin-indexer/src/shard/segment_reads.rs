@@ -37,10 +37,12 @@ impl Shard {
         documents: &[(IndexUuid, &str)],
         is_write: bool,
     ) -> Result<()> {
-        let mut ids = HashMap::<IndexUuid, Vec<&str>>::default();
+        let mut ids = HashMap::<IndexUuid, Vec<(u64, &str)>>::default();
         for &(uuid, id) in documents {
-            ids.entry(uuid).or_default().push(id);
+            ids.entry(uuid).or_default().push((hash_client_id(id), id));
         }
+        // Each segment's hashes are then probed in ascending order, which the CPU prefetches.
+        ids.values_mut().for_each(|ids| ids.sort_unstable_by_key(|&(hash, _)| hash));
         let (ids, needs_sources, memory) = (&ids, lookups.needs_sources, &lookups.memory.clone());
         let source_bytes = &AtomicU64::new(0);
         let read_segment = |read: SegmentRead| async move {
@@ -62,7 +64,7 @@ impl Shard {
             if prefers_filters {
                 lookups.unscanned_indexes.insert(uuid);
             } else {
-                let hashes = ids.iter().copied().map(hash_client_id).collect();
+                let hashes = ids.iter().map(|&(hash, _)| hash).collect();
                 let previous = lookups.scans.get(&uuid).cloned();
                 scans.push(async move {
                     self.scan_index(uuid, hashes, window, previous).await.map(|scan| (uuid, scan))
@@ -88,15 +90,15 @@ impl Shard {
     async fn find_segment_rows(
         &self,
         read: &SegmentRead,
-        ids: &[&str],
+        ids: &[(u64, &str)],
         needs_sources: bool,
         memory: Option<&GetMemory>,
         source_bytes: &AtomicU64,
     ) -> Result<SegmentRows> {
         let summary = &read.segment.entry.summary;
         let mut keys = Vec::new();
-        for &id in ids {
-            if read.id_check.may_hold_hash(summary, hash_client_id(id)) {
+        for &(hash, id) in ids {
+            if read.id_check.may_hold_hash(summary, hash) {
                 keys.push(RowKey::Client(id));
             }
             let generated_id = GeneratedId::decode(id, read.index);

@@ -187,7 +187,11 @@ impl Lookups {
         }
         let may_hold_id = |live: &&LiveSegment| {
             let summary = &live.segment.entry.summary;
-            (may_exist && !is_excused(live) && self.get_id_check(index, live).may_hold_hash(summary, hash))
+            let may_hold_hash = || match &live.id_hashes {
+                Some(hashes) => hashes.contains_hash(hash),
+                None => self.get_id_check(index, live).may_hold_hash(summary, hash),
+            };
+            (may_exist && !is_excused(live) && may_hold_hash())
                 || generated_id.is_some_and(|id| may_hold_row(summary, id.timestamp, id.sequence))
         };
         index.segments.iter().rev().filter(|live| !live.is_expired).filter(may_hold_id).collect()
