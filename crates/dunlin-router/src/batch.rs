@@ -202,8 +202,36 @@ impl Router {
         for index in plan.indexes.iter().filter(|index| outcome.hot_indexes.contains(&index.uuid)) {
             self.catalog.request_growth(index);
         }
+        drop(pending);
+        if later_outcomes.iter().map(|outcome| outcome.exceptions.len()).sum::<usize>()
+            >= MAX_BATCH_OPERATION_COUNT
+        {
+            self.release_outcomes(&batch)?;
+        }
         let operation_counts = extents.iter().map(|extent| extent.item_range.len());
         Ok([outcome].into_iter().chain(later_outcomes).zip(operation_counts).collect())
+    }
+
+    /// An owner keeps outcomes until their sender's next batch, so this sends an empty one in the background.
+    fn release_outcomes(&self, finished_batch: &WriteBatch) -> Result<()> {
+        let pending = self.pending_batches.register_batch(finished_batch.shard);
+        let batch = WriteBatch {
+            id: BatchId { number: pending.number, ..finished_batch.id },
+            lowest_pending_number: pending.lowest_pending_number,
+            wait_until_visible: false,
+            is_admitted: true,
+            indexes: Vec::new(),
+            operations: Vec::new(),
+            payload: BatchPayload::compress(Vec::new())?,
+            continuations: Vec::new(),
+            ..*finished_batch
+        };
+        let (membership, deadline) =
+            (self.membership.clone(), self.environment.get_monotonic_time() + MIN_RETRY_TIME);
+        self.environment.spawn_task(async move {
+            drop(membership.call_shard_owner(batch.shard, &batch, deadline).await)
+        });
+        Ok(())
     }
 
     /// Repeats the batch at one owner until it is applied. `is_in_doubt` stays set after a call that was

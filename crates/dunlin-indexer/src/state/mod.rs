@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
     Epoch, HashMap, HashSet, IndexUuid, MemoryBudget, MemoryReservation, MonotonicTime, NodeId, SegmentId,
     SequenceNumber, Timestamp,
@@ -41,6 +42,8 @@ use crate::format::record::{BatchRecord, Record};
 
 /// How long the batches of a silent sender are remembered. A sender gives a batch up within seconds.
 const SENDER_LIFETIME: Duration = Duration::from_secs(3_600);
+/// Larger outcomes are forgotten soon after their batches have timed out. A repeat is then refused, and not applied.
+const MAX_IDLE_EXCEPTION_COUNT: usize = 256;
 
 /// An index with this much in its buffer is refreshed even if nobody searches it.
 pub(crate) const LARGE_BUFFER_BYTES: usize = 8 << 20;
@@ -416,6 +419,18 @@ impl ShardState {
     pub(crate) fn forget_expired_entries(&mut self, now: MonotonicTime) {
         let senders = self.senders.extract_if(|_, (_, time)| now - *time > SENDER_LIFETIME);
         self.changed_keys.extend(senders.map(|(sender, _)| Key::Sender(sender)));
+        for (&id, (sender, _)) in
+            self.senders.iter_mut().filter(|(_, (_, time))| now - *time > 2 * WRITE_TIMEOUT)
+        {
+            let exception_count: usize =
+                sender.outcomes.values().map(|outcome| outcome.exceptions.len()).sum();
+            if exception_count > MAX_IDLE_EXCEPTION_COUNT
+                && let Some((last_number, _)) = std::mem::take(&mut sender.outcomes).pop_last()
+            {
+                sender.lowest_pending_number = last_number + 1;
+                self.changed_keys.insert(Key::Sender(id));
+            }
+        }
         if self.is_catalog_loaded {
             self.catalog.retain(|key, _| self.changed_keys.contains(&Key::Catalog(key.clone())));
         }
