@@ -107,6 +107,15 @@ impl Default for IndexerConfig {
 }
 
 impl IndexerConfig {
+    /// For a node with only `fraction` of the memory that the defaults assume.
+    pub fn scale_buffers(mut self, fraction: f64) -> Self {
+        let Self { commit_bytes, max_uncommitted_bytes, max_fresh_bytes, max_resident_bytes, .. } = &mut self;
+        for byte_count in [commit_bytes, max_uncommitted_bytes, max_fresh_bytes, max_resident_bytes] {
+            *byte_count = (*byte_count as f64 * fraction) as usize;
+        }
+        self
+    }
+
     /// The limit on one index's client ids on one shard.
     pub(crate) fn get_max_id_count(&self) -> u64 {
         (self.max_id_hash_bytes / crate::state::id_filter::BYTES_PER_ID) as u64 + self.max_scanned_id_count

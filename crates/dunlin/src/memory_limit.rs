@@ -46,6 +46,11 @@ impl MemoryPlan {
         };
         Ok(Self { cache_mib, budget_mib: uncached_mib * budget_percent / 100, build_mib })
     }
+
+    /// The fraction of its default buffers that an indexer has memory for.
+    pub fn get_buffer_fraction(&self) -> f64 {
+        (2.0 * self.budget_mib as f64 / INDEXER_UNCACHED_MIB as f64).min(1.0)
+    }
 }
 
 /// The lowest memory limit of this process's control group and its ancestors, in cgroup v2 or v1.

@@ -244,7 +244,7 @@ fn create_node_config(
         indexer: IndexerConfig {
             max_id_hash_bytes: convert_to_bytes(arguments.id_memory_mb) as usize,
             max_build_bytes: (memory.build_mib << 20) as usize,
-            ..IndexerConfig::default()
+            ..IndexerConfig::default().scale_buffers(memory.get_buffer_fraction())
         },
         searcher: SearcherConfig {
             result_cache_bytes: convert_to_bytes(arguments.result_cache_mb),
