@@ -281,7 +281,10 @@ impl Shard {
         let node = &self.node;
         let metadata = record.encode()?;
         reservation.add_bytes(metadata.len());
-        let overdue_bytes = if self.is_commit_overdue() {
+        // A shard that was idle has had nothing to commit.
+        let overdue_bytes = if self.is_commit_overdue()
+            && node.get_time() - state.idle_end_time > node.config.commit_interval
+        {
             self.overdue_bytes.load(Ordering::Relaxed) + reservation.get_bytes()
         } else {
             0
