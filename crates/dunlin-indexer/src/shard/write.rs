@@ -210,6 +210,7 @@ impl Shard {
                         let payload =
                             LogPayload::from_compressed(batch.payload.get_compressed_bytes().clone());
                         let reservation = reservation.split_off(usize::MAX);
+                        let overdue_bytes = self.overdue_bytes.load(Ordering::Relaxed);
                         let position = self.append_record(
                             &mut state,
                             record,
@@ -218,7 +219,10 @@ impl Shard {
                             reservation,
                             tenant,
                         )?;
-                        request.has_effects = true;
+                        if std::mem::replace(&mut request.has_effects, true) {
+                            // An idle shard looks overdue, and its first large bulk would otherwise delay every writer.
+                            self.overdue_bytes.fetch_min(overdue_bytes, Ordering::Relaxed);
+                        }
                         if find_resume_point(&outcome).is_none() {
                             node.metrics.operations.inc_by(batch.operations.len() as u64);
                             return Ok(LoggedBatch::Applied(outcome, position));
@@ -281,10 +285,7 @@ impl Shard {
         let node = &self.node;
         let metadata = record.encode()?;
         reservation.add_bytes(metadata.len());
-        // A shard that was idle has had nothing to commit.
-        let overdue_bytes = if self.is_commit_overdue()
-            && node.get_time() - state.idle_end_time > node.config.commit_interval
-        {
+        let overdue_bytes = if self.is_commit_overdue() {
             self.overdue_bytes.load(Ordering::Relaxed) + reservation.get_bytes()
         } else {
             0

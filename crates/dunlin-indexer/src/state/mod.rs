@@ -97,8 +97,6 @@ pub(crate) struct ShardState {
     pub committed_sequence: SequenceNumber,
     pub uncommitted_records: VecDeque<UncommittedRecord>,
     pub uncommitted_bytes: usize,
-    /// When a record was last added to an empty `uncommitted_records`.
-    pub idle_end_time: MonotonicTime,
     pub write_rate: WriteRate,
     pub indexes: HashMap<IndexUuid, Box<Index>>,
     /// The indexes whose buffer is not empty.
@@ -147,7 +145,6 @@ impl ShardState {
             committed_sequence: head.sequence,
             uncommitted_records: VecDeque::new(),
             uncommitted_bytes: 0,
-            idle_end_time: now,
             write_rate: WriteRate::default(),
             indexes: HashMap::default(),
             buffered_indexes: BTreeSet::new(),
@@ -294,9 +291,6 @@ impl ShardState {
         let tenant = uncommitted.tenant;
         self.applied_sequence = last_sequence;
         self.uncommitted_bytes += uncommitted.reservation.get_bytes();
-        if self.uncommitted_records.is_empty() {
-            self.idle_end_time = now;
-        }
         self.uncommitted_records.push_back(uncommitted);
         self.write_rate.add_bytes(payload.len(), now);
         for (uuid, settings) in record.index_changes {
