@@ -62,6 +62,12 @@ Simulated time, with the command above and `--time-scale 0.12 --byte-cost-nanos 
 No request failed after the changes. They were not measured separately, nor on real machines. In three runs (3,000 with seeds 1 and 2, 4,000 with seed 0) the shards were reassigned at
 the same time as before, which suggests that the fence gives most of the gain.
 
+## A stalled indexer in a busy tier
+
+With the tier at about 50% CPU in simulation, a stalled indexer kept its shards for up to 12 s, and bulks failed. Two rules were too timid. Its CPU samples, which are noisy when it runs in bursts,
+often exceeded 30%, so the stall counted as a backlog. And the median round trip sometimes passed its limit, which forbade every ejection. An indexer now counts as idle up to its tier's median
+utilization, at most 45%, and a stall is compared only with the median lag. Over four seeds, the time until its shards moved went from 5.2, 5.0, 8.0 and 8.2 s to 5.2, 5.0, 4.0 and 5.2 s.
+
 ## What failed
 
 - **The first version ejected searchers that were filling empty caches**: 2 of 20 on real machines. It excused only those above 75% CPU, and counted round trips.

@@ -1,7 +1,8 @@
 //! Ejects the members that are much slower than their tier's median. `journal/outlier-ejection.md` has the measurements.
 //!
 //! Invariants: at most a tenth of a tier, or one member, is ejected, and never its last ready member. Nobody is
-//! ejected while the median is slow or the others lack the CPU for its load. An ejection and the count of relapses
+//! ejected while the others lack the CPU for its load, or, except for a stalled indexer, while the median is slow.
+//! An ejection and the count of relapses
 //! are part of the published state, so they outlive an election.
 
 use std::collections::BTreeMap;
@@ -15,6 +16,8 @@ use crate::{LoadReport, Member, Role};
 
 /// Up to this CPU utilization, a member's own work cannot explain its event loop lag, even counting the kernel's share.
 const IDLE_UTILIZATION: f32 = 0.3;
+/// An indexer also counts as idle at its tier's median utilization, up to this.
+const MAX_IDLE_UTILIZATION: f32 = 0.45;
 const MEMBERS_PER_EJECTION: usize = 10;
 /// The highest mean CPU utilization that an ejection may leave to the other members.
 const MAX_REMAINING_UTILIZATION: f32 = 0.9;
@@ -54,10 +57,7 @@ const SIGNALS: [Signal; 5] = [
     Signal {
         name: "event loop lag in seconds, with idle CPU",
         symptom: Symptom::Stall,
-        get_value: |sample| {
-            let is_idle = sample.cpu_utilization <= IDLE_UTILIZATION;
-            Some(if is_idle { sample.delays.event_loop_lag.as_secs_f32() } else { 0.0 })
-        },
+        get_value: |sample| Some(sample.delays.event_loop_lag.as_secs_f32()),
         slow_value: 0.025,
         median_ratio: 5.0,
     },
@@ -137,6 +137,7 @@ impl OutlierDetector {
         let medians =
             SIGNALS.each_ref().map(|signal| compute_median(samples.iter().filter_map(signal.get_value)));
         let is_tier_slow = SIGNALS.iter().zip(medians).any(|(signal, median)| median > signal.slow_value);
+        let median_utilization = compute_median(samples.iter().map(|sample| sample.cpu_utilization));
         let member_count = samples.len();
         let max_ejected_count =
             (member_count / MEMBERS_PER_EJECTION).max(1).min(member_count.saturating_sub(1));
@@ -145,9 +146,15 @@ impl OutlierDetector {
         let (mut old_records, mut has_changes) = (std::mem::take(&mut self.records), false);
         for sample in samples {
             let Member { id, role, mut is_ejected, mut ejection_count, .. } = **sample.member;
+            let max_idle_utilization =
+                if role == Role::Indexer { MAX_IDLE_UTILIZATION } else { IDLE_UTILIZATION };
+            let is_idle =
+                sample.cpu_utilization <= median_utilization.clamp(IDLE_UTILIZATION, max_idle_utilization);
             let mut slow_signals = (SIGNALS.iter().zip(medians))
                 .filter_map(|(signal, median)| Some((signal, (signal.get_value)(sample)?, median)))
-                .filter(|(signal, value, _)| *value > signal.slow_value)
+                .filter(|(signal, value, _)| {
+                    *value > signal.slow_value && (is_idle || signal.symptom != Symptom::Stall)
+                })
                 // A searcher's backlog follows from its queries and fills. Moving them would only add fills.
                 .filter(|(signal, ..)| role == Role::Indexer || signal.symptom == Symptom::Stall);
             let cause = slow_signals.find(|(signal, value, median)| *value > signal.median_ratio * median);
@@ -157,7 +164,9 @@ impl OutlierDetector {
                 symptom: None,
                 reset_time: now,
             });
-            record.symptom = cause.filter(|_| !is_tier_slow).map(|(signal, ..)| signal.symptom);
+            // A backlog in the tier cannot explain a stall, and one stalled indexer can cause that backlog.
+            record.symptom = (cause.map(|(signal, ..)| signal.symptom))
+                .filter(|&symptom| !is_tier_slow || (role, symptom) == (Role::Indexer, Symptom::Stall));
             record.outlier_bits = record.outlier_bits << 1 | u8::from(record.symptom.is_some());
             let is_stalled_indexer = role == Role::Indexer && record.symptom == Some(Symptom::Stall);
             record.stall_bits = record.stall_bits << 1 | u8::from(is_stalled_indexer);
