@@ -53,6 +53,14 @@ pub(super) fn has_query_syntax(query: &str) -> bool {
         let mut rest = word.trim_start_matches(['(', '+', '-', '!']);
         match read_token(&mut rest) {
             Ok(Token::And | Token::Or | Token::Not) => true,
+            // Searching for an excluded word would invert the query.
+            _ if word.trim_start_matches('(').starts_with(['-', '!'])
+                && rest.starts_with(|character: char| {
+                    character.is_alphabetic() || matches!(character, '"' | '*')
+                }) =>
+            {
+                true
+            }
             Ok(Token::Term(name)) if !name.starts_with(|character: char| character.is_ascii_digit()) => {
                 rest.strip_prefix(':').is_some_and(|value| may_name_field(name, value))
             }

@@ -93,6 +93,7 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
         (&["search", "--since", "15"], b"", "a duration such as"),
         (&["search", "--since", "1h", "--until", "2h"], b"", "not before --until"),
         (&["search", "level:(unclosed"], b"", "400"),
+        (&["search", "(one -two"], b"", "double quotes"),
         (&["search", "(one OR two"], b"", "double quotes"),
     ] {
         let output = run_with_input(url, arguments, input).await;
