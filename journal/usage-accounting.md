@@ -37,3 +37,32 @@ Only the last was built. The figures of the others are estimates.
 ## Measurements
 
 `cargo run --release -p dunlin-usage --example measure_usage`. These runs used the optimized development profile, on a machine with a load of 50 to 90 on 32 cores.
+
+| Call | Medians of two runs |
+|---|---|
+| Count a write or a search of 1 index | 0.3 to 0.4 µs |
+| The same for 500 indexes | 7 to 59 µs, probably depending on CPU cache misses |
+| The same for 40,000 indexes | 0.5 to 6.5 ms |
+| Check a quota | 0.14 to 0.21 µs |
+
+| Nodes | Counted indexes on each, of 40,000 | CPU time of a round on all nodes, three rounds | Received by the busiest node | Ledger |
+|---|---|---|---|---|
+| 5 | 10 of 10 | 0.09 to 0.21 ms | 708 B | 307 B |
+| 60 | 40,000 | 0.95 to 1.12 s | 5.0 MB | 1.1 MB |
+| 1,560 | 0 | 41 to 48 ms | 4.8 KB | |
+| 1,560 | 500 | 0.77 to 0.79 s | 4.5 MB | 1.0 MB |
+| 1,560 | 6,400 | 3.5 to 6.2 s | 5.0 MB | 1.1 MB |
+
+The last row is the worst case of 2 M lines/s: every line of 5 s is another pair of a node and an index. Without the tree, one node would receive about 150 MB.
+
+On real processes (8 indexers, a searcher, 480 shards, 40,000 indexes, a key with quotas, TLS), `perf` attributed these shares of the samples to functions with `usage` or
+`metering` in their names: 0.12% for searches of one index, 0.03% for 1,000 indexes, 0.34% for bulks of 500 lines to one index, and 0.17% for 500 indexes.
+That omits inlined code and the hash table's own functions. Builds with and without counting were not compared, since this machine's noise is far larger.
+With those indexes idle, the ledger did not change in 16 s.
+
+## What failed
+
+- The Python clients retry a 429 without a pause. With the usual 50 ms delay of a refusal, they used their 100 retries in 5 s and raised. A quota's refusal now takes 1 s,
+  and all eight shippers of `tests/clients/test_quotas.py` deliver every line once the quota is raised.
+- The measurement has no catalog, which showed that listing the indexes, to drop deleted ones, held each round for 8 s. Both uses of the catalog now have a short timeout.
+- A request with no stored line added an all-zero entry for its key, and so caused a PUT. Such entries are skipped.

@@ -169,3 +169,36 @@ def test_storage_quota_allows_reads_and_deletes_and_ends_with_the_data(cluster: 
     acme.fetch_json("DELETE /acme-large/_doc/1")
     acme.fetch_json("POST /acme-large/_forcemerge?only_expunge_deletes=true")
     wait_until(lambda: write_lines(acme, "acme-web", 1).status == 200, "writes resume")
+
+
+def test_crash_of_the_collector_and_a_disconnect_lose_no_count(cluster: Cluster) -> None:
+    nodes, store = start_api_nodes(cluster), Client(cluster.nodes[0].address)
+    key, administrator = cluster.create_key(nodes[0], "acme-*"), cluster.create_client(nodes[2])
+    acme = cluster.create_client(nodes[2], key)
+    write_lines(acme, "acme-web", 5).parse_json()
+    cluster.stop_nodes(nodes[:2], signal.SIGKILL)
+    indexers = cluster.start_nodes("indexer")
+    wait_for_table(acme, "keys?h=total.lines", "5")
+
+    # The update of a missing document stores nothing, so only the charge for a disconnect counts it.
+    initial_count = indexers[0].read_metric("dunlin_indexer_operations_total")
+    store.send_request("PUT /_admin/faults", {"stall_ms": 3_000})
+    bulk = format_bulk({"create": {}}, DOCUMENT, {"update": {"_id": "missing"}}, {"doc": DOCUMENT})
+    acme.connection.request("POST", "/acme-web/_bulk", bulk, acme.headers)
+    wait_until(
+        lambda: indexers[0].read_metric("dunlin_indexer_operations_total") > initial_count,
+        "the owner has the write",
+    )
+    acme.connection.close()
+    wait_for_table(administrator, "keys?h=total.lines", "7")
+
+    ledger = store.send_request("GET /dunlin/usage/ledger").body
+    cluster.stop_nodes(indexers, signal.SIGKILL)
+    store.send_request("PUT /dunlin/usage/ledger", ledger[:-1])
+    cluster.start_nodes("indexer")
+    wait_until(
+        lambda: b"usage ledger of" in administrator.send_request("GET /_cat/usage/keys").body,
+        "the damage is reported",
+    )
+    store.send_request("PUT /dunlin/usage/ledger", ledger)
+    wait_for_table(administrator, "keys?h=total.lines", "7")

@@ -264,7 +264,8 @@ impl Collector {
         quotas.extend(&sum.quotas);
         quotas.retain(|_, quota| quota.limits.stored_bytes > 0);
         let expressions = Vec::from_iter(quotas.values().map(|quota| quota.expression.clone()));
-        let sizes = measure_stored_bytes(&self.node.membership, &self.catalog, &expressions);
+        let sizes =
+            measure_stored_bytes(&self.node.environment, &self.node.membership, &self.catalog, &expressions);
         let sizes =
             self.node.environment.run_with_timeout(MEASUREMENT_TIMEOUT, sizes).await.unwrap_or_default();
         let sizes = quotas.into_keys().zip(sizes).filter_map(|(key_id, size)| Some((key_id.clone(), size?)));

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use dunlin_catalog::{CatalogClient, ResolveOptions, ResolvedIndex};
 use dunlin_cluster::Membership;
-use dunlin_core::{HashMap, IndexUuid, Result, ShardId};
+use dunlin_core::{Environment, HashMap, IndexUuid, Result, ShardId};
 use dunlin_protocol::ShardStatusRequest;
 use futures::future::join_all;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// About 1 ms of work.
+const MAX_INLINE_INDEX_COUNT: usize = 2_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 256;
 
 /// Includes hidden indexes. An empty `expression` selects nothing.
@@ -28,6 +30,7 @@ pub(crate) async fn resolve_indexes(
 
 /// One sum for each of `expressions`, or `None` if the catalog or the owner of one of its shards did not answer.
 pub async fn measure_stored_bytes(
+    environment: &Environment,
     membership: &Membership,
     catalog: &CatalogClient,
     expressions: &[String],
@@ -43,15 +46,18 @@ pub async fn measure_stored_bytes(
         );
     }
     let (state, mut indexes_by_owner) = (membership.get_state(), BTreeMap::new());
-    for index in resolutions.values().flat_map(|indexes| indexes.iter()) {
-        for owner in index.metadata.shards.iter().filter_map(|&shard| state.get_shard_owner(shard)) {
-            indexes_by_owner
-                .entry(owner.id)
-                .or_insert((owner, BTreeSet::new()))
-                .1
-                .insert(index.metadata.uuid);
+    let is_long = resolutions.values().map(|indexes| indexes.len()).sum::<usize>() > MAX_INLINE_INDEX_COUNT;
+    environment.run_blocking(is_long, || {
+        for index in resolutions.values().flat_map(|indexes| indexes.iter()) {
+            for owner in index.metadata.shards.iter().filter_map(|&shard| state.get_shard_owner(shard)) {
+                indexes_by_owner
+                    .entry(owner.id)
+                    .or_insert((owner, BTreeSet::new()))
+                    .1
+                    .insert(index.metadata.uuid);
+            }
         }
-    }
+    });
     let mut calls = Vec::new();
     for (owner, indexes) in indexes_by_owner.into_values() {
         let request = ShardStatusRequest { indexes: Vec::from_iter(indexes) };
@@ -63,18 +69,22 @@ pub async fn measure_stored_bytes(
             Vec::from_iter(response.into_iter().flatten().filter(|status| shards.contains(&status.shard)))
         });
     }
-    let mut shard_sizes = HashMap::<ShardId, HashMap<IndexUuid, u64>>::default();
-    for status in join_all(calls).await.into_iter().flatten() {
-        let sizes = status.indexes.iter().map(|(index, statistics)| (*index, statistics.stored_bytes));
-        shard_sizes.insert(status.shard, sizes.collect());
-    }
-    let measure_index = |index: &ResolvedIndex| -> Option<u64> {
-        let get_size = |shard| Some(shard_sizes.get(shard)?.get(&index.metadata.uuid).copied().unwrap_or(0));
-        index.metadata.shards.iter().map(get_size).sum()
-    };
-    let sums: BTreeMap<_, Option<u64>> = resolutions
-        .iter()
-        .map(|(&expression, indexes)| (expression, indexes.iter().map(measure_index).sum()))
-        .collect();
-    expressions.iter().map(|expression| *sums.get(expression)?).collect()
+    let responses = join_all(calls).await;
+    environment.run_blocking(is_long, || {
+        let mut shard_sizes = HashMap::<ShardId, HashMap<IndexUuid, u64>>::default();
+        for status in responses.into_iter().flatten() {
+            let sizes = status.indexes.iter().map(|(index, statistics)| (*index, statistics.stored_bytes));
+            shard_sizes.insert(status.shard, sizes.collect());
+        }
+        let measure_index = |index: &ResolvedIndex| -> Option<u64> {
+            let get_size =
+                |shard| Some(shard_sizes.get(shard)?.get(&index.metadata.uuid).copied().unwrap_or(0));
+            index.metadata.shards.iter().map(get_size).sum()
+        };
+        let sums: BTreeMap<_, Option<u64>> = resolutions
+            .iter()
+            .map(|(&expression, indexes)| (expression, indexes.iter().map(measure_index).sum()))
+            .collect();
+        expressions.iter().map(|expression| *sums.get(expression)?).collect()
+    })
 }

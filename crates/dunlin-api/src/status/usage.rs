@@ -55,7 +55,13 @@ pub(crate) async fn serve_key_usage(request: &Request<'_>) -> Result<Reply> {
     let key_ids = UsageRequest::Keys(keys.iter().map(|(id, _)| id.clone()).collect());
     let usages = clients.usage.fetch_usage(&key_ids).await?;
     let expressions = Vec::from_iter(keys.iter().map(|(_, quota)| quota.expression.clone()));
-    let sizes = measure_stored_bytes(&request.api.membership, &clients.catalog, &expressions).await;
+    let sizes = measure_stored_bytes(
+        &request.api.environment,
+        &request.api.membership,
+        &clients.catalog,
+        &expressions,
+    )
+    .await;
     let quota_columns = ["today.refusals", "max_lines_per_day", "max_bytes_per_day", "max_stored_bytes"];
     let columns: [_; 15] =
         concatenate_columns(&[&["id", "name", "store.size"], &USAGE_COLUMNS, &quota_columns]);
