@@ -50,17 +50,17 @@ pub(super) fn find_pasted_text(input: &str, follows_colon: bool) -> Option<&str>
 /// Whether `query` has an operator or a `name:value`, so that a syntax error in it is more likely a mistake than pasted text.
 pub(super) fn has_query_syntax(query: &str) -> bool {
     query.split(WHITESPACE).any(|word| {
+        let is_excluded = word.trim_start_matches('(').starts_with(['-', '!']);
         let mut rest = word.trim_start_matches(['(', '+', '-', '!']);
         match read_token(&mut rest) {
             Ok(Token::And | Token::Or | Token::Not) => true,
             // Searching for an excluded word would invert the query.
-            _ if word.trim_start_matches('(').starts_with(['-', '!'])
-                && rest.starts_with(|character: char| {
-                    character.is_alphabetic() || matches!(character, '"' | '*')
-                }) =>
+            Ok(Token::Term(text) | Token::Phrase(text))
+                if is_excluded && text.contains(char::is_alphabetic) =>
             {
                 true
             }
+            Err(_) => is_excluded && word.contains('"'),
             Ok(Token::Term(name)) if !name.starts_with(|character: char| character.is_ascii_digit()) => {
                 rest.strip_prefix(':').is_some_and(|value| may_name_field(name, value))
             }
