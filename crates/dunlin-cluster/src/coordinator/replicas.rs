@@ -93,7 +93,7 @@ impl UnitHistory {
         let replica_cores =
             capacity.get_cores_per_replica() * if self.is_large { LARGE_UNIT_LOAD_FACTOR } else { 1.0 };
         let count = (self.load.busy_cores * load_factor / replica_cores).ceil() as usize;
-        count.max(
+        count.min(capacity.compute_max_replica_count(self.compute_demand(1))).max(
             1 + usize::from(
                 key.is_shard_unit() && self.load.requests_per_second * load_factor >= MIN_REPLICATED_RATE,
             ),

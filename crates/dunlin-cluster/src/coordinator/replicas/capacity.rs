@@ -15,6 +15,8 @@ const MIN_SHARE_PER_REPLICA: f32 = 0.2;
 /// The lowest limits, as shares of a searcher's cores and of its cache.
 const MIN_CPU_LIMIT: f32 = 0.4;
 const MIN_MEMORY_LIMIT: f32 = 0.7;
+/// The share of the caches that the replicas of busy units may fill. The rest is for merges, fetches and growth.
+const REPLICATED_CACHE_SHARE: f32 = 0.4;
 /// The limits are at least this many times the tier's mean.
 const IMBALANCE_FACTOR: f32 = 1.3;
 /// A move must lower the higher pressure of its two searchers by this share.
@@ -113,6 +115,15 @@ impl Capacity {
 
     pub fn get_cores_per_replica(&self) -> f32 {
         MIN_SHARE_PER_REPLICA.max(self.mean_utilization / 2.0) * self.mean_core_count
+    }
+
+    /// The most replicas that the caches hold of a unit whose whole load is `demand`. Each unit gets a share of the
+    /// caches in proportion to its load, and at least that share of the searchers.
+    pub fn compute_max_replica_count(&self, demand: Demand) -> usize {
+        let searcher_count =
+            demand.busy_cores / (self.mean_utilization * self.mean_core_count).max(f32::EPSILON);
+        let count_per_searcher = REPLICATED_CACHE_SHARE * self.cache_bytes / demand.bytes.max(1.0);
+        (searcher_count * count_per_searcher.max(1.0)).round() as usize
     }
 
     pub fn is_available(&self, node: NodeId) -> bool {

@@ -174,3 +174,19 @@ fn scale_in_moves_each_unit_once() {
         }
     }
 }
+
+#[test]
+fn searcher_gets_only_one_of_the_units_that_fill_most_of_a_cache() {
+    let mut tier = Tier::start(vec![0.05; 4]);
+    tier.working_set_bytes = 600_000_000;
+    tier.add_searchers(36);
+    for busy_cores in [1.0, 3.0, 6.0, 30.0] {
+        while tier.busy_cores[0] < busy_cores {
+            tier.busy_cores.iter_mut().for_each(|cores| *cores *= 1.05);
+            tier.run_seconds(1);
+        }
+        tier.run_seconds(20);
+        assert!(tier.members.keys().all(|node| tier.table.count_replicas(*node) <= 1), "{:?}", tier.table);
+    }
+    assert_eq!(tier.list_serving_nodes(0).len(), 10);
+}
