@@ -21,7 +21,8 @@ pub struct SearcherConfig {
     /// The replicas of a shard unit with up to this many rows of the last hour also serve its fetches. A higher
     /// value saves RPCs, but every replica then caches every column. See `journal/assigned-replicas.md`.
     pub max_local_rows_per_core: u64,
-    /// A shard unit holds at most this many of the newest rows. Earlier ones are divided by time.
+    /// A shard unit holds at most this many of the newest rows, and fewer if the memory cache is small. Earlier ones
+    /// are divided by time.
     pub max_unit_rows_per_core: u64,
     /// A smaller segment always stays with the newest segments of its index.
     pub min_distributed_segment_rows: u32,

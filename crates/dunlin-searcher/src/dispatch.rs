@@ -36,6 +36,7 @@ impl SearcherNode {
         let rules = PlacementRules {
             config: &self.config,
             core_count: self.environment.get_core_count() as u64,
+            cache_bytes: self.reads.loader.cache.get_memory_capacity(),
             recent_start: self.environment.get_wall_time().saturating_sub(RECENT_SPAN),
         };
         Placement::new(rules, self.peers.topology.get_topology(), root_unit, indexes, time_range)

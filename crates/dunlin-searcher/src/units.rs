@@ -23,6 +23,8 @@ use crate::SearcherConfig;
 const SLOT_COUNT: u64 = 2_048;
 /// An index leaves its range above this share of `max_local_rows_per_core`.
 const RANGE_ROW_DIVISOR: u64 = 3;
+/// Searches read about 35 bytes of a row, so a shard unit fills up to 55% of a cache.
+const CACHE_BYTES_PER_UNIT_ROW: u64 = 64;
 /// The periods that group fetches have this share of `partition_rows`.
 const FETCH_ROW_DIVISOR: u64 = 4;
 
@@ -93,6 +95,8 @@ pub(crate) fn compute_fetch_placement(
 pub(crate) struct PlacementRules<'a> {
     pub config: &'a SearcherConfig,
     pub core_count: u64,
+    /// The capacity of a searcher's memory cache.
+    pub cache_bytes: u64,
     /// A segment that ends earlier is old.
     pub recent_start: Timestamp,
 }
@@ -107,11 +111,15 @@ impl PlacementRules<'_> {
         shard: ShardId,
         segments: &[Arc<SegmentEntry>],
     ) -> impl Fn(&SegmentSummary) -> SegmentPlacement {
-        let (config, uuid) = (self.config, index.uuid);
+        let (config, recent_start, uuid) = (self.config, self.recent_start, index.uuid);
+        let max_unit_rows = config
+            .max_unit_rows_per_core
+            .saturating_mul(self.core_count)
+            .min(self.cache_bytes / CACHE_BYTES_PER_UNIT_ROW);
         let (mut row_count, mut unit_start) = (0, self.recent_start);
         for entry in segments.iter().take_while(|entry| entry.summary.time_range.end >= self.recent_start) {
             row_count += u64::from(entry.summary.row_count);
-            if row_count > config.max_unit_rows_per_core.saturating_mul(self.core_count) {
+            if row_count > max_unit_rows {
                 unit_start = entry.summary.time_range.end.saturating_add(1);
                 break;
             }
@@ -126,7 +134,7 @@ impl PlacementRules<'_> {
             if is_large && summary.time_range.end < unit_start {
                 return SegmentPlacement {
                     unit: compute_slot(uuid, summary, config.partition_rows),
-                    is_fetched_elsewhere: false,
+                    is_fetched_elsewhere: summary.time_range.end >= recent_start,
                 };
             }
             SegmentPlacement { unit, is_fetched_elsewhere: is_large && row_count > max_local_rows }
@@ -177,7 +185,8 @@ mod tests {
         let segments: Vec<_> = (0..minute_count).map(create_entry).collect();
         let (table, config, index) =
             (&AssignmentTable::default(), &SearcherConfig::default(), create_index("logs"));
-        let rules = PlacementRules { config, core_count: 1, recent_start: -59 * MINUTE };
+        let rules =
+            PlacementRules { config, core_count: 1, cache_bytes: 1 << 30, recent_start: -59 * MINUTE };
         let place_segment = rules.create_placer(table, &index, ShardId(1), &segments);
         segments.iter().map(|entry| place_segment(&entry.summary)).collect()
     }
