@@ -233,9 +233,13 @@ impl SearchClient {
         let is_recent = compute_time_range(&request, &metadata).start
             >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
         let random = environment.generate_random_u64();
+        // Their results are cached on each shard's replicas, and merging them is too much for the one root of a popular search.
+        let has_many_shards = matches!(&metadata[..], [index] if index.shards.len() > 2) && is_recent;
         let preference = match request.size {
             // An aggregation's response is small, so the hop to the replica that has its results cached is cheap.
-            0 => ReplicaPreference { local_node: None, search_hash: hash_search_shape(&request), random },
+            0 if !has_many_shards => {
+                ReplicaPreference { local_node: None, search_hash: hash_search_shape(&request), random }
+            }
             _ => ReplicaPreference {
                 local_node: Some(self.peers.membership.get_node_id()),
                 search_hash: random,

@@ -89,7 +89,7 @@ impl SearcherNode {
         let (mut groups, mut groups_by_node) = (Vec::new(), BTreeMap::new());
         for (unit, task_indexes) in units {
             let TaskGroup { candidates, hedging, .. } = self.create_group(placement, unit, &preference);
-            if self.peers.is_local(&candidates[0]) {
+            if self.peers.is_local(&candidates[0]) || placement.is_leaving_root_unit(task_indexes[0]) {
                 self.load_meter.record_arrival(unit, None);
                 local_tasks.extend(task_indexes);
             } else if hedging == Hedging::IfLate {

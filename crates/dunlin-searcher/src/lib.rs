@@ -8,7 +8,7 @@
 //! | The receiving node resolves the indexes and calls a root. | `client`, `routing` |
 //! | The root admits the search and gets a view of each shard. | `tasks`, `root` |
 //! | It finds each segment's unit, and a replica for each unit. | `placement`, `units`, `dispatch`, `topology` |
-//! | It calls them, and another replica if one is slow. | `peers`, `messages` |
+//! | It calls them, and another replica if one is slow. | `peers`, `messages`, `fan_out` |
 //! | Each searches its segments. Then the winning rows are fetched. | `leaf`, `fetch`, `owner_fetch` |
 //! | Both load the chunks that they lack. | `read_path`, `reading`, `fill` |
 //!
@@ -20,6 +20,7 @@ mod client;
 mod compression;
 mod config;
 mod dispatch;
+mod fan_out;
 mod fetch;
 mod fill;
 mod filters;

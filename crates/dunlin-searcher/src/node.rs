@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dunlin_cache::BoundedCache;
 use dunlin_cluster::Member;
-use dunlin_core::{Environment, Result, SegmentId, SequenceNumber};
+use dunlin_core::{Environment, IndexUuid, Result, SegmentId, SequenceNumber};
 use dunlin_protocol::Rpc;
 use dunlin_query::PartialResult;
 use dunlin_scheduler::{Isolation, Scheduler};
@@ -12,6 +12,7 @@ use dunlin_views::ViewCache;
 use tokio::sync::Semaphore;
 
 use crate::SearcherConfig;
+use crate::fan_out::FanOut;
 use crate::load_meter::LoadMeter;
 use crate::metrics::SearchMetrics;
 use crate::peers::{AttemptError, Peers, Reply};
@@ -44,6 +45,7 @@ pub(crate) struct SearcherNode {
     pub owner_fetch_counts: BoundedCache<SegmentId, u32>,
     /// Bounds those loads.
     pub background_loads: Arc<Semaphore>,
+    pub fan_outs: BoundedCache<IndexUuid, Arc<FanOut>>,
     pub load_meter: LoadMeter,
     pub points_in_time: PointsInTime,
     pub metrics: SearchMetrics,

@@ -11,7 +11,7 @@ use dunlin_views::Snapshot;
 
 use crate::messages::SegmentTask;
 use crate::topology::Topology;
-use crate::units::{PlacementRules, compute_fetch_placement};
+use crate::units::{PlacementRules, compute_fetch_placement, compute_shard_unit};
 
 pub(crate) struct Placement<'a> {
     rules: PlacementRules<'a>,
@@ -74,6 +74,18 @@ impl<'a> Placement<'a> {
         } else if snapshot.parts.len() > 1 {
             tasks.sort_by_key(|task| Reverse(task.entry.summary.time_range.end));
         }
+    }
+
+    /// Whether the task's segment no longer fits in the root's unit, which is busy, and its slot has no replicas yet. The
+    /// root's replicas have its bytes, so they keep searching it, and the slot enters the table on them.
+    pub(crate) fn is_leaving_root_unit(&self, task_index: usize) -> bool {
+        let (SegmentTask { index, entry, placement, .. }, units) =
+            (&self.tasks[task_index], &self.topology.state.assignment.units);
+        let shard_unit = compute_shard_unit(self.indexes[*index as usize].uuid, entry.summary.id.shard);
+        self.root_unit == Some(shard_unit)
+            && entry.summary.time_range.end >= self.rules.recent_start
+            && !units.contains_key(&placement.unit)
+            && self.topology.list_serving_replicas(shard_unit).len() > 2
     }
 
     /// Returns `task` as it is placed for fetches.

@@ -201,6 +201,7 @@ impl Searcher {
             prefetch_counts: create_cache(1 << 20, |_| 0),
             owner_fetch_counts: create_cache(1 << 20, |_| 0),
             background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
+            fan_outs: create_cache(1 << 20, |_| 128),
             load_meter: LoadMeter::default(),
             points_in_time: PointsInTime::default(),
             metrics: SearchMetrics::new(environment),

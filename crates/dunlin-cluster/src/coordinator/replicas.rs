@@ -1,6 +1,6 @@
 //! Plans the assignment table from the searchers' reports. There is no I/O here. See `journal/assigned-replicas.md`.
 //!
-//! Invariants: a unit enters the table on the searcher that already serves it, so a join moves nothing. A replica
+//! Invariants: a unit enters the table on the searchers that already serve it, so a join moves nothing. A replica
 //! count follows the request rate and the CPU cost, never a delay. A replica moves only if its searcher drains, is
 //! ejected or is overloaded, and it serves until its replacement does.
 
@@ -25,6 +25,8 @@ const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 const URGENT_PLAN_INTERVAL: Duration = Duration::from_millis(100);
 /// For this long after a drain, no replica moves for load and no standby is added: its target may drain next.
 const SCALE_IN_SETTLING_TIME: Duration = Duration::from_secs(20);
+/// For this long after a unit has entered the table, each further searcher that reports serving it becomes a replica.
+const ENTRY_PERIOD: Duration = Duration::from_millis(1_500);
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// The time constant of a unit's smoothed load.
 const LOAD_WINDOW: Duration = Duration::from_secs(5);
@@ -64,6 +66,7 @@ const MAX_UNIT_COUNT: usize = 50_000;
 struct UnitHistory {
     /// Smoothed, over all replicas. `working_set_bytes` is that of the largest one.
     load: UnitLoad,
+    entry_time: MonotonicTime,
     request_time: MonotonicTime,
     /// When the unit last had no replica to spare.
     fully_used_time: MonotonicTime,
@@ -76,6 +79,7 @@ impl UnitHistory {
     fn new(now: MonotonicTime) -> Self {
         Self {
             load: UnitLoad::default(),
+            entry_time: now,
             request_time: now,
             fully_used_time: now,
             loading_time: now,
@@ -256,6 +260,18 @@ impl ReplicaPlanner {
         for (key, &(_, max_rate, node)) in &totals {
             if max_rate > 0.0 && units.len() < MAX_UNIT_COUNT {
                 units.entry(*key).or_insert_with(|| [Replica { node, state: Serving }].into());
+            }
+        }
+        for (&node, (report, _)) in &self.reports {
+            for (key, _) in
+                report.loads.iter().filter(|(_, load)| load.requests_per_second >= MIN_REPLICATED_RATE)
+            {
+                if self.histories.get(key).is_none_or(|history| now - history.entry_time < ENTRY_PERIOD)
+                    && let Some(replicas) = units.get_mut(key)
+                    && replicas.iter().all(|replica| replica.node != node)
+                {
+                    *replicas = replicas.iter().copied().chain([Replica { node, state: Serving }]).collect();
+                }
             }
         }
         let weight = 1.0 - (-elapsed.min(PLAN_INTERVAL).div_duration_f32(LOAD_WINDOW)).exp();

@@ -8,7 +8,7 @@ use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{ErrorKind, HashSet, Result, ShardId, format_error};
+use dunlin_core::{ErrorKind, HashSet, Result, format_error};
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
 use dunlin_query::{Aggregation, AggregationKind, RequestKind};
 use dunlin_scheduler::{InlineSlot, Phase, SearchClass, Ticket};
@@ -18,6 +18,7 @@ use futures::future::try_join_all;
 use super::{RootSearch, run_distributed};
 use crate::SearchResponse;
 use crate::config::RECENT_SPAN;
+use crate::fan_out::FanOut;
 use crate::leaf::Execution;
 use crate::load_meter::RequestCost;
 use crate::messages::{ShardSearchRequest, ShardSearchResponse};
@@ -72,9 +73,16 @@ impl RootSearch<'_> {
         }
     }
 
-    /// Returns `None` if the search needs a second pass over the same views.
+    /// Returns `None` if the search needs a second pass over the same views, or if no search of the index is answered.
     async fn merge_shard_results(&self) -> Result<Option<SearchResponse>> {
         let RootSearch { node, ticket, indexes, request, options, deadline, .. } = *self;
+        let (environment, shards) = (&node.environment, &indexes[0].shards);
+        let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(environment.get_core_count())));
+        let fan_out = node.fan_outs.get_or_insert_with(&indexes[0].uuid, create_fan_out)?;
+        let admission = fan_out.admit_search(environment, shards.len());
+        let Some(_permit) = ticket.measure_phase(Phase::Leaves, admission).await? else { return Ok(None) };
+        let established_count =
+            fan_out.count_established_shards(shards.len(), environment.get_monotonic_time());
         let merged = Execution::new(
             node,
             ticket,
@@ -87,8 +95,9 @@ impl RootSearch<'_> {
         let mut placement = node.create_placement(self.unit, indexes, self.time_range);
         let (header, preference) =
             (node.create_header(ticket, deadline), node.create_preference(merged.get_search_hash()));
-        let search_shard = async |shard: ShardId| {
-            let unit = compute_shard_unit(indexes[0].uuid, shard);
+        let search_shard = async |shard_index: usize| {
+            let shard = shards[shard_index];
+            let unit = compute_shard_unit(indexes[0].uuid, shards[shard_index % established_count]);
             let mut call = ShardSearchRequest {
                 header: header.clone(),
                 request: request.clone(),
@@ -96,7 +105,7 @@ impl RootSearch<'_> {
                 shard,
                 minimum_sequence: options.session.get_sequence(shard),
             };
-            let response = if Some(unit) == self.unit {
+            let response = if Some(unit) == self.unit && shard_index < established_count {
                 // Lets the other requests be sent before this one occupies the thread.
                 tokio::task::yield_now().await;
                 Box::pin(node.search_shard(&call, ticket)).await?
@@ -112,9 +121,9 @@ impl RootSearch<'_> {
             merged.merge_result(&response.result, response.cpu_time)?;
             Result::<_>::Ok((shard, response.sequence, response.hit_segments))
         };
-        let shards = try_join_all(indexes[0].shards.iter().map(|shard| search_shard(*shard)));
+        let searches = try_join_all((0..shards.len()).map(search_shard));
         let mut session = options.session.clone();
-        for (shard, sequence, hit_segments) in ticket.measure_phase(Phase::Leaves, shards).await? {
+        for (shard, sequence, hit_segments) in ticket.measure_phase(Phase::Leaves, searches).await? {
             session.advance_shard(shard, sequence);
             placement.tasks.extend(hit_segments);
         }
@@ -129,7 +138,8 @@ impl RootSearch<'_> {
         for (_, fetched) in ticket.measure_phase(Phase::Fetch, fetch).await? {
             rows.extend(fetched?);
         }
-        let shard_count = indexes[0].shards.len() as u32;
+        fan_out.record_answer(environment.get_monotonic_time());
+        let shard_count = shards.len() as u32;
         Ok(Some(SearchResponse {
             result,
             indexes: Vec::new(),
