@@ -45,6 +45,10 @@ const MIN_LAG: Duration = Duration::from_millis(25);
 /// One in this many requests may be hedged for being slow, so that hedges cannot cause an overload.
 const REQUESTS_PER_SLOW_HEDGE: u32 = 16;
 const MAX_HEDGE_CREDIT: u32 = 50 * REQUESTS_PER_SLOW_HEDGE;
+/// The same for probes, of which an overload would otherwise add one to almost every request. A request that has waited
+/// for `PROBE_TIMEOUT` is exempt.
+const REQUESTS_PER_PROBE: u32 = 16;
+const MAX_PROBE_DEBT: u32 = 32 * REQUESTS_PER_PROBE;
 /// The number of nodes that one request is offered to.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 4;
 
@@ -120,6 +124,8 @@ fn decay_duration(
 struct State {
     peers: HashMap<NodeId, Peer>,
     hedge_credit: u32,
+    /// Each request lowers it by 1, and each probe raises it by `REQUESTS_PER_PROBE`.
+    probe_debt: u32,
     /// The slowest recent answer to a probe, and when it arrived.
     slowest_probe: (Duration, MonotonicTime),
     /// A moving average over the requests to all peers, each up to `MAX_PROBE_DELAY`.
@@ -141,7 +147,8 @@ struct RequestTimer<'a>(&'a Peers, MonotonicTime);
 impl Drop for RequestTimer<'_> {
     fn drop(&mut self) {
         let duration = (self.0.environment.get_monotonic_time() - self.1).min(MAX_PROBE_DELAY);
-        let mean = &mut self.0.state.lock().request_duration;
+        let State { request_duration: mean, probe_debt, .. } = &mut *self.0.state.lock();
+        *probe_debt = probe_debt.saturating_sub(1);
         *mean = mean.mul_f64(1.0 - DURATION_SAMPLE_WEIGHT) + duration.mul_f64(DURATION_SAMPLE_WEIGHT);
     }
 }
@@ -322,6 +329,17 @@ impl Peers {
         probe
     }
 
+    /// Returns false if `node` is not being probed and the budget has no room for another probe.
+    fn reserve_probe(&self, node: NodeId) -> bool {
+        let state = &mut *self.state.lock();
+        if state.peers.get(&node).is_some_and(|peer| peer.probe.is_some()) {
+            return true;
+        }
+        let has_room = state.probe_debt < MAX_PROBE_DEBT;
+        state.probe_debt += if has_room { REQUESTS_PER_PROBE } else { 0 };
+        has_room
+    }
+
     fn is_silent_since(&self, node: NodeId, time: MonotonicTime) -> bool {
         self.update_peer(node, |peer| peer.last_response_time <= time)
     }
@@ -332,7 +350,11 @@ impl Peers {
             let start_time = self.environment.get_monotonic_time();
             self.environment.sleep(delay).await;
             let is_silent = || self.is_silent_since(member.id, start_time);
-            if is_silent() && self.start_probe(member).await != Ok(true) && is_silent() {
+            if is_silent()
+                && (delay >= PROBE_TIMEOUT || self.reserve_probe(member.id))
+                && self.start_probe(member).await != Ok(true)
+                && is_silent()
+            {
                 return;
             }
         }
@@ -369,6 +391,9 @@ impl Peers {
     /// Judges by the latest response, and shares the probe of `wait_until_unresponsive` if none has come `since`.
     async fn is_lagging(self: &Arc<Self>, member: &Arc<Member>, since: MonotonicTime) -> bool {
         if self.is_silent_since(member.id, since) {
+            if !self.reserve_probe(member.id) {
+                return false;
+            }
             self.environment.run_with_timeout(MIN_LAG, self.start_probe(member)).await;
         }
         self.update_peer(member.id, |peer| peer.last_response_time <= since || peer.last_delay >= MIN_LAG)
