@@ -25,7 +25,7 @@ use crate::peers::{AttemptError, Hedging, Peers};
 use crate::pinned::PointInTimeId;
 use crate::point_in_time::{create_missing_error, rank_holders, validate_keep_alive};
 use crate::routing::compute_time_range;
-use crate::routing::{hash_search_shape, select_root_unit};
+use crate::routing::{can_search_by_shard, hash_search_shape, select_root_unit};
 use crate::tasks::{TaskDescription, TasksRequest, send_tasks_request};
 use crate::topology::{Ranking, ReplicaPreference};
 use crate::{
@@ -37,6 +37,10 @@ use crate::{
 const MAX_RESOLUTION_COUNT: usize = 16;
 /// The searchers that are asked for a point in time whose first holders are gone.
 const MAX_SUCCESSOR_COUNT: usize = 64;
+/// A search that calls this many shards is wide. Its root caches nothing, and a second root would repeat every call. So
+/// the searcher that receives it is its root, unless that is much busier than a replica.
+const MIN_WIDE_SHARD_COUNT: usize = 4;
+const MAX_EXTRA_LOAD_PERCENT: u8 = 40;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Sends searches to searchers. Clones share their state.
@@ -233,11 +237,11 @@ impl SearchClient {
         let is_recent = compute_time_range(&request, &metadata).start
             >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
         let random = environment.generate_random_u64();
-        // Their results are cached on each shard's replicas, and merging them is too much for the one root of a popular search.
-        let has_many_shards = matches!(&metadata[..], [index] if index.shards.len() > 2) && is_recent;
+        let is_wide = can_search_by_shard(&metadata, &request, options, is_recent)
+            && metadata[0].shards.len() >= MIN_WIDE_SHARD_COUNT;
         let preference = match request.size {
             // An aggregation's response is small, so the hop to the replica that has its results cached is cheap.
-            0 if !has_many_shards => {
+            0 if !is_wide => {
                 ReplicaPreference { local_node: None, search_hash: hash_search_shape(&request), random }
             }
             _ => ReplicaPreference {
@@ -256,7 +260,18 @@ impl SearchClient {
                 if is_recent { &preference } else { &fixed_preference },
             );
             let Ranking { members, warm_count } = topology.rank_searchers(unit, &preference);
-            let roots = self.order_candidates(members, warm_count);
+            let mut roots = self.order_candidates(members, warm_count);
+            let mut root_unit = Some(unit);
+            if is_wide
+                && let Some(local) = topology.state.get_member(self.peers.membership.get_node_id())
+                && local.role == Role::Searcher
+                && roots.first().is_some_and(|root| {
+                    local.load_percent <= root.load_percent.saturating_add(MAX_EXTRA_LOAD_PERCENT)
+                })
+            {
+                (roots, root_unit) =
+                    (vec![local.clone()], root_unit.filter(|_| topology.is_serving(unit, local.id)));
+            }
             let call_root = |root| {
                 let timeout = options
                     .timeout
@@ -265,12 +280,12 @@ impl SearchClient {
                     target: RootTarget::Indexes(metadata.clone()),
                     request: request.clone(),
                     options: SearchOptions { timeout, ..options.clone() },
-                    unit: Some(unit),
+                    unit: root_unit,
                 };
                 async move { self.call_root(root, &call).await }
             };
             // A searcher that is no replica loads all that it searches, which is cheap only for one small index.
-            let is_hedge_cheap = warm_count > 1 || metadata.len() == 1 && !unit.is_shard_unit();
+            let is_hedge_cheap = warm_count > 1 && !is_wide || metadata.len() == 1 && !unit.is_shard_unit();
             let hedging =
                 Hedging::IfPeerLags.enable_if(is_hedge_cheap && is_recent && !options.wait_for_writes);
             self.peers.run_hedged(&roots, hedging, call_root).await

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// About 0.2 s of work for each searcher, if all of them are roots.
-const MAX_CALLS_PER_CORE: usize = 160;
+const MAX_CALLS_PER_CORE: usize = 128;
 /// This many searches run at once, however many shards the index has.
 const MIN_SEARCHES_PER_CORE: usize = 4;
 /// Outlasts the backlog of a failover or a cold start.
@@ -43,22 +43,25 @@ impl FanOut {
         Self { permits: Semaphore::new(MAX_CALLS_PER_CORE * core_count), state: Mutex::default() }
     }
 
-    /// Waits for room for `shard_count` calls. Returns `None` after a timeout during which no search was answered.
+    /// Waits for room for `shard_count` calls, for at most `max_timeout`. Returns `None` after a timeout during which
+    /// no search was answered.
     pub(crate) async fn admit_search(
         &self,
         environment: &Environment,
         shard_count: usize,
+        max_timeout: Duration,
     ) -> Result<Option<SemaphorePermit<'_>>> {
         let is_overloaded =
             environment.get_monotonic_time() - self.state.lock().refusal_time < OVERLOAD_PERIOD;
-        let timeout = if is_overloaded { OVERLOADED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT };
+        let timeout = if is_overloaded { OVERLOADED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT }.min(max_timeout);
         let permit =
             self.permits.acquire_many(shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE) as u32);
         if let Some(permit) = environment.run_with_timeout(timeout, permit).await {
             return Ok(permit.ok());
         }
         let (now, mut state) = (environment.get_monotonic_time(), self.state.lock());
-        if now - state.answer_time > QUEUE_TIMEOUT {
+        let max_answer_gap = if is_overloaded { QUEUE_TIMEOUT } else { timeout };
+        if now - state.answer_time > max_answer_gap {
             return Ok(None);
         }
         state.refusal_time = now;
@@ -97,8 +100,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn refuses_waiting_searches_only_while_others_are_answered() {
         let (environment, fan_out) = (&Environment::create_seeded(0), FanOut::new(1));
-        let admit_search = || fan_out.admit_search(environment, 32);
-        let mut permits = futures::future::try_join_all((0..5).map(|_| admit_search())).await.unwrap();
+        let admit_search = || fan_out.admit_search(environment, 32, Duration::MAX);
+        let mut permits = futures::future::try_join_all((0..4).map(|_| admit_search())).await.unwrap();
         assert!(permits.iter().all(Option::is_some) && admit_search().await.unwrap().is_none());
         for expected_timeout in [QUEUE_TIMEOUT, OVERLOADED_QUEUE_TIMEOUT] {
             let start_time = environment.get_monotonic_time();

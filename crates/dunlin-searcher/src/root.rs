@@ -179,13 +179,24 @@ impl RootSearch<'_> {
     async fn search_current_views(&self) -> Result<Resolved<(SearchResponse, u32)>> {
         let environment = &self.node.environment;
         let start_time = environment.get_monotonic_time();
-        if self.can_search_by_shard()
-            && let Some(searched) = Box::pin(self.search_by_shard()).await?
-        {
-            return Ok(Resolved::Current(searched));
+        // The permit also covers the fallback below, so that failures let no more searches in.
+        let fan_out = self.find_fan_out();
+        let permit;
+        if let Some(fan_out) = &fan_out {
+            let admission = fan_out.admit_search(
+                environment,
+                self.indexes[0].shards.len(),
+                (self.deadline - start_time) / 2,
+            );
+            permit = self.ticket.measure_phase(Phase::Leaves, admission).await?;
+            if permit.is_some()
+                && let Some(searched) = Box::pin(self.search_by_shard(fan_out)).await?
+            {
+                return Ok(Resolved::Current(searched));
+            }
         }
         let view_timeout =
-            VIEW_TIMEOUT - (environment.get_monotonic_time() - start_time).min(by_shard::SHARD_VIEW_TIMEOUT);
+            VIEW_TIMEOUT.saturating_sub(environment.get_monotonic_time() - start_time).max(VIEW_TIMEOUT / 4);
         let mut restart_count = 0;
         loop {
             let now = environment.get_monotonic_time();

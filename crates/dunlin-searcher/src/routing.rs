@@ -1,4 +1,5 @@
-//! Which unit's replica is the root of a search. Everything here is a pure function of its arguments.
+//! Which unit's replica is the root of a search, and who takes its views.
+//! Everything here is a pure function of its arguments.
 
 use std::sync::Arc;
 
@@ -6,10 +7,11 @@ use dunlin_cluster::UnitKey;
 use dunlin_core::TimeRange;
 use dunlin_core::codec::encode_message;
 use dunlin_protocol::IndexMetadata;
-use dunlin_query::{Aggregation, AggregationKind, FieldQuery, Predicate, Query, SearchRequest};
+use dunlin_query::{Aggregation, AggregationKind, FieldQuery, Predicate, Query, RequestKind, SearchRequest};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::SearchOptions;
 use crate::topology::{ReplicaPreference, Topology};
 use crate::units::{find_unit, hash_index, mix_hashes};
 
@@ -75,4 +77,34 @@ pub(crate) fn compute_time_range(request: &SearchRequest, indexes: &[Arc<IndexMe
     groups.fold(TimeRange::EMPTY, |range, group| {
         range.extend(request.select_index(&group[0].name).get_time_range(&group[0].mapping))
     })
+}
+
+/// With this many levels, one pass is not tried. See `journal/nested-terms.md`.
+const MIN_BREADTH_FIRST_LEVELS: usize = 4;
+
+pub(crate) fn starts_breadth_first(request: &SearchRequest) -> bool {
+    request.count_terms_levels() >= MIN_BREADTH_FIRST_LEVELS
+}
+
+fn has_top_hits(aggregations: &[Aggregation]) -> bool {
+    aggregations.iter().any(|aggregation| {
+        matches!(aggregation.kind, AggregationKind::TopHits { .. }) || has_top_hits(&aggregation.children)
+    })
+}
+
+/// Whether a replica of each shard may take its own view. Searches with several passes need the same views for all of
+/// them. Older segments are spread over all searchers, each of which would get one request per shard.
+pub(crate) fn can_search_by_shard(
+    indexes: &[Arc<IndexMetadata>],
+    request: &SearchRequest,
+    options: &SearchOptions,
+    is_recent: bool,
+) -> bool {
+    matches!(indexes, [index] if index.shards.len() > 1)
+        && is_recent
+        && request.kind == RequestKind::Search
+        && !(options.wait_for_writes
+            || request.needs_statistics()
+            || starts_breadth_first(request)
+            || has_top_hits(&request.aggregations))
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use dunlin_core::{ErrorKind, HashSet, Result, format_error};
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::{Aggregation, AggregationKind, RequestKind};
 use dunlin_scheduler::{InlineSlot, Phase, SearchClass, Ticket};
 use dunlin_views::{Resolved, SnapshotRequest};
 use futures::future::try_join_all;
@@ -26,38 +25,33 @@ use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
-use crate::routing::compute_time_range;
+use crate::routing::{can_search_by_shard, compute_time_range};
 use crate::units::compute_shard_unit;
 
 /// A longer wait for a view is left to the root, so that it does not look like a slow replica.
-pub(super) const SHARD_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
-
-fn has_top_hits(aggregations: &[Aggregation]) -> bool {
-    aggregations.iter().any(|aggregation| {
-        matches!(aggregation.kind, AggregationKind::TopHits { .. }) || has_top_hits(&aggregation.children)
-    })
-}
+const SHARD_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl RootSearch<'_> {
-    /// Older segments are spread over all searchers, each of which would get one request per shard.
-    pub(super) fn can_search_by_shard(&self) -> bool {
-        matches!(self.indexes, [index] if index.shards.len() > 1)
-            && self.ticket.get_class() == SearchClass::Ordinary
-            && self.time_range.start >= self.node.environment.get_wall_time().saturating_sub(RECENT_SPAN)
-            && self.request.kind == RequestKind::Search
-            && !(self.options.wait_for_writes
-                || self.request.needs_statistics()
-                || super::nested_terms::starts_breadth_first(self.request)
-                || has_top_hits(&self.request.aggregations))
+    /// Returns `None` unless the search can run shard by shard.
+    pub(super) fn find_fan_out(&self) -> Option<Arc<FanOut>> {
+        let environment = &self.node.environment;
+        let is_recent = self.time_range.start >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
+        if self.ticket.get_class() != SearchClass::Ordinary
+            || !can_search_by_shard(self.indexes, self.request, self.options, is_recent)
+        {
+            return None;
+        }
+        let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(environment.get_core_count())));
+        self.node.fan_outs.get_or_insert_with(&self.indexes[0].uuid, create_fan_out).ok()
     }
 
     /// Returns `None` if the search must run on the root's own views. A partial result needs those, so a
     /// search that allows one spends only half of its time here.
-    pub(super) async fn search_by_shard(&self) -> Result<Option<(SearchResponse, u32)>> {
+    pub(super) async fn search_by_shard(&self, fan_out: &FanOut) -> Result<Option<(SearchResponse, u32)>> {
         let environment = &self.node.environment;
         let timeout = (self.deadline - environment.get_monotonic_time())
             / (1 + u32::from(self.options.allow_partial_results));
-        match environment.run_with_timeout(timeout, self.merge_shard_results()).await {
+        match environment.run_with_timeout(timeout, self.merge_shard_results(fan_out)).await {
             Some(Ok(Some(response))) => {
                 // Most shards of a search for hits are called again for the rows.
                 let call_count = (response.shard_count - 1) * (1 + u32::from(!response.rows.is_empty()));
@@ -73,14 +67,10 @@ impl RootSearch<'_> {
         }
     }
 
-    /// Returns `None` if the search needs a second pass over the same views, or if no search of the index is answered.
-    async fn merge_shard_results(&self) -> Result<Option<SearchResponse>> {
+    /// Returns `None` if the search needs a second pass over the same views.
+    async fn merge_shard_results(&self, fan_out: &FanOut) -> Result<Option<SearchResponse>> {
         let RootSearch { node, ticket, indexes, request, options, deadline, .. } = *self;
         let (environment, shards) = (&node.environment, &indexes[0].shards);
-        let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(environment.get_core_count())));
-        let fan_out = node.fan_outs.get_or_insert_with(&indexes[0].uuid, create_fan_out)?;
-        let admission = fan_out.admit_search(environment, shards.len());
-        let Some(_permit) = ticket.measure_phase(Phase::Leaves, admission).await? else { return Ok(None) };
         let established_count =
             fan_out.count_established_shards(shards.len(), environment.get_monotonic_time());
         let merged = Execution::new(

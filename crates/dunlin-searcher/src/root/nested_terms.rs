@@ -10,13 +10,7 @@ use dunlin_scheduler::InlineSlot;
 
 use super::{Outcome, RootSearch};
 use crate::placement::Placement;
-
-/// With this many levels, one pass is not tried. See `journal/nested-terms.md`.
-const MIN_BREADTH_FIRST_LEVELS: usize = 4;
-
-pub(super) fn starts_breadth_first(request: &SearchRequest) -> bool {
-    request.count_terms_levels() >= MIN_BREADTH_FIRST_LEVELS
-}
+use crate::routing::starts_breadth_first;
 
 impl RootSearch<'_> {
     /// As [`Self::run_pass`], but nested `terms` that exceed a memory limit are run breadth first.

@@ -43,7 +43,7 @@ pub struct LoadOptions {
     /// Multiplies the searchers and the search rate on the plateau.
     #[arg(long, default_value_t = 7.5)]
     pub surge_factor: f64,
-    /// Adds no searcher and ends with the ramp, to find the highest search rate of a fixed tier.
+    /// Adds no searcher and ends soon after the ramp, to find the highest search rate of a fixed tier.
     #[arg(long)]
     pub control: bool,
     /// Each has one index. Their rates are Zipf with exponent 1.
@@ -107,7 +107,7 @@ impl Timeline {
 
 impl LoadOptions {
     pub(super) fn create_timeline(&self) -> Timeline {
-        let max_seconds = if self.control { 181.0 } else { f64::INFINITY };
+        let max_seconds = if self.control { 200.0 } else { f64::INFINITY };
         let [ramp_start, plateau_start, plateau_end, end] = [60.0, 180.0, 360.0, 420.0]
             .map(|seconds| Duration::from_secs_f64(max_seconds.min(seconds) * self.time_scale));
         Timeline { ramp_start, plateau_start, plateau_end, end }
