@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_catalog::{IndexDefinition, IndexSettings};
 use dunlin_cluster::Role;
 use dunlin_core::{ErrorKind, Result, format_error};
 use dunlin_node::NodeClients;
@@ -21,7 +22,7 @@ use options::{Disturbance, Timeline};
 use parking_lot::Mutex;
 pub use report::{Latencies, LoadReport, ShardMove, WINDOW_DURATION, Window};
 use tokio::sync::oneshot;
-use traffic::{Traffic, create_search};
+use traffic::{Traffic, create_search, format_index_name};
 
 use crate::cluster::Cluster;
 use crate::executor::Executor;
@@ -79,6 +80,18 @@ impl LoadRun {
         }
         cluster.executor.sleep(START_DURATION).await;
         self.poll_readiness();
+        if let home_shard_count @ Some(_) = options.first_index_shards {
+            let definition = IndexDefinition {
+                settings: IndexSettings { home_shard_count, ..Default::default() },
+                ..Default::default()
+            };
+            let create = |clients: NodeClients| async move {
+                clients.catalog.create_index(&format_index_name(0), definition).await
+            };
+            if let Err(error) = self.send_request(Role::Indexer, create).await {
+                return self.report.lock().violations.push(format!("cannot create the first index: {error}"));
+            }
+        }
         let services: Vec<_> = (0..options.services).collect();
         for services in services.chunks(CREATION_BULK_LENGTH) {
             let bulk = self.get_traffic(Duration::ZERO).create_bulk(services.iter().copied());

@@ -49,6 +49,9 @@ pub struct LoadOptions {
     /// Each has one index. Their rates are Zipf with exponent 1.
     #[arg(long, default_value_t = 400)]
     pub services: usize,
+    /// Creates the largest service's index with this many shards.
+    #[arg(long)]
+    pub first_index_shards: Option<u16>,
     /// The indexers' byte limits shrink with `line_rate`, so they fill as fast as at this many lines/s per indexer.
     #[arg(long, default_value_t = 33_333.0)]
     pub modelled_indexer_line_rate: f64,
