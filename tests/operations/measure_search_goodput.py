@@ -1,4 +1,4 @@
-"""Measures the goodput of a one-core searcher that is offered ten times its sustainable rate of searches.
+"""Measures the goodput of one-core searchers that are offered ten times their sustainable rate of searches.
 
 Usage: DUNLIN_BINARY=target/release/dunlin python3 tests/operations/measure_search_goodput.py [WORKLOAD...]
 
@@ -7,8 +7,10 @@ The peak is the best of several closed loops. The overload is an open loop. A se
 """
 
 import argparse
+import itertools
 import json
 import multiprocessing
+import os
 import random
 import resource
 import select
@@ -36,14 +38,23 @@ def create_slow_search() -> object:
 def create_cheap_search() -> object:
     """Its bounds are random, so that the result cache does not answer it."""
     bounds = {"gte": random.randrange(5_000), "lte": random.randrange(45_000, 50_000)}
-    return json.loads(json.dumps(create_search())) | {"query": {"range": {"user": bounds}}}
+    filters = [{"range": {"user": bounds}}, {"range": {"@timestamp": {"gte": "now-1h"}}}]
+    return json.loads(json.dumps(create_search())) | {"query": {"bool": {"filter": filters}}}
 
 
-# The line count and the search of each workload.
-WORKLOADS: dict[str, tuple[int, Callable[[], object]]] = {
-    "cheapest": (10_000, create_cheap_search),
-    "cheap": (1_000_000, create_cheap_search),
-    "slow": (2_000_000, create_slow_search),
+@dataclass
+class Workload:
+    line_count: int
+    create_body: Callable[[], object]
+    searcher_count: int = 1
+    shard_count: int = 1
+
+
+WORKLOADS = {
+    "cheapest": Workload(10_000, create_cheap_search),
+    "cheap": Workload(1_000_000, create_cheap_search),
+    "slow": Workload(2_000_000, create_slow_search),
+    "sharded": Workload(1_000_000, create_cheap_search, searcher_count=4, shard_count=8),
 }
 
 
@@ -51,7 +62,7 @@ WORKLOADS: dict[str, tuple[int, Callable[[], object]]] = {
 class Load:
     """What one process sends."""
 
-    address: str
+    addresses: list[str]
     authorization: str
     create_body: Callable[[], object]
     rate: float = CLOSED_LOOP_RATE
@@ -84,8 +95,8 @@ class Connection:
 
 def send_load(load: Load) -> dict[int, list[float]]:
     """Returns the latencies of the responses that arrive within `load.seconds`, by status. Status 0 is a timeout."""
-    host, port = load.address.split(":")
     requests, poller = [load.format_request() for _ in range(50_000)], select.epoll()
+    addresses = itertools.cycle(load.addresses)
     connections: dict[int, Connection] = {}
     idle_connections: list[Connection] = []
     latencies: dict[int, list[float]] = defaultdict(list)
@@ -97,6 +108,7 @@ def send_load(load: Load) -> dict[int, list[float]]:
         scheduled_count += due_count if batch_size == free_count else batch_size
         for _ in range(batch_size):
             if not idle_connections:
+                host, port = next(addresses).split(":")
                 stream = socket.create_connection((host, int(port)))
                 poller.register(stream, select.EPOLLIN)
                 idle_connections.append(connections.setdefault(stream.fileno(), Connection(stream)))
@@ -115,12 +127,12 @@ def send_load(load: Load) -> dict[int, list[float]]:
     return latencies
 
 
-def measure_goodput(searcher: Node, load: Load) -> tuple[float, float]:
-    """Returns the successful searches per second, and per CPU-second of `searcher`."""
-    start_cpu_seconds = searcher.read_cpu_seconds()
+def measure_goodput(searchers: list[Node], load: Load) -> tuple[float, float]:
+    """Returns the successful searches per second, and per CPU-second of `searchers`."""
+    start_cpu_seconds = sum(map(Node.read_cpu_seconds, searchers))
     with multiprocessing.get_context("fork").Pool(PROCESS_COUNT) as pool:
         results = pool.map(send_load, [load] * PROCESS_COUNT)
-    cpu_seconds = searcher.read_cpu_seconds() - start_cpu_seconds
+    cpu_seconds = sum(map(Node.read_cpu_seconds, searchers)) - start_cpu_seconds
     summaries = [f"{load.connection_count * PROCESS_COUNT} connections, {cpu_seconds / load.seconds:.0%} CPU"]
     for status in sorted({status for result in results for status in result}):
         values = sorted(latency * 1e3 for result in results for latency in result[status])
@@ -132,25 +144,37 @@ def measure_goodput(searcher: Node, load: Load) -> tuple[float, float]:
 
 
 def run_workload(cluster: Cluster, name: str, arguments: argparse.Namespace) -> None:
-    line_count, create_body = WORKLOADS[name]
+    workload = WORKLOADS[name]
     cluster.start_blob_service()
     _, indexer = cluster.start_nodes("coordinator", "indexer")
-    [searcher] = cluster.start_nodes("searcher", launcher=["taskset", "--cpu-list", arguments.searcher_core])
-    client, batch_size = cluster.create_client(indexer), min(line_count, 100_000)
-    for _ in range(line_count // batch_size):
+    cores = range(arguments.first_core, arguments.first_core + workload.searcher_count)
+    searchers = [
+        cluster.start_nodes("searcher", launcher=["taskset", "--cpu-list", str(core)])[0] for core in cores
+    ]
+    client, batch_size = (
+        cluster.create_client(indexer),
+        min(workload.line_count, 100_000) // workload.shard_count,
+    )
+    client.fetch_json("PUT /logs", {"settings": {"number_of_shards": workload.shard_count}})
+    for _ in range(workload.line_count // batch_size):
         client.fetch_json("POST /logs/_bulk?filter_path=errors&refresh", create_bulk(batch_size))
-    load = Load(searcher.address, cluster.create_key(indexer, "logs"), create_body)
+    load = Load(
+        [node.address for node in searchers], cluster.create_key(indexer, "logs"), workload.create_body
+    )
     # Lets merges finish and warms the cache.
     send_load(replace(load, seconds=20))
-    peaks = [measure_goodput(searcher, replace(load, connection_count=count)) for count in (1, 4, 16)]
+    peaks = [
+        measure_goodput(searchers, replace(load, connection_count=count * len(searchers)))
+        for count in (1, 4, 16)
+    ]
     peak_rate, peak_cpu_rate = map(max, zip(*peaks, strict=True))
     for connection_count in arguments.connection_count:
         rate, process_connection_count = 10 * peak_rate / PROCESS_COUNT, connection_count // PROCESS_COUNT
         load = replace(load, rate=rate, connection_count=process_connection_count, seconds=arguments.seconds)
-        goodput, cpu_goodput = measure_goodput(searcher, load)
+        goodput, cpu_goodput = measure_goodput(searchers, load)
         print(
             f"{name}: goodput is {goodput / peak_rate:.0%} of the peak of {peak_rate:.1f}/s,",
-            f"and {cpu_goodput / peak_cpu_rate:.0%} per CPU-second; {searcher.read_peak_memory_mb()} MB",
+            f"and {cpu_goodput / peak_cpu_rate:.0%} per CPU-second; {searchers[0].read_peak_memory_mb()} MB",
             flush=True,
         )
 
@@ -160,10 +184,15 @@ def main() -> None:
     parser.add_argument("workloads", nargs="*", default=list(WORKLOADS))
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--connection-count", type=int, nargs="+", default=[4_000, 16_000])
-    parser.add_argument("--searcher-core", default="0")
+    parser.add_argument(
+        "--first-core", type=int, default=0, help="Searchers use up to four cores from this one"
+    )
     arguments = parser.parse_args()
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    os.sched_setaffinity(
+        0, os.sched_getaffinity(0) - set(range(arguments.first_core, arguments.first_core + 4))
+    )
     for name in arguments.workloads:
         with (
             tempfile.TemporaryDirectory() as directory,
