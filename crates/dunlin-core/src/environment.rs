@@ -33,9 +33,9 @@ pub trait Host: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn spawn_task(&self, task: BoxFuture<'static, ()>);
     fn submit_cpu_job(&self, priority: CpuPriority, job: Box<dyn FnOnce() + Send>);
-    /// A foreground job within the share of threads of `tenant`. All other jobs count as those of tenant 0.
-    fn submit_tenant_job(&self, _tenant: u64, job: Box<dyn FnOnce() + Send>) {
-        self.submit_cpu_job(CpuPriority::Foreground, job);
+    /// A job within the share of threads of `tenant`. All other jobs count as those of tenant 0.
+    fn submit_tenant_job(&self, priority: CpuPriority, _tenant: u64, job: Box<dyn FnOnce() + Send>) {
+        self.submit_cpu_job(priority, job);
     }
     fn get_core_count(&self) -> usize;
     /// The CPU time that the process has used.
@@ -188,13 +188,14 @@ impl Environment {
         await_job(job, |job| self.host.submit_cpu_job(priority, job)).await
     }
 
-    /// As [`Self::run_on_cpu_pool`] in the foreground. The job waits for no long job of one other tenant.
+    /// As [`Self::run_on_cpu_pool`], but the job waits for no long job of one other tenant.
     pub async fn run_tenant_job<T: Send + 'static>(
         &self,
+        priority: CpuPriority,
         tenant: u64,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        await_job(job, |job| self.host.submit_tenant_job(tenant, job)).await
+        await_job(job, |job| self.host.submit_tenant_job(priority, tenant, job)).await
     }
 
     /// Runs `job`, which may borrow, on this thread. If `is_long`, another thread takes over its other tasks meanwhile.

@@ -90,13 +90,17 @@ impl Host for TokioHost {
     }
 
     fn submit_cpu_job(&self, priority: CpuPriority, job: Box<dyn FnOnce() + Send>) {
+        self.submit_tenant_job(priority, 0, job);
+    }
+
+    fn submit_tenant_job(&self, priority: CpuPriority, tenant: u64, job: Box<dyn FnOnce() + Send>) {
         match (&self.cpu_pools, priority) {
-            (Some(pools), CpuPriority::Foreground) => pools.foreground.submit_job(0, job),
+            (Some(pools), CpuPriority::Foreground) => pools.foreground.submit_job(tenant, job),
             (Some(pools), CpuPriority::Background) => {
                 // A job may poll a future that creates timers.
                 let runtime = self.runtime.clone();
                 pools.background.submit_job(
-                    0,
+                    tenant,
                     Box::new(move || {
                         let _context = runtime.enter();
                         job();
@@ -104,13 +108,6 @@ impl Host for TokioHost {
                 );
             }
             (None, _) => job(),
-        }
-    }
-
-    fn submit_tenant_job(&self, tenant: u64, job: Box<dyn FnOnce() + Send>) {
-        match &self.cpu_pools {
-            Some(pools) => pools.foreground.submit_job(tenant, job),
-            None => job(),
         }
     }
 

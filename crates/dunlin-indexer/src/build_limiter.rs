@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use dunlin_core::{Environment, Result};
+use dunlin_core::{CpuPriority, Environment, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// The most memory that a build takes for a byte of source: that of short words that are all distinct.
@@ -60,6 +60,6 @@ impl BuildLimiter {
             let _permit = permit;
             build()
         };
-        self.environment.run_tenant_job(tenant, job).await?
+        self.environment.run_tenant_job(CpuPriority::Foreground, tenant, job).await?
     }
 }

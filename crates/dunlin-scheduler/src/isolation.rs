@@ -115,7 +115,7 @@ impl Isolation {
         self.heavy_search_count.inc();
         ticket.set_class(SearchClass::Heavy);
         let _guard = CancellationGuard(&ticket.limits);
-        poll_in_background(&self.environment, search).await?
+        poll_in_background(&self.environment, ticket.get_tenant(), search).await?
     }
 }
 
@@ -140,13 +140,14 @@ impl Wake for WakeSignal {
 /// Each poll of `future` is one job of the background pool.
 async fn poll_in_background<T: Send + 'static>(
     environment: &Environment,
+    tenant: u64,
     mut future: BoxFuture<'static, T>,
 ) -> Result<T> {
     let signal = Arc::new(WakeSignal::default());
     loop {
         let waker = Waker::from(signal.clone());
         let poll_once = move || (future.poll_unpin(&mut Context::from_waker(&waker)), future);
-        match environment.run_on_cpu_pool(CpuPriority::Background, poll_once).await? {
+        match environment.run_tenant_job(CpuPriority::Background, tenant, poll_once).await? {
             (Poll::Ready(output), _) => return Ok(output),
             (Poll::Pending, pending_future) => future = pending_future,
         }

@@ -61,6 +61,9 @@ const MAX_SHARING_USED_TIME: Duration = Duration::from_millis(250);
 const SCAN_USED_TIME: Duration = Duration::from_secs(30);
 /// Heavy searches that have used more run in order of arrival, so that few of them hold large results at once.
 const MAX_HEAVY_USED_TIME: Duration = Duration::from_millis(50);
+/// A job on a pool cannot be interrupted. Once every slot of its lane has been held this long, a tenant that holds none
+/// gets an extra one, up to two per core in all, and the operating system divides the cores.
+const LONG_JOB_DURATION: Duration = Duration::from_millis(20);
 /// A search gives up its core after this long if another one is more urgent.
 const SLICE_DURATION: Duration = Duration::from_millis(1);
 /// Work runs on the I/O threads for this long before they poll their sockets again.
@@ -129,6 +132,8 @@ struct LaneState {
     is_inline: bool,
     slot_count: usize,
     taken_slot_count: usize,
+    /// The tenant and the grant time of each taken slot, except in the inline lane.
+    holders: Vec<(u64, MonotonicTime)>,
     /// The total time for which slots were held.
     busy_time: Duration,
     waiter_count: usize,
@@ -245,6 +250,7 @@ impl LaneState {
         });
         self.busy_time += cost;
         self.taken_slot_count -= 1;
+        self.holders.extract_if(.., |(holder, _)| *holder == tenant).next();
         if self.backlog.is_empty() {
             // Time that nobody else wanted is not held against the tenant.
             self.virtual_time = self.virtual_time.max(charged_time);
@@ -253,15 +259,38 @@ impl LaneState {
         self.grant_slots(now);
     }
 
+    fn take_slot(&mut self, tenant: u64, now: MonotonicTime) {
+        self.taken_slot_count += 1;
+        self.holders.extend((!self.is_inline).then_some((tenant, now)));
+    }
+
+    fn has_extra_slot(&self, now: MonotonicTime) -> bool {
+        let long_jobs = self.holders.iter().filter(|(_, grant_time)| now - *grant_time >= LONG_JOB_DURATION);
+        self.taken_slot_count < 2 * self.slot_count && long_jobs.count() >= self.slot_count
+    }
+
+    fn has_holder(&self, tenant: u64) -> bool {
+        self.holders.iter().any(|(holder, _)| *holder == tenant)
+    }
+
+    fn select_next_tenant(&self, now: MonotonicTime) -> Option<(Duration, u64)> {
+        match self.taken_slot_count < self.slot_count {
+            true => self.backlog.first().copied(),
+            false if self.has_extra_slot(now) => {
+                self.backlog.iter().copied().find(|(_, tenant)| !self.has_holder(*tenant))
+            }
+            false => None,
+        }
+    }
+
     fn grant_slots(&mut self, now: MonotonicTime) {
         let max_sharing_count =
             if self.is_inline { usize::MAX } else { self.slot_count * MAX_SHARING_WAITERS_PER_SLOT };
-        while self.taken_slot_count < self.slot_count
-            && let Some(&(virtual_time, tenant)) = self.backlog.first()
+        while let Some((virtual_time, tenant)) = self.select_next_tenant(now)
             && let Some(waiter) = self.update_queue(tenant, |queue| queue.take_next_waiter(max_sharing_count))
         {
             self.virtual_time = self.virtual_time.max(virtual_time);
-            self.taken_slot_count += 1;
+            self.take_slot(tenant, now);
             self.record_delay(now - waiter.due_time, now);
             let _ = waiter.sender.send((now, self.busy_time));
         }
@@ -515,6 +544,13 @@ impl Ticket {
         output
     }
 
+    pub async fn run_pool_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        self.scheduler.environment.run_tenant_job(self.get_class().get_cpu_priority(), self.tenant, job).await
+    }
+
     pub async fn acquire_slot(&self, lane: Lane) -> Slot<'_> {
         self.replace_slot(lane, None).await
     }
@@ -531,8 +567,18 @@ impl Ticket {
         };
         let queued = self.take_slot_or_enqueue(lane, used_time);
         drop(previous);
-        if let Some((pending, receiver)) = queued {
-            let grant = self.measure_phase(Phase::Queue, receiver).await;
+        if let Some((pending, mut receiver)) = queued {
+            let receive_grant = async {
+                if lane != Lane::Inline {
+                    match environment.run_with_timeout(LONG_JOB_DURATION, &mut receiver).await {
+                        Some(grant) => return grant,
+                        None => self.scheduler.state.lock().lanes[lane as usize]
+                            .grant_slots(environment.get_monotonic_time()),
+                    }
+                }
+                receiver.await
+            };
+            let grant = self.measure_phase(Phase::Queue, receive_grant).await;
             std::mem::forget(pending);
             if let (Lane::Inline, Ok(grant)) = (lane, grant) {
                 let (now, core_count) = (environment.get_monotonic_time(), environment.get_core_count());
@@ -564,11 +610,13 @@ impl Ticket {
     ) -> Option<(PendingSlot<'_>, oneshot::Receiver<Grant>)> {
         let state = &mut *self.scheduler.state.lock();
         let lane_state = &mut state.lanes[lane as usize];
-        if lane_state.taken_slot_count < lane_state.slot_count {
-            lane_state.taken_slot_count += 1;
+        let now = self.scheduler.environment.get_monotonic_time();
+        if lane_state.taken_slot_count < lane_state.slot_count
+            || lane_state.has_extra_slot(now) && !lane_state.has_holder(self.tenant)
+        {
+            lane_state.take_slot(self.tenant, now);
             return None;
         }
-        let now = self.scheduler.environment.get_monotonic_time();
         state.next_waiter_number += 1;
         let key = (self.arrival_time + used_time * DEADLINE_FACTOR, state.next_waiter_number);
         let (sender, receiver) = oneshot::channel();

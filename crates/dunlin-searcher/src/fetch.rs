@@ -150,7 +150,7 @@ impl RowFetch<'_> {
             let result = run_job(&reads, &mut job, &rows);
             (job, result)
         };
-        node.environment.run_on_cpu_pool(slot.ticket.get_class().get_cpu_priority(), run_on_pool).await
+        slot.ticket.run_pool_job(run_on_pool).await
     }
 }
 

@@ -421,12 +421,12 @@ impl<'a> Execution<'a> {
         };
         let slot = self.ticket.acquire_slot(Lane::Pool).await;
         node.isolation.check_result_size(self.ticket, self.request, 0)?;
-        let (reads, priority) = (node.reads.clone(), self.ticket.get_class().get_cpu_priority());
+        let reads = node.reads.clone();
         let run_job = move || {
             let outcome = work.search_segment(&reads, &mut job);
             (job, work, outcome)
         };
-        let (job, work, outcome) = node.environment.run_on_cpu_pool(priority, run_job).await?;
+        let (job, work, outcome) = self.ticket.run_pool_job(run_job).await?;
         let store_result = |result| drop(guard.map(|guard| guard.insert(result)));
         self.finish_job(job, &work, outcome, slot.get_elapsed_time(), store_result)
     }

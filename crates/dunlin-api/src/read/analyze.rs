@@ -56,7 +56,7 @@ pub(crate) async fn serve_analysis(request: &Request<'_>) -> Result<Reply> {
     let create_reply =
         move || Ok(Reply::from_json(json!({"tokens": list_tokens(&texts, is_tokenized, position_gap)?})));
     // Describing a token costs far more than reading its bytes.
-    request.api.run_sized_job(request.body.len() * 64, create_reply).await
+    request.run_sized_job(request.body.len() * 64, create_reply).await
 }
 
 /// Offsets count UTF-16 units, as if one unit separated each two of `texts`.

@@ -163,7 +163,6 @@ pub(crate) async fn describe_listed_indexes(
     let indexes = list_fields(request, &Query::MatchAll, &memory).await?;
     memory.grow_by(estimate_bytes(&indexes))?;
     request
-        .api
         .run_sized_job(estimate_bytes(&indexes), move || {
             let describe_index =
                 |index: &ListedIndex| Ok((index.description.metadata.name.clone(), describe(index)?));
@@ -183,7 +182,6 @@ pub(crate) async fn serve_mapping(request: &Request<'_>) -> Result<Reply> {
     let indexes = list_mappings(request, &Query::MatchAll, &memory).await?;
     memory.grow_by(indexes.chunks(1).map(estimate_bytes).max().unwrap_or(0))?;
     request
-        .api
         .run_sized_job(estimate_bytes(&indexes), move || {
             let (mut body, mut body_memory) = (Vec::new(), memory.create_part());
             let mut json = JsonWriter { output: &mut body };
@@ -210,7 +208,7 @@ pub(crate) async fn serve_field_caps(request: &Request<'_>) -> Result<Reply> {
         let indexes = indexes.iter().map(ListedIndex::get_fields).collect();
         Ok((FieldCapsWriter::new(&capabilities, indexes, &memory)?, memory))
     };
-    let (mut writer, table_memory) = request.api.run_sized_job(job_bytes, describe).await?;
+    let (mut writer, table_memory) = request.run_sized_job(job_bytes, describe).await?;
     table_memory.force_resize(writer.get_memory_size());
     job_bytes = job_bytes.max(writer.estimate_response_bytes());
     let (mut stream, mut body) = (ResponseStream::new(request), Vec::new());
@@ -225,7 +223,7 @@ pub(crate) async fn serve_field_caps(request: &Request<'_>) -> Result<Reply> {
         };
         let is_complete;
         let write = move || Ok((writer.write_part(&mut body, max_length), writer, body));
-        (is_complete, writer, body) = request.api.run_sized_job(job_bytes, write).await?;
+        (is_complete, writer, body) = request.run_sized_job(job_bytes, write).await?;
         if is_complete {
             return stream.finish_response(body, memory).await;
         }

@@ -236,7 +236,7 @@ pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {
             .chunk_by(|(_, first), (_, second)| Arc::ptr_eq(&first.source_filter, &second.source_filter));
         let weight = 1 + filters.map(|items| items[0].1.source_filter.estimate_weight()).max().unwrap_or(0);
         let write = move || write_batch(&mut body, batch, &memory).map(|()| (body, memory));
-        (body, memory) = request.api.run_sized_job(byte_count * weight, write).await?;
+        (body, memory) = request.run_sized_job(byte_count * weight, write).await?;
         memory.force_resize(body.len());
         if body.len() > stream.compute_flush_limit() && remaining_documents.len() > 0 {
             request.session.record_unlisted_reads();

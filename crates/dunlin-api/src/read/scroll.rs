@@ -76,7 +76,7 @@ pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
     let id = ScrollId::decode(request, text.ok_or_else(|| create_validation_error("scrollId is missing"))?)?;
     let cost = id.body.len() * QUERY_PARSING_WEIGHT;
     let parse = move || Ok((dunlin_dsl::parse_search(&id.body, &id.parameters, id.now)?, id));
-    let (mut search, mut id) = request.api.run_sized_job(cost, parse).await?;
+    let (mut search, mut id) = request.run_sized_job(cost, parse).await?;
     search.writes_total_as_integer = request.read_flag("rest_total_hits_as_int")?;
     search.request.track_total_hits = TrackTotalHits::Disabled;
     let stored_context = match std::mem::take(&mut id.is_first) {

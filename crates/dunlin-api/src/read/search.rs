@@ -155,7 +155,7 @@ impl Request<'_> {
             dunlin_dsl::write_search_response(&mut body, search, &response, metadata)?;
             Ok((body, memory))
         };
-        self.api.run_sized_job(cost, write).await
+        self.run_sized_job(cost, write).await
     }
 
     /// Parses the body, on the CPU pool if it is large.
@@ -164,9 +164,7 @@ impl Request<'_> {
         parse: impl FnOnce(&[u8], &Parameters, i64) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (body, parameters, now) = (self.body.clone(), self.parameters.to_vec(), self.get_wall_time());
-        self.api
-            .run_sized_job(body.len() * QUERY_PARSING_WEIGHT, move || parse(&body, &parameters, now))
-            .await
+        self.run_sized_job(body.len() * QUERY_PARSING_WEIGHT, move || parse(&body, &parameters, now)).await
     }
 
     /// `expression` is `None` if the client named no index.

@@ -213,7 +213,7 @@ impl Api {
             return Ok(reply.with_memory(memory));
         }
         // Each costs several times as much per byte as parsing a bulk.
-        self.run_sized_job(reply.body.len() * 4, move || {
+        self.run_sized_job(principal.get_tenant(), reply.body.len() * 4, move || {
             let reply = reply.format_body(path_filter, is_pretty).encode_body(encoding)?;
             if is_read {
                 memory.grow_to(reply.body.len())?;

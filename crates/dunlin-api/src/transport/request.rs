@@ -113,13 +113,21 @@ impl Request<'_> {
         Node::from_root(&Json::parse(&self.body)?).read_object_with(|object| read(object))
     }
 
+    pub fn run_sized_job<T: Send + 'static>(
+        &self,
+        byte_count: usize,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> impl Future<Output = Result<T>> {
+        self.api.run_sized_job(self.get_tenant(), byte_count, job)
+    }
+
     /// Runs `format` on the CPU pool if there are many items, as in a listing of every index.
     pub async fn format_listing<T: Send + 'static>(
         &self,
         items: Vec<T>,
         format: impl FnOnce(Vec<T>) -> Result<Reply> + Send + 'static,
     ) -> Result<Reply> {
-        self.api.run_sized_job(items.len() * LISTING_BYTES_PER_ITEM, move || format(items)).await
+        self.run_sized_job(items.len() * LISTING_BYTES_PER_ITEM, move || format(items)).await
     }
 
     /// The body without a byte order mark. Fails if it is empty.

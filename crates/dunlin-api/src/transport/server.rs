@@ -243,13 +243,14 @@ impl Api {
     /// Runs `job`, which processes about `byte_count` bytes, on the CPU pool if that is many.
     pub async fn run_sized_job<T: Send + 'static>(
         &self,
+        tenant: u64,
         byte_count: usize,
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         if byte_count <= MAX_INLINE_BYTES {
             return job();
         }
-        Box::pin(self.environment.run_on_cpu_pool(self.large_job_priority, job)).await?
+        Box::pin(self.environment.run_tenant_job(self.large_job_priority, tenant, job)).await?
     }
 }
 

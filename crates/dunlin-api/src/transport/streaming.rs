@@ -190,7 +190,7 @@ impl<'a> ResponseStream<'a> {
         let format =
             move || Ok((formatter.format_part(body, is_last).map_err(create_error)?, Some(formatter)));
         let body;
-        (body, self.formatter) = request.api.run_sized_job(job_bytes, format).await?;
+        (body, self.formatter) = request.run_sized_job(job_bytes, format).await?;
         Ok(Reply::from_formatted_part(body, encoding).with_memory(memory))
     }
 

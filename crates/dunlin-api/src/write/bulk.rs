@@ -19,14 +19,14 @@ const RESPONSE_BYTES_PER_ITEM: usize = 224;
 pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
     let (body, now) = (request.body.clone(), request.get_wall_time());
     let defaults = Action::read_url(request, ActionKind::Index)?;
-    let plan = request.api.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, now)).await?;
+    let plan = request.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, now)).await?;
     let completed = plan.execute(request).await?;
     let formats = ActionKind::ALL.map(|kind| ReceiptFormat::new(request, &["items", kind.get_name()]));
     let (took_milliseconds, byte_count) =
         (request.get_elapsed_milliseconds(), completed.get_action_count() * RESPONSE_BYTES_PER_ITEM);
     let write =
         move || write_response(&completed, formats, took_milliseconds, Vec::with_capacity(byte_count));
-    request.api.run_sized_job(byte_count, write).await.map(Reply::from_json_bytes)
+    request.run_sized_job(byte_count, write).await.map(Reply::from_json_bytes)
 }
 
 fn write_response(

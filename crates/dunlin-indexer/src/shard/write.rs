@@ -11,7 +11,8 @@ use bytes::Bytes;
 use dunlin_core::codec::decode_message;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
-    Error, ErrorKind, IndexUuid, MemoryReservation, MonotonicTime, Result, SequenceNumber, format_error,
+    CpuPriority, Error, ErrorKind, IndexUuid, MemoryReservation, MonotonicTime, Result, SequenceNumber,
+    format_error,
 };
 use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{
@@ -258,7 +259,8 @@ impl Shard {
                     let job = move || {
                         merger.merge_pending_updates(&memory, has_conditions).map(|()| (merger, Some(memory)))
                     };
-                    (merger, update_memory) = node.environment.run_tenant_job(tenant, job).await??;
+                    (merger, update_memory) =
+                        node.environment.run_tenant_job(CpuPriority::Foreground, tenant, job).await??;
                 }
                 NextStep::ReadSegments => {
                     let operations = batch.operations.iter().filter(|operation| !operation.id.is_empty());

@@ -246,3 +246,17 @@ async fn standing_limit_lasts_through_an_overload_and_spares_a_small_tenant() {
     let max_duration = flood[flood.len() * 9 / 10..].iter().flatten().max().unwrap();
     assert!(*max_duration < MILLISECOND * 200, "{max_duration:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn pool_job_does_not_wait_for_a_long_job_of_another_tenant() {
+    let scheduler = &create_scheduler(SchedulerConfig::default());
+    let run_job = async |tenant, duration| {
+        let ticket = scheduler.admit_search(tenant).unwrap();
+        let _slot = ticket.acquire_slot(Lane::Pool).await;
+        scheduler.environment.sleep(duration).await;
+        ticket.get_phase_time(Phase::Queue).as_millis()
+    };
+    let jobs = [(1, 1_000), (1, 1_000), (2, 10), (3, 10)]
+        .map(|(tenant, count)| run_job(tenant, MILLISECOND * count));
+    assert_eq!(join_all(jobs).await, [0, 1_000, 20, 30]);
+}

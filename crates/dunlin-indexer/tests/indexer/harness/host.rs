@@ -89,7 +89,7 @@ impl Host for TestHost {
     }
 
     /// A job takes as many milliseconds more as its tenant's number.
-    fn submit_tenant_job(&self, tenant: u64, job: Box<dyn FnOnce() + Send>) {
+    fn submit_tenant_job(&self, _: CpuPriority, tenant: u64, job: Box<dyn FnOnce() + Send>) {
         let delay = self.sleep(Duration::from_millis(self.generate_random_u64() % 20 + tenant));
         self.spawn_task(delay.map(|()| job()).boxed());
     }
