@@ -350,7 +350,7 @@ impl Scheduler {
         let standing_count = STANDING_COUNT_PER_CORE * self.environment.get_core_count();
         // A small tenant has under half of the mean number of searches.
         if !is_exempt
-            && state.admitted_count >= standing_count
+            && state.admitted_count + tenant_count >= standing_count
             && (now < state.standing_end_time
                 || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD)
             && 2 * (tenant_count + 1) * state.admitted_counts.len() > state.admitted_count
