@@ -12,6 +12,7 @@ use prometheus_client::registry::{Metric, Registry};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 
+use crate::job_cancellation::CallerScope;
 use crate::tokio_host::TokioHost;
 use crate::{DailyUsage, Day, MemoryBudget, MonotonicTime, Result, Timestamp, UsageDelta, format_error};
 
@@ -66,8 +67,11 @@ async fn await_job<T: Send + 'static>(
     submit_job: impl FnOnce(Box<dyn FnOnce() + Send>),
 ) -> Result<T> {
     let (sender, receiver) = oneshot::channel();
+    let caller = Arc::new(());
+    let weak_caller = Arc::downgrade(&caller);
     submit_job(Box::new(move || {
         if !sender.is_closed() {
+            let _scope = CallerScope::enter(weak_caller);
             let _ = sender.send(job());
         }
     }));

@@ -1,7 +1,7 @@
 //! `_source` filtering. What is kept of a document is copied byte for byte, so numbers keep their digits.
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
-use dunlin_core::{ErrorKind, Result, matches_wildcard};
+use dunlin_core::{ErrorKind, Result, check_job_cancellation, is_job_cancelled, matches_wildcard};
 use dunlin_query::{HitContent, SourcePatterns};
 
 use crate::json::{DocumentCursor, Json, JsonWriter, Node};
@@ -105,7 +105,7 @@ impl SourceFilter {
         };
         copier.cursor.peek_byte();
         copier.copy_object(self.includes.is_empty(), true);
-        Ok(())
+        check_job_cancellation()
     }
 }
 
@@ -169,6 +169,11 @@ impl SourceCopier<'_> {
             self.path.extend((!is_root).then_some('.'));
             let key_start = self.path.len();
             self.path.push_str(&self.cursor.read_string());
+            if is_job_cancelled() {
+                self.cursor.peek_byte();
+                self.cursor.read_raw_value();
+                continue;
+            }
             let is_included = is_included || selects_path(&self.filter.includes, &self.path, key_start);
             let is_container = matches!(self.cursor.peek_byte(), b'{' | b'[');
             if !(is_included || (is_container && may_select_below(&self.filter.includes, &self.path)))

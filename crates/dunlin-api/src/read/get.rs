@@ -163,9 +163,14 @@ async fn fetch_path_document(request: &Request<'_>) -> Result<(DocumentRequest, 
 
 pub(crate) async fn serve_get(request: &Request<'_>) -> Result<Reply> {
     let (document, result) = fetch_path_document(request).await?;
-    let mut body = Vec::new();
-    document.write_result(&mut JsonWriter { output: &mut body }, &result)?;
-    Ok(Reply::from_json_bytes(body).with_existence(result.document.is_some()))
+    let source_bytes = result.document.as_ref().map_or(0, |stored| stored.source.len());
+    let cost = source_bytes * (1 + document.source_filter.estimate_weight());
+    let write = move || {
+        let mut body = Vec::new();
+        document.write_result(&mut JsonWriter { output: &mut body }, &result)?;
+        Ok(Reply::from_json_bytes(body).with_existence(result.document.is_some()))
+    };
+    request.run_sized_job(cost, write).await
 }
 
 pub(crate) async fn serve_source(request: &Request<'_>) -> Result<Reply> {
@@ -175,9 +180,13 @@ pub(crate) async fn serve_source(request: &Request<'_>) -> Result<Reply> {
     }
     let stored =
         result.document.ok_or_else(|| format_error!(NotFound, "Document not found [{index}]/[{id}]"))?;
-    let mut body = Vec::new();
-    source_filter.write_source(&mut body, &stored.source)?;
-    Ok(Reply::from_json_bytes(body))
+    let cost = stored.source.len() * (1 + source_filter.estimate_weight());
+    let write = move || {
+        let mut body = Vec::new();
+        source_filter.write_source(&mut body, &stored.source)?;
+        Ok(Reply::from_json_bytes(body))
+    };
+    request.run_sized_job(cost, write).await
 }
 
 pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {

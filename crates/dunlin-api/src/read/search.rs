@@ -1,7 +1,6 @@
 //! `_search`, `_msearch` and `_count`, and the steps that every kind of search shares.
 
 use std::borrow::Borrow;
-use std::sync::Arc;
 
 use dunlin_core::{ErrorKind, MemoryReservation, Result, SessionToken, ShardId, format_error};
 use dunlin_dsl::json::JsonWriter;
@@ -134,8 +133,6 @@ impl Request<'_> {
         let cost = byte_count
             + search.borrow().estimate_hit_cost(&response, hit_bytes)
             + bucket_count * self.body.len() / 8;
-        let caller = Arc::new(());
-        let weak_caller = Arc::downgrade(&caller);
         // The rows and buckets, and their copy in the body.
         let memory = self.reserve_memory(2 * byte_count + RESPONSE_HEADER_BYTES)?;
         let took_milliseconds = self.get_elapsed_milliseconds();
@@ -147,7 +144,6 @@ impl Request<'_> {
                 scroll_id: scroll_id.as_deref(),
                 point_in_time_id,
                 memory: Some(&memory),
-                caller: Some(&weak_caller),
                 ..metadata
             };
             // See `ResponseStream::send_part`.

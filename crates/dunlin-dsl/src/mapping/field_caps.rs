@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use dunlin_core::{MemoryReservation, ReservationPart, Result, Timestamp, format_error, matches_wildcard};
+use dunlin_core::{
+    MemoryReservation, ReservationPart, Result, Timestamp, check_job_cancellation, format_error,
+    matches_wildcard,
+};
 use dunlin_query::Query;
 
 use super::describe::{Definition, Description, IndexFields, get_type_name};
@@ -145,6 +148,7 @@ impl FieldCapsWriter {
     ) -> Result<()> {
         let (start_index, mut previous_name) = (self.entries.len(), String::new());
         visit_fields(description, |name, capability| {
+            check_job_cancellation()?;
             if !request.patterns.iter().any(|pattern| matches_wildcard(pattern, name)) {
                 return Ok(());
             }

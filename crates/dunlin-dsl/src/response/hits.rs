@@ -5,7 +5,6 @@ use std::collections::hash_map::Entry;
 
 use dunlin_core::{
     DocumentId, FieldType, HashMap, Mapping, Result, convert_to_milliseconds, convert_to_nanoseconds,
-    format_error,
 };
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
@@ -64,9 +63,6 @@ impl ResponseWriter<'_> {
         let mut states = HashMap::default();
         let mut row_index = 0;
         for hit in list.hits {
-            if self.caller.is_some_and(|caller| caller.strong_count() == 0) {
-                return Err(format_error!(Cancelled, "the request ended while its response was written"));
-            }
             let (index, row) =
                 find_row(self.response, hit, &mut row_index).ok_or_else(|| create_mismatch_error("hits"))?;
             let state = match states.entry(row.index) {

@@ -9,9 +9,9 @@ mod metrics;
 mod ranges;
 mod source_walk;
 
-use std::sync::Weak;
-
-use dunlin_core::{Error, ErrorKind, FieldMapping, MemoryReservation, Result, format_error};
+use dunlin_core::{
+    Error, ErrorKind, FieldMapping, MemoryReservation, Result, check_job_cancellation, format_error,
+};
 use dunlin_date::DateFormat;
 use dunlin_query::SearchResponse;
 
@@ -36,8 +36,6 @@ pub struct ResponseMetadata<'a> {
     pub omits_end: bool,
     /// Grows with the response.
     pub memory: Option<&'a MemoryReservation>,
-    /// Writing fails with `Cancelled` at the next hit once this has no strong reference.
-    pub caller: Option<&'a Weak<()>>,
 }
 
 /// The `error.type` that Elasticsearch gives to such an error.
@@ -78,13 +76,8 @@ pub fn write_search_response(
     output.reserve(
         1_024 + response.rows.iter().map(|row| row.source.len() + HIT_OVERHEAD_BYTES).sum::<usize>(),
     );
-    let mut writer = ResponseWriter {
-        json: JsonWriter { output },
-        search,
-        response,
-        memory: metadata.memory,
-        caller: metadata.caller,
-    };
+    let mut writer =
+        ResponseWriter { json: JsonWriter { output }, search, response, memory: metadata.memory };
     writer.write_response(metadata).inspect_err(|_| output.truncate(initial_length))
 }
 
@@ -119,9 +112,10 @@ fn write_shards(json: &mut JsonWriter, response: &SearchResponse) {
 }
 
 /// Names, `meta` and tags are repeated for each bucket or hit, so a small request can ask for a huge response.
-/// `memory` grows to the size of `body`.
+/// `memory` grows to the size of `body`. Also fails if the request has ended.
 #[inline]
 pub fn check_response_size(body: &[u8], memory: Option<&MemoryReservation>) -> Result<()> {
+    check_job_cancellation()?;
     if body.len() > MAX_RESPONSE_BYTES {
         return Err(format_error!(
             LimitExceeded,
@@ -141,7 +135,6 @@ struct ResponseWriter<'a> {
     search: &'a ParsedSearch,
     response: &'a SearchResponse,
     memory: Option<&'a MemoryReservation>,
-    caller: Option<&'a Weak<()>>,
 }
 
 impl ResponseWriter<'_> {

@@ -2,7 +2,9 @@
 
 use std::cell::OnceCell;
 
-use dunlin_core::{FieldMapping, FieldType, HashMap, Mapping, Result};
+use dunlin_core::{
+    FieldMapping, FieldType, HashMap, Mapping, Result, check_job_cancellation, is_job_cancelled,
+};
 
 use crate::json::DocumentCursor;
 
@@ -16,7 +18,7 @@ pub(super) struct Scalar<'a> {
 /// Calls `visit` with the dotted path of every value that is not `null`, in document order.
 pub(super) fn visit_scalars(source: &[u8], mut visit: impl FnMut(&str, Scalar)) -> Result<()> {
     visit_value(&mut DocumentCursor::new(source)?, &mut String::with_capacity(64), &mut visit);
-    Ok(())
+    check_job_cancellation()
 }
 
 /// `path` has a leading period. The recursion is bounded by the depth limit of stored documents.
@@ -34,7 +36,7 @@ fn visit_value(cursor: &mut DocumentCursor, path: &mut String, visit: &mut impl 
                 path.truncate(parent_length);
             }
         }
-        b'n' => _ = cursor.read_raw_value(),
+        first if first == b'n' || is_job_cancelled() => _ = cursor.read_raw_value(),
         first => {
             let is_string = first == b'"';
             let text = if is_string { cursor.read_string() } else { cursor.read_raw_value().into() };

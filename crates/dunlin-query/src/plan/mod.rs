@@ -83,7 +83,7 @@ impl Compiler<'_> {
         self.automaton_bytes += byte_count;
         if self.automaton_bytes <= MAX_QUERY_AUTOMATON_BYTES {
             let Some((limits, memory)) = self.limits.as_mut().filter(|_| byte_count > 0) else {
-                return Ok(());
+                return dunlin_core::check_job_cancellation();
             };
             limits.check_interruption()?;
             return memory.grow_to(self.automaton_bytes);
