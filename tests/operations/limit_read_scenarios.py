@@ -197,8 +197,8 @@ def define_overload(line_count: int, create_body: Callable[[], object], factor: 
     )
 
 
-def send_flood(harness: Harness, request_line: str, body: object) -> object:
-    """Repeats the request on 8 connections, which close at the end. Status 0 is a request that was cut off then."""
+def send_flood(harness: Harness, request_line: str, body: object, connection_count: int = 8) -> object:
+    """Repeats the request on connections that close at the end. Status 0 is a request that was cut off then."""
     harness.start_measurement()
     text, end_time = json.dumps(body), time.monotonic() + FLOOD_SECONDS
 
@@ -213,17 +213,17 @@ def send_flood(harness: Harness, request_line: str, body: object) -> object:
             client.connection.close()
         return statuses
 
-    with ThreadPoolExecutor(8) as pool:
-        statuses = sum(pool.map(send_requests, range(8)), Counter[int]())
+    with ThreadPoolExecutor(connection_count) as pool:
+        statuses = sum(pool.map(send_requests, range(connection_count)), Counter[int]())
     measure_remaining_cpu(harness)
     return dict(statuses)
 
 
-def define_flood(request_line: str, create_body: Callable[[], object]) -> Scenario:
+def define_flood(request_line: str, create_body: Callable[[], object], connection_count: int = 8) -> Scenario:
     def run_flood(harness: Harness) -> object:
         document = {f"field{number}": number for number in range(30)} | {"message": "word " * 20}
         harness.write_bulk("".join(format_bulk({"index": {}}, document | {"n": n}) for n in range(5_000)))
-        return send_flood(harness, request_line, create_body())
+        return send_flood(harness, request_line, create_body(), connection_count)
 
     return Scenario(run_flood)
 
@@ -274,6 +274,7 @@ READ_SCENARIOS = {
     "large-scroll-bodies": define_flood(
         "POST /logs/_search?scroll=1m", lambda: {"query": {"ids": {"values": [{"a": [1.5]}] * 300_000}}}
     ),
+    "large-context-bodies": define_flood("DELETE /_pit", lambda: {"id": [{"a": [1.5]}] * 300_000}, 128),
     "field-caps-flood": Scenario(measure_field_caps_flood),
     "idle-connections": Scenario(measure_idle_connections),
     "slow-overload-2x": define_overload(5_000_000, create_slow_search, 2),

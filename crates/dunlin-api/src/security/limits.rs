@@ -17,6 +17,9 @@ use crate::transport::overload::OverloadState;
 const BURST_DURATION: Duration = Duration::from_secs(2);
 /// A write over the rate is delayed this long at most, and otherwise refused.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(1);
+/// A JSON tree takes up to 10 ms per MB to build, so larger bodies get about a sixth of an I/O thread.
+const MAX_UNMETERED_PARSED_BYTES: usize = 256 << 10;
+const PARSED_BYTES_PER_SECOND: u64 = 16 << 20;
 const SHARING_DURATION: Duration = Duration::from_secs(30);
 
 /// Fields are stored by position, and are named as in the API.
@@ -71,6 +74,7 @@ impl Default for KeyLimits {
 pub(super) struct KeyUsage {
     searches: RateLimiter,
     write_bytes: RateLimiter,
+    parsed_bytes: RateLimiter,
     body_budget: KeyBodyBudget,
     overload_state: OverloadState,
 }
@@ -140,6 +144,21 @@ impl Request<'_> {
         let create_error =
             || format_error!(Overloaded, "API key [{name}] exceeds its [searches_per_second] of {rate}");
         usage.searches.reserve(1, rate, Duration::ZERO, self.start_time).map(drop).ok_or_else(create_error)
+    }
+
+    /// For a body that is parsed on the I/O thread.
+    pub fn admit_inline_parsing(&self) -> Result<()> {
+        let (Principal { key_id, usage, name, .. }, rate) = (self.principal, PARSED_BYTES_PER_SECOND);
+        if key_id.is_none() || self.body.len() <= MAX_UNMETERED_PARSED_BYTES {
+            return Ok(());
+        }
+        let delay = usage.parsed_bytes.reserve(self.body.len() as u64, rate, Duration::ZERO, Instant::now());
+        delay.map(drop).ok_or_else(|| {
+            format_error!(
+                Overloaded,
+                "API key [{name}] exceeds {rate} bytes per second of large bodies on such endpoints"
+            )
+        })
     }
 
     pub async fn admit_write(&self) -> Result<()> {

@@ -110,6 +110,7 @@ impl Request<'_> {
 
     /// Reads the body, a JSON object or nothing, and refuses any member that `read` did not take.
     pub fn read_body_with<T>(&self, read: impl FnOnce(&mut ObjectReader) -> Result<T>) -> Result<T> {
+        self.admit_inline_parsing()?;
         Node::from_root(&Json::parse(&self.body)?).read_object_with(|object| read(object))
     }
 
