@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import pytest
-from secured_cluster import Client, Cluster, Node, format_bulk, wait_until
+from secured_cluster import Client, Cluster, Node, Response, format_bulk, wait_until
 
 DOCUMENT_COUNT = 120
 
@@ -167,3 +167,23 @@ def test_unread_responses_hold_only_their_own_tenants_share(tenants: Tenants) ->
         client.connection.close()
     tenants.wait_for_release()
     assert tenants.create_client().send_request("POST /large/_search").status == 200
+
+
+def test_large_query_bodies_are_limited_for_each_key(tenants: Tenants) -> None:
+    def send_search(name: str, length: int) -> Response:
+        return tenants.create_client(name).send_request("POST /large/_search?size=0", "{}".ljust(length))
+
+    # A body counts from its headers, so these need not be sent.
+    clients = [tenants.create_client() for _ in range(40)]
+    for client in clients:
+        client.connection.connect()
+    for client in clients:
+        client.connection.request(
+            "POST", "/large/_search", None, client.headers | {"Content-Length": "16000000"}
+        )
+    assert [send_search(*case).status for case in [("first", 1_000), ("second", 1_000_000)]] == [200, 200]
+    assert any(
+        b"large request bodies" in client.connection.getresponse().read() for client in reversed(clients)
+    )
+    for client in clients:
+        client.connection.close()

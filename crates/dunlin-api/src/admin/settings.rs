@@ -195,6 +195,7 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
 
 pub(crate) async fn serve_update(request: &Request<'_>) -> Result<Reply> {
     let settings = {
+        request.admit_inline_parsing()?;
         let body = Json::parse(&request.body)?;
         let root = Node::from_root(&body);
         read_settings(if let [("settings", inner)] = root.read_members()?[..] { inner } else { root })?

@@ -13,13 +13,13 @@ use crate::transport::Request;
 use crate::transport::body::KeyBodyBudget;
 use crate::transport::overload::OverloadState;
 
-/// A key that was idle may use this much of its rate at once.
-const BURST_DURATION: Duration = Duration::from_secs(2);
 /// A write over the rate is delayed this long at most, and otherwise refused.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(1);
-/// A JSON tree takes up to 10 ms per MB to build, so larger bodies get about a sixth of an I/O thread.
-const MAX_UNMETERED_PARSED_BYTES: usize = 256 << 10;
-const PARSED_BYTES_PER_SECOND: u64 = 16 << 20;
+/// A key's larger bodies, other than writes, are received and parsed at the next two rates.
+const MAX_UNMETERED_BODY_BYTES: usize = 256 << 10;
+const QUERY_BYTES_PER_SECOND: u64 = 32 << 20;
+/// A JSON tree takes about 10 ms per MB to build.
+const PARSED_BYTES_PER_SECOND: u64 = 8 << 20;
 const SHARING_DURATION: Duration = Duration::from_secs(30);
 
 /// Fields are stored by position, and are named as in the API.
@@ -74,16 +74,17 @@ impl Default for KeyLimits {
 pub(super) struct KeyUsage {
     searches: RateLimiter,
     write_bytes: RateLimiter,
-    parsed_bytes: RateLimiter,
+    query_bytes: RateLimiter<400>,
+    parsed_bytes: RateLimiter<400>,
     body_budget: KeyBodyBudget,
     overload_state: OverloadState,
 }
 
-/// The time at which the admitted work is paid for.
+/// The time at which the admitted work is paid for. An idle key may use `BURST_MILLISECONDS` of its rate at once.
 #[derive(Default)]
-struct RateLimiter(Mutex<Option<Instant>>);
+struct RateLimiter<const BURST_MILLISECONDS: u64 = 2_000>(Mutex<Option<Instant>>);
 
-impl RateLimiter {
+impl<const BURST_MILLISECONDS: u64> RateLimiter<BURST_MILLISECONDS> {
     /// Returns the delay after which the work may start, or `None`, charging nothing, if that is over `max_delay`.
     /// The cost is charged afterward, so work above the burst size is admitted too.
     fn reserve(&self, cost: u64, rate: u64, max_delay: Duration, now: Instant) -> Option<Duration> {
@@ -92,7 +93,7 @@ impl RateLimiter {
         }
         let mut paid_time = self.0.lock();
         let start_time = paid_time.map_or(now, |time| time.max(now));
-        let delay = (start_time - now).saturating_sub(BURST_DURATION);
+        let delay = (start_time - now).saturating_sub(Duration::from_millis(BURST_MILLISECONDS));
         (delay <= max_delay).then(|| {
             *paid_time = Some(start_time + Duration::from_secs_f64(cost as f64 / rate as f64));
             delay
@@ -128,6 +129,26 @@ impl Principal {
         })
     }
 
+    /// Delays or refuses a body that is no write, before it is read. `length` is `None` for a chunked one, which
+    /// only waits for earlier bodies: call this again once its length is known.
+    pub async fn admit_query_body(&self, length: Option<u64>) -> Result<()> {
+        if self.key_id.is_none() || length.is_some_and(|length| length <= MAX_UNMETERED_BODY_BYTES as u64) {
+            return Ok(());
+        }
+        let (name, rate) = (&self.name, QUERY_BYTES_PER_SECOND);
+        match self.usage.query_bytes.reserve(length.unwrap_or(0), rate, MAX_WRITE_DELAY, Instant::now()) {
+            Some(Duration::ZERO) => Ok(()),
+            Some(delay) if length.is_some() => {
+                Box::pin(tokio::time::sleep(delay)).await;
+                Ok(())
+            }
+            _ => Err(format_error!(
+                Overloaded,
+                "API key [{name}] exceeds {rate} bytes per second of large request bodies"
+            )),
+        }
+    }
+
     pub fn get_overload_state(&self) -> &OverloadState {
         &self.usage.overload_state
     }
@@ -149,7 +170,7 @@ impl Request<'_> {
     /// For a body that is parsed on the I/O thread.
     pub fn admit_inline_parsing(&self) -> Result<()> {
         let (Principal { key_id, usage, name, .. }, rate) = (self.principal, PARSED_BYTES_PER_SECOND);
-        if key_id.is_none() || self.body.len() <= MAX_UNMETERED_PARSED_BYTES {
+        if key_id.is_none() || self.body.len() <= MAX_UNMETERED_BODY_BYTES {
             return Ok(());
         }
         let delay = usage.parsed_bytes.reserve(self.body.len() as u64, rate, Duration::ZERO, Instant::now());
@@ -198,7 +219,7 @@ mod tests {
 
     #[test]
     fn admits_a_burst_and_then_the_rate() {
-        let (limiter, start_time) = (RateLimiter::default(), Instant::now());
+        let (limiter, start_time) = (<RateLimiter>::default(), Instant::now());
         let count_admitted =
             |now| (0..100).filter(|_| limiter.reserve(1, 4, Duration::ZERO, now).is_some()).count();
         assert_eq!(count_admitted(start_time), 9);

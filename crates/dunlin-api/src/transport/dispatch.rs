@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use dunlin_core::limits::MAX_QUERY_BODY_BYTES;
 use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_dsl::json::trim_body;
 use dunlin_dsl::{find_parameter, read_flag};
@@ -136,11 +137,19 @@ impl Api {
                 tokio::time::sleep_until(end_time.into()).await;
             }
         };
-        let body = match self
-            .body_reader
-            .read_body(&head.headers, incoming, max_body_bytes, principal.get_body_budget())
-            .await
-        {
+        let read_body = async {
+            let (is_query, length) = (max_body_bytes == MAX_QUERY_BODY_BYTES, incoming.size_hint().exact());
+            if is_query {
+                principal.admit_query_body(length).await?;
+            }
+            let budget = principal.get_body_budget();
+            let body = self.body_reader.read_body(&head.headers, incoming, max_body_bytes, budget).await?;
+            if is_query && length.is_none() {
+                principal.admit_query_body(Some(body.bytes.len() as u64)).await?;
+            }
+            Ok(body)
+        };
+        let body = match read_body.await {
             Ok(body) => body,
             Err(error) => {
                 Box::pin(delay_refusal(&error)).await;
