@@ -66,7 +66,7 @@ answers per CPU-second. One client got 0.9 to 1.2 of the slow searches.
 | Now | 1,337 | 732, 0.45 s, and 2% timed out | 956, 0.19 s, at 4,900 |
 
 The cheap rows do not show the target of 80%: they are 55% and 71% of one client's rate. That rate varied from 320 to 1,546 between runs, the versions were
-offered different loads, and the Python generator could not send ten times the capacity. A refusal still parses the search and resolves its indexes.
+offered different loads, and the Python generator could not send ten times the capacity. `cheap-refusals.md` continues from here.
 
 - **A limit on the node's total** let a tenant with two scans wait twice as long as the others, and would have let one tenant's burst refuse everybody.
   The limit is now on a tenant's own work times the number of busy tenants.

@@ -23,7 +23,7 @@ one core its own segment kept its timer from firing. Its admission waited in the
 | `timeout=1s` | No answer in 120 s | A 503 after 1.15 s, then 0.02 CPU-seconds | 1.02 s, then 0.02 |
 | The client disconnects | Not measured | 0.24 CPU-seconds more | 0.01 |
 
-Merging and finalizing aggregations, writing a response, and patterns on converted values or on few candidates have no check inside them.
+Merging and finalizing aggregations, and patterns on converted values or on few candidates have no check inside them.
 
 The cost to an ordinary search, together with the memory budget and the new admission: two clusters of each version, alternating every 50 searches of
 100 hits and a histogram, on development builds at a load average of 60. The new one averages 1.9% more, and two copies of one version differ by up to 6%.
@@ -37,6 +37,24 @@ No release build was timed.
 | 4 | 1,338, 1,393 | 1,428, 1,435 |
 
 An earlier comparison showed 2 to 6% more in each of six rounds, but its new binary had been built with the tests' features.
+
+## Every phase of a search
+
+`tests/operations/measure_cancellation.py` ends each of ten searches of 2 M lines at nine points, by a timeout, `_cancel` and a disconnection in turn. Release
+builds without LTO, two one-core searchers, a load average of 50 to 80. The figures are the most CPU ms used afterward, with a resolution of 10.
+
+| Search | CPU ms |
+|---|---|
+| Wildcards, 40 patterns, 300 phrases, fuzzy terms, `cardinality` | 20 |
+| 50,000 buckets with percentiles; 10,000 collapsed hits | 60; 80 |
+| `terms` on 2 M values, two runs | 80, 100 |
+| `multi_terms` on 2 M combinations, two runs | **120, 190** |
+| 2,000 hits with 4,000 `_source` patterns: before, and with checks in the response writer | 2,220; 20 |
+
+`multi_terms` misses the target of 100 ms. A third run, profiled, had at most 84 ms, and its top three functions free buckets, which no check can skip.
+
+Response writers have no `RequestLimits`. The first fix passed a flag to the search's writer and checked it between hits. That left out `_mget`, `_field_caps`,
+highlight compilation and one wide document. A pool job can now ask a thread-local whether its caller was dropped.
 
 ## What went wrong
 

@@ -11,7 +11,7 @@ Each read bounded its own memory, by a constant or not at all. A search decoded 
 |---|---|
 | Count allocations in the global allocator | It knows no tenant, cannot refuse, and costs every allocation an atomic operation. |
 | Wait for memory | Requests grow in steps, so two that each hold half would wait for each other. A refusal frees its part at once. |
-| Stream responses | The sources of a page arrive from several nodes in one message each, so they would still be held. Not built. |
+| Stream responses | The sources of a page arrive from several nodes in one message each, so they would still be held. Built later, with batches: `streamed-responses.md`. |
 | A fixed share per tenant | Wastes the node when one tenant has it alone. |
 | Chosen: explicit reservations, and a share of what the other tenants leave | One lock and one hash look-up per change. |
 
@@ -39,4 +39,3 @@ The figures are peak resident MB.
 - Bytes from another node are reserved after they have arrived, up to 256 MiB a message, and the encoded copy of an outgoing message is not reserved.
 - Request bodies and pinned chunks keep their own bounds, outside the budget. Catalog entries, with their mappings, are not counted.
 - `_field_caps` lists every field before it applies `fields`, so a narrow pattern on a very wide index is refused too.
-- `fields` and `highlight` need whole sources, so 10,000 large hits with either are refused.
