@@ -17,6 +17,7 @@ use hyper::body::{Body, Incoming};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::body_gate::{BodyGate, GatePermit};
+use super::discard::RefusalLimiter;
 
 const BUDGET_BYTES: usize = 256 << 20;
 /// Smaller bodies take no budget, so that a flood of bulks cannot delay a search.
@@ -54,6 +55,7 @@ pub(crate) struct BodyReader {
     decompression_priority: CpuPriority,
     budget: Semaphore,
     keyless_gate: BodyGate,
+    pub(super) refusal_limiter: RefusalLimiter,
 }
 
 /// Holds its share of the budget until it is dropped.
@@ -74,6 +76,7 @@ impl BodyReader {
             decompression_priority,
             budget: Semaphore::new(BUDGET_BYTES),
             keyless_gate: BodyGate::default(),
+            refusal_limiter: RefusalLimiter::default(),
         }
     }
 
@@ -169,7 +172,11 @@ impl BodyReader {
             || max_limit.min(self.budget.available_permits() * self.environment.get_core_count() / 2);
         let permit =
             self.environment.run_with_timeout(BUDGET_TIMEOUT, gate.acquire_permit(byte_count, get_limit));
-        permit.await.ok_or_else(|| create_budget_error(owner))
+        if let Some(permit) = permit.await {
+            return Ok(permit);
+        }
+        self.refusal_limiter.delay_refusal().await;
+        Err(create_budget_error(owner))
     }
 
     /// Raises the share of `body` in each of `budgets` to `byte_count`.

@@ -8,14 +8,47 @@ use hyper::body::{Body, Incoming};
 use rustix::net::{RecvFlags, recv};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 
 /// Reading more costs more CPU than a new connection does.
 const MAX_READ_BYTES: usize = 128 << 10;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Per system call.
 const TRUNCATED_BYTES: usize = 1 << 20;
+/// With the wait for the body budget, a refusal takes as long as one by a shard's owner.
+const REFUSAL_DELAY: Duration = Duration::from_secs(3);
+const MAX_DELAYED_REFUSAL_COUNT: usize = 2_048;
+/// Lets a client read its response before the connection is reset.
+const RESET_DELAY: Duration = Duration::from_secs(1);
 
-/// Returns false if the body is too long or too slow. Its connection must then end with [`discard_input`].
+/// Bounds the rate at which refused bodies are received. Each costs a twentieth of the CPU of an accepted one.
+pub(super) struct RefusalLimiter(Semaphore);
+
+impl Default for RefusalLimiter {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_DELAYED_REFUSAL_COUNT))
+    }
+}
+
+impl RefusalLimiter {
+    /// Slows every client that has a bounded number of connections.
+    pub async fn delay_refusal(&self) {
+        if let Ok(_permit) = self.0.try_acquire() {
+            tokio::time::sleep(REFUSAL_DELAY).await;
+        }
+    }
+
+    /// Waits until a connection with an unread body may be closed. If clients open connections faster than delays
+    /// slow them, the body is not received, and a client that is still blocked in sending it gets a reset.
+    pub async fn drain_connection(&self, stream: &TcpStream) {
+        match self.0.available_permits() > MAX_DELAYED_REFUSAL_COUNT / 8 {
+            true => discard_input(stream).await,
+            false => tokio::time::sleep(RESET_DELAY).await,
+        }
+    }
+}
+
+/// Returns false if the body is too long or too slow. Its connection must then be drained and closed.
 pub(super) async fn discard_short_body(incoming: &mut Incoming) -> bool {
     let discard = async {
         let mut byte_count = 0;
@@ -29,7 +62,7 @@ pub(super) async fn discard_short_body(incoming: &mut Incoming) -> bool {
 }
 
 /// Drops input until the client closes the connection. Closing it earlier would reset it, and lose the response.
-pub(super) async fn discard_input(stream: &TcpStream) {
+async fn discard_input(stream: &TcpStream) {
     thread_local! {
         // With `MSG_TRUNC`, Linux drops TCP data without a copy (tcp(7)), so these pages never become resident.
         static BUFFER: std::cell::RefCell<Vec<u8>> = vec![0; TRUNCATED_BYTES].into();

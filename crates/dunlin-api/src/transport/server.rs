@@ -22,7 +22,6 @@ use tokio_io_timeout::TimeoutWriter;
 
 use super::body::BodyReader;
 use super::connections::{ConnectionPermit, ConnectionTable};
-use super::discard::discard_input;
 use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
 use super::streaming::ResponseBody;
@@ -181,10 +180,10 @@ async fn serve_connection(
     permit: ConnectionPermit,
     mut stop_receiver: watch::Receiver<bool>,
 ) {
-    if let Some(connection) = serve_requests(api, &mut stream, permit, &mut stop_receiver).await
+    if let Some(connection) = serve_requests(api.clone(), &mut stream, permit, &mut stop_receiver).await
         && connection.has_unread_body.load(Ordering::Relaxed)
     {
-        discard_input(&stream).await;
+        api.body_reader.refusal_limiter.drain_connection(&stream).await;
     }
 }
 
