@@ -252,7 +252,8 @@ impl Router {
             let send_time = self.environment.get_monotonic_time();
             let timeout = deadline - send_time;
             let was_in_doubt = is_in_doubt.swap(true, Ordering::Relaxed);
-            let result = self.membership.get_rpc_client().call(&owner.rpc_address, &*batch, timeout).await;
+            let result =
+                self.membership.get_rpc_client().call_with_clone(&owner.rpc_address, &*batch, timeout).await;
             let is_unanswered = result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown);
             is_in_doubt.store(was_in_doubt || is_unanswered, Ordering::Relaxed);
             if let Err(error) = &result {

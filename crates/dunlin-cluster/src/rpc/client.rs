@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{Environment, HashMap, Result, TaskGuard, format_error};
+use dunlin_core::{Environment, Error, HashMap, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
@@ -119,11 +119,25 @@ impl RpcClient {
         };
         match self.0.environment.run_with_timeout(timeout, call).await {
             Some(result) => result,
-            None if is_sent => {
-                Err(format_error!(OutcomeUnknown, "{address} did not answer within {timeout:?}"))
-            }
+            None if is_sent => Err(create_timeout_error(address, timeout)),
             None => Err(format_error!(Unavailable, "cannot connect to {address} within {timeout:?}")),
         }
+    }
+
+    /// As [`Self::call`], but this node's own handler gets a clone of `request`, for which encoding would be costly.
+    pub async fn call_with_clone<R: Rpc + Clone>(
+        &self,
+        address: &Address,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        if *address == self.0.local_address
+            && let Some(call) = self.0.local_handlers.start_local_call(request)
+        {
+            let result = self.0.environment.run_with_timeout(timeout, call).await;
+            return result.ok_or_else(|| create_timeout_error(address, timeout))?;
+        }
+        self.call(address, request, timeout).await
     }
 
     pub fn get_local_address(&self) -> &Address {
@@ -210,6 +224,10 @@ impl RpcClient {
             connection
         })
     }
+}
+
+fn create_timeout_error(address: &Address, timeout: Duration) -> Error {
+    format_error!(OutcomeUnknown, "{address} did not answer within {timeout:?}")
 }
 
 async fn open_stream(

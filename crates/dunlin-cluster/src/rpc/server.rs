@@ -3,6 +3,7 @@
 //! A handler is polled once on its connection's task, and gets a task of its own only if it has to wait.
 //! Invariant: that task is aborted when the caller cancels or the connection ends.
 
+use std::any::Any;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -46,13 +47,27 @@ impl RpcConfig {
 
 type Handler = Arc<dyn Fn(&[u8]) -> BoxFuture<'static, Message> + Send + Sync>;
 
+type LocalHandler<R> = Box<dyn Fn(R) -> BoxFuture<'static, Result<<R as Rpc>::Response>> + Send + Sync>;
+
+/// For each method, also its [`LocalHandler`].
 #[derive(Default)]
-pub(super) struct Handlers(RwLock<HashMap<u16, Handler>>);
+pub(super) struct Handlers(RwLock<HashMap<u16, (Handler, Arc<ErasedHandler>)>>);
+
+type ErasedHandler = dyn Any + Send + Sync;
 
 impl Handlers {
+    /// Passes a copy of `request` without encoding it. `None` if its method has no handler.
+    pub fn start_local_call<R: Rpc + Clone>(
+        &self,
+        request: &R,
+    ) -> Option<BoxFuture<'static, Result<R::Response>>> {
+        let handler = self.0.read().get(&R::METHOD)?.1.clone();
+        Some(handler.downcast_ref::<LocalHandler<R>>()?(request.clone()))
+    }
+
     /// The future yields an encoded `Result` of the method's response.
     pub fn start_call(&self, method: u16, request: &[u8]) -> BoxFuture<'static, Message> {
-        let handler = self.0.read().get(&method).cloned();
+        let handler = self.0.read().get(&method).map(|(handler, _)| handler.clone());
         match handler {
             Some(handler) => handler(request),
             None => {
@@ -130,18 +145,30 @@ impl RpcServer {
     {
         self.0.state.metrics.register_method::<R>();
         let handler = Arc::new(handler);
+        let create_panic_error =
+            || format_error!(Internal, "the handler of RPC method {} panicked", R::METHOD);
+        let local_handler = handler.clone();
+        let handle_value: LocalHandler<R> = Box::new(move |request| {
+            let handler = local_handler.clone();
+            let call = AssertUnwindSafe(async move { handler(request).await }).catch_unwind();
+            call.map(move |result| result.unwrap_or_else(|_| Err(create_panic_error()))).boxed()
+        });
         let handle_bytes = move |bytes: &[u8]| {
             let (handler, request) = (handler.clone(), decode_message::<R>(bytes));
             let call = AssertUnwindSafe(async move { handler(request?).await }).catch_unwind();
-            call.map(|result| match result {
+            call.map(move |result| match result {
                 Ok(result) => Message::encode(&result).unwrap_or_else(encode_error),
-                Err(_) => {
-                    encode_error(format_error!(Internal, "the handler of RPC method {} panicked", R::METHOD))
-                }
+                Err(_) => encode_error(create_panic_error()),
             })
             .boxed()
         };
-        let _previous_handler = self.0.state.handlers.0.write().insert(R::METHOD, Arc::new(handle_bytes));
+        let _previous_handlers = self
+            .0
+            .state
+            .handlers
+            .0
+            .write()
+            .insert(R::METHOD, (Arc::new(handle_bytes), Arc::new(handle_value)));
     }
 
     pub fn get_client(&self) -> RpcClient {
