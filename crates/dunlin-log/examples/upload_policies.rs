@@ -52,7 +52,7 @@ impl Trial {
         let writer = &LogWriter::start(&self.environment, &self.store, config, metrics.clone());
         let writes = self.arrival_times.iter().map(|&arrival_time| async move {
             self.environment.sleep_until(arrival_time).await;
-            let position = writer.append(ShardId(0), Epoch(1), &[], payload.clone());
+            let position = writer.append(ShardId(0), Epoch(1), Vec::new(), payload.clone());
             writer.wait_until_durable(position).await.expect("nobody fences the stream");
             writer.truncate(position);
             self.environment.get_monotonic_time() - arrival_time

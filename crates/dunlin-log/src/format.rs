@@ -1,16 +1,19 @@
 //! The bytes of log objects.
 //!
-//! A data object is `frame(ObjectHeader) (frame(RecordHeader) payload)*`, where a frame is a little-endian
-//! `u32` length and a checksummed record. A record is encoded once, and every slot that repeats it shares
-//! those bytes. Records are grouped by shard, so a successor reads only its own shards' sections. Fences and seal markers are [`MARKER`], which is shorter than any data object, so a listing
-//! tells fences from data.
+//! A data object is `frame(ObjectHeader) (frame(RecordHeader) payload | frame(group) payload*)*`, where a frame is a
+//! little-endian `u32` length and a checksummed record. A group is one zstd frame with the headers and the small
+//! payloads of several records of one shard, which compress far better together. Its large payloads follow it.
+//!
+//! A record is encoded once, and every slot that repeats it shares those bytes. Records are ordered by shard, so a
+//! successor reads only its own shards' sections. Fences and seal markers are [`MARKER`], which is shorter than any
+//! data object, so a listing tells fences from data.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::codec::RecordFormat;
-use dunlin_core::compression::decompress_bytes;
+use dunlin_core::codec::{RecordFormat, append_message, decode_message};
+use dunlin_core::compression::{compress_bytes, decompress_bytes};
 use dunlin_core::{Epoch, Result, ShardId, StreamId, format_error};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,16 @@ const OBJECT_FORMAT: RecordFormat = RecordFormat { name: "log object header", ma
 const RECORD_FORMAT: RecordFormat = RecordFormat { name: "log record header", magic: *b"DLLR", version: 2 };
 /// The same fields, before a payload that is an LZ4 block after its 32-bit length.
 const LZ4_RECORD_FORMAT: RecordFormat = RecordFormat { version: 1, ..RECORD_FORMAT };
+/// A zstd frame of a [`GroupContent`].
+const GROUP_FORMAT: RecordFormat = RecordFormat { name: "log record group", magic: *b"DLLG", version: 1 };
+
+/// For each record its header, and its payload unless that follows the group's frame.
+type GroupContent = (Vec<RecordHeader>, Vec<Bytes>);
+
+/// A group ends once it has this much to compress, which takes about 0.5 ms. A record with this much metadata stands
+/// alone, and its metadata is not compressed.
+pub(crate) const MAX_GROUP_BYTES: usize = 256 << 10;
+const EXPECTED_COMPRESSION_RATIO: usize = 6;
 
 pub(crate) const MARKER: Bytes = Bytes::from_static(b"fence");
 
@@ -29,31 +42,47 @@ pub fn is_marker(object_size: u64) -> bool {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition(pub u64);
 
-/// The bulk of a record, compressed before its order in the log is decided.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum PayloadEncoding {
+    #[default]
+    Plain,
+    Zstd,
+    /// Only in a replayed record of `LZ4_RECORD_FORMAT`.
+    Lz4,
+}
+
+/// The bulk of a record. A large one is compressed before its order in the log is decided.
 #[derive(Clone, Debug, Default)]
 pub struct LogPayload {
-    compressed: Bytes,
+    bytes: Bytes,
     checksum: u32,
-    /// True only for a replayed record of `LZ4_RECORD_FORMAT`.
-    is_lz4: bool,
+    encoding: PayloadEncoding,
 }
 
 impl LogPayload {
     /// `compressed` is a result of `compress_bytes`, and must be known to decompress.
     pub fn from_compressed(compressed: Bytes) -> Self {
-        Self { checksum: crc32fast::hash(&compressed), compressed, is_lz4: false }
+        Self { checksum: crc32fast::hash(&compressed), bytes: compressed, encoding: PayloadEncoding::Zstd }
+    }
+
+    /// The log compresses `bytes` together with others, under its lock, so they must be few.
+    pub fn from_uncompressed(bytes: Bytes) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+
+    fn get_plain_bytes(&self) -> &[u8] {
+        if self.encoding == PayloadEncoding::Plain { &self.bytes } else { &[] }
     }
 
     pub fn decompress(&self) -> Result<Bytes> {
-        if self.compressed.is_empty() {
-            return Ok(Bytes::new());
+        match self.encoding {
+            _ if self.bytes.is_empty() => Ok(Bytes::new()),
+            PayloadEncoding::Plain => Ok(self.bytes.clone()),
+            PayloadEncoding::Zstd => decompress_bytes(&self.bytes).map(Bytes::from),
+            PayloadEncoding::Lz4 => lz4_flex::decompress_size_prepended(&self.bytes)
+                .map(Bytes::from)
+                .map_err(|error| format_error!(Corrupt, "cannot decompress a log record: {error}")),
         }
-        if !self.is_lz4 {
-            return decompress_bytes(&self.compressed).map(Bytes::from);
-        }
-        lz4_flex::decompress_size_prepended(&self.compressed)
-            .map(Bytes::from)
-            .map_err(|error| format_error!(Corrupt, "cannot decompress a log record: {error}"))
     }
 }
 
@@ -132,23 +161,81 @@ pub(crate) fn encode_object_header(header: &ObjectHeader) -> Result<Bytes> {
     encode_frame(OBJECT_FORMAT, header)
 }
 
-/// The two parts of a record: its header frame and its payload.
-pub(crate) fn encode_record(
-    tail: ShardTail,
-    previous: Option<LogPosition>,
-    metadata: &[u8],
-    payload: LogPayload,
-) -> Result<[Bytes; 2]> {
-    let header = RecordHeader {
-        position: tail.position,
-        previous,
-        shard: tail.shard,
-        epoch: tail.epoch,
-        metadata: Bytes::copy_from_slice(metadata),
-        payload_length: payload.compressed.len() as u64,
-        payload_checksum: payload.checksum,
+/// Records of one shard that are not encoded yet.
+#[derive(Default)]
+pub(crate) struct RecordGroup {
+    headers: Vec<RecordHeader>,
+    payloads: Vec<LogPayload>,
+    /// What [`Self::encode`] has to compress.
+    pub plain_byte_count: usize,
+    /// An estimate of the result of [`Self::encode`].
+    pub expected_byte_count: usize,
+}
+
+impl RecordGroup {
+    /// Returns the increase of `expected_byte_count`.
+    pub fn add_record(
+        &mut self,
+        ShardTail { shard, epoch, position }: ShardTail,
+        previous: Option<LogPosition>,
+        metadata: Bytes,
+        payload: LogPayload,
+    ) -> usize {
+        let plain_length = payload.get_plain_bytes().len();
+        let payload_length = payload.bytes.len() - plain_length;
+        let expected_length = metadata.len() + payload_length + plain_length / EXPECTED_COMPRESSION_RATIO;
+        self.plain_byte_count += metadata.len() + plain_length;
+        self.expected_byte_count += expected_length;
+        let (payload_length, payload_checksum) = (payload_length as u64, payload.checksum);
+        self.headers.push(RecordHeader {
+            position,
+            previous,
+            shard,
+            epoch,
+            metadata,
+            payload_length,
+            payload_checksum,
+        });
+        self.payloads.push(payload);
+        expected_length
+    }
+
+    /// One frame, and the payloads that follow it.
+    pub fn encode(mut self) -> Result<Vec<Bytes>> {
+        if let ([header], [payload]) = (&mut self.headers[..], &mut self.payloads[..])
+            && header.metadata.len() >= MAX_GROUP_BYTES
+        {
+            if !payload.get_plain_bytes().is_empty() {
+                *payload = LogPayload::from_compressed(compress_bytes(&payload.bytes)?.into());
+                (header.payload_length, header.payload_checksum) =
+                    (payload.bytes.len() as u64, payload.checksum);
+            }
+            return Ok(vec![encode_frame(RECORD_FORMAT, header)?, payload.bytes.clone()]);
+        }
+        let take_plain_bytes = |payload: &mut LogPayload| match payload.encoding {
+            PayloadEncoding::Plain => std::mem::take(&mut payload.bytes),
+            _ => Bytes::new(),
+        };
+        let buffer = Vec::with_capacity(self.plain_byte_count + 64 * self.headers.len());
+        let content: GroupContent = (self.headers, self.payloads.iter_mut().map(take_plain_bytes).collect());
+        let compressed = Bytes::from(compress_bytes(&append_message(&content, buffer)?)?);
+        let payloads =
+            self.payloads.into_iter().map(|payload| payload.bytes).filter(|bytes| !bytes.is_empty());
+        Ok([encode_frame(GROUP_FORMAT, &compressed)?].into_iter().chain(payloads).collect())
+    }
+}
+
+/// The records of one frame, and the encoding of the payloads that follow it.
+fn decode_frame(frame: &[u8]) -> Result<(GroupContent, PayloadEncoding)> {
+    if frame.starts_with(&GROUP_FORMAT.magic) {
+        let compressed: Bytes = GROUP_FORMAT.decode_record(frame)?;
+        return Ok((decode_message(&decompress_bytes(&compressed)?)?, PayloadEncoding::Zstd));
+    }
+    let (header, encoding) = match RECORD_FORMAT.decode_record(frame) {
+        Ok(header) => (header, PayloadEncoding::Zstd),
+        Err(error) => (LZ4_RECORD_FORMAT.decode_record(frame).or(Err(error))?, PayloadEncoding::Lz4),
     };
-    Ok([encode_frame(RECORD_FORMAT, &header)?, payload.compressed])
+    Ok(((vec![header], vec![Bytes::new()]), encoding))
 }
 
 /// `bytes` are whole sections of an object, after its header if `has_header`.
@@ -156,17 +243,25 @@ pub(crate) fn decode_range(mut bytes: Bytes, has_header: bool) -> Result<Decoded
     let header = has_header.then(|| OBJECT_FORMAT.decode_record(&split_frame(&mut bytes)?)).transpose()?;
     let mut records = Vec::new();
     while !bytes.is_empty() {
-        let frame = split_frame(&mut bytes)?;
-        let (record, is_lz4): (RecordHeader, _) = match RECORD_FORMAT.decode_record(&frame) {
-            Ok(record) => (record, false),
-            Err(error) => (LZ4_RECORD_FORMAT.decode_record(&frame).or(Err(error))?, true),
-        };
-        let compressed = split_prefix(&mut bytes, record.payload_length)?;
-        let checksum = record.payload_checksum;
-        if crc32fast::hash(&compressed) != checksum {
-            return Err(format_error!(Corrupt, "log record {} fails its checksum", record.position.0));
+        let ((headers, plain_payloads), encoding) = decode_frame(&split_frame(&mut bytes)?)?;
+        if headers.len() != plain_payloads.len() {
+            return Err(format_error!(
+                Corrupt,
+                "a log record group has unequal numbers of headers and payloads"
+            ));
         }
-        records.push((record, LogPayload { compressed, checksum, is_lz4 }));
+        for (record, plain_bytes) in headers.into_iter().zip(plain_payloads) {
+            let (compressed, checksum) =
+                (split_prefix(&mut bytes, record.payload_length)?, record.payload_checksum);
+            if crc32fast::hash(&compressed) != checksum {
+                return Err(format_error!(Corrupt, "log record {} fails its checksum", record.position.0));
+            }
+            let payload = match compressed.is_empty() {
+                true => LogPayload::from_uncompressed(plain_bytes),
+                false => LogPayload { bytes: compressed, checksum, encoding },
+            };
+            records.push((record, payload));
+        }
     }
     Ok(DecodedRange { header, records })
 }

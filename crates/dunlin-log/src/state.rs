@@ -1,7 +1,8 @@
 //! The writer's state machine. It does no I/O.
 //!
-//! Invariants: `unconfirmed` holds exactly the records at or above `confirmed.end`, in order, and
-//! `started_slot <= confirmed.slot + WINDOW`.
+//! Invariants: `unconfirmed` and `open_groups` hold exactly the records at or above `confirmed.end`, and
+//! `started_slot <= confirmed.slot + WINDOW`. A slot's start closes every group, so the records below any slot's end are
+//! a prefix of `unconfirmed`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,9 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_core::{Epoch, MonotonicTime, Result, ShardId, StreamId, format_error};
 use dunlin_store::layout::{STRIPE_COUNT, get_stripe};
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 
-use crate::format::{self, ObjectHeader, ShardTail, SlotExtent};
+use crate::format::{self, MAX_GROUP_BYTES, ObjectHeader, RecordGroup, ShardTail, SlotExtent};
 use crate::pacing::{RecentBytes, UploadDuration};
 use crate::{LogPayload, LogPosition, WINDOW};
 
@@ -68,7 +70,10 @@ impl<K: Ord + Copy> Waiters<K> {
 #[derive(Default)]
 pub(crate) struct WriterState {
     pub next_position: LogPosition,
-    unconfirmed: VecDeque<(ShardTail, [Bytes; 2])>,
+    /// Encoded groups, each with its last record.
+    unconfirmed: VecDeque<(ShardTail, Vec<Bytes>)>,
+    open_groups: BTreeMap<ShardId, RecordGroup>,
+    appended_bytes: Counter,
     pub unconfirmed_bytes: usize,
     tails: BTreeMap<ShardId, ShardTail>,
     /// The highest slot that was started, and the end of its records.
@@ -94,21 +99,40 @@ pub(crate) struct WriterState {
 }
 
 impl WriterState {
+    pub fn new(appended_bytes: Counter) -> Self {
+        Self { appended_bytes, ..Self::default() }
+    }
+
     pub fn take_position(&mut self) -> LogPosition {
         let position = self.next_position;
         self.next_position.0 += 1;
         position
     }
 
-    /// Returns the record's size in bytes.
-    pub fn append_record(&mut self, tail: ShardTail, metadata: &[u8], payload: LogPayload) -> Result<usize> {
+    pub fn append_record(&mut self, tail: ShardTail, metadata: Bytes, payload: LogPayload) -> Result<()> {
+        if metadata.len() >= MAX_GROUP_BYTES {
+            self.close_group(tail.shard)?;
+        }
         let previous = self.get_tail(tail.shard, tail.epoch);
-        let parts = format::encode_record(tail, previous, metadata, payload)?;
-        let byte_count = count_bytes(&parts);
         self.tails.insert(tail.shard, tail);
-        self.unconfirmed_bytes += byte_count;
+        let group = self.open_groups.entry(tail.shard).or_default();
+        self.unconfirmed_bytes += group.add_record(tail, previous, metadata, payload);
+        if group.plain_byte_count >= MAX_GROUP_BYTES {
+            self.close_group(tail.shard)?;
+        }
+        Ok(())
+    }
+
+    fn close_group(&mut self, shard: ShardId) -> Result<()> {
+        let Some((group, &tail)) = self.open_groups.remove(&shard).zip(self.tails.get(&shard)) else {
+            return Ok(());
+        };
+        self.unconfirmed_bytes -= group.expected_byte_count;
+        let parts = group.encode()?;
+        self.unconfirmed_bytes += count_bytes(&parts);
+        self.appended_bytes.inc_by(count_bytes(&parts) as u64);
         self.unconfirmed.push_back((tail, parts));
-        Ok(byte_count)
+        Ok(())
     }
 
     fn get_tail(&self, shard: ShardId, epoch: Epoch) -> Option<LogPosition> {
@@ -140,6 +164,9 @@ impl WriterState {
                 }
             }
             return Err(format_error!(Internal, "the window of log stream {stream} has no slot to repeat"));
+        }
+        while let Some(&shard) = self.open_groups.keys().next() {
+            self.close_group(shard)?;
         }
         let mut slot = self.started_slot + 1;
         // The last slots of the window are never skipped, so a full window has one to repeat in each stripe.
@@ -176,7 +203,7 @@ impl WriterState {
             header_byte_count: count_bytes(&parts) as u64,
             sections: sections.collect(),
         };
-        parts.extend(records.iter().flat_map(|(_, record_parts)| record_parts.clone()));
+        parts.extend(records.iter().flat_map(|(_, record_parts)| record_parts.iter().cloned()));
         (self.started_slot, self.started_end) = (slot, extent.end);
         let upload = SlotUpload { extent, parts };
         self.last_uploads.retain(|upload| upload.extent.slot + STRIPE_COUNT as u64 > slot);

@@ -12,6 +12,13 @@ use crate::*;
 
 const EPOCH: Epoch = Epoch(1);
 
+fn create_payload(content: &[u8], is_compressed: bool) -> LogPayload {
+    match is_compressed {
+        true => LogPayload::from_compressed(compress_bytes(content).unwrap().into()),
+        false => LogPayload::from_uncompressed(content.to_vec().into()),
+    }
+}
+
 struct Fixture {
     environment: Environment,
     backend: MemoryBackend,
@@ -36,8 +43,8 @@ impl Fixture {
     /// The record's metadata and payload both hold its position.
     fn append_record(&self, shard: u16) -> LogPosition {
         let content = self.writer.get_next_position().0.to_le_bytes();
-        let payload = LogPayload::from_compressed(compress_bytes(&content).unwrap().into());
-        self.writer.append(ShardId(shard), EPOCH, &content, payload)
+        let payload = create_payload(&content, content[0].is_multiple_of(3));
+        self.writer.append(ShardId(shard), EPOCH, content.to_vec(), payload)
     }
 
     async fn fence_and_replay(
@@ -57,6 +64,32 @@ impl Fixture {
 
     async fn count_data_objects(&self) -> usize {
         list_streams(&self.store).await.unwrap()[0].data_object_count
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replays_records_of_any_size_and_encoding() {
+    let (fixture, mut expected) = (Fixture::new(1), [const { Vec::new() }; 3]);
+    let draw_below = |limit: usize| fixture.environment.generate_random_u64() as usize % limit;
+    let create_content =
+        || vec![draw_below(256) as u8; [0, 1, 900, 100_000, format::MAX_GROUP_BYTES][draw_below(5)]];
+    for _ in 0..300 {
+        let (shard, metadata, content) = (draw_below(3), create_content(), create_content());
+        let payload = create_payload(&content, draw_below(2) == 0);
+        let position = fixture.writer.append(ShardId(shard as u16), EPOCH, metadata.clone(), payload);
+        expected[shard].push((position, metadata, content));
+        fixture.sleep_millis(draw_below(8) as u64).await;
+    }
+    fixture.writer.wait_until_durable(fixture.writer.create_barrier()).await.unwrap();
+    assert_eq!(fixture.writer.get_unconfirmed_bytes(), 0);
+    let replay = StreamReplay::new(&fixture.environment, &fixture.store, fixture.writer.get_stream_id());
+    for (shard, expected) in (0..).map(ShardId).zip(expected) {
+        let target = ReplayTarget { shard, epoch: EPOCH, start: LogPosition(0) };
+        let records = replay.recover_records(target, &[]).await.unwrap().records.into_iter();
+        let convert_record = |LogRecord { position, metadata, payload }| {
+            (position, metadata.to_vec(), payload.decompress().unwrap().to_vec())
+        };
+        assert!(records.map(convert_record).eq(expected), "shard {shard}");
     }
 }
 
@@ -197,7 +230,12 @@ async fn slot_rate_falls_as_write_rate_rises() {
         let writer =
             LogWriter::start(&fixture.environment, &fixture.store, LogConfig::default(), metrics.clone());
         for _ in 0..4_000 {
-            writer.append(ShardId(0), EPOCH, &vec![0; record_bytes], LogPayload::default());
+            writer.append(
+                ShardId(0),
+                EPOCH,
+                Vec::new(),
+                LogPayload::from_compressed(vec![0; record_bytes].into()),
+            );
             fixture.sleep_millis(10).await;
         }
         assert_eq!(metrics.upload_count.get() / 40, expected_slots_per_second);
@@ -258,7 +296,7 @@ async fn failing_uploads_back_off_in_bytes_until_the_outage_ends() {
     let writer =
         LogWriter::start(&fixture.environment, &fixture.store, LogConfig::default(), metrics.clone());
     fixture.backend.set_outage(true);
-    writer.append(ShardId(0), EPOCH, &vec![0; 6_000_000], LogPayload::default());
+    writer.append(ShardId(0), EPOCH, vec![0; 6_000_000], LogPayload::default());
     fixture.sleep_millis(10_000).await;
     let initial_bytes = metrics.uploaded_bytes.get();
     fixture.sleep_millis(20_000).await;

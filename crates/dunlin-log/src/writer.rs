@@ -171,8 +171,8 @@ impl LogWriter {
             environment: environment.clone(),
             store: store.clone(),
             config,
+            state: Mutex::new(WriterState::new(metrics.appended_bytes.clone())),
             metrics,
-            state: Mutex::default(),
             confirmation_nanos: AtomicU64::new(0),
             is_fenced: AtomicBool::new(false),
             fenced_signal: Notify::new(),
@@ -198,17 +198,20 @@ impl LogWriter {
     }
 
     /// Appends a record after all earlier ones. The caller bounds [`Self::get_unconfirmed_bytes`].
-    pub fn append(&self, shard: ShardId, epoch: Epoch, metadata: &[u8], payload: LogPayload) -> LogPosition {
+    pub fn append(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        metadata: Vec<u8>,
+        payload: LogPayload,
+    ) -> LogPosition {
         let mut state = self.stream.state.lock();
         let position = state.take_position();
         if self.is_fenced() {
             return position;
         }
-        match state.append_record(ShardTail { shard, epoch, position }, metadata, payload) {
-            Ok(byte_count) => {
-                self.stream.metrics.appended_bytes.inc_by(byte_count as u64);
-                self.stream.upload_signal.notify_one();
-            }
+        match state.append_record(ShardTail { shard, epoch, position }, metadata.into(), payload) {
+            Ok(()) => self.stream.upload_signal.notify_one(),
             Err(error) => {
                 // The position must never be confirmed, so the state stays locked until it cannot be.
                 self.stream.is_fenced.store(true, Ordering::Release);

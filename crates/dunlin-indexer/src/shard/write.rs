@@ -208,8 +208,10 @@ impl Shard {
                     max_id_count,
                 )? {
                     Resolution::Record(record, outcome) => {
-                        let payload =
-                            LogPayload::from_compressed(batch.payload.get_compressed_bytes().clone());
+                        let payload = match batch.payload.get_compressed_bytes() {
+                            Some(compressed) => LogPayload::from_compressed(compressed.clone()),
+                            None => LogPayload::from_uncompressed(Bytes::clone(&batch.payload)),
+                        };
                         let reservation = reservation.split_off(usize::MAX);
                         let overdue_bytes = self.overdue_bytes.load(Ordering::Relaxed);
                         let position = self.append_record(
@@ -280,7 +282,7 @@ impl Shard {
         state: &mut ShardState,
         mut record: Record,
         payload: &Bytes,
-        compressed_payload: LogPayload,
+        log_payload: LogPayload,
         mut reservation: Reservation,
         tenant: u64,
     ) -> Result<LogPosition> {
@@ -293,7 +295,7 @@ impl Shard {
             0
         };
         self.overdue_bytes.store(overdue_bytes.min(state.uncommitted_bytes), Ordering::Relaxed);
-        let position = self.log.append(self.id, self.epoch, &metadata, compressed_payload);
+        let position = self.log.append(self.id, self.epoch, metadata, log_payload);
         let uncommitted = UncommittedRecord::new(
             &record,
             Some(position),
