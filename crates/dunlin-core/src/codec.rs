@@ -13,9 +13,35 @@ pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>> {
     append_message(message, Vec::new())
 }
 
+/// postcard's own outputs call `memcpy` for each integer, though most have one byte.
+struct VectorOutput(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for VectorOutput {
+    type Output = Vec<u8>;
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [first] => self.0.push(first),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
+}
+
 /// Encodes `message` at the end of `buffer`.
 pub fn append_message<T: Serialize + ?Sized>(message: &T, buffer: Vec<u8>) -> Result<Vec<u8>> {
-    postcard::to_io(message, buffer).map_err(create_encoding_error::<T>)
+    postcard::serialize_with_flavor(message, VectorOutput(buffer)).map_err(create_encoding_error::<T>)
 }
 
 /// The length that [`encode_message`] would return.
@@ -43,7 +69,9 @@ pub struct RecordFormat {
 
 impl RecordFormat {
     pub fn encode_record<T: Serialize + ?Sized>(&self, record: &T) -> Result<Vec<u8>> {
-        let mut bytes = append_message(record, [&self.magic[..], &self.version.to_le_bytes()].concat())?;
+        let mut bytes = Vec::with_capacity(512);
+        bytes.extend(self.magic.into_iter().chain(self.version.to_le_bytes()));
+        bytes = append_message(record, bytes)?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         Ok(bytes)
     }
