@@ -189,8 +189,10 @@ pub(crate) struct Index {
     pub buffer: Buffer,
     /// The segments hold the index's operations up to this one.
     pub refreshed_sequence: SequenceNumber,
-    /// Ascending by id.
+    /// Ascending by id. Only the methods of `Index` add or remove one.
     pub segments: Vec<LiveSegment>,
+    /// The sum over `segments`, which every batch with ids needs.
+    client_id_count: u64,
     /// Superseded rows that may lie in a segment that cannot be read. They also form the buffer's first record, so
     /// no view of the index is served until a refresh has found them, while commits proceed.
     pub deferred_deletes: Vec<RowAddress>,
@@ -212,6 +214,7 @@ impl Index {
             buffer: Buffer::default(),
             refreshed_sequence: SequenceNumber::default(),
             segments: Vec::new(),
+            client_id_count: 0,
             deferred_deletes: Vec::new(),
             id_filter: IdFilter::default(),
             last_exact_write_time: None,
@@ -262,11 +265,22 @@ impl Index {
     pub(crate) fn insert_segment(&mut self, live: LiveSegment) {
         let (Ok(position) | Err(position)) = self.find_position(live.segment.get_id());
         self.segments.reserve_exact(usize::from(self.segments.len() < 4));
+        self.client_id_count += live.get_client_id_count();
         self.segments.insert(position, live);
     }
 
+    pub(crate) fn insert_segments(&mut self, mut segments: Vec<LiveSegment>) {
+        segments.append(&mut self.segments);
+        segments.sort_by_key(|live| live.segment.get_id());
+        segments.shrink_to_fit();
+        self.client_id_count = segments.iter().map(LiveSegment::get_client_id_count).sum();
+        self.segments = segments;
+    }
+
     pub(crate) fn remove_segment(&mut self, id: SegmentId) -> Option<LiveSegment> {
-        self.find_position(id).ok().map(|position| self.segments.remove(position))
+        let live = self.segments.remove(self.find_position(id).ok()?);
+        self.client_id_count -= live.get_client_id_count();
+        Some(live)
     }
 
     pub(crate) fn attach_id_hashes(&mut self, id: SegmentId, hashes: Arc<IdHashes>) {
@@ -290,7 +304,11 @@ impl Index {
 
     /// In segments, deleted rows included.
     pub(crate) fn count_client_ids(&self) -> u64 {
-        self.segments.iter().map(LiveSegment::get_client_id_count).sum()
+        debug_assert_eq!(
+            self.client_id_count,
+            self.segments.iter().map(LiveSegment::get_client_id_count).sum::<u64>()
+        );
+        self.client_id_count
     }
 
     pub(crate) fn count_unloaded_ids(&self) -> u64 {

@@ -193,10 +193,7 @@ impl ShardState {
             let Some(index) = index else { continue };
             let entries = segments.iter().map(|live| live.segment.entry.clone()).collect();
             self.views.lock().add_history(uuid, entries);
-            segments.append(&mut index.segments);
-            segments.sort_by_key(|live| live.segment.get_id());
-            segments.shrink_to_fit();
-            index.segments = segments;
+            index.insert_segments(segments);
         }
         self.views.lock().history_end = None;
     }
