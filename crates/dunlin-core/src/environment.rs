@@ -13,6 +13,7 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 
 use crate::job_cancellation::CallerScope;
+use crate::timeout::{Timeout, Timer};
 use crate::tokio_host::TokioHost;
 use crate::{DailyUsage, Day, MemoryBudget, MonotonicTime, Result, Timestamp, UsageDelta, format_error};
 
@@ -157,17 +158,13 @@ impl Environment {
     }
 
     /// Returns `None` and drops `future` if it is still pending after `timeout`.
-    pub async fn run_with_timeout<F: Future>(&self, timeout: Duration, future: F) -> Option<F::Output> {
-        tokio::select! {
-            biased;
-            output = future => Some(output),
-            () = async { self.sleep(timeout).await } => None,
-        }
+    pub fn run_with_timeout<F: Future>(&self, timeout: Duration, future: F) -> Timeout<'_, F> {
+        Timeout::new(self, Timer::After(timeout), future)
     }
 
     /// Returns `None` and drops `future` if it is still pending at `deadline`.
-    pub async fn run_until<F: Future>(&self, deadline: MonotonicTime, future: F) -> Option<F::Output> {
-        self.run_with_timeout(deadline - self.get_monotonic_time(), future).await
+    pub fn run_until<F: Future>(&self, deadline: MonotonicTime, future: F) -> Timeout<'_, F> {
+        Timeout::new(self, Timer::At(deadline), future)
     }
 
     /// Runs `task` to completion in the background.

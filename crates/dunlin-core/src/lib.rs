@@ -18,6 +18,7 @@ mod row;
 mod segment_summary;
 mod session;
 mod time;
+mod timeout;
 mod tokio_host;
 mod usage;
 mod wildcard;
