@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import gzip
 import os
+import random
 import resource
 import socket
 import tempfile
@@ -27,6 +28,8 @@ CLOSED_LOOP_CONNECTION_COUNT = 96
 # Until the indexer's budget for uncommitted writes is full, it acknowledges lines faster than it builds them.
 WARMUP_SECONDS = 10
 WINDOW_SECONDS = 10
+# About that of a new connection on Ethernet. Loopback's takes a whole bulk at once.
+SEND_BUFFER_BYTES = 128 << 10
 REQUEST_TIMEOUT_SECONDS = 30
 
 
@@ -42,6 +45,7 @@ class LoadGenerator:
     indexer: Node
     requests: "cycle[bytes]"
     sends_whole_bodies: bool
+    free_connection_count: int
     idle_connections: list[socket.socket] = field(default_factory=list)
     outcomes: Counter[str] = field(default_factory=Counter)
     latencies: list[float] = field(default_factory=list)
@@ -54,6 +58,10 @@ class LoadGenerator:
                 connection.setblocking(False)
                 # On loopback the receiver's core also runs the sender's TCP, and would run BBR's pacing timers.
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
+                # With one source address, closed connections would use up its ports.
+                connection.setsockopt(socket.IPPROTO_IP, socket.IP_BIND_ADDRESS_NO_PORT, 1)
+                connection.bind((f"{host.rpartition('.')[0]}.{random.randint(2, 254)}", 0))
                 await loop.sock_connect(connection, (host, int(port)))
             send_task = asyncio.create_task(loop.sock_sendall(connection, next(self.requests)))
             try:
@@ -69,11 +77,16 @@ class LoadGenerator:
             return response[9:12].decode() or "closed"
 
     async def send_bulk(self) -> None:
+        if self.free_connection_count == 0:
+            self.outcomes["no free connection"] += 1
+            return
+        self.free_connection_count -= 1
         start_time = time.monotonic()
         try:
             outcome = await asyncio.wait_for(self.exchange_request(), REQUEST_TIMEOUT_SECONDS)
         except OSError as error:
             outcome = type(error).__name__
+        self.free_connection_count += 1
         self.outcomes[outcome] += 1
         if outcome == "200":
             self.latencies.append(time.monotonic() - start_time)
@@ -129,6 +142,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--factor", type=float, default=10)
     parser.add_argument("--seconds", type=int, default=300)
+    parser.add_argument("--connection-count", type=int, default=2_000)
     parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)))
     parser.add_argument("--gzip", action="store_true", help="compress the bulks, as Filebeat and Logstash do")
     parser.add_argument("--whole-bodies", action="store_true", help="read no response until the body is sent")
@@ -144,7 +158,7 @@ def main() -> None:
         cluster.start_blob_service("cloud")
         cluster.spawn_node("coordinator")
         [indexer] = cluster.start_nodes("indexer", launcher=["taskset", "--cpu-list", str(options.core)])
-        generator = LoadGenerator(indexer, requests, options.whole_bodies)
+        generator = LoadGenerator(indexer, requests, options.whole_bodies, options.connection_count)
         asyncio.run(generator.measure_overload(options.factor, options.seconds))
 
 
