@@ -23,6 +23,8 @@ use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
 
 const KEEP_ALIVE: Duration = Duration::from_secs(120);
+/// A refused batch is repeated until the tombstones of earlier ones have expired.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(80);
 const MAX_REPORTED_FAILURE_COUNT: usize = 100;
 
 #[derive(Default)]
@@ -30,6 +32,7 @@ struct Progress {
     total: u64,
     deleted_count: u64,
     batch_count: u64,
+    retry_count: u64,
     conflict_count: u64,
     failures: Vec<Value>,
 }
@@ -94,7 +97,7 @@ pub(crate) async fn serve_delete_by_query(request: &Request<'_>) -> Result<Reply
         "batches": progress.batch_count,
         "version_conflicts": progress.conflict_count,
         "noops": 0,
-        "retries": {"bulk": 0, "search": 0},
+        "retries": {"bulk": progress.retry_count, "search": 0},
         "throttled_millis": 0,
         "requests_per_second": -1.0,
         "throttled_until_millis": 0,
@@ -124,7 +127,19 @@ async fn delete_matches(
             (Some(last_hit.clone()), TrackTotalHits::Disabled);
 
         let write = Arc::new(create_deletions(&response, request)?);
-        let outcome = request.api.get_clients()?.router.write_documents(write.clone()).await?;
+        let (router, environment) = (&request.api.get_clients()?.router, &request.api.environment);
+        let deadline = environment.get_monotonic_time() + REFUSAL_TIMEOUT;
+        let outcome = loop {
+            match router.write_documents(write.clone()).await {
+                Err(error)
+                    if error.kind == ErrorKind::Overloaded && environment.get_monotonic_time() < deadline =>
+                {
+                    progress.retry_count += 1;
+                    environment.sleep(Duration::from_secs(1)).await;
+                }
+                result => break result?,
+            }
+        };
         request.session.record_write(&outcome.session);
         progress.batch_count += 1;
         for (item, result) in write.items.iter().zip(outcome.items) {

@@ -2,6 +2,7 @@
 //! plus the changes that the head lists.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::{HashSet, IndexUuid, Result};
@@ -11,10 +12,13 @@ use super::entry::{IndexSettings, Key, Segment, Value};
 use super::head::Head;
 use super::page::{Page, find_page};
 pub(crate) use super::page::{PageCache, fetch_pages};
+use super::tombstone_group::{TombstoneGroup, group_tombstones};
 
 #[derive(Default)]
 pub(crate) struct Manifest {
+    /// It has only those tombstones that the head lists.
     pub(super) entries: BTreeMap<Key, Value>,
+    pub tombstones: Vec<Arc<TombstoneGroup>>,
     pub(super) pages: Vec<Page>,
     /// The keys whose value may differ from their page's.
     pub(super) changed_keys: BTreeSet<Key>,
@@ -24,10 +28,16 @@ impl Manifest {
     /// `cache` holds every page of `head`.
     pub(crate) fn decode(head: &Head, cache: &PageCache) -> Result<Self> {
         let (mut manifest, mut entries) = (Self::default(), Vec::new());
+        let head_keys: BTreeSet<&Key> = head.recent_changes.iter().map(|(key, _)| key).collect();
         for &object in &head.pages {
             let bytes = cache.get(&object).map_or(&[][..], |bytes| bytes);
-            let (page, page_entries) = Page::decode(head.shard, object, bytes)?;
+            let (page, mut page_entries) = Page::decode(head.shard, object, bytes)?;
             manifest.pages.push(page);
+            let is_final_tombstone =
+                |(key, _): &mut (Key, Value)| matches!(key, Key::Tombstone(..)) && !head_keys.contains(key);
+            let tombstones = Vec::from_iter(page_entries.extract_if(.., is_final_tombstone));
+            let groups = group_tombstones(tombstones.iter().map(|(key, value)| (key, value)));
+            manifest.tombstones.extend(groups.into_iter().map(Arc::new));
             entries.extend(page_entries);
         }
         manifest.entries = entries.into_iter().collect();
@@ -37,6 +47,7 @@ impl Manifest {
             }
             manifest.entries.extend(value.map(|value| (key, value)));
         }
+        manifest.tombstones.extend(group_tombstones(manifest.entries.iter()).into_iter().map(Arc::new));
         Ok(manifest)
     }
 

@@ -47,7 +47,7 @@ fn find_last_segment<'a>(keys: impl DoubleEndedIterator<Item = &'a Key>) -> Opti
 impl ManifestWriter {
     pub(crate) fn new(shard: ShardId, manifest: Manifest) -> Result<Self> {
         let checkpoints = manifest.list_checkpoints().map(|(object, _)| object).collect();
-        let Manifest { mut entries, pages, changed_keys } = manifest;
+        let Manifest { mut entries, pages, changed_keys, .. } = manifest;
         let max_page_segment = find_last_segment(entries.keys()).max(find_last_segment(changed_keys.iter()));
         let mut recent_changes = BTreeMap::new();
         for key in changed_keys {

@@ -8,6 +8,7 @@ pub(crate) mod manifest;
 pub(crate) mod manifest_writer;
 mod page;
 pub(crate) mod record;
+pub(crate) mod tombstone_group;
 
 use dunlin_core::ShardId;
 use dunlin_protocol::ObjectId;

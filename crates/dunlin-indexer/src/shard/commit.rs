@@ -21,11 +21,11 @@ use crate::format::entry::{ArrivalClass, Change, Key, Segment, Value};
 use crate::format::head::{Head, StreamReference};
 use crate::format::manifest::Manifest;
 use crate::format::manifest_writer::ManifestWriter;
+use crate::format::tombstone_group::TombstoneGroup;
 use crate::segment_storage::PendingUpload;
 use crate::state::ShardState;
 use crate::state::checkpoint::CheckpointPlan;
 use crate::state::objects::ObjectChanges;
-use crate::state::tombstones::TombstoneGroup;
 
 /// A bundle is closed at this size.
 const BUNDLE_BYTES: u64 = 16 << 20;

@@ -135,10 +135,6 @@ pub(crate) struct ShardState {
 impl ShardState {
     /// The state that `head` and its `manifest` hold, for a new owner in `epoch`.
     pub(crate) fn load(head: &Head, manifest: &Manifest, epoch: Epoch, now: MonotonicTime) -> Self {
-        let tombstones = manifest.list_entries().filter_map(|entry| match entry {
-            (Key::Tombstone(uuid, id), Value::Tombstone { version }) => Some((*uuid, &**id, *version)),
-            _ => None,
-        });
         let mut state = Self {
             epoch,
             applied_sequence: head.sequence,
@@ -155,7 +151,7 @@ impl ShardState {
             invisible_expiries: VecDeque::new(),
             unmatched_expiries: HashSet::default(),
             senders: HashMap::default(),
-            tombstones: Tombstones::load(tombstones, now),
+            tombstones: Tombstones::load(&manifest.tombstones, now),
             catalog: BTreeMap::new(),
             is_catalog_loaded: false,
             expunge_times: BTreeMap::new(),

@@ -1,92 +1,68 @@
 //! The versions of recently deleted documents. See `journal/large-bulks.md`.
 //!
-//! Invariants: applying `changes` in order to the last manifest gives `versions`. No method's time grows with more than
-//! one group, so a million deletes never hold the shard's lock for long.
+//! Invariants: applying `changes` in order to the last manifest gives the live entries, and a document has at most one.
+//! Except in `load`, no method's time grows with more than one group, so the shard's lock is never held for long.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{HashMap, IndexUuid, MemoryReservation, MonotonicTime};
+use dunlin_core::{IndexUuid, MemoryReservation, MonotonicTime};
+use dunlin_segment::hash_client_id;
 
-use crate::format::record::{IndexWrites, convert_range};
+use crate::format::record::IndexWrites;
+use crate::format::tombstone_group::TombstoneGroup;
 
 /// How long the version of a deleted document is remembered, as Elasticsearch's `index.gc_deletes`.
 const LIFETIME: Duration = Duration::from_secs(60);
-const MAX_LOADED_GROUP_LENGTH: usize = 8_192;
-/// The memory of a tombstone, apart from two copies of its id.
+/// The memory of a tombstone, apart from its id in a group and in a manifest page.
 const TOMBSTONE_BYTES: usize = 96;
 
 pub(crate) fn estimate_tombstone_bytes(id_length: usize) -> usize {
     TOMBSTONE_BYTES + 2 * id_length
 }
 
-/// Tombstones of one index that were all added, or all removed, at once.
-pub(crate) struct TombstoneGroup {
-    index: IndexUuid,
-    is_removal: bool,
-    ids: Vec<u8>,
-    /// The range in `ids` and the version.
-    entries: Vec<(std::ops::Range<u32>, u64)>,
+/// The index, the hash of the id, the group's number and the position in that group.
+type EntryKey = (IndexUuid, u64, u32, u32);
+
+fn hash_id(id: &[u8]) -> u64 {
+    hash_client_id(str::from_utf8(id).unwrap_or_default())
 }
 
-impl TombstoneGroup {
-    fn new<'a>(index: IndexUuid, is_removal: bool, entries: impl Iterator<Item = (&'a [u8], u64)>) -> Self {
-        let mut ids = Vec::new();
-        let add_entry = |(id, version): (&[u8], u64)| {
-            ids.extend_from_slice(id);
-            ((ids.len() - id.len()) as u32..ids.len() as u32, version)
-        };
-        Self { index, is_removal, entries: entries.map(add_entry).collect(), ids }
-    }
-
-    pub(crate) fn count_entries(&self) -> usize {
-        self.entries.len()
-    }
-
-    /// The index, the id and, unless it is removed, the version of the entry at `position`.
-    pub(crate) fn get_entry(&self, position: usize) -> ((IndexUuid, &[u8]), Option<u64>) {
-        let (id, version) = &self.entries[position];
-        ((self.index, &self.ids[convert_range(id)]), (!self.is_removal).then_some(*version))
-    }
-
-    fn list_entries(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        self.entries.iter().map(|(id, version)| (&self.ids[convert_range(id)], *version))
-    }
+/// Each with its id.
+fn list_keys(group: &TombstoneGroup, number: u32) -> impl Iterator<Item = (EntryKey, &[u8])> {
+    (0..group.count_entries()).map(move |position| {
+        let ((index, id), _) = group.get_entry(position);
+        ((index, hash_id(id), number, position as u32), id)
+    })
 }
-
-/// By document id, the version and the time of its delete.
-type Versions = HashMap<Box<[u8]>, (u64, MonotonicTime)>;
 
 #[derive(Default)]
 pub(crate) struct Tombstones {
-    /// No inner map is empty.
-    versions: HashMap<IndexUuid, Versions>,
+    /// A hash table would rehash millions of entries under the lock.
+    live_entries: BTreeSet<EntryKey>,
     /// Both ascend by time.
-    added_groups: VecDeque<(MonotonicTime, Arc<TombstoneGroup>)>,
+    groups: VecDeque<(MonotonicTime, Arc<TombstoneGroup>)>,
     reservations: VecDeque<(MonotonicTime, [MemoryReservation; 2])>,
+    /// The number of the first of `groups`. Numbers wrap.
+    first_group_number: u32,
     /// What the next commit writes.
     pub changes: Vec<Arc<TombstoneGroup>>,
 }
 
 impl Tombstones {
-    /// `entries` are those of a manifest, ascending by index.
-    pub(crate) fn load<'a>(
-        entries: impl Iterator<Item = (IndexUuid, &'a [u8], u64)>,
-        now: MonotonicTime,
-    ) -> Self {
-        let (mut tombstones, mut entries) = (Self::default(), entries.peekable());
-        while let Some(&(index, ..)) = entries.peek() {
-            let group = std::iter::from_fn(|| entries.next_if(|entry| entry.0 == index));
-            let group = group.take(MAX_LOADED_GROUP_LENGTH).map(|(_, id, version)| (id, version));
-            tombstones.add_group(TombstoneGroup::new(index, false, group), now);
+    pub(crate) fn load(groups: &[Arc<TombstoneGroup>], now: MonotonicTime) -> Self {
+        let keys = groups.iter().zip(0..).flat_map(|(group, number)| list_keys(group, number));
+        Self {
+            live_entries: keys.map(|(key, _)| key).collect(),
+            groups: groups.iter().map(|group| (now, group.clone())).collect(),
+            ..Self::default()
         }
-        tombstones.changes.clear();
-        tombstones
     }
 
     pub(crate) fn get_version(&self, index: IndexUuid, id: &str) -> Option<u64> {
-        Some(self.versions.get(&index)?.get(id.as_bytes())?.0)
+        self.live_entries.first()?;
+        self.find_entry(index, id.as_bytes()).map(|(_, version)| version)
     }
 
     /// Holds `memory` until the tombstones that were added by `now` have expired.
@@ -95,49 +71,56 @@ impl Tombstones {
     }
 
     pub(crate) fn apply_writes(&mut self, writes: &IndexWrites, payload: &[u8], now: MonotonicTime) {
-        let written_ids = writes.rows.iter().map(|row| writes.get_bytes(payload, &row.id));
-        self.remove_ids(writes.index, written_ids, None);
-        if !writes.tombstones.is_empty() {
-            let entries =
-                writes.tombstones.iter().map(|(id, version)| (writes.get_bytes(payload, id), *version));
-            self.add_group(TombstoneGroup::new(writes.index, false, entries), now);
+        let index = writes.index;
+        if self.live_entries.range((index, 0, 0, 0)..).next().is_some_and(|key| key.0 == index) {
+            let written_ids = writes.rows.iter().map(|row| writes.get_bytes(payload, &row.id));
+            let keys = Vec::from_iter(written_ids.filter_map(|id| Some((self.find_entry(index, id)?.0, id))));
+            self.remove_entries(index, keys.into_iter());
         }
+        if writes.tombstones.is_empty() {
+            return;
+        }
+        let entries = writes.tombstones.iter().map(|(id, version)| (writes.get_bytes(payload, id), *version));
+        let group = Arc::new(TombstoneGroup::new(index, false, entries));
+        let number = self.first_group_number.wrapping_add(self.groups.len() as u32);
+        self.groups.push_back((now, group.clone()));
+        for (key, id) in list_keys(&group, number) {
+            if let Some((earlier_key, _)) = self.find_entry(index, id) {
+                self.live_entries.remove(&earlier_key);
+            }
+            self.live_entries.insert(key);
+        }
+        self.changes.push(group);
     }
 
     /// Returns false if no group has expired.
     pub(crate) fn remove_expired_group(&mut self, now: MonotonicTime) -> bool {
-        let Some((time, group)) = self.added_groups.pop_front_if(|(time, _)| now - *time > LIFETIME) else {
-            while self.reservations.pop_front_if(|(time, _)| now - *time > LIFETIME).is_some() {}
+        while self.reservations.pop_front_if(|(time, _)| now - *time > LIFETIME).is_some() {}
+        let Some((_, group)) = self.groups.pop_front_if(|(time, _)| now - *time > LIFETIME) else {
             return false;
         };
-        self.remove_ids(group.index, group.list_entries().map(|(id, _)| id), Some(time));
+        self.remove_entries(group.index, list_keys(&group, self.first_group_number));
+        self.first_group_number = self.first_group_number.wrapping_add(1);
         true
     }
 
-    fn add_group(&mut self, group: TombstoneGroup, now: MonotonicTime) {
-        let entries = group.list_entries().map(|(id, version)| (id.into(), (version, now)));
-        self.versions.entry(group.index).or_default().extend(entries);
-        let group = Arc::new(group);
-        self.added_groups.push_back((now, group.clone()));
-        self.changes.push(group);
+    /// With its version.
+    fn find_entry(&self, index: IndexUuid, id: &[u8]) -> Option<(EntryKey, u64)> {
+        let hash = hash_id(id);
+        let mut keys =
+            self.live_entries.range((index, hash, 0, 0)..).take_while(|key| (key.0, key.1) == (index, hash));
+        keys.find_map(|&key| {
+            let (.., number, position) = key;
+            let (_, group) = self.groups.get(number.wrapping_sub(self.first_group_number) as usize)?;
+            let ((_, stored_id), version) = group.get_entry(position as usize);
+            (stored_id == id).then_some((key, version?))
+        })
     }
 
-    /// With `delete_time`, it keeps the ids that were deleted again later.
-    fn remove_ids<'a>(
-        &mut self,
-        index: IndexUuid,
-        ids: impl Iterator<Item = &'a [u8]>,
-        delete_time: Option<MonotonicTime>,
-    ) {
-        let Some(versions) = self.versions.get_mut(&index) else { return };
-        let remove_id = |id: &'a [u8]| {
-            versions.get(id).filter(|(_, time)| delete_time.is_none_or(|expected| *time == expected))?;
-            Some((id, versions.remove(id)?.0))
-        };
-        let group = TombstoneGroup::new(index, true, ids.filter_map(remove_id));
-        if versions.is_empty() {
-            self.versions.remove(&index);
-        }
+    /// Skips the keys that are not live.
+    fn remove_entries<'a>(&mut self, index: IndexUuid, keys: impl Iterator<Item = (EntryKey, &'a [u8])>) {
+        let removed_ids = keys.filter(|(key, _)| self.live_entries.remove(key)).map(|(_, id)| (id, 0));
+        let group = TombstoneGroup::new(index, true, removed_ids);
         if group.count_entries() > 0 {
             self.changes.push(Arc::new(group));
         }
