@@ -79,7 +79,10 @@ impl MemoryBudget {
     /// write is admitted if it fits or if half of a share does, and is then charged in full.
     pub fn reserve_for_write(self: &Arc<Self>, tenant: u64, byte_count: usize) -> Result<MemoryReservation> {
         let reservation = self.create_reservation(tenant);
-        reservation.grow_by(byte_count.min(compute_share(self.capacity, usize::MAX) / 2))?;
+        // The buffered writes of a few tenants may fill the budget, and must not stop the light writers.
+        if byte_count > self.capacity / 64 || self.get_tenant_bytes(tenant) > self.capacity / 8 {
+            reservation.grow_by(byte_count.min(compute_share(self.capacity, usize::MAX) / 2))?;
+        }
         reservation.force_resize(byte_count);
         Ok(reservation)
     }
@@ -248,7 +251,10 @@ mod tests {
         let reservations =
             [reserve_mib(1, 10).unwrap(), reserve_mib(1, 500).unwrap(), reserve_mib(2, 15).unwrap()];
         assert_eq!([1, 3].map(|tenant| reserve_mib(tenant, 500).err()), [Some(ErrorKind::Overloaded); 2]);
-        drop(reservations);
+        let forced = [4, 5, 6].map(|tenant| budget.create_reservation(tenant));
+        forced.iter().for_each(|reservation| reservation.force_resize(80 << 20));
+        assert_eq!([1, 3].map(|tenant| reserve_mib(tenant, 1).err()), [Some(ErrorKind::Overloaded), None]);
+        drop((reservations, forced));
         assert_eq!(reserve_mib(3, 500).unwrap().get_byte_count(), 500 << 20);
     }
 }

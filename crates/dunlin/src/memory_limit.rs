@@ -1,14 +1,17 @@
 //! Divides a node's memory limit between its cache and its budget for work in progress.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use dunlin_cluster::Role;
+use dunlin_core::Environment;
 
 const SEARCHER_MIB_PER_CORE: u64 = 512;
 /// With the default cache, an indexer then has 2 GiB.
 const INDEXER_UNCACHED_MIB: u64 = 1_728;
 const BUILD_MIB_PER_CORE: u64 = 324;
+const UNRESERVED_MEMORY_TENANT: u64 = u64::MAX;
 const MIN_UNCACHED_MIB: u64 = 32;
 
 #[derive(Debug, PartialEq)]
@@ -50,6 +53,24 @@ impl MemoryPlan {
     /// The fraction of its default buffers that an indexer has memory for.
     pub fn get_buffer_fraction(&self) -> f64 {
         (2.0 * self.budget_mib as f64 / INDEXER_UNCACHED_MIB as f64).min(1.0)
+    }
+}
+
+/// Keeps charging the budget with the resident memory that no reservation explains, as far as that would not fit beside a
+/// full budget in `limit_mib`: builds, mappings, and pages that the allocator keeps. See `journal/memory-budget.md`.
+pub async fn charge_unreserved_memory(environment: Environment, role: Role, limit_mib: u64) {
+    // An admitted write grows further when it is built.
+    let usable_bytes = (limit_mib << 20) as usize / 4 * if role == Role::Indexer { 3 } else { 4 };
+    let budget = environment.get_memory_budget();
+    let charge = budget.create_reservation(UNRESERVED_MEMORY_TENANT);
+    while let Some(resident_bytes) = memory_stats::memory_stats().map(|memory| memory.physical_mem) {
+        let reserved_bytes = budget.get_reserved_bytes() - charge.get_byte_count();
+        charge.force_resize(
+            (resident_bytes + budget.get_capacity()).saturating_sub(reserved_bytes + usable_bytes),
+        );
+        environment
+            .sleep(Duration::from_millis(if resident_bytes < usable_bytes / 4 { 1_000 } else { 50 }))
+            .await;
     }
 }
 

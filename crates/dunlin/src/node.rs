@@ -17,7 +17,7 @@ use dunlin_searcher::SearcherConfig;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::memory_limit::{MemoryPlan, read_container_limit_mib};
+use crate::memory_limit::{MemoryPlan, charge_unreserved_memory, read_container_limit_mib};
 use crate::plain_http::PlainHttpPolicy;
 use crate::signal::ShutdownSignal;
 
@@ -111,13 +111,17 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
         RoleArgument::Indexer => Role::Indexer,
         RoleArgument::Searcher => Role::Searcher,
     };
+    let limit_mib = arguments.memory_limit_mb.map(u64::from).or_else(read_container_limit_mib);
     let memory = MemoryPlan::new(
         role,
-        arguments.memory_limit_mb.map(u64::from).or_else(read_container_limit_mib),
+        limit_mib,
         arguments.memory_cache_mb.map(u64::from),
         environment.get_core_count() as u64,
     )?;
     let environment = environment.with_memory_budget((memory.budget_mib << 20) as usize);
+    if let Some(limit_mib) = limit_mib {
+        environment.spawn_task(charge_unreserved_memory(environment.clone(), role, limit_mib));
+    }
     let config = create_node_config(&arguments, role, &memory, listen_address)?;
     let tls_identity = match arguments.tls {
         TlsArguments { tls_cert: Some(certificate_path), tls_key: Some(key_path) } => {

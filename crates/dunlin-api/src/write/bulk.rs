@@ -8,18 +8,25 @@ use dunlin_core::{Error, Result, Timestamp};
 use dunlin_dsl::json::{JsonWriter, trim_body};
 
 use super::action::{Action, ActionKind};
-use super::plan::{CompletedWrite, WritePlan};
+use super::plan::{CompletedWrite, WritePlan, reserve_write_memory};
 use super::receipt::{ReceiptFormat, write_failure};
 use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
 
 const FORMAT_HINT: &str = r#"Each line is one JSON object and ends with LF or CRLF, and an action such as {"index":{}} precedes each document"#;
+/// A longer body reserves memory before it is parsed, since its plan may take 12 times its length.
+const MAX_UNRESERVED_BYTES: usize = 6 << 20;
 const RESPONSE_BYTES_PER_ITEM: usize = 224;
 
 pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
     let (body, now) = (request.body.clone(), request.get_wall_time());
     let defaults = Action::read_url(request, ActionKind::Index)?;
+    let count_actions = || memchr::memchr_iter(b'\n', &body).count() / 2;
+    let parse_memory = (body.len() > MAX_UNRESERVED_BYTES)
+        .then(|| reserve_write_memory(request, count_actions()))
+        .transpose()?;
     let plan = request.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, now)).await?;
+    drop(parse_memory);
     let completed = plan.execute(request).await?;
     let formats = ActionKind::ALL.map(|kind| ReceiptFormat::new(request, &["items", kind.get_name()]));
     let (took_milliseconds, byte_count) =

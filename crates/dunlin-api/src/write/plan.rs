@@ -171,9 +171,7 @@ impl WritePlan {
             Box::pin(self.refuse_routed_items(request)).await?;
         }
         self.write.wait_until_visible = request.read_refresh()?;
-        // The batches hold a compressed copy of the body.
-        let byte_count = request.body.len() * 3 / 2 + self.actions.len() * ACTION_BYTES;
-        let memory = environment.get_memory_budget().reserve_for_write(request.get_tenant(), byte_count)?;
+        let memory = reserve_write_memory(request, self.actions.len())?;
         request.admit_write().await?;
         if !request.principal.is_cluster_admin() {
             environment.run_blocking(self.actions.len() > MAX_INLINE_ACTION_COUNT, || {
@@ -226,6 +224,12 @@ impl WritePlan {
             action.refusal.is_none()
         });
     }
+}
+
+pub(super) fn reserve_write_memory(request: &Request, action_count: usize) -> Result<MemoryReservation> {
+    // The batches hold a compressed copy of the body.
+    let byte_count = request.body.len() * 3 / 2 + action_count.min(MAX_ACTION_COUNT) * ACTION_BYTES;
+    request.api.environment.get_memory_budget().reserve_for_write(request.get_tenant(), byte_count)
 }
 
 /// Whether `item` leaves every stored document unchanged.
