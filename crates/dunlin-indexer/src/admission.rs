@@ -27,9 +27,8 @@ const AMPLE_HEADROOM_PRESSURE: f64 = 0.5;
 const HEAVIEST_WRITER_PRESSURE: f64 = 0.7;
 const HARD_PRESSURE: f64 = 1.25;
 /// A router's check foresees neither new columns nor other routers' batches. A batch that takes more memory than this
-/// waits until all of it fits below `LARGE_BATCH_PRESSURE`, even if it is admitted, so that light writers still pass.
-const MAX_UNCHECKED_BYTES: usize = 16 << 20;
-const LARGE_BATCH_PRESSURE: f64 = 0.8;
+/// waits until all of it fits below `HEAVIEST_WRITER_PRESSURE`, even if it is admitted, so that light writers still pass.
+pub(crate) const MAX_UNCHECKED_BYTES: usize = 16 << 20;
 /// A batch of any size passes below this pressure.
 const MIN_THRESHOLD: f64 = 0.35;
 /// The most that one batch's columns add, so that it delays the next such batch but no light index.
@@ -89,7 +88,9 @@ fn find_exceeded_limit(shard: &Shard, threshold: f64) -> Option<&'static str> {
         )
     };
     // A shard that cannot commit counts its further bytes five times, so it takes at most a fifth of the remaining budget.
-    let uncommitted_bytes = node.uncommitted_bytes.get_bytes() + 4 * shard.get_overdue_bytes();
+    // The first of them count once, since another tenant's long builds also delay a commit.
+    let overdue_bytes = shard.get_overdue_bytes().saturating_sub(node.config.max_uncommitted_bytes / 16);
+    let uncommitted_bytes = node.uncommitted_bytes.get_bytes() + 4 * overdue_bytes;
     let is_above = |byte_count: usize, budget: usize| byte_count as f64 > budget as f64 * threshold;
     if is_store_unreachable(shard) {
         Some("the object store does not respond")
@@ -189,8 +190,7 @@ pub(crate) async fn admit_batch(
     if total_bytes > MAX_UNCHECKED_BYTES {
         let (weight, min_threshold) =
             if shard.get_overdue_bytes() > 0 { (5.0, 0.0) } else { (1.0, MIN_THRESHOLD) };
-        let threshold = LARGE_BATCH_PRESSURE - weight * total_bytes as f64 / budget;
-        let threshold = threshold.clamp(min_threshold, HEAVIEST_WRITER_PRESSURE);
+        let threshold = (HEAVIEST_WRITER_PRESSURE - weight * total_bytes as f64 / budget).max(min_threshold);
         // With its whole size, it would fill the queue of delayed writes alone.
         let wait = wait_for_budget(shard, byte_count.min(2 * MAX_UNCHECKED_BYTES), threshold);
         // A router repeats an admitted batch with less than `admission_timeout` left, and must get the refusal in time.

@@ -22,7 +22,7 @@ use tokio::sync::SemaphorePermit;
 
 use super::Shard;
 use crate::accounting::Reservation;
-use crate::admission::{admit_batch, count_buffered_bytes};
+use crate::admission::{MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes};
 use crate::format::record::Record;
 use crate::node::{MAX_DECODED_CONTINUATION_COUNT, Node};
 use crate::state::lookup::Lookups;
@@ -290,7 +290,7 @@ impl Shard {
         let metadata = record.encode()?;
         reservation.add_bytes(metadata.len());
         let overdue_bytes = if self.is_commit_overdue() {
-            self.overdue_bytes.load(Ordering::Relaxed) + reservation.get_bytes()
+            self.overdue_bytes.load(Ordering::Relaxed) + reservation.get_bytes().min(MAX_UNCHECKED_BYTES)
         } else {
             0
         };
