@@ -120,7 +120,7 @@ thread_local! {
 }
 
 /// Returns the calling thread's cached blocks, and every free page, to the operating system.
-fn release_free_memory() {
+pub fn release_free_memory() {
     let _ = CACHE.try_with(ThreadCache::free_blocks);
     mimalloc::collect(true);
 }

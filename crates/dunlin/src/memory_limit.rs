@@ -56,14 +56,17 @@ impl MemoryPlan {
     }
 }
 
-/// Keeps charging the budget with the resident memory that no reservation explains, as far as that would not fit beside a
+/// Keeps charging an indexer's budget with the resident memory that no reservation explains, as far as that would not fit beside a
 /// full budget in `limit_mib`: builds, mappings, and pages that the allocator keeps. See `journal/memory-budget.md`.
-pub async fn charge_unreserved_memory(environment: Environment, role: Role, limit_mib: u64) {
+pub async fn charge_unreserved_memory(environment: Environment, limit_mib: u64) {
     // An admitted write grows further when it is built.
-    let usable_bytes = (limit_mib << 20) as usize / 4 * if role == Role::Indexer { 3 } else { 4 };
+    let usable_bytes = (limit_mib << 20) as usize / 4 * 3;
     let budget = environment.get_memory_budget();
     let charge = budget.create_reservation(UNRESERVED_MEMORY_TENANT);
     while let Some(resident_bytes) = memory_stats::memory_stats().map(|memory| memory.physical_mem) {
+        if resident_bytes > usable_bytes {
+            environment.run_blocking(true, crate::allocator::release_free_memory);
+        }
         let reserved_bytes = budget.get_reserved_bytes() - charge.get_byte_count();
         charge.force_resize(
             (resident_bytes + budget.get_capacity()).saturating_sub(reserved_bytes + usable_bytes),

@@ -119,8 +119,8 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
         environment.get_core_count() as u64,
     )?;
     let environment = environment.with_memory_budget((memory.budget_mib << 20) as usize);
-    if let Some(limit_mib) = limit_mib {
-        environment.spawn_task(charge_unreserved_memory(environment.clone(), role, limit_mib));
+    if let Some(limit_mib) = limit_mib.filter(|_| role == Role::Indexer) {
+        environment.spawn_task(charge_unreserved_memory(environment.clone(), limit_mib));
     }
     let config = create_node_config(&arguments, role, &memory, listen_address)?;
     let tls_identity = match arguments.tls {
