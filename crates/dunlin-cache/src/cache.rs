@@ -139,7 +139,7 @@ impl ByteCache {
         self.0.disk.as_ref().is_some_and(|disk| disk.insert_entry(segment, offset, bytes))
     }
 
-    /// Makes the disk tier evict `segment` before any other, unless it is read again.
+    /// Makes the disk tier evict `segment` before any that is not demoted, however often it is read.
     pub fn demote_segment(&self, segment: SegmentId) {
         if let Some(disk) = &self.0.disk {
             disk.demote_segment(segment);

@@ -16,8 +16,8 @@ use crate::FileId;
 /// Smaller files follow the access pattern more closely; larger ones cost fewer system calls.
 const TARGET_FILE_BYTES: u64 = 1 << 20;
 const FILE_SYSTEM_BLOCK_BYTES: u64 = 4096;
-/// Puts every used file after every demoted one in the order of eviction.
-const USED_OFFSET: u64 = 1 << 63;
+/// Puts every other file after the demoted ones in the order of eviction.
+const UNDEMOTED_BIT: u64 = 1 << 63;
 /// Bounds the memory of the index.
 const MAX_ENTRY_COUNT: usize = 500_000;
 
@@ -95,7 +95,7 @@ impl DiskIndex {
         let Some(file) = self.files.get_mut(&id) else { return };
         self.files_by_last_use.remove(&file.last_use);
         self.counter += 1;
-        file.last_use = USED_OFFSET + self.counter;
+        file.last_use = file.last_use & UNDEMOTED_BIT | self.counter;
         self.files_by_last_use.insert(file.last_use, id);
     }
 
@@ -192,7 +192,8 @@ impl DiskIndex {
             segment.files.push(FileId(self.counter));
             FileId(self.counter)
         });
-        let file = self.files.entry(file_id).or_insert(File { segment: id, byte_count: 0, last_use: 0 });
+        let file =
+            self.files.entry(file_id).or_insert(File { segment: id, byte_count: 0, last_use: UNDEMOTED_BIT });
         let position = file.byte_count;
         file.byte_count += byte_count;
         self.live_bytes += compute_charge(file.byte_count) - compute_charge(position);

@@ -43,6 +43,8 @@ const LARGE_UNIT_LOAD_FACTOR: f32 = 1.5;
 /// A large unit has up to this many replicas with its standbys, as far as all standbys fit in this share of the caches.
 const MAX_WARM_COUNT: f32 = 4.0;
 const STANDBY_CACHE_SHARE: f32 = 0.08;
+/// A newer unit gets no standby: in a cold tier its own load is urgent, and its working set is not known yet.
+const MIN_STANDBY_UNIT_AGE: Duration = Duration::from_secs(30);
 /// Replicas are dropped once this many times the load has needed fewer for `SHRINK_DELAY`.
 const SHRINK_MARGIN: f32 = 1.3;
 const SHRINK_DELAY: Duration = Duration::from_secs(10);
@@ -193,7 +195,7 @@ impl ReplicaPlanner {
             }
             resize_unit(*key, &mut replicas, history, &capacity, now);
             let warm_count = if history.is_large { warm_count.min(MAX_WARM_COUNT) } else { 0.0 };
-            resize_standbys(&mut replicas, warm_count, history, &capacity, &mut may_add_standby);
+            resize_standbys(&mut replicas, warm_count, history, &capacity, &mut may_add_standby, now);
             if may_rebalance {
                 move_overloaded_replica(&mut replicas, history, &mut capacity);
             }
@@ -349,13 +351,17 @@ fn resize_standbys(
     history: &UnitHistory,
     capacity: &Capacity,
     may_add: &mut bool,
+    now: MonotonicTime,
 ) {
     while replicas.len() > warm_count.ceil() as usize
         && let Some(index) = replicas.iter().rposition(|replica| replica.state == Standby)
     {
         replicas.remove(index);
     }
-    if replicas.len() < warm_count as usize && std::mem::take(may_add) {
+    if replicas.len() < warm_count as usize
+        && now - history.entry_time >= MIN_STANDBY_UNIT_AGE
+        && std::mem::take(may_add)
+    {
         for _ in replicas.len()..warm_count as usize {
             let node = capacity.choose_searcher(replicas, history.compute_demand(warm_count as usize));
             replicas.extend(node.map(|node| Replica { node, state: Standby }));
