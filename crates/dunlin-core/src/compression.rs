@@ -1,4 +1,4 @@
-//! The compression of write batches, on the network and in the log: one zstd frame that states its length.
+//! The compression of write batches, and of chunks on the network: one zstd frame that states its length.
 
 use std::cell::RefCell;
 

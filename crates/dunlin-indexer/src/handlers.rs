@@ -79,7 +79,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         let chunks = node.segments.serve_chunks(&request.chunks).await;
         node.metrics.served_chunk_bytes.inc_by(chunks.iter().flatten().map(|bytes| bytes.len() as u64).sum());
         node.metrics.declined_chunks.inc_by(chunks.iter().filter(|chunk| chunk.is_none()).count() as u64);
-        Ok(chunks)
+        Ok(chunks.into())
     });
     register_handler(node, server, |node, request: ReadRowsRequest| async move {
         Ok(node.segments.serve_rows(&request).await)

@@ -3,11 +3,13 @@
 //! Messages are encoded by position (`dunlin_core::codec`), so any change to one after a release needs a
 //! new [`PROTOCOL_VERSION`].
 
+mod compressed;
 mod index;
 mod payload;
 mod view;
 mod write;
 
+pub use compressed::Compressed;
 pub use index::*;
 pub use payload::BatchPayload;
 use serde::Serialize;

@@ -146,7 +146,7 @@ pub struct ReadChunksRequest {
 }
 
 // `None` for a chunk that the owner does not hold or, if it is committed, declines to serve now.
-declare_rpc!(121, ReadChunksRequest => Vec<Option<Bytes>>);
+declare_rpc!(121, ReadChunksRequest => crate::Compressed<Vec<Option<Bytes>>>);
 
 /// Reads rows from the same caches. One row needs every column of its row group, a thousand times its own size.
 #[derive(Clone, Debug, Serialize, Deserialize)]

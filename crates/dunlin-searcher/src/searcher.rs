@@ -77,7 +77,7 @@ impl SearcherNode {
                 .metrics
                 .transferred_bytes
                 .inc_by(request.reads.iter().map(|read| u64::from(read.chunk.length)).sum());
-            Ok(node.reads.loader.load_chunks(&request.reads, FillCause::Child).await)
+            Ok(node.reads.loader.load_chunks(&request.reads, FillCause::Child).await.into())
         });
         self.register_handler(server, |node, request: ShardSearchRequest| async move {
             node.serve_shard_search(&request).await

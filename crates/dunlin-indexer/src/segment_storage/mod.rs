@@ -123,7 +123,7 @@ impl SegmentStorage {
         let address = address.filter(|_| chunk.length <= MAX_PEER_READ_BYTES)?;
         let request = ReadChunksRequest { chunks: vec![(segment, chunk)] };
         let response = self.rpc_client.call(&address, &request, PEER_READ_TIMEOUT).await;
-        response.inspect_err(|_| self.set_previous_owner(segment.shard, None)).ok()?.pop()?
+        response.inspect_err(|_| self.set_previous_owner(segment.shard, None)).ok()?.value.pop()?
     }
 
     async fn read_stored_range(

@@ -69,7 +69,7 @@ pub(crate) struct FillRequest {
 }
 
 // One result for each chunk, in order.
-declare_rpc!(FILL_METHOD, FillRequest => Reply<Vec<Result<Bytes>>>);
+declare_rpc!(FILL_METHOD, FillRequest => Reply<dunlin_protocol::Compressed<Vec<Result<Bytes>>>>);
 
 /// Waits for the result of a background task, which ends without one only when the node stops.
 async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {
@@ -170,8 +170,11 @@ impl ChunkLoader {
                 Family::default(),
             ),
             transferred_bytes: Counter::default(),
-            peer_bytes: register("fill_peer_bytes", "Segment bytes loaded from other searchers"),
-            owner_bytes: register("fill_owner_bytes", "Segment bytes loaded from shard owners"),
+            peer_bytes: register(
+                "fill_peer_bytes",
+                "Segment bytes received from other searchers, compressed",
+            ),
+            owner_bytes: register("fill_owner_bytes", "Segment bytes received from shard owners, compressed"),
             store_bytes: register("fill_store_bytes", "Segment bytes loaded from the store"),
             recent_store_reads: register(
                 "fill_recent_store_reads",
@@ -254,9 +257,8 @@ impl ChunkLoader {
     }
 
     /// Completes `load` if `bytes` are its chunk.
-    fn accept_bytes(&self, load: &ChunkRead, bytes: Bytes, byte_counter: &Counter) -> Result<()> {
+    fn accept_bytes(&self, load: &ChunkRead, bytes: Bytes) -> Result<()> {
         self.verify_bytes(load, &bytes)?;
-        byte_counter.inc_by(bytes.len() as u64);
         self.metrics.transferred_bytes.inc_by(bytes.len() as u64);
         let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
         // A fresh segment is merged away within seconds, and its owner has it until then.

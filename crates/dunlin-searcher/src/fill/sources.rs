@@ -17,7 +17,7 @@ use super::store::{FULL_READ_BYTES, Hedge};
 use super::{ChunkLoader, ChunkRead, FillRequest, split_reads};
 
 /// Bounds the time for which one response occupies the I/O thread of either side.
-const MAX_BATCH_BYTES: u64 = 2 << 20;
+const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// The next source is asked too if an owner has not answered after this time.
 const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -120,12 +120,13 @@ impl ChunkLoader {
     async fn load_from_parent(&self, parent: &Arc<Member>, batch: &[ChunkRead]) -> FailedLoads {
         let results =
             self.peers.call_unless_unresponsive(parent, &FillRequest { reads: batch.to_vec() }).await;
-        let Some(results) = results.filter(|results| results.len() == batch.len()) else {
+        let Some(results) = results.filter(|results| results.value.len() == batch.len()) else {
             return fail_loads(batch, "the parent searcher does not answer");
         };
+        self.metrics.peer_bytes.inc_by(results.received_bytes);
         let mut failed = Vec::new();
-        for (load, result) in batch.iter().zip(results) {
-            match result.map(|bytes| self.accept_bytes(load, bytes, &self.metrics.peer_bytes)) {
+        for (load, result) in batch.iter().zip(results.value) {
+            match result.map(|bytes| self.accept_bytes(load, bytes)) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => failed.push((*load, error)),
                 // The parent alone may be partitioned from the owner or the store.
@@ -152,13 +153,16 @@ impl ChunkLoader {
             }
         };
         let mut chunks = match response {
-            Ok(chunks) => chunks.into_iter(),
+            Ok(chunks) => {
+                self.metrics.owner_bytes.inc_by(chunks.received_bytes);
+                chunks.value.into_iter()
+            }
             Err(error) => return fail_loads(batch, &error.message),
         };
         let mut remaining = batch.to_vec();
         remaining.retain(|load| {
             let bytes = chunks.next().flatten();
-            bytes.is_none_or(|bytes| self.accept_bytes(load, bytes, &self.metrics.owner_bytes).is_err())
+            bytes.is_none_or(|bytes| self.accept_bytes(load, bytes).is_err())
         });
         fail_loads(&remaining, "its owner no longer has it")
     }

@@ -127,7 +127,8 @@ impl ChunkLoader {
         let accept_chunk = |chunk: &StoredChunk| {
             let accepted = range.clone().and_then(|bytes| {
                 let bytes = bytes.slice((chunk.offset - start) as usize..(chunk.get_end() - start) as usize);
-                self.accept_bytes(&chunk.load, bytes, &self.metrics.store_bytes)
+                self.metrics.store_bytes.inc_by(bytes.len() as u64);
+                self.accept_bytes(&chunk.load, bytes)
                     .map_err(|error| error.add_context(format_args!("object [{key}] is corrupt")))
             });
             accepted.err().map(|error| (chunk.load, error))

@@ -141,7 +141,7 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
             })
             .collect();
         state.served_bytes += chunks.iter().flatten().map(Bytes::len).sum::<usize>();
-        std::future::ready(Ok(chunks))
+        std::future::ready(Ok(chunks.into()))
     });
     let state = shared_state.clone();
     server.register_handler(move |request: ReadRowsRequest| {

@@ -171,7 +171,7 @@ impl Cluster {
     pub async fn read_from_owner(&self, entry: &SegmentEntry) -> Result<Option<Bytes>> {
         let (id, length) = (entry.summary.id, entry.summary.byte_count as u32);
         let request = ReadChunksRequest { chunks: vec![(id, ChunkRange { offset: 0, length })] };
-        Ok(self.call_node(self.get_assigned_node(id.shard), &request).await?.remove(0))
+        Ok(self.call_node(self.get_assigned_node(id.shard), &request).await?.value.remove(0))
     }
 
     /// Reads committed segments from the store and fresh ones from the owner. Fails if an id is live twice.
