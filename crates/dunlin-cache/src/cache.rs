@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{ChunkRange, Environment, HashSet, SegmentId};
+use dunlin_core::{ChunkRange, Environment, HashSet, SegmentId, ShardId};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -143,6 +143,13 @@ impl ByteCache {
     pub fn demote_segment(&self, segment: SegmentId) {
         if let Some(disk) = &self.0.disk {
             disk.demote_segment(segment);
+        }
+    }
+
+    /// Demotes every segment of `shard` that is on disk now, or ends their demotion.
+    pub fn set_shard_demotion(&self, shard: ShardId, is_demoted: bool) {
+        if let Some(disk) = &self.0.disk {
+            disk.set_shard_demotion(shard, is_demoted);
         }
     }
 

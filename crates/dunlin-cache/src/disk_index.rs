@@ -99,15 +99,19 @@ impl DiskIndex {
         self.files_by_last_use.insert(file.last_use, id);
     }
 
-    /// Moves the files of `segment` ahead of all others that were not demoted in the order of eviction.
-    pub(crate) fn demote_segment(&mut self, segment: SegmentId) {
+    /// Moves the files of `segment` to the end of the demoted files, or of the others, in the order of eviction.
+    pub(crate) fn set_demotion(&mut self, segment: SegmentId, is_demoted: bool) {
         for id in self.segments.get(&segment).into_iter().flat_map(|segment| &segment.files) {
             let Some(file) = self.files.get_mut(id) else { continue };
             self.files_by_last_use.remove(&file.last_use);
             self.counter += 1;
-            file.last_use = self.counter;
+            file.last_use = self.counter | if is_demoted { 0 } else { UNDEMOTED_BIT };
             self.files_by_last_use.insert(file.last_use, *id);
         }
+    }
+
+    pub(crate) fn list_segments(&self) -> Vec<SegmentId> {
+        self.segments.keys().copied().collect()
     }
 
     /// Adds an entry that no other contains, and drops those that it contains.

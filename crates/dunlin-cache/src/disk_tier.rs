@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{CpuPriority, Environment, MonotonicTime, SegmentId};
+use dunlin_core::{CpuPriority, Environment, MonotonicTime, SegmentId, ShardId};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -171,7 +171,14 @@ impl DiskTier {
     }
 
     pub(crate) fn demote_segment(&self, segment: SegmentId) {
-        self.state.lock().index.demote_segment(segment);
+        self.state.lock().index.set_demotion(segment, true);
+    }
+
+    pub(crate) fn set_shard_demotion(&self, shard: ShardId, is_demoted: bool) {
+        let index = &mut self.state.lock().index;
+        for segment in index.list_segments().into_iter().filter(|segment| segment.shard == shard) {
+            index.set_demotion(segment, is_demoted);
+        }
     }
 
     fn start_writer(self: &Arc<Self>, state: &mut State) {

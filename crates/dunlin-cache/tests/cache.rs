@@ -201,3 +201,20 @@ async fn scan_of_unrepeated_chunks_evicts_under_a_tenth_of_the_used_ones() {
     println!("{miss_count} of 800 used chunks were evicted");
     assert!(miss_count < 80);
 }
+
+#[tokio::test(start_paused = true)]
+async fn demoted_segment_is_evicted_first_even_if_it_was_read_last() {
+    for is_demotion_ended in [false, true] {
+        let (environment, cache) = create_cache(0, 350_000, MemoryDisk::default());
+        for number in 0..3 {
+            write_segment(&environment, &cache, number).await;
+        }
+        cache.demote_segment(create_segment_id(2));
+        if is_demotion_ended {
+            cache.set_shard_demotion(create_segment_id(2).shard, false);
+        }
+        assert!(is_on_disk(&cache, 2).await);
+        write_segment(&environment, &cache, 3).await;
+        assert_eq!(is_on_disk(&cache, 2).await, is_demotion_ended);
+    }
+}

@@ -52,7 +52,7 @@ const PEER_READ_TIMEOUT: Duration = Duration::from_millis(500);
 pub(crate) struct SegmentStorage {
     environment: Environment,
     store: Store,
-    cache: ByteCache,
+    pub cache: ByteCache,
     rpc_client: RpcClient,
     pub resident: Arc<ResidentSegments>,
     /// The nodes that have just handed these shards over. Their caches answer faster than the store.
