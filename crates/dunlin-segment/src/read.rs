@@ -312,8 +312,17 @@ impl SegmentReader {
 
     /// The [`crate::hash_client_id`] of every client id, in no order. Reads 8 bytes per id.
     pub fn read_client_id_hashes(&self, source: &dyn ChunkSource) -> ReadResult<Vec<u64>> {
+        self.read_group_id_hashes(source, 0..self.get_group_count())
+    }
+
+    /// [`Self::read_client_id_hashes`] of `groups` only.
+    pub fn read_group_id_hashes(
+        &self,
+        source: &dyn ChunkSource,
+        groups: Range<usize>,
+    ) -> ReadResult<Vec<u64>> {
         let mut hashes = Vec::new();
-        self.read_groups(source, 0..self.get_group_count(), |group| {
+        self.read_groups(source, groups, |group| {
             let section = group.read_system_section(SystemSection::ClientIdHashes)?;
             if !section.is_absent() {
                 section.open_reader()?.read_array()?.visit_range(0..u32::MAX, |hash| hashes.push(hash));

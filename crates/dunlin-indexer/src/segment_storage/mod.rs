@@ -3,6 +3,7 @@
 //! Invariant: background reads of the store are bounded in number and rate for the whole node, so they never
 //! fill the store client's queues ahead of a look-up or a replay.
 
+mod id_hashes;
 mod pacer;
 mod resident;
 mod rows;
@@ -68,6 +69,8 @@ pub(crate) struct SegmentStorage {
     background_pacer: Mutex<Pacer>,
     pub is_congested: AtomicBool,
     background_permits: Semaphore,
+    /// One per byte of the large chunks of id hashes that are being loaded.
+    id_load_permits: Semaphore,
     lookup_permits: [Semaphore; layout::DATA_PREFIX_COUNT as usize],
 }
 
@@ -107,6 +110,7 @@ impl SegmentStorage {
             background_pacer: create_pacer(config.background_bytes_per_core_second),
             is_congested: AtomicBool::new(false),
             background_permits: Semaphore::new(MAX_BACKGROUND_READ_COUNT),
+            id_load_permits: Semaphore::new(id_hashes::MAX_PENDING_BYTES as usize),
             lookup_permits: std::array::from_fn(|_| Semaphore::new(MAX_LOOKUP_READ_COUNT)),
         }
     }
@@ -153,6 +157,15 @@ impl SegmentStorage {
     }
 
     async fn read_chunk(&self, entry: &SegmentEntry, chunk: ChunkRange) -> Result<(ChunkRange, Bytes)> {
+        self.read_chunk_with(entry, chunk, true).await
+    }
+
+    async fn read_chunk_with(
+        &self,
+        entry: &SegmentEntry,
+        chunk: ChunkRange,
+        fills_cache: bool,
+    ) -> Result<(ChunkRange, Bytes)> {
         let segment = entry.summary.id;
         if let Some((bytes, _)) = self.resident.get_chunk(segment, chunk) {
             return Ok((chunk, bytes));
@@ -165,14 +178,19 @@ impl SegmentStorage {
         if let Some(bytes) =
             self.cache.get_from_disk(segment, chunk).await.filter(|bytes| verify(bytes).is_ok())
         {
-            return Ok((chunk, self.cache.insert_in_memory(segment, chunk.offset, bytes)));
+            return Ok((
+                chunk,
+                if fills_cache { self.cache.insert_in_memory(segment, chunk.offset, bytes) } else { bytes },
+            ));
         }
         let bytes =
             match self.read_from_previous_owner(segment, chunk).await.filter(|bytes| verify(bytes).is_ok()) {
                 Some(bytes) => bytes,
                 None => self.read_stored_range(entry, chunk, ReadPriority::High, verify).await?,
             };
-        self.cache.insert(segment, chunk.offset, bytes.clone());
+        if fills_cache {
+            self.cache.insert(segment, chunk.offset, bytes.clone());
+        }
         Ok((chunk, bytes))
     }
 

@@ -113,7 +113,7 @@ impl Node {
             return Ok(None);
         }
         let reservation = self.id_hash_bytes.reserve_bytes(id_count as usize * BYTES_PER_ID);
-        let (hashes, counter) = (self.segments.read_id_hashes(entry).await?, self.id_hash_bytes.clone());
+        let (hashes, counter) = (self.segments.load_id_hashes(entry).await?, self.id_hash_bytes.clone());
         let sort_hashes = move || {
             drop(reservation);
             Some(Arc::new(IdHashes::new(hashes, &counter)))
