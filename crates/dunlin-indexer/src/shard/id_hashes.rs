@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use dunlin_core::{CpuPriority, HashMap, HashSet, IndexUuid, Result, SegmentId, TaskGuard, format_error};
 use dunlin_protocol::{Action, SegmentEntry, WriteBatch, WriteCondition};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, SemaphorePermit, oneshot};
 
@@ -19,7 +19,7 @@ use super::Shard;
 use crate::format::entry::Segment;
 use crate::node::Node;
 use crate::segment_storage::PinnedSegment;
-use crate::state::id_filter::{BYTES_PER_ID, IdHashes};
+use crate::state::id_filter::{BYTES_PER_ID, IdFilter, IdHashes};
 use crate::state::id_window::IdWindow;
 use crate::state::index::Index;
 use crate::state::lookup::IdScan;
@@ -285,36 +285,69 @@ impl Shard {
                 return Ok(scan);
             }
             let checks: Vec<_> =
-                segments.into_iter().map(|segment| self.check_segment(uuid, segment, &hashes)).collect();
+                segments.into_iter().map(|segment| self.check_segment(segment, &hashes)).collect();
             let mut results = stream::iter(checks).buffer_unordered(CONCURRENT_SEGMENT_COUNT);
-            while let Some((id, found_hashes)) = results.try_next().await? {
+            let (mut loaded_hashes, mut first_error) = (Vec::new(), None);
+            while let Some(result) = results.next().await {
+                let Ok((id, found_hashes, loaded)) = result.map_err(|error| first_error = Some(error)) else {
+                    break;
+                };
                 scan.segments.insert(id);
                 found_hashes.into_iter().for_each(|hash| scan.matches.entry(hash).or_default().push(id));
+                loaded_hashes.extend(loaded.map(|hashes| (id, hashes)));
             }
+            drop(results);
+            self.attach_loaded_hashes(uuid, loaded_hashes).await?;
+            first_error.map_or(Ok(()), Err)?;
         }
     }
 
-    /// Returns those of `hashes` that the segment holds.
-    async fn check_segment(
+    /// Builds a large filter on the pool, since every I/O thread would soon wait for the shard's lock.
+    async fn attach_loaded_hashes(
         &self,
         uuid: IndexUuid,
+        mut loaded: Vec<(SegmentId, Arc<IdHashes>)>,
+    ) -> Result<()> {
+        {
+            let mut state = self.state.lock();
+            let Some(index) = state.indexes.get_mut(&uuid) else { return Ok(()) };
+            let id_count: usize = loaded.iter().map(|(_, hashes)| hashes.count_ids()).sum();
+            if id_count <= (MAX_INLINE_SORT_COUNT as usize).max(index.id_filter.get_id_count() / 16) {
+                loaded.into_iter().for_each(|(id, hashes)| index.attach_id_hashes(id, hashes));
+                return Ok(());
+            }
+            loaded.extend(
+                index
+                    .segments
+                    .iter()
+                    .filter_map(|live| Some((live.segment.get_id(), live.id_hashes.clone()?))),
+            );
+        }
+        let build_filter = move || (IdFilter::build(loaded.iter().map(|(_, hashes)| &**hashes)), loaded);
+        let (filter, loaded) =
+            self.node.environment.run_on_cpu_pool(CpuPriority::Foreground, build_filter).await?;
+        if let Some(index) = self.state.lock().indexes.get_mut(&uuid) {
+            index.replace_id_filter(filter, loaded.into_iter().collect());
+        }
+        Ok(())
+    }
+
+    /// Returns those of `hashes` that the segment holds, and all its hashes if there is memory for them.
+    async fn check_segment(
+        &self,
         segment: PinnedSegment,
         hashes: &Arc<HashSet<u64>>,
-    ) -> Result<(SegmentId, Vec<u64>)> {
+    ) -> Result<(SegmentId, Vec<u64>, Option<Arc<IdHashes>>)> {
         let (node, id) = (&self.node, segment.entry.summary.id);
         let cell = self.id_loader.prefetch.lock().as_mut().and_then(|prefetch| prefetch.cells.remove(&id));
         let cell = cell.unwrap_or_default();
-        let found_hashes = match cell.get_or_try_init(|| node.load_id_hashes(&segment.entry)).await? {
-            Some(loaded) => {
-                if let Some(index) = self.state.lock().indexes.get_mut(&uuid) {
-                    index.attach_id_hashes(id, loaded.clone());
-                }
-                hashes.iter().copied().filter(|&hash| loaded.contains_hash(hash)).collect()
-            }
+        let loaded = cell.get_or_try_init(|| node.load_id_hashes(&segment.entry)).await?.clone();
+        let found_hashes = match &loaded {
+            Some(loaded) => hashes.iter().copied().filter(|&hash| loaded.contains_hash(hash)).collect(),
             None if hashes.is_empty() => Vec::new(),
             None => node.scan_id_hashes(&segment.entry, hashes.clone()).await?,
         };
-        Ok((id, found_hashes))
+        Ok((id, found_hashes, loaded))
     }
 
     pub(crate) fn can_keep_id_hashes(&self) -> bool {

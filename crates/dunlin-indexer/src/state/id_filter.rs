@@ -26,6 +26,10 @@ impl IdHashes {
         }
     }
 
+    pub(crate) fn count_ids(&self) -> usize {
+        self.sorted_hashes.len()
+    }
+
     pub(crate) fn contains_hash(&self, hash: u64) -> bool {
         let hashes = &self.sorted_hashes;
         let scale_hash = |hash: u64| ((u128::from(hash) * hashes.len() as u128) >> 64) as usize;

@@ -291,6 +291,26 @@ impl Index {
         }
     }
 
+    /// `filter` holds all of `hashes`. Segments may have been added or removed since it was built.
+    pub(crate) fn replace_id_filter(
+        &mut self,
+        mut filter: IdFilter,
+        mut hashes: HashMap<SegmentId, Arc<IdHashes>>,
+    ) {
+        let mut is_complete = true;
+        for live in &mut self.segments {
+            match (hashes.remove(&live.segment.get_id()), &live.id_hashes) {
+                (Some(loaded), _) => live.id_hashes = Some(loaded),
+                (None, Some(added)) => is_complete &= filter.add_hashes(added),
+                (None, None) => {}
+            }
+        }
+        self.id_filter = filter;
+        if !is_complete {
+            self.rebuild_id_filter();
+        }
+    }
+
     pub(crate) fn detach_id_hashes(&mut self, id: SegmentId) {
         self.get_segment_mut(id).into_iter().for_each(|live| live.id_hashes = None);
         if self.id_filter.get_id_count() as u64 > 2 * (self.count_client_ids() - self.count_unloaded_ids()) {
