@@ -36,6 +36,8 @@ pub const VIEW_LEASE: Duration = Duration::from_secs(300);
 pub const CLOCK_DRIFT_FACTOR: f64 = 1.1;
 /// A write is answered within this time, which is below the 10 s timeout of common clients.
 pub const WRITE_TIMEOUT: Duration = Duration::from_millis(8_500);
+/// By default, an owner refuses a write that it has delayed for this long.
+pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 /// A search that has no confirmed view after this long is incomplete.
 pub const VIEW_TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout of a search that sets none or a longer one.

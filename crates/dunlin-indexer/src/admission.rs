@@ -110,7 +110,12 @@ pub(crate) fn get_headroom(shard: &Shard) -> Headroom {
 }
 
 /// Waits until the pressure is below `threshold`. Returns whether it had to wait.
-async fn wait_for_budget(shard: &Shard, byte_count: usize, threshold: f64) -> Result<bool> {
+async fn wait_for_budget(
+    shard: &Shard,
+    byte_count: usize,
+    threshold: f64,
+    timeout: Duration,
+) -> Result<bool> {
     let Some(cause) = find_exceeded_limit(shard, threshold) else { return Ok(false) };
     let node = &shard.node;
     // Writes for a shard that cannot commit leave half of the queue to the others.
@@ -125,7 +130,7 @@ async fn wait_for_budget(shard: &Shard, byte_count: usize, threshold: f64) -> Re
                 node.environment.sleep(POLL_INTERVAL).await;
             }
         };
-        has_passed = node.environment.run_with_timeout(node.config.admission_timeout, wait).await.is_some();
+        has_passed = node.environment.run_with_timeout(timeout, wait).await.is_some();
     }
     if !shard.is_writable() {
         return Err(create_not_owner_error(shard.id));
@@ -142,7 +147,14 @@ async fn wait_for_budget(shard: &Shard, byte_count: usize, threshold: f64) -> Re
 pub(crate) async fn check_admission(shard: &Shard, batch: Option<BatchSummary>) -> Result<Headroom> {
     let node = &shard.node;
     if let Some(batch) = batch {
-        if wait_for_budget(shard, batch.byte_count, compute_threshold(shard, &batch)).await? {
+        if wait_for_budget(
+            shard,
+            batch.byte_count,
+            compute_threshold(shard, &batch),
+            node.config.admission_timeout,
+        )
+        .await?
+        {
             let (reservation, environment) =
                 (node.expected_bytes.reserve_bytes(batch.byte_count), node.environment.clone());
             node.environment.spawn_task(async move {
@@ -187,13 +199,14 @@ pub(crate) async fn admit_batch(
     let column_bytes = column_bytes.min((budget * MAX_COLUMN_PRESSURE) as usize);
     let headroom = get_headroom(shard);
     let total_bytes = byte_count + column_bytes;
+    let timeout = node.config.admission_timeout.min(batch.admission_timeout.unwrap_or(Duration::MAX));
     if total_bytes > MAX_UNCHECKED_BYTES {
         let (weight, min_threshold) =
             if shard.get_overdue_bytes() > 0 { (5.0, 0.0) } else { (1.0, MIN_THRESHOLD) };
         let threshold = (HEAVIEST_WRITER_PRESSURE - weight * total_bytes as f64 / budget).max(min_threshold);
         // With its whole size, it would fill the queue of delayed writes alone.
-        let wait = wait_for_budget(shard, byte_count.min(2 * MAX_UNCHECKED_BYTES), threshold);
-        // A router repeats an admitted batch with less than `admission_timeout` left, and must get the refusal in time.
+        let wait = wait_for_budget(shard, byte_count.min(2 * MAX_UNCHECKED_BYTES), threshold, timeout);
+        // Logging a large batch takes much of the remaining time.
         node.environment.run_with_timeout(node.config.admission_timeout / 2, wait).await.ok_or_else(
             || {
                 node.metrics.refused_batches.inc();
@@ -208,7 +221,7 @@ pub(crate) async fn admit_batch(
     } else if headroom == Headroom::Low {
         let threshold =
             if batch.is_admitted { HARD_PRESSURE } else { compute_threshold(shard, &summarize_batch(batch)) };
-        wait_for_budget(shard, byte_count, threshold).await?;
+        wait_for_budget(shard, byte_count, threshold, timeout).await?;
     }
     node.metrics.admitted_batches.inc();
     node.write_rates.lock().add_bytes(batch.tenant, total_bytes, node.get_time());

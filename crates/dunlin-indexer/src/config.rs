@@ -84,7 +84,7 @@ impl Default for IndexerConfig {
             max_resident_bytes: 192 << 20,
             served_bytes_per_core_second: 50 << 20,
             background_bytes_per_core_second: 6 << 20,
-            admission_timeout: Duration::from_secs(4),
+            admission_timeout: limits::ADMISSION_TIMEOUT,
             max_id_hash_bytes: 512 << 20,
             max_scanned_id_count: 32_000_000,
             id_window_threshold: 4_000_000,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use dunlin_cluster::Member;
 use dunlin_core::codec::encode_message;
+use dunlin_core::limits::ADMISSION_TIMEOUT;
 use dunlin_core::{
     CpuPriority, Error, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, Result, ShardId, Timestamp,
     format_error,
@@ -24,8 +25,10 @@ use crate::{BulkWrite, ItemAction, Router, WriteItem};
 
 /// After an owner first refused a batch. It doubles each time.
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(250);
-/// A refused batch is not repeated this close to its deadline, which would turn a refusal into an unknown outcome.
+/// A refused batch is not repeated this close to its deadline.
 const MIN_RETRY_TIME: Duration = Duration::from_secs(3);
+/// An owner admits or refuses a batch this long before its deadline. A later decision would leave the outcome unknown.
+const RESPONSE_TIME: Duration = Duration::from_secs(1);
 
 /// Compressing this takes about 2 ms, less than waiting for a pool thread that builds a segment.
 const MAX_INLINE_COMPRESSION_BYTES: usize = 1 << 20;
@@ -164,6 +167,7 @@ impl Router {
             operations,
             payload,
             continuations: Vec::new(),
+            admission_timeout: None,
         };
         for extent in later_extents {
             tokio::task::yield_now().await;
@@ -177,6 +181,7 @@ impl Router {
                 operations,
                 payload: Box::pin(self.compress_payload(payload)).await?,
                 continuations: Vec::new(),
+                admission_timeout: None,
                 ..batch
             };
             batch.continuations.push(encode_message(&continuation)?.into());
@@ -224,6 +229,7 @@ impl Router {
             operations: Vec::new(),
             payload: BatchPayload::compress(Vec::new())?,
             continuations: Vec::new(),
+            admission_timeout: None,
             ..*finished_batch
         };
         let (membership, deadline) =
@@ -251,6 +257,9 @@ impl Router {
             self.wait_for_gate(batch.shard, deadline).await?;
             let send_time = self.environment.get_monotonic_time();
             let timeout = deadline - send_time;
+            if timeout < ADMISSION_TIMEOUT + RESPONSE_TIME {
+                batch.to_mut().admission_timeout = Some(timeout.saturating_sub(RESPONSE_TIME));
+            }
             let was_in_doubt = is_in_doubt.swap(true, Ordering::Relaxed);
             let result =
                 self.membership.get_rpc_client().call_with_clone(&owner.rpc_address, &*batch, timeout).await;

@@ -34,6 +34,7 @@ pub fn create_batch(shard: ShardId, number: u64) -> WriteBatch {
         is_admitted: false,
         tenant: None,
         continuations: Vec::new(),
+        admission_timeout: None,
         payload: dunlin_protocol::BatchPayload::compress(Vec::new()).unwrap(),
     }
 }

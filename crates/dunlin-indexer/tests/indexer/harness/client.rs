@@ -121,6 +121,7 @@ impl Cluster {
             is_admitted: false,
             tenant: None,
             continuations: Vec::new(),
+            admission_timeout: None,
             payload: dunlin_protocol::BatchPayload::compress(payload).unwrap(),
         }
     }
