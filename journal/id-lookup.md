@@ -42,6 +42,17 @@ and a timeout discarded its work. We did not reproduce the failures themselves o
 Now each index has one task that loads for all waiting batches and outlives them, and the takeover hands it sorted hashes that it loaded during the replay. In a
 test, 200 batches cause under 50 reads of 10 segments. A get loads nothing in a large index: it reads one chunk of each segment's own filter.
 
+At `tenth`, a successor that got an index of 9 million ids then stalled for seconds, and the slowest write took 8.0 s. Its memory grew by 400 MB, and page faults were the largest item of its profile after
+context switches. It had requested 64 MB at once, copied every chunk into both caches, and rebuilt the filter under the shard's lock at each doubling. `tests/operations/measure_id_takeover.py`, three takeovers each on a busy machine:
+
+| Changes, added to the rows above | Peak memory, MB | CPU seconds |
+|---|---|---|
+| None | 265, 279, 266 | 0.93, 0.89, 0.80 |
+| At most 20 MiB in flight, appended to one allocation and not cached | 158, 169, 180 | 0.68, 0.66, 1.40 |
+| One filter build, on the pool | 155, 161, 158 | 0.68, 0.81, 0.54 |
+
+The first write took about 3.3 s in all rows, since that machine's network and page faults are cheap. The last row's purpose is the lock, which the real successor held for about 0.2 s by its profile.
+
 ## Past the memory
 
 512 MiB hold 48 million ids per indexer. At 11,000 ids a second that is 73 minutes. Thirty days are 28 billion ids.
