@@ -42,7 +42,7 @@ class Server:
         if status != 200:
             return status, response
         next_request = copy.deepcopy(request)
-        if "sort" in body and response["hits"]["hits"]:
+        if "sort" in body and "collapse" not in body and response["hits"]["hits"]:
             next_request |= {"from": 0, "search_after": response["hits"]["hits"][-1]["sort"]}
         for name, result in response.get("aggregations", {}).items():
             if "after_key" in result:
