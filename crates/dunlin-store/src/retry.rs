@@ -52,6 +52,9 @@ pub(crate) struct RetryPlan<'a> {
     /// The size of the body in either direction, if known.
     pub(crate) byte_count: u64,
     pub(crate) is_duplicated: bool,
+    /// The request is one of thousands that a search waits for, so some hedge would stall too. Its first hedge is
+    /// sent twice if `retry_budget` allows. See `journal/cold-search.md`.
+    pub(crate) is_scan_read: bool,
     /// Such a request is not hedged while `Retrier::is_upload_congested`.
     pub(crate) is_data_upload: bool,
     /// The request fails at this many throttled responses.
@@ -94,6 +97,7 @@ impl Retrier {
             has_exempt_retries: false,
             byte_count,
             is_duplicated: false,
+            is_scan_read: false,
             is_data_upload: false,
             max_throttled_count: u32::MAX,
             deadline,
@@ -142,7 +146,9 @@ impl Retrier {
         if plan.is_duplicated && !is_throttled(now) {
             attempts.push(start_attempt(now, now + attempt_timeout));
             // Two stalls at once are rare. If both copies are slow, the likelier cause would slow a third too.
-            hedge_delay = (hedge_delay * 4).min(attempt_timeout);
+            if !plan.is_scan_read {
+                hedge_delay = (hedge_delay * 4).min(attempt_timeout);
+            }
         }
         let first_attempt_time = now;
         let mut next_attempt_time = now + hedge_delay;
@@ -214,6 +220,10 @@ impl Retrier {
                         // Each unanswered hedge makes a lack of bandwidth the likelier cause.
                         lost_connection_time = lost_connection_time.max(now + (now - first_attempt_time) * 2);
                         hedge_delay = (hedge_delay * 2).min(attempt_timeout);
+                        if plan.is_scan_read && attempts.len() == 1 && charge_repeat(false, now) {
+                            self.hedges.inc();
+                            attempts.push(start_attempt(now, now + attempt_timeout));
+                        }
                     }
                     attempts.push(start_attempt(now, now + attempt_timeout));
                     next_attempt_time = now + hedge_delay;

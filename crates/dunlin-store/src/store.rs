@@ -190,6 +190,7 @@ impl Store {
             retrier.create_plan(key, read_latency, range.as_ref().map_or(0, |range| range.end - range.start));
         plan.budget = Some(&budget);
         plan.is_duplicated = options.is_duplicated;
+        plan.is_scan_read = options.priority == ReadPriority::Normal;
         if range.is_none() && prefix_index.is_some() {
             plan.deadline = environment.get_monotonic_time() + WHOLE_DATA_OBJECT_TIMEOUT;
         }

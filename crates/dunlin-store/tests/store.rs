@@ -311,3 +311,14 @@ fn keys_round_trip_and_foreign_keys_are_not_parsed() {
         assert!((0..16).any(|number| format_data_key(shard, Epoch(1), number * 8).starts_with(&prefix)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_of_old_data_outlasts_two_stalls_with_one_hedge_delay() {
+    for is_duplicated in [false, true] {
+        let (store, _) = create_store([Fault::Hang, Fault::Hang]);
+        let start_time = tokio::time::Instant::now();
+        let options = ReadOptions { priority: ReadPriority::Normal, is_duplicated };
+        store.get_object_with_options("data-0/1", options).await.unwrap();
+        assert_eq!(start_time.elapsed().as_millis() / 100, 3);
+    }
+}
