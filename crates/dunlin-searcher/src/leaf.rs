@@ -32,7 +32,7 @@ use crate::fill::FillCause;
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, LeafResponse, SegmentTask};
 use crate::node::{ResultCache, ResultKey, SearcherNode};
-use crate::read_path::{RequestContext, RoundPlan, SegmentOperation, Splitting};
+use crate::read_path::{JobSet, RequestContext, RoundPlan, SegmentOperation};
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
 use crate::routing::compute_routing_key;
 use crate::units::mix_hashes;
@@ -475,7 +475,7 @@ impl SegmentOperation for Execution<'_> {
         Ok(blocked)
     }
 
-    fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, splitting: Splitting) -> RoundPlan {
+    fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, job_set: JobSet<'_>) -> RoundPlan {
         let may_end_early =
             self.request.aggregations.is_empty() && self.request.track_total_hits != TrackTotalHits::Exact;
         // Fresh segments come from memory, and may make every read of the store unnecessary.
@@ -484,7 +484,7 @@ impl SegmentOperation for Execution<'_> {
             fresh_count @ 1.. if may_end_early => fresh_count,
             _ => blocked.len(),
         };
-        if splitting == Splitting::Allowed
+        if matches!(job_set, JobSet::Unsplit)
             && blocked[..job_count].iter().any(|job| !job.is_recent())
             && let Some(plan) = self.plan_old_round(blocked, may_end_early)
         {

@@ -8,6 +8,7 @@ use dunlin_core::{MonotonicTime, NodeId, Result, format_error};
 use dunlin_scheduler::{InlineSlot, Ticket};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
 use crate::fill::FillCause;
 use crate::messages::RequestHeader;
@@ -32,15 +33,19 @@ pub(crate) enum RoundPlan {
     Load { job_count: usize, max_bytes: u64 },
     /// The jobs name their chunks again, because the read strategy has changed.
     Restart,
-    /// Each batch runs to its end independently, `concurrency` at a time.
-    Split { batches: Vec<Vec<SegmentJob>>, concurrency: usize },
+    /// Each batch runs to its end, `concurrency` at a time. With `waits_for_first_batch`, the others start their
+    /// second round only after the first batch has ended, since its hits may make that round unnecessary.
+    Split { batches: Vec<Vec<SegmentJob>>, concurrency: usize, waits_for_first_batch: bool },
 }
 
-/// Whether a set of jobs may become a [`RoundPlan::Split`]. Its batches may not.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Splitting {
-    Allowed,
-    Forbidden,
+/// The jobs that go through their rounds together.
+#[derive(Clone, Copy)]
+pub(crate) enum JobSet<'a> {
+    /// It may become a [`RoundPlan::Split`].
+    Unsplit,
+    Batch,
+    /// The semaphore has no permits, and is closed when the first batch ends.
+    DependentBatch(&'a Semaphore),
 }
 
 /// What a request does with each of its segments. It collects its own results.
@@ -61,7 +66,7 @@ pub(crate) trait SegmentOperation: Sync {
         &self,
         blocked: &mut Vec<SegmentJob>,
         _round_count: u32,
-        _splitting: Splitting,
+        _job_set: JobSet<'_>,
     ) -> RoundPlan {
         RoundPlan::Load { job_count: blocked.len(), max_bytes: MAX_ROUND_BYTES }
     }
@@ -111,7 +116,7 @@ impl SearcherNode {
         }
         slot.release();
         self.peers.adopt_suspects(operation.get_context().attempt_order);
-        self.run_blocked_jobs(operation, blocked, slot.ticket, Splitting::Allowed).await
+        self.run_blocked_jobs(operation, blocked, slot.ticket, JobSet::Unsplit).await
     }
 
     fn run_blocked_jobs<'a, Operation: SegmentOperation>(
@@ -119,13 +124,20 @@ impl SearcherNode {
         operation: &'a Operation,
         mut blocked: Vec<SegmentJob>,
         ticket: &'a Ticket,
-        splitting: Splitting,
+        job_set: JobSet<'a>,
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let mut round_count = 0;
             while !blocked.is_empty() {
                 blocked.sort_by_key(|job| job.task_index);
-                let _pinned_bytes = match operation.plan_round(&mut blocked, round_count, splitting) {
+                let plan = match job_set {
+                    JobSet::DependentBatch(first_batch_end) if round_count == 1 => {
+                        let _ = first_batch_end.acquire().await;
+                        RoundPlan::Restart
+                    }
+                    _ => operation.plan_round(&mut blocked, round_count, job_set),
+                };
+                let _pinned_bytes = match plan {
                     RoundPlan::Load { job_count, max_bytes } => {
                         self.reads
                             .run_round(ticket, &mut blocked[..job_count], max_bytes, Operation::FILL_CAUSE)
@@ -135,9 +147,16 @@ impl SearcherNode {
                         blocked.iter_mut().for_each(SegmentJob::clear_missing_chunks);
                         None
                     }
-                    RoundPlan::Split { batches, concurrency } => {
-                        let runs = stream::iter(batches)
-                            .map(|jobs| self.run_blocked_jobs(operation, jobs, ticket, Splitting::Forbidden));
+                    RoundPlan::Split { batches, concurrency, waits_for_first_batch } => {
+                        let first_batch_end = &Semaphore::new(0);
+                        let run_batch = |(batch_index, jobs)| async move {
+                            let run_jobs = |job_set| self.run_blocked_jobs(operation, jobs, ticket, job_set);
+                            if batch_index > 0 && waits_for_first_batch {
+                                return run_jobs(JobSet::DependentBatch(first_batch_end)).await;
+                            }
+                            run_jobs(JobSet::Batch).await.map(|()| first_batch_end.close())
+                        };
+                        let runs = stream::iter(batches).enumerate().map(run_batch);
                         return runs.buffer_unordered(concurrency).try_collect().await;
                     }
                 };

@@ -1,7 +1,7 @@
 //! How a search loads segments older than the last hour, for which each round waits for the store.
 //!
 //! A search that fits one round spends bytes to save rounds: it reads its likely hits early. A larger one is bound
-//! by bytes: it reads as few as it can, in batches that do not wait for each other. See `journal/cold-search.md`.
+//! by bytes: it reads as few as it can, in concurrent batches. See `journal/cold-search.md`.
 
 use std::sync::atomic::Ordering;
 
@@ -45,7 +45,7 @@ impl Execution<'_> {
             return match blocked.len() {
                 concurrency @ 2..=MAX_INDEPENDENT_JOB_COUNT => {
                     let batches = blocked.drain(..).map(|job| vec![job]).collect();
-                    Some(RoundPlan::Split { batches, concurrency })
+                    Some(RoundPlan::Split { batches, concurrency, waits_for_first_batch: false })
                 }
                 _ => None,
             };
@@ -71,7 +71,8 @@ impl Execution<'_> {
         }
         let max_bytes = bytes_per_core * self.node.environment.get_core_count() as u64;
         let concurrency = (batches.len() as u64 * max_bytes / byte_count).max(1);
-        Some(RoundPlan::Split { batches, concurrency: concurrency as usize })
+        let waits_for_first_batch = self.plans.iter().all(|plan| plan.has_hits_in_time_order());
+        Some(RoundPlan::Split { batches, concurrency: concurrency as usize, waits_for_first_batch })
     }
 
     /// The end of the time range from which hits are taken, with about `LIKELY_ROWS_PER_HIT` rows for each.
