@@ -116,7 +116,7 @@ def create_aggregations(line: Json) -> Iterator[tuple[str, Json]]:
 
     def nest_terms(*levels: tuple[str, int]) -> Json:
         (field, size), *inner_levels = levels
-        terms = {"terms": {"field": field, "size": size, "shard_size": 200}}
+        terms = {"terms": {"field": field, "size": size, "shard_size": size}}
         return nest_aggregations(terms, inner=nest_terms(*inner_levels)) if inner_levels else terms
 
     yield "nested terms, 2 levels", nest_terms(("service", 10), ("host", 10))
