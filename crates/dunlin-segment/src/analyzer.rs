@@ -254,6 +254,9 @@ fn visit_word(mut word: &str, mut offset: usize, visit: &mut dyn FnMut(Range<usi
 
 /// The name that Lucene's standard tokenizer gives to the type of `token`.
 pub fn classify_token(token: &str) -> &'static str {
+    if token.starts_with(|first: char| first.is_ascii_alphabetic()) {
+        return "<ALPHANUM>";
+    }
     let get_word_break = |character| CodePointMapData::<WordBreak>::new().get(character);
     let get_script = |character| CodePointMapData::<Script>::new().get(character);
     let has_only = |predicate: &dyn Fn(char) -> bool| {

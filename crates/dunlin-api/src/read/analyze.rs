@@ -1,9 +1,11 @@
 //! `_analyze`: the tokens that a search compares. They come from the analyzer and the field resolution of searches.
 
+use std::collections::BTreeMap;
+
 use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::Node;
 use dunlin_segment::{classify_token, tokenize};
-use serde_json::{Value, json};
+use serde::Serialize;
 
 use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
@@ -15,6 +17,15 @@ const MAX_TOKEN_COUNT: usize = 10_000;
 const POSITION_GAP: usize = 100;
 /// Each with whether it splits a value into tokens.
 const ANALYZERS: [(&str, bool); 3] = [("standard", true), ("default", true), ("keyword", false)];
+
+#[derive(Serialize)]
+struct Token {
+    token: String,
+    start_offset: usize,
+    end_offset: usize,
+    r#type: &'static str,
+    position: usize,
+}
 
 pub(crate) async fn serve_analysis(request: &Request<'_>) -> Result<Reply> {
     let indexes = match request.index {
@@ -53,14 +64,16 @@ pub(crate) async fn serve_analysis(request: &Request<'_>) -> Result<Reply> {
         }
     };
     let position_gap = if mapping.is_some() && (has_analyzer || is_tokenized) { POSITION_GAP } else { 0 };
-    let create_reply =
-        move || Ok(Reply::from_json(json!({"tokens": list_tokens(&texts, is_tokenized, position_gap)?})));
+    let create_reply = move || {
+        let body = BTreeMap::from([("tokens", list_tokens(&texts, is_tokenized, position_gap)?)]);
+        Ok(Reply::from_json_bytes(serde_json::to_vec(&body).expect("the keys are strings")))
+    };
     // Describing a token costs far more than reading its bytes.
     request.run_sized_job(request.body.len() * 64, create_reply).await
 }
 
 /// Offsets count UTF-16 units, as if one unit separated each two of `texts`.
-fn list_tokens(texts: &[String], is_tokenized: bool, position_gap: usize) -> Result<Vec<Value>> {
+fn list_tokens(texts: &[String], is_tokenized: bool, position_gap: usize) -> Result<Vec<Token>> {
     let (mut tokens, mut offset) = (Vec::new(), 0);
     for (text_index, text) in texts.iter().enumerate() {
         let mut byte_offset = 0;
@@ -70,13 +83,13 @@ fn list_tokens(texts: &[String], is_tokenized: bool, position_gap: usize) -> Res
         };
         let mut add_token = |token: &str, span: std::ops::Range<usize>| {
             if tokens.len() <= MAX_TOKEN_COUNT {
-                tokens.push(json!({
-                    "token": token,
-                    "start_offset": convert_offset(span.start),
-                    "end_offset": convert_offset(span.end),
-                    "type": if is_tokenized { classify_token(token) } else { "word" },
-                    "position": tokens.len() + text_index * position_gap,
-                }));
+                tokens.push(Token {
+                    token: token.to_owned(),
+                    start_offset: convert_offset(span.start),
+                    end_offset: convert_offset(span.end),
+                    r#type: if is_tokenized { classify_token(token) } else { "word" },
+                    position: tokens.len() + text_index * position_gap,
+                });
             }
         };
         match is_tokenized {
