@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use super::substring::search_substring;
 use super::text::TextEntries;
 use crate::analyzer::convert_to_lowercase_bytes;
 use crate::{Bitmap, TokenMatcher};
@@ -58,7 +59,7 @@ fn find_accepted_ids(text: &TextEntries<'_>, matcher: &TokenMatcher<'_>) -> Opti
     let (mut words, mut variables) = (Bitmap::default(), Bitmap::default());
     if let Some(fragment) = matcher.get_open_fragment().filter(|_| matcher.may_match_word()) {
         let mut buffer = String::new();
-        words = fragment.find_candidates(&text.pieces);
+        words = search_substring(&text.pieces, fragment.text.as_bytes(), false).1;
         words.retain(|piece| {
             piece < text.get_word_count()
                 && matcher.accepts(convert_to_lowercase_bytes(text.split_word(piece).1, &mut buffer))

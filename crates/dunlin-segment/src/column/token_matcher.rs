@@ -1,7 +1,7 @@
 //! Conditions on tokens, and their evaluation on sorted token lists and on raw text.
 
 use super::PartSketch;
-use super::substring::find_substring_candidates;
+use super::substring::{find_substring_candidates, search_substring};
 use crate::analyzer::{
     convert_to_lowercase_bytes, convert_to_str, has_digit, is_lowercase_ascii, visit_token_spans,
 };
@@ -92,7 +92,9 @@ impl<'a> TokenMatcher<'a> {
 
     /// The accepted ids of `tokens`, which are not lowercased and are in the order of their lowercased forms.
     pub(super) fn find_table_tokens(&self, tokens: &StringTable<'_>) -> Bitmap {
-        let candidates = self.get_open_fragment().map(|fragment| fragment.find_candidates(tokens));
+        let candidates = self
+            .get_open_fragment()
+            .map(|fragment| search_substring(tokens, fragment.text.as_bytes(), false).1);
         if let Some(mut candidates) =
             candidates.or_else(|| find_substring_candidates(tokens, self.get_substrings()))
         {
