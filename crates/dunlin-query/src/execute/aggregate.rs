@@ -220,6 +220,10 @@ fn join_child_keys(mut parent: PartialBucket) -> Vec<PartialBucket> {
     buckets
 }
 
+fn is_excluded(path_hashes: &Option<Vec<u64>>, context: &CollectContext) -> bool {
+    path_hashes.as_ref().is_some_and(|hashes| hashes.binary_search(&context.path_hash).is_err())
+}
+
 impl<'a> Collector<'a> {
     fn new(plan: &'a AggregationPlan, segment: SegmentId) -> Self {
         let reader = match &plan.operation {
@@ -281,15 +285,7 @@ impl<'a> Collector<'a> {
         let (children, partition) = (&mut self.children[..], &mut self.partition);
         match &mut self.reader {
             Reader::Skip => Ok(()),
-            Reader::Keys(_)
-                if self
-                    .plan
-                    .parent_hashes
-                    .as_ref()
-                    .is_some_and(|hashes| hashes.binary_search(&context.path_hash).is_err()) =>
-            {
-                Ok(())
-            }
+            Reader::Keys(_) if is_excluded(&self.plan.parent_hashes, context) => Ok(()),
             Reader::Keys(reader) if self.plan.hashes_keys => {
                 let (old_size, parent_hash) = (reader.get_memory_size(), context.path_hash);
                 let (mut parts, mut part_rows) = (Vec::new(), Vec::new());
@@ -298,10 +294,18 @@ impl<'a> Collector<'a> {
                     part_rows.extend_from_slice(part);
                     Ok(())
                 })?;
+                let mut other_count = 0;
                 for (id, row_count, range) in parts {
                     context.path_hash = extend_path_hash(parent_hash, &reader.get_keys()[id as usize]);
+                    if is_excluded(&self.plan.selected_hashes, context) {
+                        other_count += row_count;
+                        continue;
+                    }
                     let states = state.add_to_bucket(id.into(), row_count, context)?;
                     collect_rows(children, states, Rows::List(&part_rows[range]), context)?;
+                }
+                if other_count > 0 {
+                    state.add_to_bucket(reader.intern_other_key().into(), other_count, context)?;
                 }
                 context.path_hash = parent_hash;
                 context.account_growth(old_size, reader.get_memory_size())

@@ -61,6 +61,12 @@ impl KeyTable {
         if !source.transform.convert_to_key(&mut self.value) {
             return EXCLUDED;
         }
+        self.intern_key()
+    }
+
+    /// The id of `self.value`.
+    #[inline]
+    fn intern_key(&mut self) -> u32 {
         let hash = self.value.compute_hash() as u32;
         let is_equal = |entry: &(u32, u32)| entry.1 == hash && self.keys[entry.0 as usize] == self.value;
         if let Some(entry) = self.ids.find(widen_hash(hash), is_equal) {
@@ -336,6 +342,12 @@ impl<'a> KeyReader<'a> {
         if self.source.transform.can_exclude() {
             output.retain(|key| key.id != EXCLUDED);
         }
+    }
+
+    /// The id that stands for all keys which an earlier pass did not select.
+    pub fn intern_other_key(&mut self) -> u32 {
+        self.table.value = Value::Missing;
+        self.table.intern_key()
     }
 
     /// By id.

@@ -256,7 +256,10 @@ impl Finalizer<'_> {
                     candidates.sort_by_key(|candidate| candidate.key);
                 }
                 let accepted_counts = terms.min_doc_count..=terms.max_doc_count.unwrap_or(u64::MAX);
-                candidates.retain(|candidate| accepted_counts.contains(&candidate.doc_count));
+                candidates.retain(|candidate| {
+                    accepted_counts.contains(&candidate.doc_count)
+                        && !matches!(candidate.key, BucketKey::Value(Value::Missing))
+                });
                 let count_order = [BucketOrder { path: "_count".to_owned(), order: SortOrder::Descending }];
                 let order = if terms.order.is_empty() { &count_order[..] } else { &terms.order };
                 candidates = self.select_candidates(aggregation, candidates, order, terms.size as usize)?;

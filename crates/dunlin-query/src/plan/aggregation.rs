@@ -20,6 +20,8 @@ pub(crate) struct AggregationPlan {
     pub children: Vec<AggregationPlan>,
     /// See [`TermsAggregation::parent_hashes`].
     pub parent_hashes: Option<Vec<u64>>,
+    /// See [`TermsAggregation::selected_hashes`]. With `hashes_keys`, the others share the key `Value::Missing`.
+    pub selected_hashes: Option<Vec<u64>>,
     /// Each key extends the path hash for `children`.
     pub hashes_keys: bool,
     /// For `multi_terms`: the only child is the next source, whose buckets replace those of this one.
@@ -28,7 +30,14 @@ pub(crate) struct AggregationPlan {
 
 impl AggregationPlan {
     fn new(operation: Operation, children: Vec<Self>) -> Self {
-        Self { operation, children, parent_hashes: None, hashes_keys: false, joins_child_keys: false }
+        Self {
+            operation,
+            children,
+            parent_hashes: None,
+            selected_hashes: None,
+            hashes_keys: false,
+            joins_child_keys: false,
+        }
     }
 }
 
@@ -369,7 +378,11 @@ impl Compiler<'_> {
                 return Ok(AggregationPlan::new(operation, children));
             };
             let plan = self.compile_terms_levels(terms, operation, children)?;
-            Ok(AggregationPlan { parent_hashes: terms.parent_hashes.clone(), ..plan })
+            Ok(AggregationPlan {
+                parent_hashes: terms.parent_hashes.clone(),
+                selected_hashes: terms.selected_hashes.clone(),
+                ..plan
+            })
         };
         // Trailing aggregations that collect nothing are omitted, so that their parent may only count.
         let collects_rows = |aggregation: &Aggregation| !matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.parent_hashes.as_ref().is_some_and(Vec::is_empty));

@@ -110,6 +110,8 @@ pub struct TermsAggregation {
     /// Sorted. Rows are collected only if the keys of the enclosing `terms` buckets have one of these hashes.
     /// See [`SearchRequest::apply_selection`](super::SearchRequest::apply_selection).
     pub parent_hashes: Option<Vec<u64>>,
+    /// The ascending path hashes of this level's own buckets, once selected. Other keys only add to `other_doc_count`.
+    pub selected_hashes: Option<Vec<u64>>,
 }
 
 impl TermsAggregation {
@@ -125,6 +127,7 @@ impl TermsAggregation {
             extra_sources: Vec::new(),
             max_doc_count: None,
             parent_hashes: None,
+            selected_hashes: None,
         }
     }
 }

@@ -79,6 +79,13 @@ fn truncate_levels(aggregations: &mut Vec<Aggregation>, level_count: usize) {
     }
 }
 
+fn list_hashes(buckets: &[(u64, &[AggregationResult])]) -> Vec<u64> {
+    let mut hashes: Vec<_> = buckets.iter().map(|bucket| bucket.0).collect();
+    hashes.sort_unstable();
+    hashes.dedup();
+    hashes
+}
+
 /// `parents` has the path hash and the results, without pipelines, of each bucket that contains `aggregations`.
 fn assign_parent_hashes(
     aggregations: &mut [Aggregation],
@@ -92,9 +99,7 @@ fn assign_parent_hashes(
         aggregations.iter_mut().filter(|aggregation| !is_pipeline(aggregation)).enumerate()
     {
         if let AggregationKind::Terms(terms) = &mut aggregation.kind {
-            let hashes = terms.parent_hashes.insert(parents.iter().map(|parent| parent.0).collect());
-            hashes.sort_unstable();
-            hashes.dedup();
+            terms.parent_hashes = Some(list_hashes(parents));
         }
         let (is_level, mut selected) = (is_terms(aggregation), Vec::new());
         for &(path_hash, results) in parents {
@@ -111,6 +116,13 @@ fn assign_parent_hashes(
                 };
                 selected.push((keys.iter().fold(path_hash, extend_path_hash), &bucket.children[..]));
             }
+        }
+        // With a `min_doc_count` of 0, a key that is not counted would become a candidate without rows.
+        if let (AggregationKind::Terms(terms), 2..) = (&mut aggregation.kind, level_count)
+            && terms.min_doc_count > 0
+            && terms.extra_sources.is_empty()
+        {
+            terms.selected_hashes = Some(list_hashes(&selected));
         }
         assign_parent_hashes(&mut aggregation.children, &selected, level_count - usize::from(is_level));
     }

@@ -178,6 +178,16 @@ impl Fixture {
                 );
             }
         }
+        if let level_count @ 2.. = request.count_terms_levels() {
+            let search = |request: &_| {
+                run_search(request, &self.mapping, &self.layouts[0], &mut Access::Plain).unwrap()
+            };
+            let mut restricted = request.clone();
+            for level in 0..level_count - 1 {
+                restricted.apply_selection(level, &search(&restricted.create_selection_request(level)));
+            }
+            results.push(search(&restricted));
+        }
         let all_hits = std::mem::take(&mut expected.hits);
         expected.hits =
             all_hits.iter().skip(request.from as usize).take(request.size as usize).cloned().collect();
