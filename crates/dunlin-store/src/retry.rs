@@ -24,6 +24,8 @@ const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// The share of the retry budget that a scan's read cannot use when its hedge first comes due.
+const SCAN_RESERVE_SHARE: f64 = 0.8;
 /// Transfer rates in bytes a second: the store's nominal one, and those that trigger a hedge and a timeout.
 const NOMINAL_RATE: f64 = 100e6;
 const HEDGE_RATE: f64 = 40e6;
@@ -152,6 +154,17 @@ impl Retrier {
         }
         let first_attempt_time = now;
         let mut next_attempt_time = now + hedge_delay;
+        // The reads of a scan that are merely slow come due together with the stalled ones, and would take the whole
+        // budget. So a reserve is released gradually, to the reads that are still pending.
+        let reserve_period = if plan.is_scan_read { hedge_delay } else { Duration::ZERO };
+        let is_budget_reserved = |now: MonotonicTime| {
+            let remaining_time = (first_attempt_time + reserve_period * 2) - now;
+            !remaining_time.is_zero()
+                && plan.retry_budget.is_some_and(|budget| {
+                    !budget
+                        .exceeds_share(SCAN_RESERVE_SHARE * remaining_time.div_duration_f64(reserve_period))
+                })
+        };
         // After this, the likelier cause of a missing response is a lost connection.
         let mut lost_connection_time = now + attempt_timeout;
         let mut deadline = plan.deadline;
@@ -197,6 +210,9 @@ impl Retrier {
                 }
                 Some((_, None)) => next_attempt_time = now,
                 None if now >= deadline => return Err(last_error.unwrap_or_else(create_timeout_error)),
+                None if !attempts.is_empty() && is_budget_reserved(now) => {
+                    next_attempt_time = now + reserve_period / 4
+                }
                 None => {
                     let is_retry = attempts.is_empty();
                     let is_allowed = if is_retry {
@@ -220,7 +236,11 @@ impl Retrier {
                         // Each unanswered hedge makes a lack of bandwidth the likelier cause.
                         lost_connection_time = lost_connection_time.max(now + (now - first_attempt_time) * 2);
                         hedge_delay = (hedge_delay * 2).min(attempt_timeout);
-                        if plan.is_scan_read && attempts.len() == 1 && charge_repeat(false, now) {
+                        if plan.is_scan_read
+                            && attempts.len() == 1
+                            && !is_budget_reserved(now)
+                            && charge_repeat(false, now)
+                        {
                             self.hedges.inc();
                             attempts.push(start_attempt(now, now + attempt_timeout));
                         }

@@ -60,6 +60,12 @@ impl RetryBudget {
         state.has_success_since_failure && now - state.failure_time >= RECOVERY_PERIOD
     }
 
+    /// Whether more than `share` of the initial budget is left.
+    pub(crate) fn exceeds_share(&self, share: f64) -> bool {
+        let state = self.0.lock();
+        state.request_count > share * MAX_BURST_REQUESTS && state.byte_count > share * INITIAL_BYTES
+    }
+
     /// Returns whether a request of `byte_count` bytes may be repeated at `now`.
     pub(crate) fn charge_repeat(&self, byte_count: u64, may_use_floor: bool, now: MonotonicTime) -> bool {
         let mut state = self.0.lock();
