@@ -59,6 +59,7 @@ impl SegmentJob {
             placement: task.placement,
             byte_count: summary.byte_count,
             is_recent,
+            is_in_large_scan: false,
         };
         let (pinned, missing) = Default::default();
         Self {

@@ -42,6 +42,8 @@ pub(crate) struct SegmentSource {
     pub byte_count: u64,
     /// Whether it has rows of about the last hour.
     pub is_recent: bool,
+    /// Its reads are among too many to duplicate, so they leave the hedge budget to the fetch that follows.
+    pub is_in_large_scan: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

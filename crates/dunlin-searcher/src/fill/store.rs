@@ -79,11 +79,14 @@ impl ChunkLoader {
             })
             .collect();
         let count_bytes = |range: &[StoredChunk]| get_range_end(range) - range[0].offset;
-        let duplicates_all = self.reserve_hedges(Hedge::Immediate, ranges.iter().copied().map(count_bytes));
+        let may_duplicate = !loads.iter().any(|load| load.source.is_in_large_scan);
+        let duplicates_all =
+            may_duplicate && self.reserve_hedges(Hedge::Immediate, ranges.iter().copied().map(count_bytes));
         let is_duplicated = |range: &[StoredChunk]| match count_bytes(range) {
             byte_count if duplicates_all => byte_count <= MAX_RANGE_BYTES / 4,
             byte_count => {
-                byte_count < FULL_READ_BYTES
+                may_duplicate
+                    && byte_count < FULL_READ_BYTES
                     && !range[0].load.source.is_recent
                     && self.reserve_hedges(Hedge::SmallOldRead, [byte_count])
             }

@@ -61,11 +61,12 @@ impl Execution<'_> {
         }
         let min_batch_bytes = bytes_per_core / BATCHES_PER_CORE;
         let (mut batches, mut batch_bytes) = (Vec::<Vec<_>>::new(), min_batch_bytes);
-        for job in blocked.drain(..) {
+        for mut job in blocked.drain(..) {
             if batch_bytes >= min_batch_bytes {
                 batches.push(Vec::new());
                 batch_bytes = 0;
             }
+            job.source.is_in_large_scan = batches.len() > 1;
             batch_bytes += job.count_missing_bytes();
             batches.last_mut().expect("the first job starts a batch").push(job);
         }
