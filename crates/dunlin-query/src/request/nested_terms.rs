@@ -14,7 +14,7 @@ use crate::{AggregationResult, BucketKey, SearchResult, Value};
 pub(crate) const ROOT_PATH_HASH: u64 = 0;
 
 /// Past this, most of a single pass would build buckets that are not selected. See `journal/nested-terms.md`.
-const MAX_SINGLE_PASS_BYTES: usize = 2 << 20;
+const MAX_SINGLE_PASS_BYTES: usize = 512 << 10;
 
 pub(crate) fn extend_path_hash(path_hash: u64, key: &Value) -> u64 {
     xxh3_64_with_seed(&key.compute_hash().to_le_bytes(), path_hash)
