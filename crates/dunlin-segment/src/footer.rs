@@ -4,7 +4,7 @@
 //! time, and their rows add up to the summary's count.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use dunlin_core::{ChunkRange, Result, SegmentSummary, TimeRange, format_error};
 
@@ -21,6 +21,9 @@ const HAS_ONLY_DATES: u32 = 8;
 /// A path omits the prefix that it shares with the preceding path, but stores at least one byte in this many. The
 /// footer's length therefore bounds its decoded size.
 const MAX_PATH_EXPANSION: usize = 32;
+
+/// A group of an older format with more columns gets no part sketches, which would double its footer's memory.
+const MAX_UNSTORED_SKETCH_COUNT: usize = 2_048;
 
 /// Rows within a group are numbered with 16 bits.
 pub(crate) const MAX_GROUP_ROWS: u32 = 1 << 16;
@@ -102,9 +105,11 @@ pub(crate) struct Footer {
     pub columns: Vec<ColumnName>,
     pub groups: Vec<GroupEntry>,
     pub column_locations: Vec<ColumnLocation>,
-    /// One for each of `column_locations` if the segment has an identifier filter, otherwise none. Before format
-    /// version 3 they are not stored, and the first search for a fragment in a column computes its sketch.
-    pub part_sketches: Vec<OnceLock<PartSketch>>,
+    /// Whether the footer stores the sketch of every string column, as from format version 3 with an identifier filter.
+    pub stores_part_sketches: bool,
+    /// Ascending by index in `column_locations`. Stored sketches that are empty are omitted. In an older footer, each
+    /// is set by the first search for a fragment in its column.
+    pub part_sketches: Vec<(usize, OnceLock<PartSketch>)>,
     /// Format version 1 tokenized escape sequences as text, in templates and in the identifier filter.
     pub may_have_stale_tokens: bool,
 }
@@ -142,24 +147,51 @@ impl Footer {
     }
 
     pub fn get_memory_size(&self) -> usize {
-        let estimate_sketch_size = |(sketch, location): (&OnceLock<PartSketch>, &ColumnLocation)| {
+        let estimate_sketch_size = |entry @ (index, sketch): &(usize, OnceLock<PartSketch>)| {
             // A sketch that is computed later has at most 512 bytes, and is far smaller than its column.
-            let future_size = (location.sections[0].length as usize / 32).min(512);
-            size_of_val(sketch) + sketch.get().map_or(future_size, |sketch| size_of_val(&*sketch.0))
+            let future_size = (self.column_locations[*index].sections[0].length as usize / 32).min(512);
+            size_of_val(entry) + sketch.get().map_or(future_size, |sketch| size_of_val(&*sketch.0))
         };
         size_of_val(&self.chunks[..])
             + self.paths.len()
             + size_of_val(&self.columns[..])
             + size_of_val(&self.groups[..])
             + size_of_val(&self.column_locations[..])
-            + self.part_sketches.iter().zip(&self.column_locations).map(estimate_sketch_size).sum::<usize>()
+            + self.part_sketches.iter().map(estimate_sketch_size).sum::<usize>()
     }
 
-    fn list_string_sketches(&self) -> impl Iterator<Item = &OnceLock<PartSketch>> {
-        let pairs = self.part_sketches.iter().zip(&self.column_locations);
-        pairs
-            .filter(|pair| self.columns[pair.1.column as usize].value_type == ValueType::String)
-            .map(|pair| pair.0)
+    fn is_string_location(&self, index: usize) -> bool {
+        self.columns[self.column_locations[index].column as usize].value_type == ValueType::String
+    }
+
+    /// The sketch of `column_locations[index]`, or `None` if the footer keeps none.
+    pub fn find_part_sketch(&self, index: usize) -> Option<&OnceLock<PartSketch>> {
+        static EMPTY_SKETCH: LazyLock<OnceLock<PartSketch>> = LazyLock::new(|| PartSketch::default().into());
+        match self.part_sketches.binary_search_by_key(&index, |entry| entry.0) {
+            Ok(position) => Some(&self.part_sketches[position].1),
+            Err(_) => self.stores_part_sketches.then(|| &*EMPTY_SKETCH),
+        }
+    }
+
+    fn decode_part_sketches(
+        &self,
+        reader: &mut VarintReader<'_>,
+    ) -> Result<Vec<(usize, OnceLock<PartSketch>)>> {
+        let groups = self.groups.iter().map(|group| group.columns.clone());
+        let groups =
+            groups.filter(|columns| self.stores_part_sketches || columns.len() <= MAX_UNSTORED_SKETCH_COUNT);
+        let mut sketches = Vec::new();
+        for index in groups.flatten().filter(|&index| self.is_string_location(index)) {
+            if !self.stores_part_sketches {
+                sketches.push((index, OnceLock::new()));
+            } else if let pair_count @ 1.. = read_count(reader)? {
+                let bytes =
+                    reader.0.split_off(..2 * pair_count).ok_or_else(|| report_malformed("part sketch"))?;
+                sketches.push((index, PartSketch(bytes.as_chunks().0.into()).into()));
+            }
+        }
+        sketches.shrink_to_fit();
+        Ok(sketches)
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {
@@ -208,8 +240,13 @@ impl Footer {
                 location.sections.iter().for_each(|section| section.encode(output));
             }
         }
-        for sketch in self.list_string_sketches() {
-            let pairs = &sketch.get().expect("the writer sets every sketch").0;
+        let indexes = 0..if self.stores_part_sketches { self.column_locations.len() } else { 0 };
+        for index in indexes.filter(|&index| self.is_string_location(index)) {
+            let pairs = &self
+                .find_part_sketch(index)
+                .and_then(OnceLock::get)
+                .expect("the writer sets every sketch")
+                .0;
             write_varint(output, pairs.len() as u64);
             output.extend_from_slice(pairs.as_flattened());
         }
@@ -256,12 +293,8 @@ impl Footer {
             footer.decode_group(reader, version)?;
         }
         if summary.filter_chunk_count > 0 {
-            footer.part_sketches = vec![OnceLock::new(); footer.column_locations.len()];
-        }
-        for sketch in footer.list_string_sketches().filter(|_| version >= 3) {
-            let byte_count = 2 * read_count(reader)?;
-            let bytes = reader.0.split_off(..byte_count).ok_or_else(|| report_malformed("part sketch"))?;
-            sketch.get_or_init(|| PartSketch(bytes.as_chunks().0.into()));
+            footer.stores_part_sketches = version >= 3;
+            footer.part_sketches = footer.decode_part_sketches(reader)?;
         }
         let row_count = footer.groups.last().map_or(0, |group| group.first_row + group.statistics.row_count);
         let filter_bytes = u64::from(summary.filter_chunk_count) * u64::from(summary.filter_chunk_length);

@@ -54,7 +54,7 @@ pub(super) fn copy_group(group: &RowGroup<'_>) -> Result<EncodedGroup> {
             value_type: info.value_type,
             has_only_dates: info.has_only_dates,
             sections,
-            part_sketch: group.read_part_sketch(path as usize)?.cloned().unwrap_or_default(),
+            part_sketch: group.compute_part_sketch(path as usize)?,
         });
     }
     if !columns.is_sorted_by(|left, right| {

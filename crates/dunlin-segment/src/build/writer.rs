@@ -109,9 +109,10 @@ impl SegmentWriter {
         });
         if self.has_filter {
             self.filters.push(std::mem::take(&mut group.filter));
-            let sketches =
-                group.columns.iter_mut().map(|column| std::mem::take(&mut column.part_sketch).into());
-            self.footer.part_sketches.extend(sketches);
+            let sketches = group.columns.iter_mut().map(|column| std::mem::take(&mut column.part_sketch));
+            let entries = (first_location..).zip(sketches).filter(|(_, sketch)| !sketch.0.is_empty());
+            self.footer.part_sketches.extend(entries.map(|(index, sketch)| (index, sketch.into())));
+            self.footer.stores_part_sketches = true;
         }
         self.stripe.push(group);
         Ok(())

@@ -215,16 +215,25 @@ impl<'a> RowGroup<'a> {
         }
     }
 
-    /// `None` if the segment has no identifier filter. Reads the column only if its sketch is not yet known.
-    pub(crate) fn read_part_sketch(&self, position: usize) -> ReadResult<Option<&'a PartSketch>> {
-        let (footer, location) = (&self.reader.footer, &self.get_column_locations()[position]);
-        let Some(sketch) = footer.part_sketches.get(self.entry.columns.start + position) else {
-            return Ok(None);
-        };
-        if sketch.get().is_none() && footer.columns[location.column as usize].value_type == ValueType::String
-        {
-            let strings = self.read_string_sections([location.sections[0], location.sections[1]])?;
-            sketch.get_or_init(|| PartSketch::from_column(&strings, |_| {}));
+    /// `position` is below `get_column_locations().len()`, here and in the next methods.
+    fn find_part_sketch(&self, position: usize) -> Option<&'a OnceLock<PartSketch>> {
+        self.reader.footer.find_part_sketch(self.entry.columns.start + position)
+    }
+
+    /// Reads the column only if its sketch is not yet known.
+    pub(crate) fn compute_part_sketch(&self, position: usize) -> ReadResult<PartSketch> {
+        if let Some(sketch) = self.find_part_sketch(position).and_then(OnceLock::get) {
+            return Ok(sketch.clone());
+        }
+        let strings = self.read_strings(ColumnId(self.get_column_locations()[position].column))?;
+        Ok(strings.map(|strings| PartSketch::from_column(&strings, |_| {})).unwrap_or_default())
+    }
+
+    /// As [`Self::compute_part_sketch`], and keeps the result in the footer. `None` if that keeps none.
+    fn read_part_sketch(&self, position: usize) -> ReadResult<Option<&'a PartSketch>> {
+        let Some(sketch) = self.find_part_sketch(position) else { return Ok(None) };
+        if sketch.get().is_none() {
+            _ = sketch.set(self.compute_part_sketch(position)?);
         }
         Ok(sketch.get())
     }
@@ -232,7 +241,7 @@ impl<'a> RowGroup<'a> {
     /// [`PartSketch::may_contain`] for the string `column`, and true if its sketch is not yet known. Reads no chunk.
     pub(super) fn may_contain_fragment(&self, column: ColumnId, fragment: &PartSketch) -> bool {
         self.find_position(column).is_some_and(|position| {
-            let sketch = self.reader.footer.part_sketches.get(self.entry.columns.start + position);
+            let sketch = self.find_part_sketch(position);
             sketch.and_then(OnceLock::get).is_none_or(|sketch| sketch.may_contain(fragment))
         })
     }
