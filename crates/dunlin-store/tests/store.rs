@@ -322,3 +322,29 @@ async fn read_of_old_data_outlasts_two_stalls_with_one_hedge_delay() {
         assert_eq!(start_time.elapsed().as_millis() / 100, 3);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_reads_of_a_scan_leave_hedges_for_the_stalled_ones() {
+    let mut stalled_counts = Vec::new();
+    for priority in [ReadPriority::High, ReadPriority::Normal] {
+        let mut latencies = Vec::new();
+        for seed in 0..100 {
+            let environment = Environment::create_seeded(seed);
+            // A busy I/O thread makes a tenth of the reads exceed the initial hedge delay.
+            let profile = LatencyProfile { maximum: Duration::from_millis(385), ..LatencyProfile::CLOUD };
+            let store = Store::new(
+                environment.clone(),
+                Arc::new(MemoryBackend::new().with_latency(environment, profile)),
+            );
+            let keys: Vec<_> = (0..500).map(|number| format!("data-{}/{number}", number % 4)).collect();
+            let (start_time, options) =
+                (tokio::time::Instant::now(), ReadOptions { priority, is_duplicated: false });
+            join_all(keys.iter().map(|key| store.get_object_with_options(key, options))).await;
+            latencies.push(start_time.elapsed().as_millis());
+        }
+        latencies.sort_unstable();
+        stalled_counts.push(latencies.iter().filter(|&&latency| latency > 1_000).count());
+        println!("{priority:?}: median {} ms, stalled rounds {stalled_counts:?}", latencies[50]);
+    }
+    assert!(stalled_counts[1] * 5 < stalled_counts[0], "{stalled_counts:?}");
+}
