@@ -138,8 +138,12 @@ impl Retrier {
             budget.record_first_attempt(plan.byte_count);
         }
 
-        let mut hedge_delay =
-            plan.latency.get_hedge_delay() + compute_transfer_time(plan.byte_count, HEDGE_RATE);
+        let base_delay = if plan.is_scan_read {
+            plan.latency.get_burst_hedge_delay()
+        } else {
+            plan.latency.get_hedge_delay()
+        };
+        let mut hedge_delay = base_delay + compute_transfer_time(plan.byte_count, HEDGE_RATE);
         let mut backoff = INITIAL_BACKOFF;
         let (mut last_error, mut throttled_count) = (None, 0);
         let mut attempts = FuturesUnordered::new();
@@ -201,7 +205,7 @@ impl Retrier {
                     // The faster of two copies would bias the samples, and so would a wait for bandwidth.
                     if !plan.is_duplicated && plan.byte_count <= MAX_SMALL_TRANSFER_BYTES {
                         let transfer_time = compute_transfer_time(plan.byte_count, NOMINAL_RATE);
-                        plan.latency.record_latency((now - start_time).saturating_sub(transfer_time));
+                        plan.latency.record_latency((now - start_time).saturating_sub(transfer_time), now);
                     }
                     if let Some(budget) = plan.budget {
                         budget.record_success(now);

@@ -316,10 +316,11 @@ fn keys_round_trip_and_foreign_keys_are_not_parsed() {
 async fn read_of_old_data_outlasts_two_stalls_with_one_hedge_delay() {
     for is_duplicated in [false, true] {
         let (store, _) = create_store([Fault::Hang, Fault::Hang]);
-        let start_time = tokio::time::Instant::now();
+        let environment = Environment::create_seeded(1);
+        let start_time = environment.get_monotonic_time();
         let options = ReadOptions { priority: ReadPriority::Normal, is_duplicated };
         store.get_object_with_options("data-0/1", options).await.unwrap();
-        assert_eq!(start_time.elapsed().as_millis() / 100, 3);
+        assert_eq!((environment.get_monotonic_time() - start_time).as_millis() / 100, 3);
     }
 }
 
@@ -334,13 +335,14 @@ async fn late_reads_of_a_scan_leave_hedges_for_the_stalled_ones() {
             let profile = LatencyProfile { maximum: Duration::from_millis(385), ..LatencyProfile::CLOUD };
             let store = Store::new(
                 environment.clone(),
-                Arc::new(MemoryBackend::new().with_latency(environment, profile)),
+                Arc::new(MemoryBackend::new().with_latency(environment.clone(), profile)),
             );
-            let keys: Vec<_> = (0..500).map(|number| format!("data-{}/{number}", number % 4)).collect();
+            // One prefix exceeds its concurrency, so some reads start after the fastest responses.
+            let keys: Vec<_> = (0..500).map(|number| format!("data-{}/{number}", number % 5 % 4)).collect();
             let (start_time, options) =
-                (tokio::time::Instant::now(), ReadOptions { priority, is_duplicated: false });
+                (environment.get_monotonic_time(), ReadOptions { priority, is_duplicated: false });
             join_all(keys.iter().map(|key| store.get_object_with_options(key, options))).await;
-            latencies.push(start_time.elapsed().as_millis());
+            latencies.push((environment.get_monotonic_time() - start_time).as_millis());
         }
         latencies.sort_unstable();
         stalled_counts.push(latencies.iter().filter(|&&latency| latency > 1_000).count());
