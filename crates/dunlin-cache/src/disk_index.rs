@@ -4,7 +4,7 @@
 //! least recently used first. No entry of a segment contains another, so only the last entry that starts at
 //! or before a range can contain it. A file is charged from before its first write until after its deletion.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,6 +18,9 @@ const TARGET_FILE_BYTES: u64 = 1 << 20;
 const FILE_SYSTEM_BLOCK_BYTES: u64 = 4096;
 /// Puts every other file after the demoted ones in the order of eviction.
 const UNDEMOTED_BIT: u64 = 1 << 63;
+/// A miss delays a request whatever its size. So a file of up to this size outlasts a larger one that was used at the
+/// same time, until the tier's capacity has been written twice more.
+const MAX_SMALL_FILE_BYTES: u64 = 2 << 20;
 /// Bounds the memory of the index.
 const MAX_ENTRY_COUNT: usize = 500_000;
 
@@ -53,17 +56,20 @@ struct File {
     segment: SegmentId,
     byte_count: u64,
     last_use: u64,
+    /// Added to the clock for `last_use`.
+    clock_offset: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct DiskIndex {
     segments: HashMap<SegmentId, Segment>,
     files: HashMap<FileId, File>,
-    files_by_last_use: BTreeMap<u64, FileId>,
+    files_by_last_use: BTreeSet<(u64, FileId)>,
     /// Files that left the index, with their charge.
     evicted_files: Vec<(FileId, u64)>,
-    /// Numbers both files and uses.
-    counter: u64,
+    file_count: u64,
+    /// Advances by the bytes of each write, and by one for each use.
+    clock: u64,
     entry_count: usize,
     /// The charge of `files`.
     live_bytes: u64,
@@ -86,27 +92,25 @@ impl DiskIndex {
         let entry = segment.entries[..segment.find_position(range.start.saturating_add(1))].last()?;
         let entry = (range.end <= entry.range.end).then(|| entry.clone())?;
         if let Location::Written { file, .. } = entry.location {
-            self.mark_used(file);
+            self.mark_used(file, None);
         }
         Some(entry)
     }
 
-    fn mark_used(&mut self, id: FileId) {
+    /// `is_demoted` is `None` to leave that unchanged.
+    fn mark_used(&mut self, id: FileId, is_demoted: Option<bool>) {
         let Some(file) = self.files.get_mut(&id) else { return };
-        self.files_by_last_use.remove(&file.last_use);
-        self.counter += 1;
-        file.last_use = file.last_use & UNDEMOTED_BIT | self.counter;
-        self.files_by_last_use.insert(file.last_use, id);
+        self.files_by_last_use.remove(&(file.last_use, id));
+        self.clock += 1;
+        let is_demoted = is_demoted.unwrap_or(file.last_use < UNDEMOTED_BIT);
+        file.last_use = (self.clock + file.clock_offset) | if is_demoted { 0 } else { UNDEMOTED_BIT };
+        self.files_by_last_use.insert((file.last_use, id));
     }
 
-    /// Moves the files of `segment` to the end of the demoted files, or of the others, in the order of eviction.
+    /// Demoted files are evicted before all others.
     pub(crate) fn set_demotion(&mut self, segment: SegmentId, is_demoted: bool) {
-        for id in self.segments.get(&segment).into_iter().flat_map(|segment| &segment.files) {
-            let Some(file) = self.files.get_mut(id) else { continue };
-            self.files_by_last_use.remove(&file.last_use);
-            self.counter += 1;
-            file.last_use = self.counter | if is_demoted { 0 } else { UNDEMOTED_BIT };
-            self.files_by_last_use.insert(file.last_use, *id);
+        for id in self.segments.get(&segment).map(|segment| segment.files.clone()).unwrap_or_default() {
+            self.mark_used(id, Some(is_demoted));
         }
     }
 
@@ -168,7 +172,7 @@ impl DiskIndex {
     /// Evicts files until an entry of `byte_count` would fit in `capacity` once they are deleted.
     pub(crate) fn evict_for_entry(&mut self, byte_count: u64, capacity: u64) {
         while (self.live_bytes + compute_charge(byte_count) > capacity || self.entry_count > MAX_ENTRY_COUNT)
-            && let Some((_, &file)) = self.files_by_last_use.first_key_value()
+            && let Some(&(_, file)) = self.files_by_last_use.first()
         {
             self.evict_file(file);
         }
@@ -192,23 +196,27 @@ impl DiskIndex {
         let segment = self.segments.get_mut(&id)?;
         let has_room = |file: &&FileId| self.files[*file].byte_count + byte_count <= TARGET_FILE_BYTES;
         let file_id = segment.files.last().filter(has_room).copied().unwrap_or_else(|| {
-            self.counter += 1;
-            segment.files.push(FileId(self.counter));
-            FileId(self.counter)
+            self.file_count += 1;
+            segment.files.push(FileId(self.file_count));
+            FileId(self.file_count)
         });
-        let file =
-            self.files.entry(file_id).or_insert(File { segment: id, byte_count: 0, last_use: UNDEMOTED_BIT });
+        let file = self.files.entry(file_id).or_insert(File {
+            segment: id,
+            byte_count: 0,
+            clock_offset: if byte_count <= MAX_SMALL_FILE_BYTES { 2 * capacity.min(1 << 60) } else { 0 },
+            last_use: UNDEMOTED_BIT,
+        });
         let position = file.byte_count;
         file.byte_count += byte_count;
         self.live_bytes += compute_charge(file.byte_count) - compute_charge(position);
-        self.mark_used(file_id);
+        self.mark_used(file_id, None);
         Some((file_id, position))
     }
 
     /// Returns whether the file was in the index.
     pub(crate) fn evict_file(&mut self, id: FileId) -> bool {
         let Some(file) = self.files.remove(&id) else { return false };
-        self.files_by_last_use.remove(&file.last_use);
+        self.files_by_last_use.remove(&(file.last_use, id));
         let charge = compute_charge(file.byte_count);
         self.live_bytes -= charge;
         self.evicted_bytes += charge;

@@ -218,3 +218,16 @@ async fn demoted_segment_is_evicted_first_even_if_it_was_read_last() {
         assert_eq!(is_on_disk(&cache, 2).await, is_demotion_ended);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_file_outlasts_large_ones_for_a_bounded_time() {
+    let (environment, cache) = create_cache(0, 10 * MIB, MemoryDisk::default());
+    write_segment(&environment, &cache, 0).await;
+    for (numbers, is_expected) in [(1..7, true), (7..13, false)] {
+        for number in numbers {
+            cache.insert_on_disk(create_segment_id(number), 0, vec![0; 3 << 20].into());
+            wait_for_writes(&environment, &cache).await;
+        }
+        assert_eq!(cache.is_on_disk(create_segment_id(0), SMALL_CHUNK), is_expected);
+    }
+}

@@ -25,8 +25,6 @@ impl ChunkLoader {
                 environment.sleep(Duration::from_secs_f64(byte_count / bytes_per_second)).await;
                 drop(permit);
                 self.load_chunks(batch, cause).await;
-                // A full cache evicts a chunk that has had no hit once 3% of its capacity has been inserted after it.
-                batch.iter().for_each(|read| _ = is_missing(&read));
             }
         }
     }

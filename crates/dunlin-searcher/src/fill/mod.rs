@@ -263,6 +263,11 @@ impl ChunkLoader {
         self.verify_bytes(load, &bytes)?;
         self.metrics.transferred_bytes.inc_by(bytes.len() as u64);
         let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
+        // A full cache evicts a chunk without a hit once 3% of its capacity has been inserted after it. That protects
+        // it from scans of old data, but a recent chunk's next search may be a minute away.
+        if load.source.is_recent {
+            self.cache.get_from_memory(load.source.segment, load.chunk);
+        }
         // A fresh segment is merged away within seconds, and its owner has it until then.
         if load.source.location != SegmentLocation::Fresh {
             self.cache.insert_on_disk(load.source.segment, load.chunk.offset, bytes.clone());
