@@ -16,8 +16,8 @@ use crate::messages::FetchRequest;
 use crate::node::SearcherNode;
 use crate::reading::SegmentJob;
 
-/// Reading a group costs its owner about an eighth of sending it.
-const FETCH_COUNT_PER_LOAD: u32 = 8;
+/// Reading a group costs its owner about a sixteenth of sending it.
+const FETCH_COUNT_PER_LOAD: u32 = 16;
 /// The store would have answered by then.
 const OWNER_TIMEOUT: Duration = Duration::from_millis(500);
 

@@ -39,7 +39,7 @@ const MIN_REPLICATED_RATE: f32 = 20.0;
 const MIN_LARGE_UNIT_RATE: f32 = 3.0;
 const MIN_LARGE_UNIT_BYTES_PER_CORE: f32 = 12e6;
 /// A replica of a large unit takes this many times the usual load.
-const LARGE_UNIT_LOAD_FACTOR: f32 = 1.5;
+const LARGE_UNIT_LOAD_FACTOR: f32 = 2.0;
 /// A large unit has up to this many replicas with its standbys, as far as all standbys fit in this share of the caches.
 const MAX_WARM_COUNT: f32 = 4.0;
 const STANDBY_CACHE_SHARE: f32 = 0.08;

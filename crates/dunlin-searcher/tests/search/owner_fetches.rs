@@ -10,15 +10,15 @@ async fn row_group_is_loaded_only_after_its_fetches_have_repeated() {
         (TestCluster::start(1, SearcherConfig::default()).await, create_index(1, &[1]));
     cluster.add_segment(&index, 1, 25_000, Residence::OwnerAndStore).await;
     let mut counts = Vec::new();
-    for _ in 0..10 {
+    for _ in 0..18 {
         cluster.assert_search(&[&index]).await;
         cluster.sleep_millis(500).await;
         let owner = cluster.owner.lock();
         counts.push((owner.row_request_count, owner.served_bytes));
     }
-    assert_eq!(counts[6], (7, counts[0].1));
-    assert!(counts[7].1 > counts[0].1 + (128 << 10), "{counts:?}");
-    assert_eq!(counts[9], counts[7]);
+    assert_eq!(counts[14], (15, counts[0].1));
+    assert!(counts[15].1 > counts[0].1 + (128 << 10), "{counts:?}");
+    assert_eq!(counts[17], counts[15]);
 }
 
 #[tokio::test(start_paused = true)]

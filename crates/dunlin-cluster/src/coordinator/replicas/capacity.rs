@@ -13,7 +13,7 @@ use crate::{Member, Replica, Role};
 /// A unit gets a replica for each such share of a searcher that it uses, or for half of the tier's mean utilization.
 const MIN_SHARE_PER_REPLICA: f32 = 0.2;
 /// The lowest limits, as shares of a searcher's cores and of its cache.
-const MIN_CPU_LIMIT: f32 = 0.3;
+const MIN_CPU_LIMIT: f32 = 0.25;
 const MIN_MEMORY_LIMIT: f32 = 0.7;
 /// The share of the caches that the replicas of busy units may fill. The rest is for merges, fetches and growth.
 const REPLICATED_CACHE_SHARE: f32 = 0.4;
