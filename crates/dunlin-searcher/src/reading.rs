@@ -159,8 +159,8 @@ impl SegmentReads {
                 let mut chunks = CachedChunks { segment, pinned: &job.pinned, cache, borrowed, read_ranges };
                 chunks.read_ranges.get_mut().push(job.entry.summary.footer);
                 let result = read(&reader, &chunks);
-                if result.is_ok() && (matches!(cause, FillCause::Search) || !job.is_recent()) {
-                    self.working_set.record_reads(job.source, chunks.read_ranges.into_inner());
+                if result.is_ok() {
+                    self.working_set.record_reads(job.source, cause, chunks.read_ranges.into_inner());
                 }
                 result
             }

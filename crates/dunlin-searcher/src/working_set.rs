@@ -1,5 +1,6 @@
 //! The chunks that searches on this node have read recently. A new replica loads those of its unit before it serves.
-//! Fetches from recent segments are left out: they read several times the bytes, and owners can serve them.
+//! Fetches from recent segments read several times the bytes, and owners can serve some. So those count only briefly,
+//! and not for a shard unit, which has many replicas.
 //!
 //! Invariant: at most `MAX_CHUNK_COUNT` chunks, and those of one more read, are tracked.
 
@@ -10,17 +11,18 @@ use dunlin_cluster::UnitKey;
 use dunlin_core::{ChunkRange, HashMap, MonotonicTime, SegmentId};
 use parking_lot::Mutex;
 
-use crate::fill::SegmentSource;
+use crate::fill::{FillCause, SegmentSource};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A chunk is forgotten after this many intervals without a read.
-const MAX_IDLE_INTERVAL_COUNT: u8 = 30;
+const RETAINED_INTERVAL_COUNT: u8 = 30;
+const RETAINED_FETCH_INTERVAL_COUNT: u8 = 2;
 const MAX_CHUNK_COUNT: usize = 500_000;
 
 #[derive(Default)]
 struct ChunkUse {
     read_count: u16,
-    idle_interval_count: u8,
+    remaining_interval_count: u8,
 }
 
 struct SegmentUse {
@@ -41,7 +43,12 @@ struct State {
 pub(crate) struct WorkingSet(Mutex<State>);
 
 impl WorkingSet {
-    pub(crate) fn record_reads(&self, source: SegmentSource, mut chunks: Vec<ChunkRange>) {
+    pub(crate) fn record_reads(&self, source: SegmentSource, cause: FillCause, mut chunks: Vec<ChunkRange>) {
+        let interval_count = match matches!(cause, FillCause::Fetch) && source.is_recent {
+            true if source.placement.unit.is_shard_unit() => return,
+            true => RETAINED_FETCH_INTERVAL_COUNT,
+            false => RETAINED_INTERVAL_COUNT,
+        };
         chunks.sort_unstable_by_key(|range| range.offset);
         chunks.dedup();
         let State { segments, chunk_count, .. } = &mut *self.0.lock();
@@ -57,7 +64,8 @@ impl WorkingSet {
                 segment.byte_count += u64::from(range.length);
                 ChunkUse::default()
             });
-            *chunk = ChunkUse { read_count: chunk.read_count.saturating_add(1), idle_interval_count: 0 };
+            chunk.read_count = chunk.read_count.saturating_add(1);
+            chunk.remaining_interval_count = chunk.remaining_interval_count.max(interval_count);
         }
     }
 
@@ -74,8 +82,8 @@ impl WorkingSet {
             state.segments.retain(|_, segment| {
                 segment.chunks.retain(|_, chunk| {
                     chunk.read_count -= chunk.read_count / 4;
-                    chunk.idle_interval_count += 1;
-                    chunk.idle_interval_count <= MAX_IDLE_INTERVAL_COUNT
+                    chunk.remaining_interval_count -= 1;
+                    chunk.remaining_interval_count > 0
                 });
                 segment.byte_count = segment.chunks.keys().map(|range| u64::from(range.length)).sum();
                 !segment.chunks.is_empty()
@@ -96,7 +104,7 @@ impl WorkingSet {
         for segment in state.segments.values().filter(|segment| segment.source.placement.unit == unit) {
             chunks.extend(segment.chunks.iter().map(|(range, chunk)| (&segment.source, *range, chunk)));
         }
-        chunks.sort_by_key(|(_, _, chunk)| (Reverse(chunk.read_count), chunk.idle_interval_count));
+        chunks.sort_by_key(|(_, _, chunk)| Reverse((chunk.read_count, chunk.remaining_interval_count)));
         let mut byte_count = 0;
         chunks.retain(|(_, range, _)| {
             byte_count += u64::from(range.length);
