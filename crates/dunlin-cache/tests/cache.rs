@@ -223,7 +223,8 @@ async fn demoted_segment_is_evicted_first_even_if_it_was_read_last() {
 async fn small_file_outlasts_large_ones_for_a_bounded_time() {
     let (environment, cache) = create_cache(0, 10 * MIB, MemoryDisk::default());
     write_segment(&environment, &cache, 0).await;
-    for (numbers, is_expected) in [(1..7, true), (7..13, false)] {
+    // The first check counts as a use.
+    for (numbers, is_expected) in [(1..7, true), (7..19, false)] {
         for number in numbers {
             cache.insert_on_disk(create_segment_id(number), 0, vec![0; 3 << 20].into());
             wait_for_writes(&environment, &cache).await;
