@@ -209,6 +209,7 @@ impl DiskIndex {
         let position = file.byte_count;
         file.byte_count += byte_count;
         self.live_bytes += compute_charge(file.byte_count) - compute_charge(position);
+        self.clock += byte_count;
         self.mark_used(file_id, None);
         Some((file_id, position))
     }
