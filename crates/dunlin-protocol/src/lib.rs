@@ -26,16 +26,19 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     /// The `method` label of the RPC metrics.
     const NAME: &str;
+    /// A longer response from another node is decoded on the CPU pool.
+    const MAX_INLINE_RESPONSE_BYTES: usize = usize::MAX;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
 /// Implements [`Rpc`]: `declare_rpc!(100, Request => Response)`.
 #[macro_export]
 macro_rules! declare_rpc {
-    ($method:expr, $request:ty => $response:ty) => {
+    ($method:expr, $request:ty => $response:ty $(, max_inline_response_bytes = $max_bytes:expr)?) => {
         impl $crate::Rpc for $request {
             const METHOD: u16 = $method;
             const NAME: &str = stringify!($request);
+            $(const MAX_INLINE_RESPONSE_BYTES: usize = $max_bytes;)?
             type Response = $response;
         }
     };

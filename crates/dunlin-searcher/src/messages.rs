@@ -39,7 +39,8 @@ pub(crate) struct RootResponse {
     pub response: SearchResponse,
 }
 
-declare_rpc!(302, RootRequest => Reply<Resolved<RootResponse>>);
+// Decoding a listing of fields takes about 0.1 s for each compressed MB.
+declare_rpc!(302, RootRequest => Reply<Resolved<RootResponse>>, max_inline_response_bytes = 256 << 10);
 
 /// A segment, with what decides where its bytes are cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{Environment, Error, HashMap, Result, TaskGuard, format_error};
+use dunlin_core::{CpuPriority, Environment, Error, HashMap, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
@@ -115,7 +115,12 @@ impl RpcClient {
                 return decode_message(response.await.get_body())?;
             }
             let counters = self.0.metrics.register_method::<R>();
-            decode_message(&self.call_remote(address, R::METHOD, &counters, request, &mut is_sent).await?)?
+            let response = self.call_remote(address, R::METHOD, &counters, request, &mut is_sent).await?;
+            if response.len() <= R::MAX_INLINE_RESPONSE_BYTES {
+                return decode_message(&response)?;
+            }
+            let decode = move || decode_message(&response)?;
+            Box::pin(self.0.environment.run_on_cpu_pool(CpuPriority::Foreground, decode)).await?
         };
         match self.0.environment.run_with_timeout(timeout, call).await {
             Some(result) => result,
