@@ -67,7 +67,7 @@ class Load:
     create_body: Callable[[], object]
     rate: float = CLOSED_LOOP_RATE
     connection_count: int = 1
-    seconds: float = 6
+    seconds: float = 20
 
     def format_request(self) -> bytes:
         body = json.dumps(self.create_body())
@@ -162,7 +162,7 @@ def run_workload(cluster: Cluster, name: str, arguments: argparse.Namespace) -> 
         [node.address for node in searchers], cluster.create_key(indexer, "logs"), workload.create_body
     )
     # Lets merges finish and warms the cache.
-    send_load(replace(load, seconds=20))
+    send_load(load)
     peaks = [
         measure_goodput(searchers, replace(load, connection_count=count * len(searchers)))
         for count in (1, 4, 16)
@@ -183,7 +183,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="*", default=list(WORKLOADS))
     parser.add_argument("--seconds", type=int, default=300)
-    parser.add_argument("--connection-count", type=int, nargs="+", default=[4_000, 16_000])
+    parser.add_argument("--connection-count", type=int, nargs="+", default=[512, 4_000])
     parser.add_argument(
         "--first-core", type=int, default=0, help="Searchers use up to four cores from this one"
     )
