@@ -71,9 +71,38 @@ A low limit for every key would throttle a company that has the cluster to itsel
 whenever one shard fails over. So a second rate, 12 MiB/s per node, applies only while another key writes too. That is three quarters of
 the design load of an indexer. It missed the 400 ms target in three runs of four, by up to 12%; 8 MiB/s would meet it, but refuse more legitimate traffic.
 
+## 5. Work outside the scheduler
+
+Reading the response path showed work that a request can multiply, while the choice of its thread looked only at the size of the result. Each became a row of
+`tests/operations/measure_limits.py`. The figures are the other tenant's search p99 in ms, from one run of 20 s each. 0.2.0 ran on a machine with a load average
+of 100, where noise alone reaches about 1,000. The last column is from idle 8-core machines.
+
+| One tenant sends | 0.2.0 | Fix | After |
+|---|---|---|---|
+| 1,000 hits with 4,000 `_source` patterns | 60 requests failed | The cost of a response counts patterns, | 13 |
+| A highlight query of 500 patterns | 4,140 | highlight queries | 12 |
+| A large `meta` in 3,000 buckets | 49 requests failed | and the request's size per bucket. | 12 |
+| 900,000 JSON values to start a scroll | 517 | Scrolls, `_mget` and `_field_caps` parse on the pool. | 10 |
+| An `_mget` of 6,000 ids with 7,000 patterns in its URL | Not run: each id copied them, 2 GB by estimate | The URL is parsed once. | 33 |
+| 12,500 idle connections | 211 requests failed | `connection-limit.md` | 10 |
+| `_field_caps` on 300,000 fields, on 8 connections | 4,758 | Large listings are heavy searches. | 356 |
+
+Four more changes were each measured alone, on the busy machine:
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| An extra pool slot and thread for a tenant that has none, once the running jobs have lasted 20 ms | A scan of 20 ms beside wildcard searches: its median and maximum | 176, 3,531 | 15, 28 |
+| A rate for large bodies that are parsed on the I/O thread | 128 connections with 4 MB bodies for `DELETE /_pit` | 21,927 | 2,341 |
+| A rate for receiving large bodies, applied from their headers | The same | 2,341 | 706 |
+| The runtime polls its sockets every 8 tasks instead of 61 | A search that loads 1 GB; the `_field_caps` flood | 91; 376 | 55; 64 |
+
+The last was found in the slow log: searches had queued for 500 to 900 ms with no CPU time. The holder of the slot had yielded, and a yielded task waits until
+the run queue is empty or the sockets are polled. The kernel's share of a saturated searcher's profile was 2.7% before it, and 2.6 and 3.1% after.
+Decoding a root's large response on the pool was not measured alone. It had been a third of the I/O thread's profile in the `_field_caps` flood.
+
 ## Not done
 
-- Queries of 40 MB still push the p99 past 250 ms in three runs of five. They are received, and copied once, on the I/O thread.
+- Two tenants with long jobs on one core leave no extra slot for a third.
 - A leaf encodes a large partial result on its I/O thread. The measurement has one searcher, so it does not cover that.
 - Heavy searches take up to 256 MiB each, and only their ordering bounds how many do at once. The searcher peaked at 907 MB.
 - A flood through many nodes multiplies the write rate that one indexer receives.

@@ -107,7 +107,9 @@ fn run_command(arguments: Arguments) -> Result<()> {
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
-    let runtime = builder.enable_all().build()?;
+    // While tasks are ready, sockets and yielded tasks get a turn only after this many polls. A poll that receives chunks
+    // takes milliseconds, so the default of 61 delayed searches by half a second. See `journal/tenant-isolation.md`.
+    let runtime = builder.event_interval(8).enable_all().build()?;
     let result = runtime.block_on(async {
         match arguments.command {
             Command::Dev(arguments) => dev::run_dev(arguments).await,
