@@ -326,13 +326,23 @@ class Prober(RecordingClient):
                     break
             self.wait_for_final_read_file()
             next(probe)
-        except (KeyError, TypeError):
+        except (KeyError, TypeError, json.JSONDecodeError):
             self.check_rule("ResponseIsWellFormed", False, traceback.format_exc(limit=-1))
 
 
 RULES = """CompareAndSwapHasOneWinner CreateHasOneWinner DeleteByQueryIsComplete DeletedIndexIsGone DeletedNameIsFree
 ExpiredRowNeverReturns GeneratedIdIsFound GeneratedIdIsUnique NewIndexIsVisible
 OldIdIsKnown OldRangeIsExact PointInTimeIsStable RowIsKeptForRetention ScrollIsComplete UpdateIsAtomic ValidBulkSucceeds"""
+
+
+def run_probes(prober: Prober, probes: list[Callable[[], Probe]], rules: list[str]) -> None:
+    """Exits with status 1 if any rule was broken, or if one of `rules` was never evaluated."""
+    run_threads([threading.Thread(target=prober.run_probe, args=(probe,)) for probe in probes])
+    for rule in sorted({*rules, *prober.evaluation_counts}):
+        print(
+            f"{rule}: {prober.evaluation_counts[rule]} evaluations, {prober.violation_counts[rule]} violations"
+        )
+    sys.exit(prober.violation_counts.total() > 0 or not all(prober.evaluation_counts[rule] for rule in rules))
 
 
 def main() -> None:
@@ -350,12 +360,7 @@ def main() -> None:
     if "Authorization" in COMMON_HEADERS:
         probes.append(prober.probe_api_keys)
         rules += ["InvalidatedKeyIsRefused", "KeyIsValidAndScoped"]
-    run_threads([threading.Thread(target=prober.run_probe, args=(probe,)) for probe in probes])
-    for rule in sorted({*rules, *prober.evaluation_counts}):
-        print(
-            f"{rule}: {prober.evaluation_counts[rule]} evaluations, {prober.violation_counts[rule]} violations"
-        )
-    sys.exit(prober.violation_counts.total() > 0 or not all(prober.evaluation_counts[rule] for rule in rules))
+    run_probes(prober, probes, rules)
 
 
 if __name__ == "__main__":

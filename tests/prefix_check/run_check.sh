@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Runs the clients of the prefix check and of the API check beside `dunlin-bench faults`, which starts the cluster and fails its nodes.
+# Runs the clients of the prefix, API and large-request checks beside `dunlin-bench faults`, which starts the cluster and fails its nodes.
 # Usage: run_check.sh BINARY_DIRECTORY OUTPUT_DIRECTORY [options of dunlin-bench faults]
+# With DUNLIN_CLUSTER_SECRET set, it also checks API keys, and the large requests are those of a second tenant.
 # On a shared machine, run it in a network namespace: another cluster can take the port of a node that is down.
 set -euo pipefail
 script_directory=$(dirname "$(realpath "$0")")
@@ -40,12 +41,16 @@ recorder_process_id=$!
 python3 "$script_directory/check_api_promises.py" --history "$output_directory/api.ndjson" \
   --final-read-file "$output_directory/restarted" "${addresses[@]}" &
 api_process_id=$!
-trap 'kill -KILL "$recorder_process_id" "$api_process_id" 2>/dev/null || true' EXIT
+python3 "$script_directory/check_large_requests.py" --history "$output_directory/large.ndjson" \
+  --final-read-file "$output_directory/restarted" "${addresses[@]}" &
+large_process_id=$!
+trap 'kill -KILL "$recorder_process_id" "$api_process_id" "$large_process_id" 2>/dev/null || true' EXIT
 wait_until grep --quiet 'Restarting every node' "$bench_log"
-kill "$recorder_process_id" "$api_process_id"
+kill "$recorder_process_id" "$api_process_id" "$large_process_id"
 wait_until grep --quiet 'idle seconds' "$bench_log"
 touch "$output_directory/restarted"
-while kill -0 "$recorder_process_id" "$api_process_id" 2>/dev/null && kill -0 "$bench_process_id"; do sleep 0.2; done
+while kill -0 "$recorder_process_id" "$api_process_id" "$large_process_id" 2>/dev/null && kill -0 "$bench_process_id"; do sleep 0.2; done
 python3 "$script_directory/check_history.py" "$output_directory/prefixes.ndjson"
 wait "$api_process_id"
+wait "$large_process_id"
 wait "$bench_process_id"

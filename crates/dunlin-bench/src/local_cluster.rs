@@ -131,7 +131,10 @@ impl LocalCluster {
     pub async fn start_blob_service(&mut self, cores: &CoreList, arguments: &[String]) -> Result<()> {
         let address = self.blob_address.clone();
         let mut command = Command::new(&self.binary);
-        command.args(["blob-server", "--listen", &address]).args(arguments);
+        command
+            .args(["blob-server", "--listen", &address])
+            .args(arguments)
+            .env_remove("DUNLIN_CLUSTER_SECRET");
         command.arg("--data-dir").arg(self.data_directory.path().join("blob"));
         let process = ChildProcess::spawn_pinned(&mut command, cores, &self.log_directory.join("blob.log"))?;
         self.processes.insert(address.clone(), process);

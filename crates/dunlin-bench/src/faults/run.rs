@@ -46,12 +46,16 @@ pub struct FaultOptions {
     /// Receives history.ndjson, report.md and the nodes' logs.
     #[arg(long, default_value = "target/bench/faults")]
     output_dir: PathBuf,
+    /// The secret of the nodes, so that other clients can add load with API keys.
+    #[arg(long, env = "DUNLIN_CLUSTER_SECRET", hide_env_values = true)]
+    cluster_secret: Option<String>,
     #[command(flatten)]
     local: LocalOptions,
 }
 
 /// Returns whether every promise was kept.
-pub async fn run_faults(options: FaultOptions) -> Result<bool> {
+pub async fn run_faults(mut options: FaultOptions) -> Result<bool> {
+    options.local.node_secret.clone_from(&options.cluster_secret);
     let cores = CoreList::resolve_option(options.local.cores.as_ref())?;
     let mut injector = Injector::start_cluster(&options.local, &cores, &options.output_dir).await?;
     let history_path = options.output_dir.join("history.ndjson");
@@ -60,7 +64,8 @@ pub async fn run_faults(options: FaultOptions) -> Result<bool> {
     let addresses: Vec<String> =
         injector.nodes[SERVING_NODES].iter().map(|node| node.address.clone()).collect();
     let start_ms = get_time_ms();
-    let client = HttpClient::new(None);
+    let authorization = options.cluster_secret.as_ref().map(|secret| format!("Bearer {secret}").try_into());
+    let client = HttpClient::new(authorization.transpose()?);
     let memory_sampler = tokio::spawn(sample_memory(addresses.clone(), recorder.clone()));
     let clients = Clients::create_with_indexes(addresses, client.clone(), recorder.clone()).await?;
     clients.start_load();
