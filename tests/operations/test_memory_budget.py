@@ -141,6 +141,17 @@ def test_failed_stream_has_no_final_chunk(tenants: Tenants) -> None:
     tenants.wait_for_release()
 
 
+def test_stream_ends_when_its_key_is_invalidated(tenants: Tenants) -> None:
+    cluster, searcher = tenants.cluster, tenants.searcher
+    client = cluster.create_client(searcher, cluster.create_key(searcher, "large,invalidated"))
+    client.connection.request("POST", "/large/_mget", json.dumps({"ids": ["1"] * 100}), client.headers)
+    response = client.connection.getresponse()
+    cluster.create_client(searcher).fetch_json("DELETE /_security/api_key", {"name": "large,invalidated"})
+    with pytest.raises(http.client.IncompleteRead):
+        response.read()
+    tenants.wait_for_release()
+
+
 def test_field_capabilities_are_streamed_where_a_mapping_is_refused(tenants: Tenants) -> None:
     client, names = tenants.create_client(), {f"w{number}" for number in range(70_000)}
     body = "".join(format_bulk({"index": {}}, {name: 1}) for name in names)

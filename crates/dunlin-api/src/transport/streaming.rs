@@ -206,6 +206,10 @@ impl<'a> ResponseStream<'a> {
         self.failure_time = None;
         // A fast reader would otherwise keep this task ready, and the sockets unpolled.
         tokio::task::yield_now().await;
+        // The client decides when the next part is read, which may be long after its API key was invalidated.
+        while let Err(error) = api.authenticator.authenticate_request(&self.request.head.headers).await {
+            self.wait_for_retry(error).await?;
+        }
         Ok(Vec::from_iter(bracket))
     }
 
