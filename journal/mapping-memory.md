@@ -29,5 +29,5 @@ was not built: `Mapping::fields` is used throughout, and the total would still n
 
 ## What remains
 
-The limits are constants, not parts of a node's memory budget. A manifest still stores a copy of the mapping for each index. Templates, which only a
+The limits are constants, not parts of a node's memory budget. Only an indexer near its limit [charges them](memory-budget.md#writes) to it. A manifest still stores a copy of the mapping for each index. Templates, which only a
 cluster administrator can write, are not counted.

@@ -34,6 +34,19 @@ The figures are peak resident MB.
 | `include_unmapped` on 3,000 indexes | 925, a 926 MB response after 14 s | 302, a 400 after 3.1 s |
 | 150 clients that do not read a 21 MB page | 3,071 | 273; 140 of them get 429, and small searches succeed |
 
+## Writes
+
+A bulk reserves 1.5 times its body and 512 bytes per action. Logged and replayed records and tombstones are charged without a check, since admission
+has bounded them. Letting the owner refuse for memory was rejected: waiting bulks would hold the share that their own batches need.
+
+Charging in full has two consequences. A bulk within the stated limits can exceed a share, so it is admitted if half a share is free. And a tenant
+can then hold more than its share, which would leave the others nothing, so that excess counts only against its own tenant.
+
+With six tenants that send the worst bulks at once (`many-keys`), an indexer still reached 2,519 MB, one run on an idle machine. At the peaks of another run about 850 MB were
+reserved and 300 MB were segments. The other 750 MB were in no counter: presumably builds, decoded messages and free pages. An estimate for each would be wrong for the next input, so an indexer
+reads its resident size. What would not fit beside a full budget in three quarters of its limit is charged to the budget, and large writes wait.
+The same on a searcher with a 256 MiB limit turned a permanent 400 into a 429 that never ends, so searchers do not do it.
+
 ## Not done
 
 - Bytes from another node are reserved after they have arrived, up to 256 MiB a message, and the encoded copy of an outgoing message is not reserved.

@@ -56,7 +56,7 @@ is not part of this benchmark; it scans about one line in 400.
 
 ## What remains
 
-- Builds do not reserve from the node's memory budget. Their memory is bounded per job, and so grows with the cores: the last row above is four jobs.
+- Builds were bounded only per job, so the last row above is four jobs. [They now wait for memory](build-isolation.md).
 - A search without a field opens every column: 7 s and 1.4 GB on a searcher with 32 cores, for 9 M columns. One field takes 0.7 s.
 - The table of recent paths ignores the index, so one wide document sent to thousands of indexes is underestimated.
 - A segment of 0.1.0 with millions of columns is never merged with others, but is still rewritten whole when a third of its rows are deleted.
