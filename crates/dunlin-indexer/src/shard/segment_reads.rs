@@ -41,8 +41,6 @@ impl Shard {
         for &(uuid, id) in documents {
             ids.entry(uuid).or_default().push((hash_client_id(id), id));
         }
-        // Each segment's hashes are then probed in ascending order, which the CPU prefetches.
-        ids.values_mut().for_each(|ids| ids.sort_unstable_by_key(|&(hash, _)| hash));
         let (ids, needs_sources, memory) = (&ids, lookups.needs_sources, &lookups.memory.clone());
         let source_bytes = &AtomicU64::new(0);
         let read_segment = |read: SegmentRead| async move {

@@ -10,7 +10,7 @@ pub(crate) const BYTES_PER_ID: usize = 11;
 /// A full filter has 10.7 bits per id, and about 2% false positives.
 const IDS_PER_WORD: usize = 6;
 
-const SEARCH_RADIUS: usize = 32;
+const SEARCH_RADIUS: usize = 12;
 
 pub(crate) struct IdHashes {
     sorted_hashes: Box<[u64]>,
@@ -33,10 +33,12 @@ impl IdHashes {
     pub(crate) fn contains_hash(&self, hash: u64) -> bool {
         let hashes = &self.sorted_hashes;
         let scale_hash = |hash: u64| ((u128::from(hash) * hashes.len() as u128) >> 64) as usize;
-        // Hashes are uniform, so two interpolations come within a few positions. A binary search of all of them
+        // Hashes are uniform, so four interpolations come within a few positions. A binary search of all of them
         // would miss the CPU cache at each step.
-        let Some(&first_probe) = hashes.get(scale_hash(hash)) else { return false };
-        let estimate = (2 * scale_hash(hash)).saturating_sub(scale_hash(first_probe)).min(hashes.len() - 1);
+        let Some(last_position) = hashes.len().checked_sub(1) else { return false };
+        let estimate = (0..3).fold(scale_hash(hash), |position, _| {
+            (position + scale_hash(hash)).saturating_sub(scale_hash(hashes[position])).min(last_position)
+        });
         let window =
             &hashes[estimate.saturating_sub(SEARCH_RADIUS)..hashes.len().min(estimate + SEARCH_RADIUS)];
         let is_in_window = (window[0]..=window[window.len() - 1]).contains(&hash);

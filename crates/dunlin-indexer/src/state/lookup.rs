@@ -188,6 +188,10 @@ impl Lookups {
         let may_hold_id = |live: &&LiveSegment| {
             let summary = &live.segment.entry.summary;
             let may_hold_hash = || match &live.id_hashes {
+                // A probe of the hashes misses the CPU cache. The rows that were read decide without one.
+                _ if self.results.contains_key(&summary.id) => true,
+                // The attempt is void, and the read will cover every id.
+                _ if self.missing_reads.contains_key(&summary.id) => false,
                 Some(hashes) => hashes.contains_hash(hash),
                 None => self.get_id_check(index, live).may_hold_hash(summary, hash),
             };
