@@ -47,3 +47,7 @@ Exempting every shard that had been idle failed the test of a shard that cannot 
 
 ## What remains
 
+A shard changes only about 70,000 stored documents a second, so a bulk that deletes or overwrites 900,000 of them gets a 503 after 8.5 s, as it did before.
+Per batch of 8,192 deletes, on a busy machine, the void first attempt took 20 to 30 ms, reading the rows 50 to 65, the second attempt 35 to 44 and applying it 8 to 18.
+Probing a segment's hashes in only one of those passes brought the attempts to 16 and 25 ms. Sorting the ids by hash before the read showed no gain, and was removed.
+The rest is spread over per-id look-ups and allocations. Reading a segment's ids in one merged pass, or the next batch's while this one is applied, was not built.
