@@ -42,6 +42,8 @@ const REBALANCE_INTERVAL: Duration = Duration::from_secs(30);
 /// also ejected within the interval, the shard stays there, where admission throttles its heaviest index.
 const HEAVY_SHARD_RATIO: f64 = 4.0;
 const HEAVY_SHED_INTERVAL: Duration = Duration::from_secs(600);
+/// For this long, balancing prefers the shards of a lost or ejected indexer, of which their new owners have cached least.
+const DISPLACEMENT_RETENTION: Duration = Duration::from_secs(600);
 
 pub(super) fn compute_shard_count(indexer_count: usize, config: &CoordinatorConfig) -> u16 {
     indexer_count.saturating_mul(config.shards_per_indexer).clamp(1, MAX_SHARD_COUNT) as u16
@@ -89,6 +91,8 @@ pub(super) struct ShardPlacer {
     busy_sample_count: u32,
     /// By shard number, when a heavy shard left an ejected indexer.
     heavy_shed_times: BTreeMap<usize, MonotonicTime>,
+    /// By shard number, when a shard left a lost or ejected indexer.
+    displacement_times: BTreeMap<usize, MonotonicTime>,
     change_time: MonotonicTime,
     rebalance_time: Option<MonotonicTime>,
     /// Set from the first step until no move narrows a gap.
@@ -165,6 +169,7 @@ impl ShardPlacer {
         for (index, owner) in new_owners {
             let remaining_owner =
                 owners[index].filter(|owner| indexers.iter().any(|indexer| indexer.member.id == *owner));
+            self.displacement_times.extend(owners[index].map(|_| (index, now)));
             owners[index] = owner.or(remaining_owner);
             self.change_time = now;
         }
@@ -261,6 +266,7 @@ impl ShardPlacer {
             let Some(target) = totals.find_lightest() else { return };
             totals.add_weight(Some(target), weights[index]);
             (owners[index], self.change_time) = (Some(target), now);
+            self.displacement_times.insert(index, now);
             self.heavy_shed_times.extend((weights[index] > heavy_weight).then_some((index, now)));
         }
     }
@@ -304,14 +310,19 @@ impl ShardPlacer {
         let Some(goal) = self.goal.as_ref().filter(|_| now - self.change_time >= step_interval) else {
             return;
         };
+        self.displacement_times.retain(|_, time| now - *time < DISPLACEMENT_RETENTION);
         for _ in 0..owners.len().div_ceil(SHARDS_PER_MOVE).max(MIN_MOVES_PER_STEP) {
-            let Some((index, target)) = find_move(owners, &weights, &totals, mean, goal) else {
+            let is_displaced = |index| self.displacement_times.contains_key(&index);
+            let Some((index, target)) = find_move(owners, &weights, &totals, mean, goal, is_displaced)
+                .or_else(|| find_move(owners, &weights, &totals, mean, goal, |_| true))
+            else {
                 self.goal = None;
                 return;
             };
             totals.add_weight(owners[index], -weights[index]);
             totals.add_weight(Some(target), weights[index]);
             owners[index] = Some(target);
+            self.displacement_times.remove(&index);
             (self.change_time, self.rebalance_time, self.busy_sample_count) = (now, Some(now), 0);
             // An indexer that was ejected may relapse, so it gets one shard per step.
             if indexers.iter().any(|indexer| indexer.member.id == target && indexer.member.ejection_count > 0)
@@ -330,6 +341,7 @@ fn find_move(
     totals: &Totals,
     mean: f64,
     goal: &BalancingGoal,
+    is_candidate: impl Fn(usize) -> bool,
 ) -> Option<(usize, NodeId)> {
     let totals = totals.list_ascending();
     let (&(target, target_total), source_ratio) = match goal {
@@ -346,6 +358,7 @@ fn find_move(
                 .filter(|&index| {
                     // A gap of many shards cannot be narrowed by a tenth in one move.
                     owners[index] == Some(source)
+                        && is_candidate(index)
                         && gap > 0.15 * mean
                         && (gap - 2.0 * weights[index]).abs() < gap - 0.1 * gap.min(weights[index])
                 })
@@ -365,7 +378,7 @@ mod tests {
         let (mut owners, weights) = (vec![Some(NodeId(0)); 480], vec![1.0; 480]);
         let mut totals = Totals((0..60).map(|id| (NodeId(id), if id == 0 { 480.0 } else { 0.0 })).collect());
         let goal = BalancingGoal::Fill((1..60).map(NodeId).collect());
-        while let Some((index, target)) = find_move(&owners, &weights, &totals, 8.0, &goal) {
+        while let Some((index, target)) = find_move(&owners, &weights, &totals, 8.0, &goal, |_| true) {
             totals.add_weight(owners[index].replace(target), -1.0);
             totals.add_weight(Some(target), 1.0);
         }
@@ -377,9 +390,10 @@ mod tests {
         let owners: Vec<_> = (0..24).map(|index| Some(NodeId(index / 8))).collect();
         let weights: Vec<_> = (0..24).map(|index| [1.15, 1.0, 0.85][index / 8]).collect();
         let totals = Totals([(NodeId(0), 9.2), (NodeId(1), 8.0), (NodeId(2), 6.8)].into());
-        let find_fill =
-            |id| find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Fill([NodeId(id)].into()));
+        let find_fill = |id| {
+            find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Fill([NodeId(id)].into()), |_| true)
+        };
         assert_eq!((find_fill(2), find_fill(1)), (Some((1, NodeId(2))), None));
-        assert_eq!(find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Offload), None);
+        assert_eq!(find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Offload, |_| true), None);
     }
 }
