@@ -106,6 +106,7 @@ pub(crate) async fn own_shard(
     };
     if let Ok(ownership) = node.get_shard(shard, |ownership| !ownership.log.is_fenced()) {
         takeover.local_offer = ownership.hand_over_locally().await;
+        takeover.id_prefetch = Some(IdPrefetch::copy_from(&ownership));
         takeover.start_time = node.get_time();
     } else if !node.is_assigned(shard) {
         let prepare = async {
@@ -187,9 +188,15 @@ impl Takeover {
     /// Loads the pages and the id hashes of `head`, most of which the offered head will share.
     async fn prepare_handover(&mut self, head: &Head) -> Result<()> {
         let owner = self.node.membership.get_state().get_shard_owner(self.shard).cloned();
-        self.node.segments.set_previous_owner(self.shard, owner.map(|owner| owner.rpc_address.clone()));
+        self.node
+            .segments
+            .set_previous_owner(self.shard, owner.as_ref().map(|owner| owner.rpc_address.clone()));
         let manifest = self.load_manifest(split_history(&self.node, head).0).await?;
-        self.id_prefetch = Some(prefetch_id_hashes(&self.node, &manifest, None));
+        self.id_prefetch.insert(prefetch_id_hashes(&self.node, &manifest, None)).wait_until_loaded().await;
+        // The first request tells the owner that this node is prepared.
+        if let Some(owner) = owner {
+            request_offer(&self.node, &owner, self.shard).await;
+        }
         Ok(())
     }
 

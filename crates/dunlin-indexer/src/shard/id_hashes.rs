@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use dunlin_core::{CpuPriority, HashMap, HashSet, IndexUuid, Result, SegmentId, TaskGuard, format_error};
 use dunlin_protocol::{Action, SegmentEntry, WriteBatch, WriteCondition};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, SemaphorePermit, oneshot};
 
@@ -44,7 +44,8 @@ type HashCell = Arc<OnceCell<Option<Arc<IdHashes>>>>;
 /// Hashes that are loaded while the log is replayed, since the shard's first writes wait for them.
 pub(crate) struct IdPrefetch {
     cells: HashMap<SegmentId, HashCell>,
-    _task: TaskGuard,
+    /// The receiver completes when the task ends.
+    task: Option<(TaskGuard, oneshot::Receiver<()>)>,
 }
 
 struct ScanRequest {
@@ -83,7 +84,27 @@ impl IdPrefetch {
             async move { drop(cell.get_or_try_init(|| node.load_id_hashes(&entry)).await) }
         };
         let task = stream::iter(loads).for_each_concurrent(CONCURRENT_SEGMENT_COUNT, load_segment);
-        Self { cells, _task: node.environment.spawn_guarded_task(task) }
+        let (sender, receiver) = oneshot::channel();
+        Self {
+            cells,
+            task: Some((node.environment.spawn_guarded_task(task.map(|()| drop(sender))), receiver)),
+        }
+    }
+
+    /// The hashes that `shard` has in memory.
+    pub(crate) fn copy_from(shard: &Shard) -> Self {
+        let state = shard.state.lock();
+        let cells = state.indexes.values().flat_map(|index| &index.segments).filter_map(|live| {
+            Some((live.segment.get_id(), Arc::new(OnceCell::from(Some(live.id_hashes.clone()?)))))
+        });
+        Self { cells: cells.collect(), task: None }
+    }
+
+    pub(crate) async fn wait_until_loaded(&mut self) {
+        if let Some((_, receiver)) = &mut self.task {
+            let _ = receiver.await;
+            self.task = None;
+        }
     }
 }
 

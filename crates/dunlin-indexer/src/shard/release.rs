@@ -26,6 +26,8 @@ pub(super) const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// From a plan to the final commit. It covers most first commits, so the moves of one step hold their writes back at
 /// the same time, and delay the same bulks. The target prepares meanwhile.
 const PREPARATION_PERIOD: Duration = Duration::from_millis(1_500);
+/// A target with many id hashes to load gets this long.
+const PREPARATION_TIMEOUT: Duration = Duration::from_millis(3_500);
 const MAX_OFFERED_PAGE_COUNT: usize = 32;
 
 impl Shard {
@@ -53,6 +55,8 @@ impl Shard {
             }
         }
         self.wait_for_time(start_time + PREPARATION_PERIOD).await;
+        let preparation = self.wait_until(|| self.has_successor.load(Ordering::Acquire) || !is_planned());
+        self.node.environment.run_until(start_time + PREPARATION_TIMEOUT, preparation).await;
         self.wait_until_visible(self.get_durable_sequence()).await?;
         // The final commit repeats whatever fails here.
         let _ = self.refresh_buffers(&HashSet::default()).await;
@@ -139,6 +143,7 @@ impl Shard {
     /// Starts a planned move to this node's new stream. `None` if the ownership ends without an offer.
     pub(crate) async fn hand_over_locally(&self) -> Option<HandoverOffer> {
         self.is_stream_replaced.store(true, Ordering::Release);
+        self.has_successor.store(true, Ordering::Release);
         self.request_commit();
         self.wait_until(|| self.handover_offer.get().is_some()).await.ok()?;
         self.wait_for_offer().await
@@ -146,6 +151,7 @@ impl Shard {
 
     pub(crate) async fn wait_for_offer(&self) -> Option<HandoverOffer> {
         self.has_successor.store(true, Ordering::Release);
+        self.progress_signal.notify_waiters();
         let has_offer = self.wait_until(|| self.handover_offer.get().is_some());
         self.node.environment.run_with_timeout(OFFER_TIMEOUT, has_offer).await;
         let offer = self.handover_offer.get()?.clone();
