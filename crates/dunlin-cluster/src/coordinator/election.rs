@@ -25,6 +25,7 @@ const ELECTION_TIMEOUT: Duration = Duration::from_millis(2_500);
 const REACHABLE_ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slower read means that the store stalled, which may have held up the leader's renewal too.
 const STALLED_READ_DURATION: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_ANNOUNCEMENTS: usize = 512;
 
@@ -173,6 +174,7 @@ impl SharedState {
     /// Returns once the leader is isolated.
     async fn run_ticks(&self, location: LeaderLocation, shards_needed: &Notify) {
         let mut announcements = Vec::new();
+        let mut probes = futures::stream::FuturesUnordered::new();
         loop {
             let (now, wall_time) = (self.environment.get_monotonic_time(), self.environment.get_wall_time());
             let Ok(outcome) = self.with_leader(|leader| leader.run_tick(now, wall_time)) else { return };
@@ -192,8 +194,27 @@ impl SharedState {
                 announcements.push(self.announce_leader(&location, outcome.announcement_targets));
             }
             self.update_metrics();
-            self.environment.sleep(TICK_INTERVAL).await;
+            probes.extend(
+                outcome.probe_targets.into_iter().map(|member| self.probe_indexer(&location, member)),
+            );
+            let run_probes = async {
+                while probes.next().await.is_some() {}
+                std::future::pending::<()>().await
+            };
+            self.environment.run_with_timeout(TICK_INTERVAL, run_probes).await;
         }
+    }
+
+    /// Tells the leader if a connection to `indexer` fails without a timeout.
+    async fn probe_indexer(&self, location: &LeaderLocation, indexer: std::sync::Arc<crate::Member>) {
+        let (client, request) = (self.membership.get_rpc_client(), AnnounceLeaderRequest(location.clone()));
+        let call = client.call(&indexer.rpc_address, &request, 2 * PROBE_TIMEOUT);
+        if let Some(Err(error)) = self.environment.run_with_timeout(PROBE_TIMEOUT, call).await
+            && error.kind == dunlin_core::ErrorKind::Unavailable
+        {
+            let _ = self.with_leader(|leader| leader.handle_refused_connection(indexer.id));
+        }
+        client.close_idle_connection(&indexer.rpc_address);
     }
 
     /// A member that misses the announcement finds the leader in the store.

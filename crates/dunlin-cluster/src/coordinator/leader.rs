@@ -125,6 +125,8 @@ pub(super) struct TickOutcome {
     /// The desired shard count is above the persisted one.
     pub needs_shards: bool,
     pub announcement_targets: Vec<Address>,
+    /// Newly suspected indexers, whose process may have exited.
+    pub probe_targets: Vec<Arc<Member>>,
 }
 
 pub(super) struct Leader {
@@ -347,6 +349,10 @@ impl Leader {
         }
     }
 
+    pub fn handle_refused_connection(&mut self, id: NodeId) {
+        self.indexer_silence.record_refused_connection(id);
+    }
+
     pub fn handle_leave(&mut self, id: NodeId) {
         self.departure_times.insert(id, self.tick_time);
     }
@@ -419,7 +425,8 @@ impl Leader {
             outcome.is_published = self.publish_changes(now);
             // A successor must not stop expecting a shard before it learns of the assignment.
             if self.state.shard_owners == self.history.get_state().shard_owners {
-                outcome.has_new_successors |= self.plan_successors(now, is_record_fresh);
+                outcome.has_new_successors |=
+                    self.plan_successors(now, is_record_fresh, &mut outcome.probe_targets);
             }
         }
         if is_sample_due {
@@ -489,6 +496,8 @@ impl Leader {
             self.relay_grace_deadline = now + RECONNECTION_GRACE;
         }
         if now >= self.grace_deadline {
+            let exited_ids = self.indexer_silence.list_exited_indexers().filter(|_| is_record_fresh);
+            removals.extend(exited_ids.map(|id| (id, "it was silent and refused a connection")));
             let is_silent = |tracker: &Tracker, factor: u32| {
                 now - tracker.heartbeat_time > factor * tracker.member.role.get_silence_timeout()
             };
@@ -588,7 +597,12 @@ impl Leader {
     }
 
     /// Returns whether the plan has changed.
-    fn plan_successors(&mut self, now: MonotonicTime, is_record_fresh: bool) -> bool {
+    fn plan_successors(
+        &mut self,
+        now: MonotonicTime,
+        is_record_fresh: bool,
+        probe_targets: &mut Vec<Arc<Member>>,
+    ) -> bool {
         let is_suspected = |indexer: &IndexerLoad| {
             let id = indexer.member.id;
             (self.trackers.get(&id))
@@ -604,6 +618,12 @@ impl Leader {
             && (1..=max_suspect_count).contains(&suspects.len()))
         {
             others.clear();
+        } else {
+            let ids = suspects
+                .iter()
+                .map(|suspect| suspect.member.id)
+                .filter(|&id| self.indexer_silence.start_probe(id));
+            probe_targets.extend(ids.filter_map(|id| self.state.get_member(id).cloned()));
         }
         self.placer.plan_successors(&self.state.shard_owners, &others)
     }

@@ -24,10 +24,14 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const SUSPICION_FRACTION: f64 = 0.42;
 const RECORD_RETENTION: Duration = Duration::from_secs(60);
 
+#[derive(Default)]
 struct GapRecord {
     heartbeat_time: MonotonicTime,
     /// The longest gap, decayed until `heartbeat_time`.
     longest_gap: Duration,
+    /// Since `heartbeat_time`: whether the leader has tried to connect to it, and whether that failed at once.
+    is_probed: bool,
+    has_refused_connection: bool,
 }
 
 /// Records outlive membership, so an indexer that was removed and returns shows how wrong the verdict was.
@@ -41,9 +45,10 @@ impl IndexerSilence {
     pub fn record_heartbeat(&mut self, id: NodeId, now: MonotonicTime) {
         let Some(record) = self.records.get_mut(&id) else {
             self.records.retain(|_, record| now - record.heartbeat_time < RECORD_RETENTION);
-            self.records.insert(id, GapRecord { heartbeat_time: now, longest_gap: Duration::ZERO });
+            self.records.insert(id, GapRecord { heartbeat_time: now, ..Default::default() });
             return;
         };
+        (record.is_probed, record.has_refused_connection) = (false, false);
         let gap = now - std::mem::replace(&mut record.heartbeat_time, now);
         let decayed_gap = record.longest_gap.mul_f64(0.5_f64.powf(gap.div_duration_f64(GAP_HALF_LIFE)));
         record.longest_gap = if gap <= MAX_COUNTED_GAP { decayed_gap.max(gap) } else { decayed_gap };
@@ -51,6 +56,20 @@ impl IndexerSilence {
 
     pub fn record_failure(&mut self, now: MonotonicTime) {
         self.failure_time = now;
+    }
+
+    /// Returns true once for each silence of `id`.
+    pub fn start_probe(&mut self, id: NodeId) -> bool {
+        self.records.get_mut(&id).is_some_and(|record| !std::mem::replace(&mut record.is_probed, true))
+    }
+
+    pub fn record_refused_connection(&mut self, id: NodeId) {
+        self.records.entry(id).and_modify(|record| record.has_refused_connection = record.is_probed);
+    }
+
+    /// The kernel accepts connections for a process that is merely slow.
+    pub fn list_exited_indexers(&self) -> impl Iterator<Item = NodeId> {
+        self.records.iter().filter(|(_, record)| record.has_refused_connection).map(|(id, _)| *id)
     }
 
     pub fn has_failed(&self, id: NodeId, heartbeat_time: MonotonicTime, now: MonotonicTime) -> bool {
