@@ -100,6 +100,19 @@ so the failed shards' requests were counted among the others.
 
 A monitoring script could do the same, so both sides changed: a status request now goes only to the index's owners and reads only that index, and the benchmark sends one.
 
+## A process that has exited
+
+On real machines, searches needed up to a second for cold reads after the 3.3 s of a takeover. We had rejected a faster detection of kills because pauses set the worst case, but crashes are the commoner fault.
+The leader now connects once to an indexer that it suspects, and removes it if that fails without a timeout. A slow or paused process's kernel still accepts.
+
+| 50 `owner-killed` seeds, median and worst | Slowest search | Slowest bulk |
+|---|---|---|
+| Before | 2.93, 3.27 s | 2.30, 4.07 s |
+| After | 2.53, 2.93 s | 1.85, 3.73 s |
+
+A pause is unchanged: searches up to 3.3 s, and bulks 2.0 to 2.3 s in the median. The worst of 150 seeds took 4.5 s. That bulk had begun 0.5 s before the pause, and wrote to an index whose deletion
+the paused catalog owner had left unfinished, so it waited for the takeover, the deletion and a new index.
+
 ## Two half hours of real faults
 
 Both ran on a shared machine at a load average of 95 to 185, where a process sometimes took 10 s to start. No promise was broken, and no deleted object was read.

@@ -68,6 +68,33 @@ With the tier at about 50% CPU in simulation, a stalled indexer kept its shards 
 often exceeded 30%, so the stall counted as a backlog. And the median round trip sometimes passed its limit, which forbade every ejection. An indexer now counts as idle up to its tier's median
 utilization, at most 45%, and a stall is compared only with the median lag. Over four seeds, the time until its shards moved went from 5.2, 5.0, 8.0 and 8.2 s to 5.2, 5.0, 4.0 and 5.2 s.
 
+## Stolen CPU
+
+In one `tenth` run, a machine lost 60% of its CPU to its hypervisor. The acknowledgement p99 was 669 ms for the whole run, and nothing was ejected: the lag figure squares each delay, so many short ones vanish.
+`--disturbance stolen-cpu` models it with pauses of 20 ms on average.
+
+| Signal, for a persistent outlier | Three seeds |
+|---|---|
+| Round trip over 10 ms and 3 times the median, in 20 of 32 samples | First move after 38 s, 37 s and never. A heartbeat starts only while its node runs, so it misses most pauses. |
+| **Mean timer lag over 4 ms and 3 times the median, in 10 of 16 samples**, at no more than 1.3 times the median CPU | First move after 17 s, last after 31 s. The search p99 per window went from about 50 to 7 ms, and the bulk p99 from about 380 to 320 ms. |
+
+The 4 ms is an estimate: that machine's log slots were about 6 ms late on average. The rule has not met such a machine again.
+
+## Doubling the indexers
+
+`dunlin-sim load --indexers N --searchers 1 --surge-factor 1 --search-rate 1 --services 100N --line-rate R --bulk-rate R/440 --modelled-indexer-line-rate 40R/N --byte-cost-nanos 800 --message-cost-micros 2000 --disturbance slow-nodes`
+makes CPU the limit, with one slow indexer. Refused bulks from 14 to 34 s after it slowed:
+
+| Lines/s per indexer | 6 indexers | 12 indexers |
+|--:|---|---|
+| 2,000 | 0, 0, 0% | **0, 0, 0%** |
+| 2,200 | **0, 0, 0%** | 8, 4, 6% |
+| 2,400 | 3% | |
+| 2,700, on an earlier build | 15% | 41% |
+
+The highest rates without a refusal are 13,200 and 24,000 lines/s: 1.82 times, in steps of 10%. The healthy indexers rose 2.2 times. We attribute the rest to a bulk's one batch per shard, whose number grows with the tier.
+Far past saturation the goodput rose only 1.4 times, since any one overloaded owner refuses a whole bulk.
+
 ## What failed
 
 - **The first version ejected searchers that were filling empty caches**: 2 of 20 on real machines. It excused only those above 75% CPU, and counted round trips.

@@ -52,6 +52,9 @@ brings its source or target closest to the mean.
 An overloaded owner was the slowest to shed. Its departing shard's builds queued for the node's one background permit, and a first commit of over 3 s was followed by a 5 s pause, in which the backlog grew again.
 Those builds now need no permit, and the first commit is repeated at once until it is fast. Neither was measured alone.
 
+Two further changes came from real runs, and have no gain of their own in simulation. The owner waits up to 3.5 s for its target's id hashes, since moves of shards with millions of ids delayed writes by up to 2.8 s.
+And a returning indexer first gets the shards that it lost, so that no second share of the data goes cold.
+
 We did not build a handover without a final commit, in which the head names both owners' streams and the offer carries the uncommitted records. By arithmetic it saves one store request of three.
 It would also make searches wait for the log and a rebuild, and a successor's death would fence the old owner's other shards.
 

@@ -113,3 +113,15 @@ fn indexers_are_taken_over_while_a_log_prefix_is_slow() {
     );
     assert!(report.error_counts.is_empty() && report.shard_moves.len() >= 32, "{report}");
 }
+
+#[test]
+fn indexer_with_stolen_cpu_sheds_its_shards() {
+    let report = run_checked_load(
+        "--searchers 2 --surge-factor 1 --search-rate 5 --services 50 --line-rate 200 --bulk-rate 10 --time-scale 0.3 --disturbance stolen-cpu",
+    );
+    let sources: BTreeSet<_> = report.shard_moves.iter().map(|shard_move| shard_move.old_machine).collect();
+    assert!(
+        report.error_counts.is_empty() && (report.shard_moves.len(), sources.len()) == (8, 1),
+        "{report}"
+    );
+}

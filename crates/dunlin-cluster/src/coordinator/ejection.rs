@@ -91,6 +91,20 @@ const SIGNALS: [Signal; 5] = [
     },
 ];
 
+/// A machine that loses its CPU in slices of milliseconds passes no limit of `SIGNALS`, but sets the tier's tail latency.
+/// This signal applies to an indexer's smoothed value, once that was an outlier in `PERSISTENT_SAMPLE_COUNT` of 16 samples.
+const PERSISTENT_SIGNAL: Signal = Signal {
+    name: "persistent timer lag in seconds",
+    symptom: Symptom::Backlog,
+    get_value: |sample| Some(sample.delays.timer_lag.as_secs_f32().min(0.02)),
+    slow_value: 0.004,
+    median_ratio: 3.0,
+};
+const PERSISTENT_SAMPLE_COUNT: u32 = 10;
+/// Above this multiple of the median CPU utilization, an indexer's own load may cause its timer lag.
+const MAX_NORMAL_LOAD_RATIO: f32 = 1.3;
+const TIMER_LAG_SMOOTHING_FACTOR: f32 = 0.5;
+
 /// A ready member's last heartbeat.
 pub(super) struct HealthSample<'a> {
     /// Its entry in the next state.
@@ -105,10 +119,31 @@ struct HealthRecord {
     outlier_bits: u8,
     /// The same for the samples in which an indexer's symptom was a stall.
     stall_bits: u8,
+    /// The same for `PERSISTENT_SIGNAL`, and its smoothed value.
+    persistent_bits: u16,
+    timer_lag_seconds: f32,
     /// Of the last sample.
     symptom: Option<Symptom>,
     /// The last outlying sample, or the last change of `ejection_count`.
     reset_time: MonotonicTime,
+}
+
+impl HealthRecord {
+    /// Returns `PERSISTENT_SIGNAL` with its value and `median`, if it applies.
+    fn add_timer_lag(
+        &mut self,
+        sample: &HealthSample,
+        median: f32,
+        median_utilization: f32,
+    ) -> Option<(&'static Signal, f32, f32)> {
+        let (signal, value) = (&PERSISTENT_SIGNAL, &mut self.timer_lag_seconds);
+        *value += TIMER_LAG_SMOOTHING_FACTOR * ((signal.get_value)(sample)? - *value);
+        let is_outlier = *value > signal.slow_value.max(signal.median_ratio * median)
+            && sample.cpu_utilization <= IDLE_UTILIZATION.max(MAX_NORMAL_LOAD_RATIO * median_utilization);
+        self.persistent_bits = self.persistent_bits << 1 | u16::from(is_outlier);
+        (is_outlier && self.persistent_bits.count_ones() >= PERSISTENT_SAMPLE_COUNT)
+            .then_some((signal, *value, median))
+    }
 }
 
 /// Judges one tier.
@@ -138,6 +173,7 @@ impl OutlierDetector {
             SIGNALS.each_ref().map(|signal| compute_median(samples.iter().filter_map(signal.get_value)));
         let is_tier_slow = SIGNALS.iter().zip(medians).any(|(signal, median)| median > signal.slow_value);
         let median_utilization = compute_median(samples.iter().map(|sample| sample.cpu_utilization));
+        let median_timer_lag = compute_median(self.records.values().map(|record| record.timer_lag_seconds));
         let member_count = samples.len();
         let max_ejected_count =
             (member_count / MEMBERS_PER_EJECTION).max(1).min(member_count.saturating_sub(1));
@@ -161,9 +197,15 @@ impl OutlierDetector {
             let mut record = old_records.remove(&id).unwrap_or(HealthRecord {
                 outlier_bits: 0,
                 stall_bits: 0,
+                persistent_bits: 0,
+                timer_lag_seconds: 0.0,
                 symptom: None,
                 reset_time: now,
             });
+            let persistent_cause = record
+                .add_timer_lag(sample, median_timer_lag, median_utilization)
+                .filter(|_| role == Role::Indexer);
+            let cause = cause.or(persistent_cause);
             // A backlog in the tier cannot explain a stall, and one stalled indexer can cause that backlog.
             record.symptom = (cause.map(|(signal, ..)| signal.symptom))
                 .filter(|&symptom| !is_tier_slow || (role, symptom) == (Role::Indexer, Symptom::Stall));

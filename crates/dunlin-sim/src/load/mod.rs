@@ -302,6 +302,18 @@ impl LoadRun {
                 throttle_processes(&processes).await
             }
             Some(Disturbance::AllIndexersSlow) => throttle_processes(&indexers).await,
+            Some(Disturbance::StolenCpu) => {
+                let (id, end_time) = (indexers[indexers.len() - 1].id, executor.get_time() + duration);
+                let sleep = |mean_seconds: f64| {
+                    executor.sleep_seconds(-executor.draw_f64(f64::EPSILON..1.0).ln() * mean_seconds)
+                };
+                while executor.get_time() < end_time {
+                    executor.pause_process(id);
+                    sleep(0.02).await;
+                    executor.resume_process(id);
+                    sleep(0.013).await;
+                }
+            }
             Some(Disturbance::SlowDataPrefix) => store.add_slow_prefix("data-3/".to_owned(), duration),
             Some(Disturbance::SlowLogPrefix) => store.add_slow_prefix("log-1/".to_owned(), duration),
             Some(Disturbance::SlowLogPrefixAndKill) => {

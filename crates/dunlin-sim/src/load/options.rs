@@ -11,6 +11,8 @@ pub enum Disturbance {
     SlowNodes,
     /// Every indexer runs for 100 ms of every 500 ms.
     AllIndexersSlow,
+    /// One indexer loses 60% of its time, in pauses of 20 ms on average.
+    StolenCpu,
     /// One data prefix answers after 20 s.
     SlowDataPrefix,
     /// One log prefix answers after 20 s.
