@@ -17,6 +17,8 @@ use crate::node::Node;
 
 /// How long an owner holds a request that it cannot answer yet.
 pub(crate) const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// No release is expected of a slow owner once its last shard is reassigned, but after a planned move its offer is ready.
+const READY_OFFER_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// Does not ask for a release: an owner releases a shard only by its own view of the assignment.
 #[derive(Serialize, Deserialize)]
@@ -39,11 +41,22 @@ pub(crate) struct HandoverOffer {
 declare_rpc!(130, HandoverRequest => Option<HandoverOffer>);
 
 /// `None` if `owner` makes no offer in time, or is no longer expected to release `shard`.
-pub(crate) async fn request_offer(node: &Node, owner: &Member, shard: ShardId) -> Option<HandoverOffer> {
+pub(crate) async fn request_offer(
+    node: &Node,
+    owner: &Member,
+    shard: ShardId,
+    is_planned: bool,
+) -> Option<HandoverOffer> {
     let (membership, request) = (&node.membership, HandoverRequest { shard });
+    let cancellation = async {
+        membership.wait_until(|cluster| !cluster.is_release_expected(owner.id)).await;
+        if is_planned {
+            node.environment.sleep(READY_OFFER_TIMEOUT).await;
+        }
+    };
     tokio::select! {
         biased;
-        _ = membership.wait_until(|cluster| !cluster.is_release_expected(owner.id)) => None,
+        () = cancellation => None,
         offer = membership.get_rpc_client().call(&owner.rpc_address, &request, OFFER_TIMEOUT * 2) => offer.ok()?,
     }
 }

@@ -68,6 +68,7 @@ struct Takeover {
     start_time: MonotonicTime,
     /// The node to ask for a handover before the head is read.
     previous_owner: Option<NodeId>,
+    is_planned: bool,
     has_offer: bool,
     /// From this node's ownership with a replaced stream.
     local_offer: Option<HandoverOffer>,
@@ -95,6 +96,7 @@ pub(crate) async fn own_shard(
         shard,
         start_time: node.get_time(),
         previous_owner,
+        is_planned: false,
         has_offer: false,
         local_offer: None,
         id_prefetch: None,
@@ -172,6 +174,7 @@ impl Takeover {
         let obtained = read_head(&self.node, self.shard, true).await?;
         let head = obtained.head.clone();
         if self.node.membership.list_departing_shards().contains(&self.shard) {
+            self.is_planned = true;
             return self.prepare_handover(&head).await;
         }
         self.prepared_head = Some(obtained);
@@ -195,7 +198,7 @@ impl Takeover {
         self.id_prefetch.insert(prefetch_id_hashes(&self.node, &manifest, None)).wait_until_loaded().await;
         // The first request tells the owner that this node is prepared.
         if let Some(owner) = owner {
-            request_offer(&self.node, &owner, self.shard).await;
+            request_offer(&self.node, &owner, self.shard, true).await;
         }
         Ok(())
     }
@@ -372,7 +375,7 @@ impl Takeover {
         let request_time = node.get_time();
         let mut offer = self.local_offer.take();
         if let Some(owner) = other_node.and_then(|id| cluster.get_member(id)).filter(|_| offer.is_none()) {
-            offer = request_offer(node, owner, self.shard).await;
+            offer = request_offer(node, owner, self.shard, self.is_planned).await;
             node.segments.set_previous_owner(self.shard, offer.is_some().then(|| owner.rpc_address.clone()));
         }
         if let Some(HandoverOffer { etag, head, pages, max_store_time }) = offer {
