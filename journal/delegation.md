@@ -1,5 +1,7 @@
 # Delegation
 
+It was removed in 3e4bf5a, and `owner-fetches.md` describes its successor.
+
 ## Problem
 
 When keys moved or an index turned hot, a search waited for up to tens of megabytes that a peer already had. A request costs about as much as 100 KB of chunks.
