@@ -3,15 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{ChunkLoader, ChunkRead, FillCause, split_reads};
+use super::{ChunkLoader, ChunkRead, FillCause, SegmentSource, split_reads};
 
 /// For all such loads of a node together. A one-core searcher is saturated at about 50 MB/s.
 const PACED_BYTES_PER_CORE_SECOND: f64 = 12e6;
 /// Searches on both nodes wait behind at most one such batch.
 const BATCH_BYTES: u64 = 192 << 10;
+/// A slot loads a recent segment of this size mostly for fetches.
+const MIN_FETCHED_SEGMENT_BYTES: u64 = 2 << 20;
 
 impl ChunkLoader {
-    /// Concurrent calls take turns. A chunk that fails is loaded by the next search that needs it.
+    /// Concurrent calls take turns. Those for fetches, which owners can serve meanwhile, together count as one.
+    /// A chunk that fails is loaded by the next search that needs it.
     pub(crate) async fn load_paced(self: &Arc<Self>, reads: &[ChunkRead], cause: FillCause) {
         let environment = &self.peers.environment;
         let bytes_per_second = PACED_BYTES_PER_CORE_SECOND * environment.get_core_count() as f64;
@@ -21,6 +24,12 @@ impl ChunkLoader {
             let byte_count: f64 =
                 batch.iter().filter(is_missing).map(|read| f64::from(read.chunk.length)).sum();
             if byte_count > 0.0 {
+                let SegmentSource { is_recent, placement, byte_count: segment_bytes, .. } = batch[0].source;
+                let is_for_fetches = matches!(cause, FillCause::RepeatedFetch)
+                    || is_recent
+                        && !placement.unit.is_shard_unit()
+                        && segment_bytes >= MIN_FETCHED_SEGMENT_BYTES;
+                let _fetch_permit = if is_for_fetches { self.fetch_pacer.acquire().await.ok() } else { None };
                 let permit = self.pacer.acquire().await;
                 environment.sleep(Duration::from_secs_f64(byte_count / bytes_per_second)).await;
                 drop(permit);

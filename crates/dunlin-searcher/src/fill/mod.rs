@@ -146,8 +146,9 @@ pub(crate) struct ChunkLoader {
     pub cache: ByteCache,
     /// One sender for each waiting search, which admission bounds.
     loads: Mutex<HashMap<LoadKey, Vec<oneshot::Sender<Result<Bytes>>>>>,
-    /// Has one permit, so that paced loads take turns.
+    /// Each has one permit, so that paced loads take turns.
     pacer: Semaphore,
+    fetch_pacer: Semaphore,
     /// The time at which the hedge budget is full again.
     hedge_refill_time: Mutex<MonotonicTime>,
     pub metrics: FillMetrics,
@@ -190,6 +191,7 @@ impl ChunkLoader {
             cache,
             loads: Mutex::default(),
             pacer: Semaphore::new(1),
+            fetch_pacer: Semaphore::new(1),
             hedge_refill_time: Mutex::default(),
             metrics,
         })
