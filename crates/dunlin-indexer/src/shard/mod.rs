@@ -102,13 +102,13 @@ impl Drop for OwnershipGuard<'_> {
         }
         shard.stop_serving();
         shard.set_phase(Phase::Ended);
-        if self.is_released {
-            // The next owner copies them. They must not evict the segments of this node's other shards.
-            shard.node.segments.cache.set_shard_demotion(shard.id, true);
-        }
         let mut shards = shard.node.shards.write();
         if shards.get(&shard.id).is_some_and(|current| current.epoch == shard.epoch) {
             shards.remove(&shard.id);
+            if self.is_released {
+                // The next owner copies them. They must not evict the segments of this node's other shards.
+                shard.node.segments.cache.set_shard_demotion(shard.id, true);
+            }
         }
     }
 }
