@@ -62,4 +62,5 @@ A released shard counts as active for 3 s, so health stays green. `_stats` and `
 
 ## Splitting `Shard`
 
-The three life-cycle booleans are one `Phase`. The refresher, committer and merger are still methods of `Shard`, and "history is loaded" is still a check, not a type.
+The life cycle is one `Phase`. `wait_for_history` returns the only handle to the object table, and `Committer`, `Merger` and `GarbageCollector` are created with it, so none can run early.
+The signals and flags of refreshes, commits, merges and releases belong to their modules. Refreshes and the steps of a commit are still methods of `Shard`, and the fields of `ShardState` are still public.

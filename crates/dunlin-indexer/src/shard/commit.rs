@@ -5,14 +5,17 @@
 //! shard was taken over.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use dunlin_core::{CpuPriority, IndexUuid, Result, SequenceNumber, format_error};
+use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber, format_error};
 use dunlin_log::LogPosition;
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_store::{ETag, Store, SwapOutcome};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
+use super::history::History;
 use super::release::MOVE_RETRY_DELAY;
 use super::upload::ObjectAllocator;
 use super::{Phase, Shard};
@@ -40,10 +43,45 @@ const BUSY_DIVISOR: u32 = 3;
 /// A commit applies this many changes of tombstones on its I/O thread, or in one step of a pool job.
 const TOMBSTONE_STEP_COUNT: usize = 8_192;
 
+/// What requests share with a shard's [`Committer`].
+pub(super) struct CommitState {
+    signal: Notify,
+    swap_time: Mutex<MonotonicTime>,
+    /// Written only under the shard's lock. See [`Shard::get_overdue_bytes`].
+    pub overdue_bytes: AtomicUsize,
+    pinned_uploads: Mutex<Vec<(Segment, Arc<PendingUpload>)>>,
+}
+
+impl CommitState {
+    pub(super) fn new(swap_time: MonotonicTime) -> Self {
+        Self {
+            signal: Notify::new(),
+            swap_time: Mutex::new(swap_time),
+            overdue_bytes: AtomicUsize::new(0),
+            pinned_uploads: Mutex::default(),
+        }
+    }
+
+    /// The start of the last confirmed swap of the head.
+    pub(super) fn get_swap_time(&self) -> MonotonicTime {
+        *self.swap_time.lock()
+    }
+
+    /// Has the next commit upload a fresh segment that a waiting view needs, even if a merge replaces it first.
+    pub(super) fn pin_upload(&self, segment: Segment, upload: Arc<PendingUpload>) {
+        self.pinned_uploads.lock().push((segment, upload));
+    }
+
+    pub(super) fn has_pinned_uploads(&self) -> bool {
+        !self.pinned_uploads.lock().is_empty()
+    }
+}
+
 /// The last confirmed head and its manifest.
 pub(crate) struct Committer {
     pub(super) manifest: ManifestWriter,
     pub(super) etag: ETag,
+    history: Arc<History>,
     swap_count: u64,
     allocator: ObjectAllocator,
     names_earlier_streams: bool,
@@ -75,10 +113,11 @@ struct Upload {
 }
 
 impl Committer {
-    pub(crate) fn new(manifest: Manifest, head: &Head, etag: ETag) -> Result<Self> {
+    pub(crate) fn new(manifest: Manifest, head: &Head, etag: ETag, history: Arc<History>) -> Result<Self> {
         Ok(Self {
             manifest: ManifestWriter::new(head.shard, manifest)?,
             etag,
+            history,
             swap_count: head.swap_count,
             allocator: ObjectAllocator {
                 shard: head.shard,
@@ -125,6 +164,33 @@ impl Committer {
 }
 
 impl Shard {
+    pub(crate) fn request_commit(&self) {
+        self.commits.signal.notify_one();
+    }
+
+    fn is_commit_overdue(&self) -> bool {
+        self.node.get_time() - *self.commits.swap_time.lock() > self.node.config.commit_interval * 3 / 2
+    }
+
+    /// The bytes that were logged since the shard's commit became overdue.
+    pub(crate) fn get_overdue_bytes(&self) -> usize {
+        if self.is_commit_overdue() {
+            self.commits.overdue_bytes.load(Ordering::Relaxed).min(self.state.lock().uncommitted_bytes)
+        } else {
+            0
+        }
+    }
+
+    /// Called for each logged record.
+    pub(super) fn count_overdue_bytes(&self, state: &ShardState, byte_count: usize) {
+        let overdue_bytes = if self.is_commit_overdue() {
+            self.commits.overdue_bytes.load(Ordering::Relaxed) + byte_count
+        } else {
+            0
+        };
+        self.commits.overdue_bytes.store(overdue_bytes.min(state.uncommitted_bytes), Ordering::Relaxed);
+    }
+
     /// Whether the shard should commit before its interval ends, to free memory.
     pub(super) fn needs_early_commit(&self, state: &ShardState) -> bool {
         let config = &self.node.config;
@@ -143,7 +209,7 @@ impl Shard {
     /// Returns once the shard is released. After an error the stream must end.
     pub(super) async fn run_commits(self: &Arc<Self>, mut committer: Committer) -> Result<()> {
         let (node, interval) = (&self.node, self.node.config.commit_interval);
-        let is_release_requested = || self.is_release_requested.load(Ordering::Acquire);
+        let is_release_requested = || self.release.is_requested();
         // The first commit drops the previous owners' streams from the head, if it names any.
         let mut must_commit = std::mem::take(&mut committer.names_earlier_streams);
         let mut deadline =
@@ -163,7 +229,9 @@ impl Shard {
             } else {
                 Duration::ZERO
             };
-            if std::mem::take(&mut must_commit) || self.is_commit_due(start_time >= deadline - advance) {
+            if std::mem::take(&mut must_commit)
+                || self.is_commit_due(&committer, start_time >= deadline - advance)
+            {
                 self.commit_state(&mut committer).await?;
                 deadline = start_time + interval;
                 if !is_release_requested() {
@@ -172,15 +240,15 @@ impl Shard {
             } else if start_time >= deadline {
                 deadline = start_time + interval;
             } else {
-                node.environment.run_until(deadline, self.commit_signal.notified()).await;
+                node.environment.run_until(deadline, self.commits.signal.notified()).await;
             }
         }
         self.release_shard(committer, None).await
     }
 
-    fn is_commit_due(&self, has_interval_ended: bool) -> bool {
+    fn is_commit_due(&self, committer: &Committer, has_interval_ended: bool) -> bool {
         let state = self.state.lock();
-        let objects = self.objects.lock();
+        let objects = committer.history.objects.lock();
         let has_changes = !state.uncommitted_records.is_empty()
             || !state.changed_segments.is_empty()
             || !state.checkpoints.is_empty()
@@ -191,7 +259,7 @@ impl Shard {
                 || (!state.changed_segments.is_empty() && self.has_many_fresh_bytes())))
             || objects.has_waiting_renewal()
             || !state.uploaded_objects.is_empty()
-            || !self.pinned_uploads.lock().is_empty()
+            || !self.commits.pinned_uploads.lock().is_empty()
     }
 
     /// Merges pause in this state, and shards commit early.
@@ -216,8 +284,8 @@ impl Shard {
             return Err(format_error!(NotOwner, "another node has replaced the head of shard {}", self.id));
         };
         (committer.etag, committer.swap_count) = (etag, head.swap_count);
-        *self.swap_time.lock() = swap_time;
-        self.objects.lock().apply_commit(
+        *self.commits.swap_time.lock() = swap_time;
+        committer.history.objects.lock().apply_commit(
             object_changes,
             committer.manifest.list_metadata_objects(),
             committer.allocator.next_object,
@@ -255,7 +323,7 @@ impl Shard {
             let mut state = self.state.lock();
             (checkpoint_changes, replaced_checkpoints) = state.take_checkpoint_snapshot();
             tombstone_changes = std::mem::take(&mut state.tombstones.changes);
-            self.take_snapshot(&mut state, sequence)
+            self.take_snapshot(committer, &mut state, sequence)
         };
 
         let bundles = self.upload_bundles(committer, &mut uploads).await?;
@@ -288,7 +356,7 @@ impl Shard {
             streams: vec![stream],
             sequence,
             refreshed_sequences,
-            served_time: self.objects.lock().get_served_time(node.get_time()),
+            served_time: committer.history.objects.lock().get_served_time(node.get_time()),
             pages: committer.manifest.list_pages(),
             page_end_times: committer.manifest.list_page_end_times(),
             recent_changes: committer.manifest.list_recent_changes(),
@@ -413,11 +481,16 @@ impl Shard {
     }
 
     /// Every index has been refreshed or checkpointed up to `sequence` at least.
-    fn take_snapshot(&self, state: &mut ShardState, sequence: SequenceNumber) -> Snapshot {
+    fn take_snapshot(
+        &self,
+        committer: &Committer,
+        state: &mut ShardState,
+        sequence: SequenceNumber,
+    ) -> Snapshot {
         let changed_keys = std::mem::take(&mut state.changed_keys);
         let mut changes: Vec<Change> =
             changed_keys.into_iter().map(|key| (key.clone(), state.get_manifest_value(&key))).collect();
-        changes.extend(self.objects.lock().take_snapshot());
+        changes.extend(committer.history.objects.lock().take_snapshot());
         let mut uploads = Vec::new();
         for (id, uuid) in std::mem::take(&mut state.changed_segments) {
             match state.indexes.get(&uuid).and_then(|index| index.get_segment(id)) {
@@ -435,7 +508,7 @@ impl Shard {
         }
         let mut upload_ids: dunlin_core::HashSet<_> =
             uploads.iter().map(|upload| upload.segment.get_id()).collect();
-        for (segment, pending) in std::mem::take(&mut *self.pinned_uploads.lock()) {
+        for (segment, pending) in std::mem::take(&mut *self.commits.pinned_uploads.lock()) {
             if pending.location.get().is_none() && upload_ids.insert(segment.get_id()) {
                 uploads.push(Upload { segment, pending, is_live: false });
             }

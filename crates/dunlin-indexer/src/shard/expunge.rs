@@ -56,7 +56,7 @@ impl Shard {
 
     /// Returns once no committed segment of `indexes` has a row whose deletion was acknowledged before the call.
     pub(crate) async fn expunge_deletes(self: &Arc<Self>, indexes: &[IndexUuid]) -> Result<()> {
-        self.wait_for_history().await?;
+        let history = self.wait_for_history().await?;
         self.reveal_acknowledged_writes().await?;
         for &uuid in indexes {
             let has_buffered_deletes = self
@@ -72,7 +72,7 @@ impl Shard {
         // A merge that started before a delete copies the deleted row, so its output needs the second round.
         for _ in 0..2 {
             let segments = lower_expunge_times(&mut *self.lock_served_state()?, indexes, Timestamp::MIN);
-            self.merge_signal.notify_one();
+            self.merges.request_planning();
             self.wait_until(|| {
                 let state = self.state.lock();
                 !segments.iter().any(|&segment| has_segment(&state, segment))
@@ -81,8 +81,8 @@ impl Shard {
         }
         let snapshot_number = {
             let state = self.lock_served_state()?;
-            self.objects.lock().get_snapshot_count() + u64::from(!state.changed_segments.is_empty())
+            history.objects.lock().get_snapshot_count() + u64::from(!state.changed_segments.is_empty())
         };
-        self.wait_until(|| self.objects.lock().is_snapshot_confirmed(snapshot_number)).await
+        self.wait_until(|| history.objects.lock().is_snapshot_confirmed(snapshot_number)).await
     }
 }

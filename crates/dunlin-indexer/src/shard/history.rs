@@ -5,20 +5,21 @@
 //! start after the history's end. Other views, look-ups by id, deletes of stored rows and lease renewals wait.
 //! Commits, merges and maintenance have not started.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use dunlin_core::{
     CpuPriority, Error, HashMap, HashSet, IndexUuid, Result, TaskGuard, Timestamp, format_error,
 };
 use dunlin_protocol::ObjectId;
 use dunlin_store::ETag;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::id_hashes::IdPrefetch;
 use super::{Committer, Shard};
 use crate::format::head::Head;
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
-use crate::node::Node;
+use crate::node::{Node, create_not_owner_error};
 use crate::state::index::LiveSegment;
 use crate::state::objects::ObjectTable;
 use crate::warming::prefetch_id_hashes;
@@ -36,6 +37,15 @@ struct LoadedHistory {
     segments_by_index: HashMap<IndexUuid, Vec<LiveSegment>>,
     id_prefetch: Option<IdPrefetch>,
 }
+
+/// What a shard has only once its history is loaded.
+pub(crate) struct History {
+    pub objects: Mutex<ObjectTable>,
+}
+
+/// Only [`Shard::wait_for_history`] reads it.
+#[derive(Default)]
+pub(super) struct HistoryCell(OnceLock<Arc<History>>);
 
 /// What a successful claim leaves to the ownership.
 pub(crate) struct ClaimedHead {
@@ -135,9 +145,10 @@ impl Shard {
         let (node, config, serving_time) = (&self.node, self.node.config.clone(), self.serving_time);
         let create_tables = move |manifest| {
             let objects = ObjectTable::load(&manifest, &head, &config, serving_time);
-            Committer::new(manifest, &head, etag).map(|committer| (committer, objects))
+            let history = Arc::new(History { objects: Mutex::new(objects) });
+            Committer::new(manifest, &head, etag, history.clone()).map(|committer| (committer, history))
         };
-        let ((committer, objects), segments_by_index) = match history {
+        let ((committer, history), segments_by_index) = match history {
             None => {
                 node.damaged_histories.lock().remove(&self.id);
                 (create_tables(manifest)?, HashMap::default())
@@ -157,7 +168,7 @@ impl Shard {
                 (node.environment.run_on_cpu_pool(CpuPriority::Foreground, job).await??, segments_by_index)
             }
         };
-        *self.objects.lock() = objects;
+        let _ = self.history.0.set(history);
         self.state.lock().add_history(segments_by_index);
         self.progress_signal.notify_waiters();
         Ok(committer)
@@ -168,7 +179,8 @@ impl Shard {
     }
 
     /// Fails if the ownership ends first.
-    pub(super) async fn wait_for_history(&self) -> Result<()> {
-        self.wait_until(|| self.has_history()).await
+    pub(super) async fn wait_for_history(&self) -> Result<&History> {
+        self.wait_until(|| self.has_history() && self.history.0.get().is_some()).await?;
+        self.history.0.get().map(Arc::as_ref).ok_or_else(|| create_not_owner_error(self.id))
     }
 }

@@ -13,6 +13,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
+use super::history::History;
 use crate::format::entry::{Key, Segment};
 use crate::format::format_object_key;
 use crate::state::ShardState;
@@ -40,44 +41,6 @@ fn list_expired_segments(
 }
 
 impl Shard {
-    pub(super) async fn run_maintenance(self: &Arc<Self>, serving_time: MonotonicTime) {
-        let node = &self.node;
-        let report_result = |activity, result: Result<()>| {
-            result
-                .inspect_err(|error| {
-                    node.report_error(format_args!("{activity} of shard {}", self.id), error)
-                })
-                .is_ok()
-        };
-        // By then, no view of an earlier owner is left.
-        let lease_end = serving_time + node.config.get_deletion_delay();
-        let mut sweep_time = serving_time;
-        let (mut unlisted_prefixes, mut undeleted_objects) = (Vec::new(), Vec::new());
-        loop {
-            node.environment.sleep(node.environment.apply_jitter(node.config.maintenance_interval)).await;
-            if !self.is_serving() {
-                continue;
-            }
-            self.review_indexes();
-            while self.state.lock().tombstones.remove_expired_group(node.get_time()) {
-                tokio::task::yield_now().await;
-            }
-            if node.clock.needs_measurement(*self.swap_time.lock()) {
-                report_result("reading the store's time", self.measure_store_time().await);
-            }
-            report_result("applying retention", self.expire_segments().await);
-            report_result("rewriting bundles", self.rewrite_sparse_bundles().await);
-            let now = node.get_time();
-            if now >= sweep_time {
-                unlisted_prefixes = layout::list_data_prefixes(self.id);
-                sweep_time = if now < lease_end { lease_end } else { now + node.config.sweep_interval };
-            }
-            let result = self.find_orphans(&mut unlisted_prefixes, &mut undeleted_objects, lease_end).await;
-            report_result("listing objects", result);
-            report_result("deleting objects", self.delete_garbage(&mut undeleted_objects).await);
-        }
-    }
-
     /// A node dates no arrival before this: with a wall clock that is behind, the row would expire early.
     pub(super) async fn synchronize_clock(&self) {
         if !self.node.clock.is_synchronized() {
@@ -86,42 +49,10 @@ impl Shard {
     }
 
     async fn measure_store_time(&self) -> Result<()> {
-        let swap_time = *self.swap_time.lock();
+        let swap_time = self.commits.get_swap_time();
         let head = self.node.store.get_object(&layout::format_head_key(self.id)).await?;
         head.into_iter().for_each(|head| self.node.clock.observe_write(head.last_modified, swap_time));
         Ok(())
-    }
-
-    /// Frees what idle indexes hold, and reconsiders merges that depend on time.
-    fn review_indexes(&self) {
-        let now = self.node.get_time();
-        let state = &mut *self.state.lock();
-        state.forget_expired_entries(now);
-        let mut indexes_with_deletes = Vec::new();
-        for index in state.indexes.values_mut() {
-            self.unload_idle_id_hashes(index);
-            if index.segments.iter().any(|live| live.segment.get_deleted_count() > 0) {
-                indexes_with_deletes.push(index.uuid);
-            }
-            if index.segments.len() > 1 {
-                state.merge_candidates.add_index(index.uuid);
-            }
-        }
-        self.schedule_expunges(state, &indexes_with_deletes);
-        self.merge_signal.notify_one();
-    }
-
-    /// An expiry is logged like a write, since the outcomes of later writes depend on it.
-    async fn expire_segments(&self) -> Result<()> {
-        let now = self.node.clock.get_expiry_time();
-        if list_expired_segments(&self.state.lock(), &self.objects.lock(), now).next().is_none() {
-            return Ok(());
-        }
-        self.write_metadata(|state, record| {
-            record.expired_segments = list_expired_segments(state, &self.objects.lock(), now).collect()
-        })
-        .await
-        .map(drop)
     }
 
     /// The segments that wait for no upload and satisfy `predicate`.
@@ -133,23 +64,103 @@ impl Shard {
             .map(|live| live.segment.clone())
             .collect()
     }
+}
+
+pub(super) struct GarbageCollector<'a> {
+    pub shard: &'a Arc<Shard>,
+    pub history: &'a History,
+}
+
+impl GarbageCollector<'_> {
+    pub(super) async fn run_maintenance(&self, serving_time: MonotonicTime) {
+        let node = &self.shard.node;
+        let report_result = |activity, result: Result<()>| {
+            result
+                .inspect_err(|error| {
+                    node.report_error(format_args!("{activity} of shard {}", self.shard.id), error)
+                })
+                .is_ok()
+        };
+        // By then, no view of an earlier owner is left.
+        let lease_end = serving_time + node.config.get_deletion_delay();
+        let mut sweep_time = serving_time;
+        let (mut unlisted_prefixes, mut undeleted_objects) = (Vec::new(), Vec::new());
+        loop {
+            node.environment.sleep(node.environment.apply_jitter(node.config.maintenance_interval)).await;
+            if !self.shard.is_serving() {
+                continue;
+            }
+            self.review_indexes();
+            while self.shard.state.lock().tombstones.remove_expired_group(node.get_time()) {
+                tokio::task::yield_now().await;
+            }
+            if node.clock.needs_measurement(self.shard.commits.get_swap_time()) {
+                report_result("reading the store's time", self.shard.measure_store_time().await);
+            }
+            report_result("applying retention", self.expire_segments().await);
+            report_result("rewriting bundles", self.rewrite_sparse_bundles().await);
+            let now = node.get_time();
+            if now >= sweep_time {
+                unlisted_prefixes = layout::list_data_prefixes(self.shard.id);
+                sweep_time = if now < lease_end { lease_end } else { now + node.config.sweep_interval };
+            }
+            let result = self.find_orphans(&mut unlisted_prefixes, &mut undeleted_objects, lease_end).await;
+            report_result("listing objects", result);
+            report_result("deleting objects", self.delete_garbage(&mut undeleted_objects).await);
+        }
+    }
+
+    /// Frees what idle indexes hold, and reconsiders merges that depend on time.
+    fn review_indexes(&self) {
+        let now = self.shard.node.get_time();
+        let state = &mut *self.shard.state.lock();
+        state.forget_expired_entries(now);
+        let mut indexes_with_deletes = Vec::new();
+        for index in state.indexes.values_mut() {
+            self.shard.unload_idle_id_hashes(index);
+            if index.segments.iter().any(|live| live.segment.get_deleted_count() > 0) {
+                indexes_with_deletes.push(index.uuid);
+            }
+            if index.segments.len() > 1 {
+                state.merge_candidates.add_index(index.uuid);
+            }
+        }
+        self.shard.schedule_expunges(state, &indexes_with_deletes);
+        self.shard.merges.request_planning();
+    }
+
+    /// An expiry is logged like a write, since the outcomes of later writes depend on it.
+    async fn expire_segments(&self) -> Result<()> {
+        let now = self.shard.node.clock.get_expiry_time();
+        if list_expired_segments(&self.shard.state.lock(), &self.history.objects.lock(), now).next().is_none()
+        {
+            return Ok(());
+        }
+        self.shard
+            .write_metadata(|state, record| {
+                record.expired_segments =
+                    list_expired_segments(state, &self.history.objects.lock(), now).collect()
+            })
+            .await
+            .map(drop)
+    }
 
     /// Queues the live segments of sparse bundles for the next commit, which gives them new locations.
     async fn rewrite_sparse_bundles(&self) -> Result<()> {
-        let node = &self.node;
-        let bundles = self.objects.lock().list_bundles_to_rewrite(&node.config, node.get_time());
+        let node = &self.shard.node;
+        let bundles = self.history.objects.lock().list_bundles_to_rewrite(&node.config, node.get_time());
         if bundles.is_empty() {
             return Ok(());
         }
-        let segments = self.list_committed_segments(|segment| {
+        let segments = self.shard.list_committed_segments(|segment| {
             segment.get_object().is_some_and(|object| bundles.contains(&object))
         });
         let rewrite_segment = |segment: Segment| async move {
-            if self.has_many_fresh_bytes() {
+            if self.shard.has_many_fresh_bytes() {
                 return Ok(());
             }
             let (bytes, _) = node.segments.read_segment(&segment.entry).await?;
-            let mut state = self.state.lock();
+            let mut state = self.shard.state.lock();
             let live = state
                 .indexes
                 .get_mut(&segment.index)
@@ -177,14 +188,14 @@ impl Shard {
         orphans: &mut Vec<ObjectId>,
         lease_end: MonotonicTime,
     ) -> Result<()> {
-        let store = &self.node.store;
+        let store = &self.shard.node.store;
         let listings = join_all(
             prefixes.iter().map(|prefix| store.run_unless_slow(prefix, store.list_objects(prefix, None))),
         )
         .await;
         let mut results = listings.iter();
         prefixes.retain(|_| results.next().is_some_and(Result::is_err));
-        let (mut table, now) = (self.objects.lock(), self.node.get_time());
+        let (mut table, now) = (self.history.objects.lock(), self.shard.node.get_time());
         for stored in listings.iter().flatten().flatten() {
             let Some(ParsedKey::Data { epoch, number, .. }) = layout::parse_key(&stored.key) else {
                 continue;
@@ -203,18 +214,18 @@ impl Shard {
 
     /// `objects` holds those whose deletion has begun, and keeps them after an error.
     async fn delete_garbage(&self, objects: &mut Vec<ObjectId>) -> Result<()> {
-        let node = &self.node;
+        let node = &self.shard.node;
         {
-            let _state = self.lock_served_state()?;
-            objects.extend(self.objects.lock().take_expired_garbage(node.get_time()));
+            let _state = self.shard.lock_served_state()?;
+            objects.extend(self.history.objects.lock().take_expired_garbage(node.get_time()));
         }
         if objects.is_empty() {
             return Ok(());
         }
-        self.log.confirm_ownership(node.get_time()).await?;
+        self.shard.log.confirm_ownership(node.get_time()).await?;
         let mut batches = BTreeMap::<String, Vec<ObjectId>>::new();
         for object in objects.drain(..) {
-            let key = format_object_key(self.id, object);
+            let key = format_object_key(self.shard.id, object);
             batches.entry(layout::get_rate_prefix(&key).to_owned()).or_default().push(object);
         }
         let deletions = batches
@@ -227,9 +238,9 @@ impl Shard {
     }
 
     async fn delete_objects(&self, objects: &[ObjectId]) -> Result<()> {
-        let node = &self.node;
+        let node = &self.shard.node;
         let list_keys = |object: ObjectId| async move {
-            let key = format_object_key(self.id, object);
+            let key = format_object_key(self.shard.id, object);
             if object.number < layout::FIRST_SPLIT_NUMBER {
                 return Ok::<_, dunlin_core::Error>(vec![key]);
             }
@@ -239,7 +250,7 @@ impl Shard {
         let keys: Vec<String> = listings.try_concat().await?;
         node.store.delete_objects(&keys).await?;
         node.metrics.deleted_objects.inc_by(keys.len() as u64);
-        self.state.lock().changed_keys.extend(objects.iter().copied().map(Key::Object));
+        self.shard.state.lock().changed_keys.extend(objects.iter().copied().map(Key::Object));
         Ok(())
     }
 }

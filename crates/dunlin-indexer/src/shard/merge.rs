@@ -4,7 +4,7 @@
 //! list, and takes over the deletes that reached them meanwhile.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,8 +15,10 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use roaring::RoaringBitmap;
+use tokio::sync::Notify;
 
 use super::Shard;
+use super::history::History;
 use super::streaming_merge::SplitUpload;
 use crate::accounting::ByteCounter;
 use crate::format::entry::{ArrivalClass, Segment, decode_deleted_rows, encode_deleted_rows};
@@ -80,7 +82,29 @@ fn merge_inputs(
     Ok(MergeOutput { merged, upload: None, id_hashes })
 }
 
-impl Shard {
+/// What other tasks share with a shard's [`Merger`].
+#[derive(Default)]
+pub(super) struct MergeState {
+    signal: Notify,
+    running_count: AtomicU64,
+}
+
+impl MergeState {
+    pub(super) fn request_planning(&self) {
+        self.signal.notify_one();
+    }
+
+    pub(super) fn get_running_count(&self) -> u64 {
+        self.running_count.load(Ordering::Relaxed)
+    }
+}
+
+pub(super) struct Merger<'a> {
+    pub shard: &'a Shard,
+    pub history: &'a History,
+}
+
+impl Merger<'_> {
     pub(super) async fn run_merges(&self) {
         let (mut small_merges, mut large_merges) = (FuturesUnordered::new(), FuturesUnordered::new());
         loop {
@@ -93,35 +117,43 @@ impl Shard {
                     merges.push(self.run_merge(merge));
                 }
             }
-            self.running_merge_count
+            self.shard
+                .merges
+                .running_count
                 .store((small_merges.len() + large_merges.len()) as u64, Ordering::Relaxed);
             tokio::select! {
                 biased;
                 Some(()) = small_merges.next() => {}
                 Some(()) = large_merges.next() => {}
-                () = self.merge_signal.notified() => {}
+                () = self.shard.merges.signal.notified() => {}
             }
         }
     }
 
     fn is_small_merge(&self, merge: &Merge) -> bool {
-        merge.byte_count <= self.node.config.max_merge_bytes / SMALL_MERGE_DIVISOR
+        merge.byte_count <= self.shard.node.config.max_merge_bytes / SMALL_MERGE_DIVISOR
     }
 
     fn get_max_unstreamed_bytes(&self) -> u64 {
-        self.node.config.max_merge_bytes / STREAMING_MERGE_DIVISOR
+        self.shard.node.config.max_merge_bytes / STREAMING_MERGE_DIVISOR
     }
 
     /// Plans the merges of one candidate index and marks their inputs. `None` if there is no candidate.
     fn plan_next_index(&self) -> Option<Vec<Merge>> {
-        let state = &mut *self.state.lock();
+        let state = &mut *self.shard.state.lock();
         let uuid = state.merge_candidates.take_next()?;
         let Some(index) = state.indexes.get_mut(&uuid) else { return Some(Vec::new()) };
         let context = MergeContext {
             retention_seconds: index.settings.retention_seconds,
-            is_searched: self.views.lock().lists.get(&uuid).is_some_and(|list| list.is_being_searched()),
-            max_bytes: self.node.config.max_merge_bytes,
-            now: self.node.clock.get_arrival_time(),
+            is_searched: self
+                .shard
+                .views
+                .lock()
+                .lists
+                .get(&uuid)
+                .is_some_and(|list| list.is_being_searched()),
+            max_bytes: self.shard.node.config.max_merge_bytes,
+            now: self.shard.node.clock.get_arrival_time(),
         };
         let is_expunge_due = |live: &&LiveSegment| {
             live.segment.get_deleted_count() > 0
@@ -153,18 +185,21 @@ impl Shard {
     }
 
     async fn run_merge(&self, merge: Merge) {
-        let node = &self.node;
+        let node = &self.shard.node;
         let permits =
             if self.is_small_merge(&merge) { &node.small_merge_permits } else { &node.large_merge_permits };
         let permit = permits.acquire_many(merge.byte_count.min(self.get_max_unstreamed_bytes()) as u32).await;
-        while self.has_many_fresh_bytes() {
+        while self.shard.has_many_fresh_bytes() {
             node.list_shards().iter().for_each(|shard| shard.request_commit());
             node.environment.sleep(FRESH_BYTES_POLL_INTERVAL).await;
         }
         let result = self.execute_merge(&merge).await;
         drop(permit);
         if let Err(error) = result {
-            node.report_error(format_args!("merging index {} on shard {}", merge.index, self.id), &error);
+            node.report_error(
+                format_args!("merging index {} on shard {}", merge.index, self.shard.id),
+                &error,
+            );
             let failed_merge_delay = node.config.maintenance_interval;
             node.environment
                 .sleep(if error.kind.is_transient() {
@@ -174,7 +209,7 @@ impl Shard {
                 })
                 .await;
         }
-        if let Some(index) = self.state.lock().indexes.get_mut(&merge.index) {
+        if let Some(index) = self.shard.state.lock().indexes.get_mut(&merge.index) {
             for &id in &merge.inputs {
                 index.get_segment_mut(id).into_iter().for_each(|live| live.is_merging = false);
             }
@@ -183,13 +218,13 @@ impl Shard {
 
     /// Applies `convert` to the inputs as they are now. `None` if their index has been deleted.
     fn map_inputs<T>(&self, merge: &Merge, convert: impl Fn(&LiveSegment) -> T) -> Option<Vec<T>> {
-        let state = self.state.lock();
+        let state = self.shard.state.lock();
         let index = state.indexes.get(&merge.index)?;
         merge.inputs.iter().map(|&id| index.get_segment(id).map(&convert)).collect()
     }
 
     async fn execute_merge(&self, merge: &Merge) -> Result<()> {
-        let node = &self.node;
+        let node = &self.shard.node;
         let inputs = self
             .map_inputs(merge, |live| (live.segment.clone(), (live.pin_segment(), live.id_hashes.is_some())));
         let Some(inputs) = inputs else { return Ok(()) };
@@ -202,10 +237,10 @@ impl Shard {
             false => self.merge_in_memory(merge, pins, id_hash_bytes).await?,
         };
         let _announcement = match output.upload {
-            None => self.announce_merge(merge.index, &output.merged.segment).await,
+            None => self.shard.announce_merge(merge.index, &output.merged.segment).await,
             Some(_) => None,
         };
-        let _guard = self.lock_index(merge.index).await;
+        let _guard = self.shard.lock_index(merge.index).await;
         self.publish_merge(merge, &inputs, output)
     }
 
@@ -215,14 +250,14 @@ impl Shard {
         pins: Vec<PinnedSegment>,
         id_hash_bytes: Option<ByteCounter>,
     ) -> Result<MergeOutput<'_>> {
-        let node = &self.node;
+        let node = &self.shard.node;
         let reads = pins.into_iter().map(|pinned| async move {
             // The closure would otherwise capture the entry alone, and drop the pin.
             let pinned = pinned;
             node.segments.read_segment(&pinned.entry).await.map(|(bytes, _)| (pinned.entry.clone(), bytes))
         });
         let input_bytes = try_join_all(reads).await?;
-        let (id, mapping) = (self.allocate_segment_id(), merge.mapping.clone());
+        let (id, mapping) = (self.shard.allocate_segment_id(), merge.mapping.clone());
         let job = move || merge_inputs(id, &mapping, &input_bytes, id_hash_bytes);
         node.environment.run_on_cpu_pool(CpuPriority::Background, job).await?
     }
@@ -237,10 +272,11 @@ impl Shard {
         let (summary, mut id_hashes) = (merged.segment.summary.clone(), None);
         if let Some(counter) = id_hash_bytes.filter(|_| summary.client_id_count > 0) {
             let entry = SegmentEntry { summary, location: upload.get_location(), deletes: None };
-            let hashes = self.node.segments.read_id_hashes(&entry).await?;
+            let hashes = self.shard.node.segments.read_id_hashes(&entry).await?;
             let sort_hashes = move || Arc::new(IdHashes::new(hashes, &counter));
-            id_hashes =
-                Some(self.node.environment.run_on_cpu_pool(CpuPriority::Background, sort_hashes).await?);
+            id_hashes = Some(
+                self.shard.node.environment.run_on_cpu_pool(CpuPriority::Background, sort_hashes).await?,
+            );
         }
         Ok(MergeOutput { merged, upload: Some(upload), id_hashes })
     }
@@ -268,7 +304,7 @@ impl Shard {
         let entry = Arc::new(SegmentEntry { summary: built.summary, location, deletes });
         let retention_start = inputs.iter().map(|input| input.retention_start).max().unwrap_or_default();
 
-        let mut state = self.state.lock();
+        let mut state = self.shard.state.lock();
         let Some(index) = state.indexes.get_mut(&merge.index) else { return Ok(()) };
         let mut change = index.create_list_change();
         let replaced: Vec<LiveSegment> =
@@ -277,7 +313,7 @@ impl Shard {
         if entry.summary.row_count > 0 {
             let upload = split_upload
                 .is_none()
-                .then(|| self.node.segments.resident.create_upload(&entry, built.bytes));
+                .then(|| self.shard.node.segments.resident.create_upload(&entry, built.bytes));
             let segment = Segment { retention_start, entry: entry.clone(), ..inputs[0].clone() };
             let is_in_filter = !replaced.iter().any(LiveSegment::lacks_id_hashes);
             let (id_hashes, new_id_hashes) = if is_in_filter { (id_hashes, None) } else { (None, id_hashes) };
@@ -286,15 +322,15 @@ impl Shard {
                 is_refresh_output: false,
                 ..LiveSegment::new(segment, upload)
             });
-            if let Some(id_hashes) = new_id_hashes.filter(|_| self.can_keep_id_hashes()) {
+            if let Some(id_hashes) = new_id_hashes.filter(|_| self.shard.can_keep_id_hashes()) {
                 index.attach_id_hashes(entry.summary.id, id_hashes);
             }
             change.upserted.push(entry.clone());
             if let Some(split_upload) = split_upload {
                 state.uploaded_objects.push((split_upload.mark_published(), entry.summary.byte_count));
-                self.request_commit();
+                self.shard.request_commit();
                 if inputs[0].arrival_class == ArrivalClass::Backfill {
-                    self.node.segments.resident.demote_segment(entry.summary.id);
+                    self.shard.node.segments.resident.demote_segment(entry.summary.id);
                 }
             }
         }
@@ -303,8 +339,8 @@ impl Shard {
         let SegmentSummary { id, row_count, byte_count, .. } = entry.summary;
         let (index, arrival_class) = (merge.index, inputs[0].arrival_class);
         tracing::trace!(%id, %index, row_count, byte_count, ?arrival_class, inputs = ?merge.inputs, "merged segments");
-        self.node.metrics.merges.inc();
-        self.node.metrics.merged_rows.inc_by(entry.summary.row_count.into());
+        self.shard.node.metrics.merges.inc();
+        self.shard.node.metrics.merged_rows.inc_by(entry.summary.row_count.into());
         Ok(())
     }
 }

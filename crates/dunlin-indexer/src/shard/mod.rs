@@ -21,8 +21,8 @@ mod upload;
 mod view;
 mod write;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub(crate) use commit::{Committer, STANDALONE_SEGMENT_BYTES};
 use dunlin_core::limits::OWNERSHIP_LEASE;
@@ -34,18 +34,19 @@ use dunlin_protocol::{IndexStatistics, ShardStatus};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::history::ClaimedHead;
+use self::commit::CommitState;
+use self::history::{ClaimedHead, HistoryCell};
 use self::id_hashes::IdLoader;
+use self::maintenance::GarbageCollector;
+use self::merge::{MergeState, Merger};
 use self::phase::AtomicPhase;
 pub(crate) use self::phase::Phase;
 use self::read_leases::ReadLeases;
+use self::refresh::RefreshSignals;
+use self::release::ReleaseState;
 use crate::admission::{AdmissionQueues, STORE_OUTAGE_THRESHOLD};
-use crate::format::entry::Segment;
-use crate::handover::HandoverOffer;
 use crate::node::{Node, create_not_owner_error};
-use crate::segment_storage::PendingUpload;
 use crate::state::ShardState;
-use crate::state::objects::ObjectTable;
 use crate::state::views::Views;
 use crate::warming::warm_shard;
 
@@ -59,32 +60,19 @@ pub(crate) struct Shard {
     pub admission_queues: AdmissionQueues,
     views: Arc<Mutex<Views>>,
     read_leases: Mutex<ReadLeases>,
-    /// Empty until the history is loaded.
-    objects: Mutex<ObjectTable>,
+    history: HistoryCell,
     /// The end of the previous owner's lease. No read is answered before it.
     serving_time: MonotonicTime,
     phase: AtomicPhase,
     /// The end of the previous owner's `ACKNOWLEDGEMENT_LEASE`. No write is answered before it.
     pub acknowledgement_time: MonotonicTime,
-    is_release_requested: AtomicBool,
-    is_stream_replaced: AtomicBool,
-    /// Whether another node has asked for `handover_offer`.
-    has_successor: AtomicBool,
-    handover_offer: OnceLock<HandoverOffer>,
-    /// The start of the last confirmed swap of the head.
-    swap_time: Mutex<MonotonicTime>,
-    /// Written only under `state`. See [`Self::get_overdue_bytes`].
-    overdue_bytes: AtomicUsize,
     next_segment_number: AtomicU64,
-    running_merge_count: AtomicU64,
-    /// Fresh segments that a waiting view needs in the store, even if a merge has replaced them.
-    pinned_uploads: Mutex<Vec<(Segment, Arc<PendingUpload>)>>,
+    refreshes: RefreshSignals,
+    commits: CommitState,
+    merges: MergeState,
+    release: ReleaseState,
     /// Wakes all waiters after an advance, after a commit and at the end.
     progress_signal: Notify,
-    advance_signal: Notify,
-    flush_signal: Notify,
-    commit_signal: Notify,
-    merge_signal: Notify,
 }
 
 /// Ends the ownership however its task ends.
@@ -132,24 +120,16 @@ impl Shard {
             state: Mutex::new(state),
             id_loader: IdLoader::default(),
             admission_queues: AdmissionQueues::default(),
-            objects: Mutex::default(),
+            history: HistoryCell::default(),
             serving_time,
             phase: AtomicPhase::default(),
             acknowledgement_time: serving_time,
-            is_release_requested: AtomicBool::new(false),
-            is_stream_replaced: AtomicBool::new(false),
-            has_successor: AtomicBool::new(false),
-            handover_offer: OnceLock::new(),
-            swap_time: Mutex::new(swap_time),
-            overdue_bytes: AtomicUsize::new(0),
             next_segment_number: AtomicU64::new(1),
-            running_merge_count: AtomicU64::new(0),
-            pinned_uploads: Mutex::default(),
+            refreshes: RefreshSignals::default(),
+            commits: CommitState::new(swap_time),
+            merges: MergeState::default(),
+            release: ReleaseState::default(),
             progress_signal: Notify::new(),
-            advance_signal: Notify::new(),
-            flush_signal: Notify::new(),
-            commit_signal: Notify::new(),
-            merge_signal: Notify::new(),
         }
     }
 
@@ -179,10 +159,12 @@ impl Shard {
             self.run_commits(committer).await
         };
         let work_on_history = async {
-            if self.wait_for_history().await.is_ok() {
+            if let Ok(history) = self.wait_for_history().await {
+                let merger = Merger { shard: &self, history };
+                let garbage_collector = GarbageCollector { shard: &self, history };
                 futures::join!(
-                    self.run_merges(),
-                    self.run_maintenance(self.serving_time),
+                    merger.run_merges(),
+                    garbage_collector.run_maintenance(self.serving_time),
                     warm_shard(&self, is_failover)
                 );
             }
@@ -220,16 +202,6 @@ impl Shard {
         if was_serving && self.id == ShardId::CATALOG {
             self.node.catalog.detach_shard();
         }
-    }
-
-    pub(crate) fn request_release(&self) {
-        if !self.is_release_requested.swap(true, Ordering::AcqRel) {
-            self.commit_signal.notify_one();
-        }
-    }
-
-    pub(crate) fn request_commit(&self) {
-        self.commit_signal.notify_one();
     }
 
     /// [`Self::check_lease`], after waiting for a probe if a slow store has let the lease lapse.
@@ -285,7 +257,7 @@ impl Shard {
     async fn wait_until_visible(&self, sequence: SequenceNumber) -> Result<()> {
         let is_visible = || self.views.lock().sequence >= sequence;
         if !is_visible() {
-            self.advance_signal.notify_one();
+            self.refreshes.request_advance();
         }
         self.wait_until(is_visible).await
     }
@@ -305,7 +277,7 @@ impl Shard {
             committed_sequence: state.committed_sequence,
             uncommitted_bytes: state.uncommitted_bytes as u64,
             pending_merge_count: state.merge_candidates.indexes.len() as u64
-                + self.running_merge_count.load(Ordering::Relaxed),
+                + self.merges.get_running_count(),
             is_store_unreachable: self.node.membership.is_store_unreachable(),
             ..ShardStatus::default()
         };

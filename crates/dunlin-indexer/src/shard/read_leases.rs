@@ -203,7 +203,7 @@ impl Shard {
     /// [`Self::wait_until_visible`] for a commit, which invalidates no lease unless a request waits for it.
     pub(super) async fn wait_for_scheduled_advance(&self, sequence: SequenceNumber) -> Result<()> {
         let has_holders = self.read_leases.lock().has_holders(self.node.get_time());
-        if has_holders && self.is_serving() && self.pinned_uploads.lock().is_empty() {
+        if has_holders && self.is_serving() && !self.commits.has_pinned_uploads() {
             self.wait_until(|| self.views.lock().sequence >= sequence).await?;
         }
         self.wait_until_visible(sequence).await

@@ -8,7 +8,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use dunlin_core::{HashSet, IndexUuid, Mapping, MonotonicTime, Result, SequenceNumber, Timestamp};
@@ -16,7 +15,7 @@ use dunlin_protocol::{SegmentEntry, SegmentLocation};
 use dunlin_segment::{BuiltSegment, InputRow, build_segments};
 use futures::stream::{BoxStream, SelectAll};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{OwnedMutexGuard, SemaphorePermit};
+use tokio::sync::{Notify, OwnedMutexGuard, SemaphorePermit};
 
 use super::{Phase, Shard};
 use crate::accounting::ByteCounter;
@@ -46,6 +45,19 @@ pub(super) enum Urgency {
     Request,
     Advance,
     Background,
+}
+
+/// Wakes a shard's two refresh loops.
+#[derive(Default)]
+pub(super) struct RefreshSignals {
+    advance_signal: Notify,
+    flush_signal: Notify,
+}
+
+impl RefreshSignals {
+    pub(super) fn request_advance(&self) {
+        self.advance_signal.notify_one();
+    }
 }
 
 pub(super) struct NewSegment {
@@ -187,10 +199,7 @@ impl Shard {
         urgency: Urgency,
     ) -> Option<[SemaphorePermit<'_>; 2]> {
         // Requests wait for a release, and so for its builds. An overloaded node recovers only once a move has ended.
-        if urgency != Urgency::Background
-            || self.is_departing()
-            || self.is_release_requested.load(Ordering::Acquire)
-        {
+        if urgency != Urgency::Background || self.is_departing() || self.release.is_requested() {
             return None;
         }
         self.node.builds.acquire_background_permits(tenant).await
@@ -362,7 +371,7 @@ impl Shard {
             state.buffered_indexes.remove(&refresh.index);
         }
         state.record_list_change(&change);
-        self.merge_signal.notify_one();
+        self.merges.request_planning();
         Some((change, removed_writes))
     }
 
@@ -378,13 +387,14 @@ impl Shard {
             let is_awaited = self.wait_for_advance_signal(deadline).await;
             deadline = self.node.get_time() + interval;
             build_duration = self.advance_views(is_awaited).await;
-            self.flush_signal.notify_one();
+            self.refreshes.flush_signal.notify_one();
         }
     }
 
     /// Returns whether a request asked for an advance before `deadline`.
     async fn wait_for_advance_signal(&self, deadline: MonotonicTime) -> bool {
-        let signal = self.node.environment.run_until(deadline, self.advance_signal.notified()).await;
+        let signal =
+            self.node.environment.run_until(deadline, self.refreshes.advance_signal.notified()).await;
         self.read_leases.lock().record_timer(deadline, self.node.get_time());
         signal.is_some()
     }
@@ -433,7 +443,7 @@ impl Shard {
                 is_awaited = self.wait_for_advance_signal(publish_time).await;
                 if is_awaited {
                     // The waiting request may need a later sequence number than this advance's.
-                    self.advance_signal.notify_one();
+                    self.refreshes.advance_signal.notify_one();
                 }
             }
             if is_awaited {
@@ -525,7 +535,7 @@ impl Shard {
             if let Err(error) = result {
                 self.node.wait_before_retry(&format!("refreshing shard {}", self.id), &error).await;
             }
-            self.flush_signal.notified().await;
+            self.refreshes.flush_signal.notified().await;
             result = self.refresh_large_buffers().await;
         }
     }

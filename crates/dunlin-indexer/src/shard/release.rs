@@ -6,8 +6,8 @@
 //! Invariant: once the release has begun, this ownership never serves again, whatever becomes of its swap.
 
 use std::convert::Infallible;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{HashSet, Result, SequenceNumber};
@@ -30,10 +30,33 @@ const PREPARATION_PERIOD: Duration = Duration::from_millis(1_500);
 const PREPARATION_TIMEOUT: Duration = Duration::from_millis(3_500);
 const MAX_OFFERED_PAGE_COUNT: usize = 32;
 
+/// How far a shard's release has come. No flag is ever cleared.
+#[derive(Default)]
+pub(super) struct ReleaseState {
+    is_requested: AtomicBool,
+    is_stream_replaced: AtomicBool,
+    /// Whether a successor has asked for `offer`.
+    has_successor: AtomicBool,
+    offer: OnceLock<HandoverOffer>,
+}
+
+impl ReleaseState {
+    /// Whether the shard is to be released without a commit first.
+    pub(super) fn is_requested(&self) -> bool {
+        self.is_requested.load(Ordering::Acquire)
+    }
+}
+
 impl Shard {
+    pub(crate) fn request_release(&self) {
+        if !self.release.is_requested.swap(true, Ordering::AcqRel) {
+            self.request_commit();
+        }
+    }
+
     /// Whether the coordinator plans to move the shard, or this node to replace its stream.
     pub(super) fn is_departing(&self) -> bool {
-        self.is_stream_replaced.load(Ordering::Acquire)
+        self.release.is_stream_replaced.load(Ordering::Acquire)
             || self.node.membership.list_departing_shards().contains(&self.id)
     }
 
@@ -44,7 +67,7 @@ impl Shard {
     ) -> Result<Option<Head>> {
         // The target reads this node's cache from now on, and may be the previous owner.
         self.node.segments.set_previous_owner(self.id, None);
-        let is_planned = || self.is_departing() && !self.is_release_requested.load(Ordering::Acquire);
+        let is_planned = || self.is_departing() && !self.release.is_requested();
         let start_time = self.node.get_time();
         // A fast commit shows that the store accepts one, and leaves little for the one that writes wait for.
         while is_planned() {
@@ -55,7 +78,8 @@ impl Shard {
             }
         }
         self.wait_for_time(start_time + PREPARATION_PERIOD).await;
-        let preparation = self.wait_until(|| self.has_successor.load(Ordering::Acquire) || !is_planned());
+        let preparation =
+            self.wait_until(|| self.release.has_successor.load(Ordering::Acquire) || !is_planned());
         self.node.environment.run_until(start_time + PREPARATION_TIMEOUT, preparation).await;
         self.wait_until_visible(self.get_durable_sequence()).await?;
         // The final commit repeats whatever fails here.
@@ -82,7 +106,7 @@ impl Shard {
             never = reopen_after_timeout => match never {},
         };
         if self.get_phase() == Phase::Closing && self.is_departing() {
-            self.has_successor.store(true, Ordering::Release);
+            self.release.has_successor.store(true, Ordering::Release);
             return Ok(Some(commit.head));
         }
         tracing::info!(shard = %self.id, "abandoned a planned move");
@@ -120,9 +144,9 @@ impl Shard {
         pages.truncate(MAX_OFFERED_PAGE_COUNT);
         let offer =
             HandoverOffer { etag: committer.etag.0.clone(), head: head.clone(), pages, max_store_time: 0 };
-        let _ = self.handover_offer.set(offer);
+        let _ = self.release.offer.set(offer);
         self.progress_signal.notify_waiters();
-        if self.has_successor.load(Ordering::Acquire) {
+        if self.release.has_successor.load(Ordering::Acquire) {
             self.node.environment.sleep(SUCCESSOR_CLAIM_PERIOD).await;
         }
         if let SwapOutcome::Conflict(_) = self.node.swap_head(self.id, Some(&committer.etag), head).await {
@@ -135,26 +159,26 @@ impl Shard {
     }
 
     pub(crate) fn is_moving_locally(&self) -> bool {
-        self.is_stream_replaced.load(Ordering::Acquire)
+        self.release.is_stream_replaced.load(Ordering::Acquire)
             && !self.log.is_fenced()
             && self.node.is_assigned(self.id)
     }
 
     /// Starts a planned move to this node's new stream. `None` if the ownership ends without an offer.
     pub(crate) async fn hand_over_locally(&self) -> Option<HandoverOffer> {
-        self.is_stream_replaced.store(true, Ordering::Release);
-        self.has_successor.store(true, Ordering::Release);
+        self.release.is_stream_replaced.store(true, Ordering::Release);
+        self.release.has_successor.store(true, Ordering::Release);
         self.request_commit();
-        self.wait_until(|| self.handover_offer.get().is_some()).await.ok()?;
+        self.wait_until(|| self.release.offer.get().is_some()).await.ok()?;
         self.wait_for_offer().await
     }
 
     pub(crate) async fn wait_for_offer(&self) -> Option<HandoverOffer> {
-        self.has_successor.store(true, Ordering::Release);
+        self.release.has_successor.store(true, Ordering::Release);
         self.progress_signal.notify_waiters();
-        let has_offer = self.wait_until(|| self.handover_offer.get().is_some());
+        let has_offer = self.wait_until(|| self.release.offer.get().is_some());
         self.node.environment.run_with_timeout(OFFER_TIMEOUT, has_offer).await;
-        let offer = self.handover_offer.get()?.clone();
+        let offer = self.release.offer.get()?.clone();
         Some(HandoverOffer { max_store_time: self.node.clock.get_upper_bound(), ..offer })
     }
 }

@@ -14,6 +14,8 @@ use dunlin_store::layout::{self, FIRST_SPLIT_NUMBER, PART_BYTES};
 use futures::future::try_join_all;
 
 use super::Shard;
+use super::history::History;
+use super::merge::Merger;
 use crate::format::bundle::encode_directory;
 use crate::format::entry::decode_deleted_rows;
 use crate::format::format_object_key;
@@ -23,6 +25,7 @@ use crate::segment_storage::PinnedSegment;
 /// error the merge is repeated, into a new object.
 pub(super) struct SplitUpload<'a> {
     shard: &'a Shard,
+    history: &'a History,
     object: ObjectId,
     part_count: u64,
     /// The bytes that are in no part yet.
@@ -33,7 +36,7 @@ pub(super) struct SplitUpload<'a> {
 impl Drop for SplitUpload<'_> {
     fn drop(&mut self) {
         if !self.is_published {
-            self.shard.objects.lock().abandon_upload(self.object, self.shard.node.get_time());
+            self.history.objects.lock().abandon_upload(self.object, self.shard.node.get_time());
             let number = self.object.number - FIRST_SPLIT_NUMBER;
             let segment = SegmentId { shard: self.shard.id, epoch: self.object.epoch, number };
             self.shard.node.segments.resident.retire_segment(segment);
@@ -43,7 +46,7 @@ impl Drop for SplitUpload<'_> {
 
 impl<'a> SplitUpload<'a> {
     /// Also returns the id of the segment, which determines the prefix of every part.
-    fn start(shard: &'a Shard) -> (Self, SegmentId) {
+    fn start(&Merger { shard, history }: &Merger<'a>) -> (Self, SegmentId) {
         let (segment, object) = loop {
             let segment = shard.allocate_segment_id();
             let object = ObjectId { epoch: segment.epoch, number: FIRST_SPLIT_NUMBER + segment.number };
@@ -51,8 +54,8 @@ impl<'a> SplitUpload<'a> {
                 break (segment, object);
             }
         };
-        shard.objects.lock().start_upload(object);
-        (Self { shard, object, part_count: 0, pieces: Vec::new(), is_published: false }, segment)
+        history.objects.lock().start_upload(object);
+        (Self { shard, history, object, part_count: 0, pieces: Vec::new(), is_published: false }, segment)
     }
 
     pub(super) fn get_location(&self) -> SegmentLocation {
@@ -98,7 +101,7 @@ impl<'a> SplitUpload<'a> {
     }
 }
 
-impl Shard {
+impl Merger<'_> {
     /// The segment of the result has no bytes.
     pub(super) async fn stream_merge(
         &self,
@@ -106,7 +109,7 @@ impl Shard {
         mapping: Arc<Mapping>,
         inputs: &[PinnedSegment],
     ) -> Result<(MergedSegment, SplitUpload<'_>)> {
-        let (environment, storage) = (&self.node.environment, &self.node.segments);
+        let (environment, storage) = (&self.shard.node.environment, &self.shard.node.segments);
         let readers = try_join_all(inputs.iter().map(|input| storage.open_reader(&input.entry))).await?;
         let deleted_rows = inputs.iter().map(|input| decode_deleted_rows(&input.entry).map(Some));
         let readers = readers.into_iter().zip(deleted_rows.collect::<Result<Vec<_>>>()?).collect();

@@ -1,7 +1,6 @@
 //! View checks and lease renewals. In the usual case a check takes one short lock and never waits.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, OWNERSHIP_LEASE};
 use dunlin_core::{HashMap, Result, SequenceNumber, format_error};
@@ -87,7 +86,7 @@ impl Shard {
         !(self.is_serving()
             && self.node.membership.is_assignment_known_since(lease_end)
             && self.node.is_assigned(self.id))
-            || self.is_release_requested.load(Ordering::Acquire)
+            || self.release.is_requested()
     }
 
     /// Tokens hold only durable sequence numbers. So either a successor or another cluster issued this one.
@@ -119,7 +118,7 @@ impl Shard {
 
     /// Takes a view, has its fresh segments uploaded, and returns it with their new locations.
     async fn get_committed_view(self: &Arc<Self>, requests: &[IndexViewRequest]) -> Result<ShardView> {
-        self.wait_for_history().await?;
+        let history = self.wait_for_history().await?;
         let requests: Vec<_> = requests
             .iter()
             .map(|request| IndexViewRequest { known_version: None, ..request.clone() })
@@ -132,7 +131,7 @@ impl Shard {
             for index in requests.iter().filter_map(|request| state.indexes.get(&request.index)) {
                 for live in index.segments.iter().filter(|live| live.segment.get_object().is_none()) {
                     if let Some(upload) = &live.upload {
-                        self.pinned_uploads.lock().push((live.segment.clone(), upload.clone()));
+                        self.commits.pin_upload(live.segment.clone(), upload.clone());
                         uploads.insert(live.segment.get_id(), upload.clone());
                     }
                 }
@@ -160,7 +159,7 @@ impl Shard {
             }
         }
         let is_committed = || {
-            let table = self.objects.lock();
+            let table = history.objects.lock();
             !objects.iter().any(|&object| table.is_uncommitted(object))
         };
         self.wait_until(is_committed).await?;
@@ -168,16 +167,16 @@ impl Shard {
     }
 
     pub(crate) async fn renew_leases(&self, objects: Vec<ObjectId>) -> Result<()> {
-        self.wait_for_history().await?;
+        let history = self.wait_for_history().await?;
         let now = self.node.get_time();
         self.check_lease(now)?;
         // One expired object must not keep the others from being renewed.
         let renewals: Vec<_> = {
-            let mut table = self.objects.lock();
+            let mut table = history.objects.lock();
             objects.iter().map(|&object| table.renew_lease(object, now)).collect()
         };
         let snapshot_number = renewals.iter().flatten().copied().max().unwrap_or_default();
-        let is_confirmed = || self.objects.lock().is_snapshot_confirmed(snapshot_number);
+        let is_confirmed = || history.objects.lock().is_snapshot_confirmed(snapshot_number);
         if !is_confirmed() {
             self.request_commit();
             self.wait_until(is_confirmed).await?;

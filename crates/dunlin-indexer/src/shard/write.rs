@@ -213,7 +213,7 @@ impl Shard {
                             None => LogPayload::from_uncompressed(Bytes::clone(&batch.payload)),
                         };
                         let reservation = reservation.split_off(usize::MAX);
-                        let overdue_bytes = self.overdue_bytes.load(Ordering::Relaxed);
+                        let overdue_bytes = self.commits.overdue_bytes.load(Ordering::Relaxed);
                         let position = self.append_record(
                             &mut state,
                             record,
@@ -224,7 +224,7 @@ impl Shard {
                         )?;
                         if std::mem::replace(&mut request.has_effects, true) {
                             // An idle shard looks overdue, and its first large bulk would otherwise delay every writer.
-                            self.overdue_bytes.fetch_min(overdue_bytes, Ordering::Relaxed);
+                            self.commits.overdue_bytes.fetch_min(overdue_bytes, Ordering::Relaxed);
                         }
                         if find_resume_point(&outcome).is_none() {
                             node.metrics.operations.inc_by(batch.operations.len() as u64);
@@ -289,12 +289,7 @@ impl Shard {
         let node = &self.node;
         let metadata = record.encode()?;
         reservation.add_bytes(metadata.len());
-        let overdue_bytes = if self.is_commit_overdue() {
-            self.overdue_bytes.load(Ordering::Relaxed) + reservation.get_bytes().min(MAX_UNCHECKED_BYTES)
-        } else {
-            0
-        };
-        self.overdue_bytes.store(overdue_bytes.min(state.uncommitted_bytes), Ordering::Relaxed);
+        self.count_overdue_bytes(state, reservation.get_bytes().min(MAX_UNCHECKED_BYTES));
         let position = self.log.append(self.id, self.epoch, metadata, log_payload);
         let uncommitted = UncommittedRecord::new(
             &record,
@@ -357,19 +352,6 @@ impl Shard {
         let sequence = self.write_metadata(|_, record| record.index_changes = changes.collect()).await?;
         self.reveal_record(sequence).await;
         Ok(())
-    }
-
-    fn is_commit_overdue(&self) -> bool {
-        self.node.get_time() - *self.swap_time.lock() > self.node.config.commit_interval * 3 / 2
-    }
-
-    /// The bytes that were logged since the shard's commit became overdue.
-    pub(crate) fn get_overdue_bytes(&self) -> usize {
-        if self.is_commit_overdue() {
-            self.overdue_bytes.load(Ordering::Relaxed).min(self.state.lock().uncommitted_bytes)
-        } else {
-            0
-        }
     }
 
     /// Only generated ids can move to other shards.
