@@ -202,11 +202,6 @@ fn count_buckets(results: &[AggregationResult]) -> usize {
 }
 
 pub(crate) async fn serve_search(request: &Request<'_>) -> Result<Reply> {
-    // Boxed, so that a refusal does not allocate and copy the future of a whole search.
-    request.run_throttled(request.index, || Box::pin(serve_admitted_search(request))).await
-}
-
-async fn serve_admitted_search(request: &Request<'_>) -> Result<Reply> {
     if let Some(keep_alive) = request.read_duration("scroll")? {
         return Box::pin(scroll::start_scroll(request, keep_alive)).await;
     }
@@ -218,12 +213,12 @@ async fn serve_admitted_search(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
-    let start_search = || async {
-        let search = request.parse_body(dunlin_dsl::parse_count).await?;
-        request.search_indexes(request.index, request.parameters, &search).await
-    };
+    let search = request.parse_body(dunlin_dsl::parse_count).await?;
     let mut body = Vec::new();
-    dunlin_dsl::write_count_response(&mut body, &request.run_throttled(request.index, start_search).await?);
+    dunlin_dsl::write_count_response(
+        &mut body,
+        &request.search_indexes(request.index, request.parameters, &search).await?,
+    );
     Ok(Reply::from_json_bytes(body))
 }
 
@@ -234,10 +229,7 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
         let (search, expression) = (search?, index.as_deref().or(request.index));
         // Bounds the work between two polls of the sockets, since a cached or refused search never waits.
         tokio::task::yield_now().await;
-        let response = match request
-            .run_throttled(expression, || request.search_indexes(expression, &parameters, &search))
-            .await
-        {
+        let response = match request.search_indexes(expression, &parameters, &search).await {
             Err(error) if error.kind == ErrorKind::Overloaded => {
                 tokio::time::sleep(compute_refusal_delay(&error, 0)).await;
                 return Err(error);

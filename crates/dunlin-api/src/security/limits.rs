@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Principal, Privileges};
 use crate::transport::Request;
 use crate::transport::body::KeyBodyBudget;
-use crate::transport::overload::OverloadState;
+use crate::transport::overload::RefusalPacer;
 
 /// A write over the rate is delayed this long at most, and otherwise refused.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(1);
@@ -77,7 +77,7 @@ pub(super) struct KeyUsage {
     query_bytes: RateLimiter<400>,
     parsed_bytes: RateLimiter<400>,
     body_budget: KeyBodyBudget,
-    overload_state: OverloadState,
+    refusal_pacer: RefusalPacer,
 }
 
 /// The time at which the admitted work is paid for. An idle key may use `BURST_MILLISECONDS` of its rate at once.
@@ -149,8 +149,8 @@ impl Principal {
         }
     }
 
-    pub fn get_overload_state(&self) -> &OverloadState {
-        &self.usage.overload_state
+    pub fn get_refusal_pacer(&self) -> &RefusalPacer {
+        &self.usage.refusal_pacer
     }
 
     pub fn get_body_budget(&self) -> Option<&KeyBodyBudget> {

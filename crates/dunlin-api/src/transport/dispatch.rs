@@ -198,7 +198,10 @@ impl Api {
                 if error.kind == ErrorKind::Overloaded && endpoint.access.get_privileges() == Privileges::READ
                 {
                     let min_delay = compute_refusal_delay(&error, announced_length);
-                    principal.get_overload_state().pace_refusal(self, min_delay).await;
+                    principal
+                        .get_refusal_pacer()
+                        .delay_refusal(&self.environment, min_delay, self.config.max_connection_count)
+                        .await;
                 } else {
                     Box::pin(delay_refusal(&error)).await;
                 }
