@@ -20,6 +20,20 @@ waits about 0.6 s for a commit. That is why the limit is 32 MiB and not 1 MiB: a
 The limit falls with the memory that the tenant holds, so clients that do not read get small parts. It stops at 2 MiB, so that a shortage of memory
 does not make dashboards' pages search twice.
 
+## Results
+
+`tests/operations/measure_limits.py` on idle 8-core machines, one run each. 0.2.0 refused the first four with a 400.
+
+| Request | Response | Searcher's peak MB | Other tenant's p99, ms |
+|---|---|---|---|
+| 3,000 hits of 1 MB | 3.0 GB in 28 s | 289 | 14 |
+| An `_mget` of them | 3.0 GB in 70 s | 289 | 14 |
+| `include_unmapped` on 3,000 indexes | 926 MB in 10 s | 343 | 13 |
+| `_field_caps` on 600,000 id-keyed lines | 205 MB in 3.8 s | 343 | 13 |
+| 150 clients that do not read a 21 MB page | All get 200 | 354 | 35 |
+
+An ordinary search of 100 hits took a median of 390 µs of CPU time, against 394 in 0.2.0, alternating every 100 searches for 20 s.
+
 ## Other decisions
 
 - The handler's own future is the response body. A spawned task with a channel would run one part ahead, and need its own cancellation.
