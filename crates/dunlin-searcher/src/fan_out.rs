@@ -1,4 +1,4 @@
-//! What a root knows of an index that it searches shard by shard. See `journal/fan-out.md`.
+//! Admits the searches of an index that a root searches shard by shard. See `journal/fan-out.md`.
 //!
 //! Such a search needs an answer from every shard, so a refusal by one replica wastes the work of all the others. Each
 //! root therefore bounds its calls in progress. The excess waits here, where it has cost nothing yet, and the replicas'
@@ -21,8 +21,6 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The timeout for `OVERLOAD_PERIOD` after a refusal. In a lasting overload, waiting longer helps nobody.
 const OVERLOADED_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(2);
-/// The time in which the coordinator gives a new shard its replicas.
-const NEW_SHARD_PERIOD: Duration = Duration::from_secs(3);
 
 pub(crate) struct FanOut {
     permits: Semaphore,
@@ -33,9 +31,6 @@ pub(crate) struct FanOut {
 struct State {
     answer_time: MonotonicTime,
     refusal_time: MonotonicTime,
-    shard_count: usize,
-    /// The shard count before the index last gained shards while it was being searched, and when that was.
-    growth: (usize, MonotonicTime),
 }
 
 impl FanOut {
@@ -73,21 +68,6 @@ impl FanOut {
 
     pub(crate) fn record_answer(&self, now: MonotonicTime) {
         self.state.lock().answer_time = now;
-    }
-
-    /// Returns how many of the index's first shards have replicas. A new shard gets every search at once, which the one
-    /// searcher that hashing chooses could not serve, so it borrows the replicas of one of these.
-    pub(crate) fn count_established_shards(&self, shard_count: usize, now: MonotonicTime) -> usize {
-        let state = &mut *self.state.lock();
-        if shard_count > state.shard_count && now - state.answer_time < NEW_SHARD_PERIOD {
-            state.growth = (state.shard_count, now);
-        }
-        state.shard_count = state.shard_count.max(shard_count);
-        if now - state.growth.1 < NEW_SHARD_PERIOD {
-            state.growth.0.clamp(1, shard_count)
-        } else {
-            shard_count
-        }
     }
 }
 

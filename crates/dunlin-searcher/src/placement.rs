@@ -85,7 +85,7 @@ impl<'a> Placement<'a> {
         self.root_unit == Some(shard_unit)
             && entry.summary.time_range.end >= self.rules.recent_start
             && !units.contains_key(&placement.unit)
-            && self.topology.list_serving_replicas(shard_unit).len() > 2
+            && self.topology.is_busy(shard_unit)
     }
 
     /// Returns `task` as it is placed for fetches.

@@ -76,6 +76,11 @@ impl Topology {
         replicas
     }
 
+    /// Whether the load of `unit` needs several searchers. A second replica may exist only for hedges.
+    pub(crate) fn is_busy(&self, unit: UnitKey) -> bool {
+        self.list_replicas(unit, ReplicaState::is_serving).nth(2).is_some()
+    }
+
     pub(crate) fn is_serving(&self, unit: UnitKey, node: NodeId) -> bool {
         match self.state.assignment.units.get(&unit) {
             Some(replicas) => {

@@ -25,7 +25,7 @@ use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
-use crate::routing::{can_search_by_shard, compute_time_range};
+use crate::routing::{can_search_by_shard, compute_time_range, select_shard_unit};
 use crate::units::compute_shard_unit;
 
 /// A longer wait for a view is left to the root, so that it does not look like a slow replica.
@@ -71,8 +71,6 @@ impl RootSearch<'_> {
     async fn merge_shard_results(&self, fan_out: &FanOut) -> Result<Option<SearchResponse>> {
         let RootSearch { node, ticket, indexes, request, options, deadline, .. } = *self;
         let (environment, shards) = (&node.environment, &indexes[0].shards);
-        let established_count =
-            fan_out.count_established_shards(shards.len(), environment.get_monotonic_time());
         let merged = Execution::new(
             node,
             ticket,
@@ -87,7 +85,7 @@ impl RootSearch<'_> {
             (node.create_header(ticket, deadline), node.create_preference(merged.get_search_hash()));
         let search_shard = async |shard_index: usize| {
             let shard = shards[shard_index];
-            let unit = compute_shard_unit(indexes[0].uuid, shards[shard_index % established_count]);
+            let unit = select_shard_unit(&placement.topology, &indexes[0], shard_index);
             let mut call = ShardSearchRequest {
                 header: header.clone(),
                 request: request.clone(),
@@ -95,7 +93,7 @@ impl RootSearch<'_> {
                 shard,
                 minimum_sequence: options.session.get_sequence(shard),
             };
-            let response = if Some(unit) == self.unit && shard_index < established_count {
+            let response = if Some(unit) == self.unit && unit == compute_shard_unit(indexes[0].uuid, shard) {
                 // Lets the other requests be sent before this one occupies the thread.
                 tokio::task::yield_now().await;
                 Box::pin(node.search_shard(&call, ticket)).await?
