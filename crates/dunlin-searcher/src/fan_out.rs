@@ -1,4 +1,4 @@
-//! Admits the searches of an index that a root searches shard by shard. See `journal/fan-out.md`.
+//! What a root knows of an index that it searches shard by shard. See `journal/fan-out.md`.
 //!
 //! Such a search needs an answer from every shard, so a refusal by one replica wastes the work of all the others. Each
 //! root therefore bounds its calls in progress. The excess waits here, where it has cost nothing yet, and the replicas'
@@ -8,9 +8,13 @@
 
 use std::time::Duration;
 
-use dunlin_core::{Environment, MonotonicTime, Result, format_error};
+use dunlin_core::{Environment, MonotonicTime, Result, ShardId, format_error};
+use dunlin_protocol::IndexMetadata;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::topology::Topology;
+use crate::units::compute_shard_unit;
 
 /// About 0.2 s of work for each searcher, if all of them are roots.
 const MAX_CALLS_PER_CORE: usize = 128;
@@ -21,6 +25,8 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The timeout for `OVERLOAD_PERIOD` after a refusal. In a lasting overload, waiting longer helps nobody.
 const OVERLOADED_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(2);
+/// The time in which the coordinator gives a new shard its replicas.
+const NEW_SHARD_PERIOD: Duration = Duration::from_secs(3);
 
 pub(crate) struct FanOut {
     permits: Semaphore,
@@ -31,6 +37,8 @@ pub(crate) struct FanOut {
 struct State {
     answer_time: MonotonicTime,
     refusal_time: MonotonicTime,
+    /// The shard count before the index last grew, and the time until which its new shards borrow replicas.
+    growth: (usize, MonotonicTime),
 }
 
 impl FanOut {
@@ -68,6 +76,29 @@ impl FanOut {
 
     pub(crate) fn record_answer(&self, now: MonotonicTime) {
         self.state.lock().answer_time = now;
+    }
+
+    /// Returns how many of the first shards of `index` are searched on their own replicas. A new shard of a busy index
+    /// gets every search at once, which the one searcher that hashing chooses could not serve. So it borrows the replicas
+    /// of one of these, and enters the table there.
+    pub(crate) fn count_established_shards(
+        &self,
+        topology: &Topology,
+        index: &IndexMetadata,
+        now: MonotonicTime,
+    ) -> usize {
+        let get_unit = |shard| compute_shard_unit(index.uuid, shard);
+        let is_listed = |shard: &ShardId| topology.state.assignment.units.contains_key(&get_unit(*shard));
+        let (shard_count, growth) = (index.shards.len(), &mut self.state.lock().growth);
+        let listed_count =
+            index.shards.iter().rposition(is_listed).map_or(shard_count, |position| position + 1);
+        if listed_count < shard_count && topology.is_busy(get_unit(index.shards[0])) {
+            *growth = (
+                if now < growth.1 { growth.0.min(listed_count) } else { listed_count },
+                now + NEW_SHARD_PERIOD,
+            );
+        }
+        if now < growth.1 { growth.0.min(shard_count) } else { shard_count }
     }
 }
 

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::SearchOptions;
 use crate::topology::{ReplicaPreference, Topology};
-use crate::units::{compute_shard_unit, find_unit, hash_index, mix_hashes};
+use crate::units::{find_unit, hash_index, mix_hashes};
 
 pub(crate) fn compute_routing_key(indexes: &[Arc<IndexMetadata>]) -> u64 {
     indexes.iter().fold(0, |key, index| key.wrapping_add(hash_index(index.uuid)))
@@ -107,17 +107,4 @@ pub(crate) fn can_search_by_shard(
             || request.needs_statistics()
             || starts_breadth_first(request)
             || has_top_hits(&request.aggregations))
-}
-
-/// The unit whose replicas search the shard at `shard_index`. A new shard of a busy index gets every search at once,
-/// which the one searcher that hashing chooses could not serve. So it starts on the replicas of an earlier shard, and
-/// enters the table there.
-pub(crate) fn select_shard_unit(topology: &Topology, index: &IndexMetadata, shard_index: usize) -> UnitKey {
-    let get_unit = |shard_index: usize| compute_shard_unit(index.uuid, index.shards[shard_index]);
-    let unit = get_unit(shard_index);
-    if topology.state.assignment.units.contains_key(&unit) {
-        return unit;
-    }
-    let busy_units = (0..shard_index).map(get_unit).filter(|unit| topology.is_busy(*unit));
-    busy_units.cycle().nth(shard_index).unwrap_or(unit)
 }

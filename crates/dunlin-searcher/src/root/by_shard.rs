@@ -25,7 +25,7 @@ use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::prefetch::prefetch_announced_segments;
 use crate::read_path::RequestContext;
-use crate::routing::{can_search_by_shard, compute_time_range, select_shard_unit};
+use crate::routing::{can_search_by_shard, compute_time_range};
 use crate::units::compute_shard_unit;
 
 /// A longer wait for a view is left to the root, so that it does not look like a slow replica.
@@ -83,9 +83,14 @@ impl RootSearch<'_> {
         let mut placement = node.create_placement(self.unit, indexes, self.time_range);
         let (header, preference) =
             (node.create_header(ticket, deadline), node.create_preference(merged.get_search_hash()));
+        let established_count = fan_out.count_established_shards(
+            &placement.topology,
+            &indexes[0],
+            environment.get_monotonic_time(),
+        );
         let search_shard = async |shard_index: usize| {
             let shard = shards[shard_index];
-            let unit = select_shard_unit(&placement.topology, &indexes[0], shard_index);
+            let unit = compute_shard_unit(indexes[0].uuid, shards[shard_index % established_count]);
             let mut call = ShardSearchRequest {
                 header: header.clone(),
                 request: request.clone(),
@@ -93,7 +98,7 @@ impl RootSearch<'_> {
                 shard,
                 minimum_sequence: options.session.get_sequence(shard),
             };
-            let response = if Some(unit) == self.unit && unit == compute_shard_unit(indexes[0].uuid, shard) {
+            let response = if Some(unit) == self.unit && shard_index < established_count {
                 // Lets the other requests be sent before this one occupies the thread.
                 tokio::task::yield_now().await;
                 Box::pin(node.search_shard(&call, ticket)).await?
