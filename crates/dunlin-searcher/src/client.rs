@@ -284,10 +284,10 @@ impl SearchClient {
                 };
                 async move { self.call_root(root, &call).await }
             };
-            // A searcher that is no replica loads all that it searches, which is cheap only for one small index.
-            let is_hedge_cheap = warm_count > 1 && !is_wide || metadata.len() == 1 && !unit.is_shard_unit();
-            let hedging =
-                Hedging::IfPeerLags.enable_if(is_hedge_cheap && is_recent && !options.wait_for_writes);
+            // A searcher that is no replica would have to load all that it searches.
+            let has_warm_hedge =
+                warm_count > 1 && !is_wide && roots.first().is_some_and(|root| !self.peers.is_local(root));
+            let hedging = Hedging::IfLate.enable_if(has_warm_hedge && is_recent && !options.wait_for_writes);
             self.peers.run_hedged(&roots, hedging, call_root).await
         };
         Ok(match self.retry_until_answered(attempt).await? {

@@ -4,6 +4,7 @@
 //! long one takes: a search may rightly wait seconds for the store or a failover. Every request is read-only
 //! or idempotent, so a wrong judgement costs one duplicate.
 
+use std::iter::successors;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -40,8 +41,6 @@ const ABANDON_DELAY: Duration = Duration::from_secs(2);
 const PROBE_DELAY_FACTOR: u32 = 2;
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(400);
 const DURATION_SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
-/// A peer lags if a probe's round trip and the queue delay that it reports add up to this.
-const MIN_LAG: Duration = Duration::from_millis(25);
 /// One in this many requests may be hedged for being slow, so that hedges cannot cause an overload.
 const REQUESTS_PER_SLOW_HEDGE: u32 = 16;
 const MAX_HEDGE_CREDIT: u32 = 50 * REQUESTS_PER_SLOW_HEDGE;
@@ -73,9 +72,6 @@ declare_rpc!(301, PingRequest => Reply<()>);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Hedging {
     Never,
-    /// The request is late and its peer lags. Otherwise it waits for something that the next node would
-    /// wait for too.
-    IfPeerLags,
     /// The request is late. The next node has the bytes in its cache.
     IfLate,
 }
@@ -91,8 +87,6 @@ struct Peer {
     last_response_time: MonotonicTime,
     /// How long requests have lately waited for the network, the event loop and a core, and when that was known.
     delay: (Duration, MonotonicTime),
-    /// That wait of the latest request alone.
-    last_delay: Duration,
     is_suspect: bool,
     /// Set while a task probes the peer. Yields whether the first probe was answered.
     probe: Option<Shared<oneshot::Receiver<bool>>>,
@@ -104,7 +98,6 @@ impl Peer {
     }
 
     fn record_delay(&mut self, delay: Duration, now: MonotonicTime) {
-        self.last_delay = delay;
         self.delay = (
             self.get_delay(now).mul_f64(1.0 - DELAY_SAMPLE_WEIGHT) + delay.mul_f64(DELAY_SAMPLE_WEIGHT),
             now,
@@ -310,11 +303,10 @@ impl Peers {
         decay_duration(slowest_probe, SLOW_PROBE_HALF_LIFE, now).max(self.probe_delay)
     }
 
-    /// The times that a request waits before each check of its peer.
-    fn list_check_delays(&self) -> impl Iterator<Item = Duration> + use<> {
+    /// The time after which a request is late.
+    fn get_first_check_delay(&self) -> Duration {
         let usual_delay = (self.state.lock().request_duration * PROBE_DELAY_FACTOR).min(MAX_PROBE_DELAY);
-        let first_delay = self.get_probe_delay().max(usual_delay);
-        std::iter::successors(Some(first_delay), |delay| Some((*delay * 2).min(PROBE_TIMEOUT)))
+        self.get_probe_delay().max(usual_delay)
     }
 
     fn start_probe(self: &Arc<Self>, member: &Arc<Member>) -> Shared<oneshot::Receiver<bool>> {
@@ -346,7 +338,9 @@ impl Peers {
 
     /// Returns once `member` has been silent for one of the check delays and has then missed a probe.
     pub(crate) async fn wait_until_unresponsive(self: &Arc<Self>, member: &Arc<Member>) {
-        for delay in self.list_check_delays() {
+        for delay in
+            successors(Some(self.get_first_check_delay()), |delay| Some((*delay * 2).min(PROBE_TIMEOUT)))
+        {
             let start_time = self.environment.get_monotonic_time();
             self.environment.sleep(delay).await;
             let is_silent = || self.is_silent_since(member.id, start_time);
@@ -361,24 +355,16 @@ impl Peers {
     }
 
     /// Returns when `hedging` calls for a hedge of a request to `member`, if the budget has room for one.
-    pub(crate) async fn wait_until_slow(self: &Arc<Self>, member: &Arc<Member>, hedging: Hedging) {
-        if hedging == Hedging::IfLate || hedging == Hedging::IfPeerLags && !self.is_local(member) {
+    async fn wait_until_slow(self: &Arc<Self>, member: &Arc<Member>, hedging: Hedging) {
+        if hedging == Hedging::IfLate {
             {
                 let mut state = self.state.lock();
                 state.hedge_credit = (state.hedge_credit + 1).min(MAX_HEDGE_CREDIT);
             }
-            for delay in self.list_check_delays() {
-                let start_time = self.environment.get_monotonic_time();
-                self.environment.sleep(delay).await;
-                if hedging == Hedging::IfLate || Box::pin(self.is_lagging(member, start_time)).await {
-                    break;
-                }
-            }
+            self.environment.sleep(self.get_first_check_delay()).await;
             // The request may be cancelled, and then no response tells how slow it was.
             let now = self.environment.get_monotonic_time();
-            self.update_peer(member.id, |peer| {
-                peer.delay = (peer.get_delay(now).max(self.probe_delay + MIN_LAG), now)
-            });
+            self.update_peer(member.id, |peer| peer.delay = (peer.get_delay(now).max(self.probe_delay), now));
             let mut state = self.state.lock();
             if let Some(credit) = state.hedge_credit.checked_sub(REQUESTS_PER_SLOW_HEDGE) {
                 state.hedge_credit = credit;
@@ -386,17 +372,6 @@ impl Peers {
             }
         }
         std::future::pending().await
-    }
-
-    /// Judges by the latest response, and shares the probe of `wait_until_unresponsive` if none has come `since`.
-    async fn is_lagging(self: &Arc<Self>, member: &Arc<Member>, since: MonotonicTime) -> bool {
-        if self.is_silent_since(member.id, since) {
-            if !self.reserve_probe(member.id) {
-                return false;
-            }
-            self.environment.run_with_timeout(MIN_LAG, self.start_probe(member)).await;
-        }
-        self.update_peer(member.id, |peer| peer.last_response_time <= since || peer.last_delay >= MIN_LAG)
     }
 
     /// Returns when a request to `member` should also be sent to another node.
