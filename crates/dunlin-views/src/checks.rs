@@ -18,8 +18,6 @@ use tokio::sync::oneshot;
 /// An owner answers a batch when its slowest check is ready, so checks are batched by how slow they may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum CheckClass {
-    /// The indexes were searched moments ago, so the owner has refreshed them ahead of demand.
-    Refreshed,
     /// The owner may have to build a segment first.
     MayRefresh,
     /// The owner may have to commit first.

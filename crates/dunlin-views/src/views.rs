@@ -34,8 +34,6 @@ use crate::parking::ShardChecker;
 const MINUTE: Timestamp = 60_000_000_000;
 /// A view reaches back by the first of these that covers its search, so ranges that move share one view.
 const VIEW_SPANS: [Timestamp; 3] = [65 * MINUTE, 25 * 60 * MINUTE, 8 * 24 * 60 * MINUTE];
-/// An owner is assumed to refresh an index ahead of demand for this long after a check.
-const REFRESHED_PERIOD: Duration = Duration::from_secs(3);
 /// The time between a failed request for a read lease and the next.
 const LEASE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -269,15 +267,8 @@ impl ViewCache {
                 return Resolved::Current((cached_sequence, parts));
             }
         }
-        let is_refreshed = |base: &CachedView| now - base.check_time < REFRESHED_PERIOD;
         let class = match request.requirement {
             ViewRequirement::Committed => CheckClass::MayCommit,
-            ViewRequirement::Recent
-                if session_sequence <= cached_sequence
-                    && bases.iter().all(|base| base.as_ref().is_some_and(is_refreshed)) =>
-            {
-                CheckClass::Refreshed
-            }
             _ => CheckClass::MayRefresh,
         };
         let check = ShardViewRequest {
