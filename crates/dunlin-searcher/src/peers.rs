@@ -30,6 +30,7 @@ const DELAY_HALF_LIFE: Duration = Duration::from_millis(500);
 const DELAY_SAMPLE_WEIGHT: f64 = 0.25;
 /// Work leaves its first replica, and the results cached there, only to save this much waiting.
 const WARM_CHOICE_MARGIN: Duration = Duration::from_millis(2);
+const TYPICAL_REQUEST_COST: Duration = Duration::from_millis(2);
 const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A probe that is answered within this time shows a slow peer or network, not a failure.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1_000);
@@ -103,6 +104,14 @@ impl Peer {
             now,
         );
     }
+}
+
+/// The mean wait in a queue at the utilization that the coordinator publishes for `member`. In a large tier, a node calls
+/// each peer too rarely to measure its delay.
+fn estimate_queue_delay(member: &Member) -> Duration {
+    let load_percent = u32::from(member.load_percent.min(100));
+    // The 5 extra points bound the estimate for a saturated peer.
+    TYPICAL_REQUEST_COST * load_percent / (105 - load_percent)
 }
 
 fn decay_duration(
@@ -221,9 +230,11 @@ impl Peers {
                 break;
             }
         }
-        let get_delay = |member: &Member| match self.is_local(member) {
-            true => local_queue_delay,
-            false => state.peers.get(&member.id).map_or(Duration::ZERO, |peer| peer.get_delay(now)),
+        let get_delay = |member: &Member| {
+            estimate_queue_delay(member).max(match self.is_local(member) {
+                true => local_queue_delay,
+                false => state.peers.get(&member.id).map_or(Duration::ZERO, |peer| peer.get_delay(now)),
+            })
         };
         if let [first, second, ..] = &candidates[..]
             && warm_count > 1 + suspects.len()

@@ -138,7 +138,9 @@ impl LoadRun {
             line_age_millis: 0,
             has_client_ids: self.options.client_ids,
             has_multi_day_searches: self.options.preload_lines > 0,
-            hot_rank_offset: usize::from(elapsed > (plateau_start + plateau_end) / 2),
+            hot_rank_offset: usize::from(
+                !self.options.control && elapsed > (plateau_start + plateau_end) / 2,
+            ),
         }
     }
 
