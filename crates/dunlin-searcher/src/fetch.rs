@@ -18,7 +18,7 @@ use crate::messages::{FetchRequest, FetchResponse, FetchTask};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::Placement;
-use crate::read_path::{RequestContext, SegmentOperation};
+use crate::read_path::SegmentOperation;
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
 use crate::{HitContent, HitRow};
 
@@ -42,7 +42,6 @@ fn reserve_received_rows(
 /// One fetch request on the node that serves it.
 struct RowFetch<'a> {
     node: &'a SearcherNode,
-    context: RequestContext<'a>,
     request: &'a FetchRequest,
     /// The rows of each finished task, with its index in `request`.
     results: Mutex<Vec<(usize, Result<Vec<HitRow>>)>>,
@@ -157,10 +156,6 @@ impl RowFetch<'_> {
 impl SegmentOperation for RowFetch<'_> {
     const FILL_CAUSE: FillCause = FillCause::Fetch;
 
-    fn get_context(&self) -> RequestContext<'_> {
-        self.context
-    }
-
     async fn run_cached_jobs(
         &self,
         jobs: Vec<SegmentJob>,
@@ -216,14 +211,9 @@ impl SearcherNode {
         let create_job =
             |(task_index, task): (_, &FetchTask)| SegmentJob::new(task_index, &task.segment, wall_time);
         let jobs = request.tasks.iter().enumerate().map(create_job).collect();
-        let serve = |context| async move {
-            let fetch = RowFetch {
-                node: self,
-                context,
-                request,
-                results: Mutex::default(),
-                large_jobs: Mutex::default(),
-            };
+        let serve = |_| async move {
+            let fetch =
+                RowFetch { node: self, request, results: Mutex::default(), large_jobs: Mutex::default() };
             self.run_jobs(&fetch, jobs, &mut slot).await?;
             let large_jobs = std::mem::take(&mut *fetch.large_jobs.lock());
             for job in large_jobs {
@@ -234,7 +224,7 @@ impl SearcherNode {
             results.sort_unstable_by_key(|(task_index, _)| *task_index);
             Ok(FetchResponse(results.into_iter().map(|(_, rows)| rows).collect()))
         };
-        self.run_with_context(&request.header, serve).await
+        self.run_with_deadline(&request.header, serve).await
     }
 
     /// Returns the rows of every hit of `result` by segment, ascending.
@@ -261,9 +251,8 @@ impl SearcherNode {
         let (local_tasks, groups) = self.group_tasks(&placement, None);
         let ticket = slot.ticket;
         let header = self.create_header(ticket, deadline + FETCH_GRACE_PERIOD);
-        let mut create_request = |task_indexes: &[usize], candidates| {
-            let mut header = header.clone();
-            header.add_candidates(candidates);
+        let mut create_request = |task_indexes: &[usize]| {
+            let header = header.clone();
             let create_task = |task_index: &usize| {
                 let segment = placement.tasks[*task_index].clone();
                 let rows = rows_by_segment.remove(&segment.entry.summary.id).unwrap_or_default();
@@ -275,9 +264,8 @@ impl SearcherNode {
                 tasks: task_indexes.iter().map(create_task).collect(),
             }
         };
-        let local_request = create_request(&local_tasks, &[]);
-        let requests: Vec<_> =
-            groups.iter().map(|group| create_request(&group.task_indexes, &group.candidates)).collect();
+        let local_request = create_request(&local_tasks);
+        let requests: Vec<_> = groups.iter().map(|group| create_request(&group.task_indexes)).collect();
         if let Some(segment) = rows_by_segment.keys().next() {
             return Err(format_error!(Internal, "a hit names segment {segment}, which was not searched"));
         }

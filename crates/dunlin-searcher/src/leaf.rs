@@ -14,8 +14,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{
-    Error, ErrorKind, HashMap, RequestLimits, ReservationPart, Result, SequenceNumber, TimeRange, Timestamp,
-    format_error,
+    Error, ErrorKind, HashMap, MonotonicTime, RequestLimits, ReservationPart, Result, SequenceNumber,
+    TimeRange, Timestamp, format_error,
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, SegmentLocation};
 use dunlin_query::{
@@ -32,7 +32,7 @@ use crate::fill::FillCause;
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, LeafResponse, SegmentTask};
 use crate::node::{ResultCache, ResultKey, SearcherNode};
-use crate::read_path::{JobSet, RequestContext, RoundPlan, SegmentOperation};
+use crate::read_path::{JobSet, RoundPlan, SegmentOperation};
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
 use crate::routing::compute_routing_key;
 use crate::units::mix_hashes;
@@ -102,7 +102,7 @@ pub(crate) struct Execution<'a> {
     pub indexes: &'a [Arc<IndexMetadata>],
     pub tasks: &'a [SegmentTask],
     pub allows_failures: bool,
-    context: RequestContext<'a>,
+    deadline: MonotonicTime,
     /// One for each index.
     plans: Vec<Arc<SearchPlan>>,
     _plan_memory: ReservationPart<'a>,
@@ -162,7 +162,7 @@ impl<'a> Execution<'a> {
     pub(crate) fn new(
         node: &'a SearcherNode,
         ticket: &'a Ticket,
-        context: RequestContext<'a>,
+        deadline: MonotonicTime,
         request: &'a Arc<SearchRequest>,
         indexes: &'a [Arc<IndexMetadata>],
         tasks: &'a [SegmentTask],
@@ -223,7 +223,7 @@ impl<'a> Execution<'a> {
             indexes,
             tasks,
             allows_failures,
-            context,
+            deadline,
             plans,
             _plan_memory: plan_memory,
             results,
@@ -242,7 +242,7 @@ impl<'a> Execution<'a> {
     /// Returns a request for this search that has no task yet.
     pub(crate) fn create_empty_request(&self) -> LeafRequest {
         LeafRequest {
-            header: self.node.create_header(self.ticket, self.context.deadline),
+            header: self.node.create_header(self.ticket, self.deadline),
             request: self.request.clone(),
             indexes: Vec::new(),
             tasks: Vec::new(),
@@ -435,10 +435,6 @@ impl<'a> Execution<'a> {
 impl SegmentOperation for Execution<'_> {
     const FILL_CAUSE: FillCause = FillCause::Search;
 
-    fn get_context(&self) -> RequestContext<'_> {
-        self.context
-    }
-
     async fn run_cached_jobs(
         &self,
         jobs: Vec<SegmentJob>,
@@ -522,10 +518,11 @@ impl SearcherNode {
     async fn run_admitted_leaf(&self, request: &LeafRequest, ticket: &Ticket) -> Result<LeafResponse> {
         let LeafRequest { header, request, indexes, tasks, allows_failures } = request;
         let units = self.load_meter.record_arrivals(tasks.iter().map(|task| task.placement.unit));
-        let serve = |context| async move {
+        let serve = |deadline| async move {
             let mut slot = InlineSlot::new(ticket);
             slot.acquire().await;
-            let execution = Execution::new(self, ticket, context, request, indexes, tasks, *allows_failures)?;
+            let execution =
+                Execution::new(self, ticket, deadline, request, indexes, tasks, *allows_failures)?;
             execution.run_tasks(&(0..tasks.len()).collect::<Vec<_>>(), &mut slot).await?;
             slot.release();
             self.load_meter.record_cost(
@@ -534,6 +531,6 @@ impl SearcherNode {
             );
             Ok(LeafResponse { cpu_time: ticket.get_used_time(), ..execution.into_response() })
         };
-        self.run_with_context(header, serve).await
+        self.run_with_deadline(header, serve).await
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_cluster::{Member, UnitKey};
+use dunlin_cluster::UnitKey;
 use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
@@ -61,15 +61,6 @@ pub(crate) struct RequestHeader {
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
     pub max_source_bytes: Option<usize>,
-    /// The sender's suspects, and then the request's candidates in order. Those before the receiver have not
-    /// answered, so its fills avoid them.
-    pub attempt_order: Vec<NodeId>,
-}
-
-impl RequestHeader {
-    pub(crate) fn add_candidates(&mut self, candidates: &[Arc<Member>]) {
-        self.attempt_order.extend(candidates.iter().map(|member| member.id));
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

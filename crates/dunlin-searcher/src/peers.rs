@@ -194,24 +194,6 @@ impl Peers {
         self.state.lock().peers.get(&node).is_some_and(|peer| peer.is_suspect)
     }
 
-    /// Up to `MAX_ATTEMPT_COUNT` of the peers that do not answer this node.
-    pub(crate) fn list_suspects(&self) -> Vec<NodeId> {
-        let state = self.state.lock();
-        let suspects = state.peers.iter().filter(|(_, peer)| peer.is_suspect && peer.probe.is_some());
-        suspects.map(|(node, _)| *node).take(MAX_ATTEMPT_COUNT).collect()
-    }
-
-    /// Avoids the nodes before this one in `attempt_order` until each answers a probe, so that a search waits only
-    /// once for a failure to be detected.
-    pub(crate) fn adopt_suspects(self: &Arc<Self>, attempt_order: &[NodeId]) {
-        for node in attempt_order.iter().take_while(|node| **node != self.membership.get_node_id()) {
-            if let Some(member) = self.membership.get_state().get_member(*node) {
-                self.update_peer(*node, |peer| peer.is_suspect = true);
-                drop(self.start_probe(member));
-            }
-        }
-    }
-
     /// Takes the nodes to offer a request to from `ranked`: suspects last, and the second choice first if
     /// its delay is shorter. The first `warm_count` of `ranked` have the request's bytes in their caches.
     pub(crate) fn order_candidates<'a>(

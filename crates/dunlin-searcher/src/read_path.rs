@@ -4,7 +4,7 @@
 //! Invariants: each job ends exactly once, unless the whole request fails.
 //! No slot is held while a job waits for chunks or for a peer.
 
-use dunlin_core::{MonotonicTime, NodeId, Result, format_error};
+use dunlin_core::{MonotonicTime, Result, format_error};
 use dunlin_scheduler::{InlineSlot, Ticket};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,19 +14,6 @@ use crate::fill::FillCause;
 use crate::messages::RequestHeader;
 use crate::node::SearcherNode;
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob};
-
-/// A [`RequestHeader`] on its receiver, without the fields that the [`Ticket`] holds.
-#[derive(Clone, Copy)]
-pub(crate) struct RequestContext<'a> {
-    pub deadline: MonotonicTime,
-    attempt_order: &'a [NodeId],
-}
-
-impl RequestContext<'_> {
-    pub(crate) fn create_for_root(deadline: MonotonicTime) -> Self {
-        Self { deadline, attempt_order: &[] }
-    }
-}
 
 pub(crate) enum RoundPlan {
     /// Loads chunks for the first `job_count` jobs, as far as `max_bytes` allows.
@@ -51,8 +38,6 @@ pub(crate) enum JobSet<'a> {
 /// What a request does with each of its segments. It collects its own results.
 pub(crate) trait SegmentOperation: Sync {
     const FILL_CAUSE: FillCause;
-
-    fn get_context(&self) -> RequestContext<'_>;
 
     /// Runs `jobs` on the chunks in memory, and returns those that lack chunks.
     fn run_cached_jobs(
@@ -79,7 +64,6 @@ impl SearcherNode {
             class: ticket.get_class(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
             max_source_bytes: ticket.limits.max_source_bytes,
-            attempt_order: self.peers.list_suspects(),
         }
     }
 
@@ -90,14 +74,14 @@ impl SearcherNode {
     }
 
     /// Runs the future that `serve` returns, for at most `header.remaining_time`.
-    pub(crate) async fn run_with_context<'a, T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn run_with_deadline<T, F: Future<Output = Result<T>>>(
         &self,
-        header: &'a RequestHeader,
-        serve: impl FnOnce(RequestContext<'a>) -> F,
+        header: &RequestHeader,
+        serve: impl FnOnce(MonotonicTime) -> F,
     ) -> Result<T> {
-        let RequestHeader { remaining_time, attempt_order, .. } = header;
+        let RequestHeader { remaining_time, .. } = header;
         let deadline = self.environment.get_monotonic_time() + *remaining_time;
-        let response = serve(RequestContext { deadline, attempt_order });
+        let response = serve(deadline);
         self.environment.run_until(deadline, std::pin::pin!(response)).await.unwrap_or_else(|| {
             Err(format_error!(Unavailable, "it exceeded the remaining {remaining_time:?} of its timeout"))
         })
@@ -115,7 +99,6 @@ impl SearcherNode {
             return Ok(());
         }
         slot.release();
-        self.peers.adopt_suspects(operation.get_context().attempt_order);
         self.run_blocked_jobs(operation, blocked, slot.ticket, JobSet::Unsplit).await
     }
 

@@ -32,7 +32,6 @@ use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::Placement;
 use crate::prefetch::prefetch_announced_segments;
-use crate::read_path::RequestContext;
 use crate::routing::compute_time_range;
 use crate::{SearchOptions, SearchResponse, ShardFailure};
 
@@ -359,11 +358,10 @@ impl RootSearch<'_> {
         needs_restart: &impl Fn(u32, ShardId, &Error) -> bool,
     ) -> Result<SearchResult> {
         let (node, allows_failures) = (self.node, self.options.allow_partial_results);
-        let context = RequestContext::create_for_root(self.deadline);
         let execution = Execution::new(
             node,
             self.ticket,
-            context,
+            self.deadline,
             request,
             self.indexes,
             &placement.tasks,
@@ -431,8 +429,7 @@ async fn run_distributed(
 async fn run_leaf(execution: &Execution<'_>, group: &TaskGroup) -> Result<()> {
     let TaskGroup { candidates, hedging, task_indexes } = group;
     let node = execution.node;
-    let (mut request, sent_indexes) = execution.create_leaf_request(task_indexes);
-    request.header.add_candidates(candidates);
+    let (request, sent_indexes) = execution.create_leaf_request(task_indexes);
     let Some(&first_index) = sent_indexes.first() else { return Ok(()) };
     let cache_entry = execution.locate_leaf_result(&request);
     if let Some(result) = cache_entry.and_then(|(results, key)| results.get(&key)) {

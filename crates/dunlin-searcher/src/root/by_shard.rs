@@ -24,7 +24,6 @@ use crate::messages::{ShardSearchRequest, ShardSearchResponse};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::prefetch::prefetch_announced_segments;
-use crate::read_path::RequestContext;
 use crate::routing::{can_search_by_shard, compute_time_range};
 use crate::units::compute_shard_unit;
 
@@ -71,15 +70,7 @@ impl RootSearch<'_> {
     async fn merge_shard_results(&self, fan_out: &FanOut) -> Result<Option<SearchResponse>> {
         let RootSearch { node, ticket, indexes, request, options, deadline, .. } = *self;
         let (environment, shards) = (&node.environment, &indexes[0].shards);
-        let merged = Execution::new(
-            node,
-            ticket,
-            RequestContext::create_for_root(deadline),
-            request,
-            indexes,
-            &[],
-            false,
-        )?;
+        let merged = Execution::new(node, ticket, deadline, request, indexes, &[], false)?;
         let mut placement = node.create_placement(self.unit, indexes, self.time_range);
         let (header, preference) =
             (node.create_header(ticket, deadline), node.create_preference(merged.get_search_hash()));
@@ -91,7 +82,7 @@ impl RootSearch<'_> {
         let search_shard = async |shard_index: usize| {
             let shard = shards[shard_index];
             let unit = compute_shard_unit(indexes[0].uuid, shards[shard_index % established_count]);
-            let mut call = ShardSearchRequest {
+            let call = ShardSearchRequest {
                 header: header.clone(),
                 request: request.clone(),
                 index: indexes[0].clone(),
@@ -104,7 +95,6 @@ impl RootSearch<'_> {
                 Box::pin(node.search_shard(&call, ticket)).await?
             } else {
                 let group = node.create_group(&placement, unit, &preference);
-                call.header.add_candidates(&group.candidates);
                 let attempt = |member| node.call_or_serve(member, &call, node.serve_shard_search(&call));
                 node.peers
                     .run_hedged(&group.candidates, group.hedging, attempt)
@@ -189,12 +179,13 @@ impl SearcherNode {
                     ));
                 }
             };
-        let serve = |context| async move {
+        let serve = |deadline| async move {
             let (mut slot, unit) = (InlineSlot::new(ticket), compute_shard_unit(index.uuid, *shard));
             slot.acquire().await;
             let mut placement = self.create_placement(Some(unit), indexes, time_range);
             placement.add_snapshot(&snapshot, request, |_| false);
-            let execution = Execution::new(self, ticket, context, request, indexes, &placement.tasks, false)?;
+            let execution =
+                Execution::new(self, ticket, deadline, request, indexes, &placement.tasks, false)?;
             prefetch_announced_segments(&execution, &placement);
             let (local_tasks, groups) = self.group_tasks(&placement, execution.get_search_hash());
             tokio::select! {
@@ -213,6 +204,6 @@ impl SearcherNode {
                 cpu_time: Duration::ZERO,
             })
         };
-        self.run_with_context(header, serve).await
+        self.run_with_deadline(header, serve).await
     }
 }
