@@ -49,7 +49,8 @@ pub(crate) fn hash_search_shape(request: &SearchRequest) -> u64 {
     mix_hashes(hash_query(&request.query), hash_aggregations(&request.aggregations))
 }
 
-/// Returns the unit that holds the most shards of `indexes`. Among equal ones it follows `preference`.
+/// Returns the unit that holds the most shards of `indexes`. Among equal ones it follows `preference`,
+/// and prefers one with many replicas, which a new shard lacks.
 pub(crate) fn select_root_unit(
     topology: &Topology,
     indexes: &[Arc<IndexMetadata>],
@@ -65,7 +66,7 @@ pub(crate) fn select_root_unit(
     units.sort_unstable();
     let compute_score = |shards: &&[UnitKey]| {
         let is_local = preference.local_node.is_some_and(|node| topology.is_serving(shards[0], node));
-        (shards.len(), is_local, mix_hashes(preference.search_hash, shards[0].0))
+        (shards.len(), is_local, topology.is_busy(shards[0]), mix_hashes(preference.search_hash, shards[0].0))
     };
     units.chunk_by(UnitKey::eq).max_by_key(compute_score).map(|shards| shards[0]).unwrap_or_default()
 }
