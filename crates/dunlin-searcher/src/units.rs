@@ -4,8 +4,7 @@
 //! |---|---|
 //! | Range | Those of the small, rarely searched indexes in one range of names |
 //! | Shard | Those of any other index on one shard |
-//! | Overflow | The large segments of the last hour that do not fit in their shard unit, up to as many rows again |
-//! | Slot | All earlier large segments, by hash of their period |
+//! | Slot | Large segments that are older than an hour or do not fit in their shard unit, by hash of their period |
 //!
 //! Fetches read every column, several times the bytes of searches. So that the replicas of a large shard unit do not
 //! each cache those, the fetches from its large segments go to slots too.
@@ -117,15 +116,11 @@ impl PlacementRules<'_> {
             .max_unit_rows_per_core
             .saturating_mul(self.core_count)
             .min(self.cache_bytes / CACHE_BYTES_PER_UNIT_ROW);
-        let (mut row_count, mut unit_start, mut overflow_start) = (0, recent_start, recent_start);
-        for entry in segments.iter().take_while(|entry| entry.summary.time_range.end >= recent_start) {
+        let (mut row_count, mut unit_start) = (0, self.recent_start);
+        for entry in segments.iter().take_while(|entry| entry.summary.time_range.end >= self.recent_start) {
             row_count += u64::from(entry.summary.row_count);
-            let start = entry.summary.time_range.end.saturating_add(1);
             if row_count > max_unit_rows {
-                unit_start = unit_start.max(start);
-            }
-            if row_count > max_unit_rows.saturating_mul(2) {
-                overflow_start = start;
+                unit_start = entry.summary.time_range.end.saturating_add(1);
                 break;
             }
         }
@@ -138,10 +133,7 @@ impl PlacementRules<'_> {
             let is_large = summary.row_count >= config.min_distributed_segment_rows;
             if is_large && summary.time_range.end < unit_start {
                 return SegmentPlacement {
-                    unit: match summary.time_range.end >= overflow_start {
-                        true => UnitKey::new(mix_hashes(compute_shard_unit(uuid, shard).0, 0), false),
-                        false => compute_slot(uuid, summary, config.partition_rows),
-                    },
+                    unit: compute_slot(uuid, summary, config.partition_rows),
                     is_fetched_elsewhere: summary.time_range.end >= recent_start,
                 };
             }
@@ -204,14 +196,6 @@ mod tests {
         let table = AssignmentTable { range_starts: ["b".to_owned()].into(), ..AssignmentTable::default() };
         let units = ["a", "az", "b", "c"].map(|name| find_unit(&table, &create_index(name), ShardId(1)));
         assert!(units[0] == units[1] && units[1] != units[2] && units[2] == units[3]);
-    }
-
-    #[test]
-    fn rows_that_overflow_a_shard_unit_share_one_unit() {
-        let placements = place_segments(20, 1_000_000);
-        let run_lengths: Vec<_> =
-            placements.chunk_by(|first, second| first.unit == second.unit).map(<[_]>::len).collect();
-        assert!(run_lengths[..2] == [8, 8] && run_lengths.len() > 3, "{run_lengths:?}");
     }
 
     #[test]
