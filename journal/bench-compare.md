@@ -48,3 +48,12 @@ miss is nearly all the fixed cost of a search.
 With the changes of `postings.md`, `allocator.md` and `cold-search.md` (446c551), the ratios were 6.6, 4.7, 2.8, 4.1, 15.2 and 20.2, and their geometric mean 6.9.
 The machine was faster in that run: OpenSearch's own rates were 1.2 to 1.9 times those of the one before. Shape a's ratio therefore did not move, although its CPU
 per search, alternated with the old binary, had fallen from about 600 µs to 380.
+
+## A default cluster, and the previous version
+
+`compare` now also runs `dunlin dev` (seven nodes and a balancer, whose CPU all counts) and another binary in the same rounds. docs/performance.md has the run of d95129d.
+
+The dev cluster's ratio depends on the run. With the corpus sent at once, in one round of 3 s (ca972d8), it did 4,120 trace look-ups per CPU-second against OpenSearch's 1,790, and 1,490 of shape d against 402.
+With three slices and rounds of 1.2 s (d95129d) it did 2,385 against 1,854, and 1,109 against 772. The cause of that difference was not established.
+
+Figures of 0.1.0 that the manual no longer has: its ratios to the best peer on a busy machine were 6.6, 4.7, 2.8, 4.1, 15 and 20, and 1.9 for ingest. The same binary had 8.9, 5.8, 2.4, 2.7, 6.3, 19 and 1.7 in the new run.

@@ -94,3 +94,25 @@ Old reads of under 256 KiB now have a reserve in the hedge budget, and are charg
 ## Not built
 
 A copy of the dictionary in the postings section would let a rare condition leave the codes unread: about 2.5 bytes per line instead of 4, and a further round for a frequent one.
+
+## Stalls that were not hedged
+
+Old segments are no longer searched by shard, so the division of the 48 MB among shards was removed. Four searchers then took 1.86 s in the median and 2.41 s at worst, with 4 of 12 samples over 2 s.
+
+A trace of every store read, on one searcher with a quarter of the lines, showed two modes: 0.9 s, or 1.6 s when reads took 1.2 s. In over half of the samples some stall got no hedge.
+
+| Guess | Change | Result |
+|---|---|---|
+| A hedge stalls too, which it should in a third of searches | Send an old read's first hedge twice, from the same budget | No visible gain alone: 1.70 s against 1.28 (medians of 7, on a noisy host) |
+| The round for hit columns is wide | Batches wait for the newest one again | None alone either: 1.26 s. That round shrank only in some traces. |
+| Reads that are 50 ms late take the 10 hedges of a prefix | Release 80% of the budget gradually, between one and two hedge delays | In virtual time, with the first change, 2 of 100 rounds stalled instead of 75. Real processes showed no gain. |
+| Duplicates of the scan leave none for the fetch | Only the newest batch duplicates | 30 duplicates per node instead of about 140, and about 15 MB fewer |
+| The listen queue overflows | None | Wrong: its length is 4,096 |
+| **The hedge delay follows the fastest responses** | A scan uses the highest delay of the last one to two seconds | See below |
+
+The last was the cause, and only a log of each hedge decision found it. The delay is recomputed after 32 responses, and the first 32 of a burst of 450 are its fastest. It fell to 135 ms, the reads that
+started just then were all hedged, and the budget was empty when the stalls came due.
+
+With all changes (d95129d), 24 samples took 1.22 s in the median and **2.19 s at worst**; two were over 2 s. Both are the filter on a host and a duration, which has four dependent rounds and takes 1.66 to 2.19 s.
+The other three filters took at most 1.88 s. That host was quieter than the earlier ones. The first two changes have not been measured alone since the cause was fixed.
+Reading the rows of the known hits together with their hit columns would remove the fourth round.

@@ -42,3 +42,26 @@ Comparing a letter in place of the middle byte took the trace id from 1,691 (one
 
 Of 1,000 random unquoted fragments of 5,000 generated lines, 4 found too few lines: in `1168?a` and `7582?a=b`, `?` was a wildcard. A term with both `?` and `=` is now text,
 and the other form needs quotes. 12 found more lines than the expression did in `message`. All were two-digit numbers, which the time field also holds.
+
+## Part sketches
+
+Both misses had one cause: a fragment *may* be inside a longer token, although it almost never is.
+
+| Option | Outcome |
+|---|---|
+| Every part of a token in the filter | Not built. It does nothing for stored data or for words, and the fraction of a second in `00.123456Z` would add a key per line. |
+| An in-memory index of parts | Not built: its size follows the data. |
+| A sketch per column of the *kinds* of parts, at most 512 bytes | Chosen. Parts with a digit are classed by length, and the others hashed. It is small enough for the footer, and cheap enough to derive from old segments. |
+| Parts of 12 bytes or more in the filter | Added too. Otherwise one `req_<trace id>` in a group would make every trace id a candidate there. |
+
+The sketch also keeps the most units of a token for each class. Without that, any address would seem to contain `10.0.3.17`. docs/segment-format.md has the layout.
+
+Microseconds on 4 x 500,000 lines, in two runs at a load of 90: a trace id takes 12 and 17 as a fragment against 14 and 14 as a token, a count 49 and 81 against 48 and 74, and an absent
+`IP:port` 16 and 23 against 10 and 13. Through HTTP, on 2,000,000 lines that 0.2.0 wrote, a trace id went from 6.8 to 0.84 ms and a count from 1.75 to 0.56 ms (one run each).
+
+On those old segments, a searcher's first fragment still reads the searched columns, and an id whose length occurs inside tokens is scanned for. The cost to ingest was not measured alone.
+
+**What went wrong.** The first version kept a 24-byte cell for every column of every group. With 20,000 fields, 100 hits then took 89 ms instead of 6.6, probably because the footer no
+longer fitted the reader cache. Only sketches that are not empty are kept now.
+
+Words in plain dictionaries now use the fragments' single caseless scan, in place of four passes and a copy. The gain was within the noise (6.7 ms, then 6.8 and 5.9); it stays because it is one scan to maintain.

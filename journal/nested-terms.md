@@ -46,3 +46,18 @@ Of 1,500 random searches sent to OpenSearch 3.5 too, with `collapse`, four level
 `-2.0|ann` against `-2|ann` in `key_as_string`, on an undeclared field with some fractions. Dunlin infers no type for such a field.
 Of 2,000 more, 3 differed, all in a metric below a nested `rare_terms`. In each, OpenSearch's own `terms` gives Dunlin's value; in one, its
 `rare_terms` reports a cardinality of 7 where its `terms` reports 2. The generator now avoids both cases.
+
+## Beside OpenSearch
+
+`time_features.py` on one hour of 2,000,000 lines, in CPU milliseconds. Each row is one change and one run, on a busy machine. The last column is from a quiet one, with all changes.
+
+| Search | Change | Before | After | Finally; OpenSearch |
+|---|---|--:|--:|--:|
+| Collapse that never fills its list | Skip a row if its code has a strictly better one, and leave a group once every code has | 52 | 0.38 | 0.44; 39 |
+| The same, sorted by a number | The same | 57 | 16 | 11; 34 |
+| host, path, trace id | The single pass gives up at 2 MiB, not 256 | 583 | 56 | |
+| | It gives up at 512 KiB; a profile showed the failed pass as the larger part | 54 | not run alone | 22; 22 |
+| service, host, path, trace id | Later passes count unselected keys in one bucket | 79 | 59 | 39; 60 |
+| `_analyze` of 500 messages | Serialize tokens without a JSON tree | 17 | 4.4 | 2.3; 5.5 |
+
+On 20,000 lines three levels still take 4.3 ms against 1.5. Starting them breadth first would fix that, and cost two more round trips for every search with few keys.
