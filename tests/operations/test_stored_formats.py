@@ -20,6 +20,7 @@ RELEASED_FIXTURE_HASHES = {
     "segment-v1.bin": "9bc6ba8632ba3b1f279bfb3c957cfb66bdf5ce9c00076e2b8fdd2e40a9e588f0",
     "bucket-v2.zip": "7175cd13634b3093a8c829fb2ee96784f40ef4bcb51bf6ea1bdd76dd4408c0b5",
     "segment-v2.bin": "3502139bed8e6cd9a23830b464f762364720cb5fced64cf7a3566d872077fcfb",
+    "segment-v3.bin": "56299ea8df8739602d7810b50f8fbd9fe7ef48dfede08e9dc2ac044905567a25",
 }
 
 
