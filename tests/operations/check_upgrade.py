@@ -27,7 +27,9 @@ ROLES = ("coordinator", "indexer", "indexer", "searcher", "searcher")
 DOCUMENT_COUNT, SEARCH_COUNT, WRITER_COUNT, BULK_LINE_COUNT = 150_000, 1_500, 3, 200
 WORDS = ["blk", "Block", "java", "io", "IOException", "größe", "İz", "api", "example", "com", "v2", "日志"]
 SEPARATORS = [*"  __..::,;'-/=", "\x1b[31m", "·", "__"]
-BUCKET_FIELDS = ["level.keyword", "host.keyword", "path.keyword", "status", "duration"]
+COLLAPSE_FIELDS = ["level.keyword", "host.keyword", "path.keyword", "status", "duration"]
+DECLARED_TYPES = {"address": "ip", "day": "date", "ratio": "float", "tags": "keyword"}
+BUCKET_FIELDS = [*COLLAPSE_FIELDS, *DECLARED_TYPES, "is_cached", "code", "@timestamp", "trace.keyword"]
 
 
 def create_token() -> str:
@@ -49,6 +51,12 @@ def create_document(number: int, start_ms: int) -> Json:
         "path": f"/api/v{random.randrange(3)}/{int(random.paretovariate(0.15)) % 20_000}",
         "status": random.choice([200] * 10 + [404, 500]),
         "duration": random.randrange(5_000) / 4,
+        "address": random.choice([f"10.0.0.{random.randrange(20)}", "2001:DB8::1", "2001:db8:0::1"]),
+        "day": f"2026-01-{random.randint(10, 28)}",
+        "ratio": random.randrange(30) / 10,
+        "tags": random.sample(WORDS, random.randrange(4)),
+        "is_cached": random.random() < 0.3,
+        "code": random.choice([7, 7.0, "7", 8.5, 9]),
     }
     document = {"@timestamp": start_ms + number // 3, "number": number, "trace": trace}
     document["message"] = f"{random.choice(WORDS)} request {create_token()} ended at {create_token()}"
@@ -61,23 +69,32 @@ def create_aggregations(depth: int) -> Json:
         return metrics
     field = {"field": random.choice(BUCKET_FIELDS)}
     order = random.choice([{"_count": "desc"}, {"_count": "asc"}, {"_key": "desc"}, {"maximum": "asc"}])
-    terms = {"terms": field | {"size": random.randint(1, 4), "order": order}}
+    options: list[Json] = [
+        {},
+        {},
+        {"min_doc_count": 0},
+        {"min_doc_count": 3},
+        {"field": "tags", "missing": "-"},
+    ]
+    selection = {"size": random.randint(1, 4), "order": order}
+    terms = {"terms": field | selection | random.choice(options)}
     others: list[Json] = [
         {"histogram": {"field": "number", "interval": 60_000}},
         {"filter": {"term": {"status": 200}}},
+        {"multi_terms": {"terms": [field, {"field": "status"}]} | selection},
     ]
-    kind = terms if random.random() < 0.8 else random.choice(others)
+    kind = terms if random.random() < 0.75 else random.choice(others)
     return metrics | {"buckets": kind | {"aggs": create_aggregations(depth - 1)}}
 
 
 def create_search(documents: list[Json], compound_traces: list[str]) -> Json:
     search: Json = {"size": 5, "track_total_hits": True, "sort": ["number"]}
     document = random.choice(documents)
-    match random.choice(["fragment"] * 6 + ["phrase", "phrase", "collapse", "aggregation"]):
+    match random.choice(["fragment"] * 6 + ["phrase", "phrase", "collapse", "aggregation", "aggregation"]):
         case "collapse":
             first_key = {random.choice(["@timestamp", "duration", "status"]): random.choice(["asc", "desc"])}
             search |= {"sort": [first_key, "number"], "size": random.choice([2, 20, 400])}
-            return search | {"collapse": {"field": random.choice(BUCKET_FIELDS)}, "_source": ["number"]}
+            return search | {"collapse": {"field": random.choice(COLLAPSE_FIELDS)}, "_source": ["number"]}
         case "aggregation":
             return search | {"aggs": create_aggregations(random.randint(1, 3))}
         case kind:
@@ -93,7 +110,8 @@ def create_search(documents: list[Json], compound_traces: list[str]) -> Json:
 
 
 def load_documents(client: Client, index: str, documents: list[Json]) -> None:
-    client.fetch_json(f"PUT /{index}", {"settings": {"number_of_shards": 4}})
+    mappings = {"properties": {name: {"type": field_type} for name, field_type in DECLARED_TYPES.items()}}
+    client.fetch_json(f"PUT /{index}", {"settings": {"number_of_shards": 4}, "mappings": mappings})
     for start in range(0, len(documents), 5_000):
         body = "".join(format_bulk({"index": {}}, document) for document in documents[start : start + 5_000])
         assert not client.fetch_json(f"POST /{index}/_bulk?refresh=true", body)["errors"]
