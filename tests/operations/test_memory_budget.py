@@ -152,6 +152,17 @@ def test_stream_ends_when_its_key_is_invalidated(tenants: Tenants) -> None:
     tenants.wait_for_release()
 
 
+def test_streamed_searches_are_limited_like_points_in_time(tenants: Tenants) -> None:
+    key = tenants.cluster.create_key(tenants.searcher, "large", {"max_open_scrolls": 1})
+    first, second = (tenants.cluster.create_client(tenants.searcher, key) for _ in range(2))
+    first.connection.request("GET", "/large/_search?size=60", None, first.headers)
+    unread_response = first.connection.getresponse()
+    refusal = second.send_request("GET /large/_search?size=40")
+    assert (refusal.status, b"max_open_scrolls" in refusal.body) == (429, True)
+    assert len(json.load(unread_response)["hits"]["hits"]) == 60
+    assert second.send_request("GET /large/_search?size=40").status == 200
+
+
 def test_field_capabilities_are_streamed_where_a_mapping_is_refused(tenants: Tenants) -> None:
     client, names = tenants.create_client(), {f"w{number}" for number in range(70_000)}
     body = "".join(format_bulk({"index": {}}, {name: 1}) for name in names)

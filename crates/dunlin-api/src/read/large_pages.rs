@@ -31,13 +31,13 @@ pub(super) struct SearchPage {
 struct SourceFetcher {
     client: SearchClient,
     point_in_time_id: String,
-    /// If true, the point in time was opened for this response, and is closed with it.
-    owns_point_in_time: bool,
+    /// Set if the point in time was opened for this response, and so is closed with it.
+    admission_token: Option<Arc<()>>,
 }
 
 impl Drop for SourceFetcher {
     fn drop(&mut self) {
-        if self.owns_point_in_time {
+        if self.admission_token.is_some() {
             let (client, id) = (self.client.clone(), std::mem::take(&mut self.point_in_time_id));
             tokio::spawn(async move { client.close_point_in_time(&id).await });
         }
@@ -76,13 +76,14 @@ impl SearchPage {
         let client = request.api.get_clients()?.search.clone();
         let fetcher = match &call.target {
             SearchTarget::PointInTime { id, .. } => {
-                SourceFetcher { client, point_in_time_id: id.clone(), owns_point_in_time: false }
+                SourceFetcher { client, point_in_time_id: id.clone(), admission_token: None }
             }
             _ => {
+                let admission_token = Some(request.principal.admit_streamed_search()?);
                 let (options, keep_alive) = (call.options.clone(), compute_keep_alive(request));
                 let id = client.open_point_in_time(call.target, options, keep_alive).await?.id;
                 call.target = SearchTarget::PointInTime { id: id.clone(), keep_alive: None };
-                SourceFetcher { client, point_in_time_id: id, owns_point_in_time: true }
+                SourceFetcher { client, point_in_time_id: id, admission_token }
             }
         };
         call.options.hit_content = HitContent::Metadata;

@@ -78,6 +78,8 @@ pub(super) struct KeyUsage {
     parsed_bytes: RateLimiter<400>,
     body_budget: KeyBodyBudget,
     refusal_pacer: RefusalPacer,
+    /// Each streamed search with a point in time of its own holds a clone.
+    stream_token: Arc<()>,
 }
 
 /// The time at which the admitted work is paid for. An idle key may use `BURST_MILLISECONDS` of its rate at once.
@@ -127,6 +129,19 @@ impl Principal {
                 max_index_count: self.limits.max_indexes,
             })
         })
+    }
+
+    /// Searchers hold a limited number of points in time for all keys. Keep the result as long as the point in time.
+    pub fn admit_streamed_search(&self) -> Result<Arc<()>> {
+        let (token, limit) = (self.usage.stream_token.clone(), self.limits.max_open_scrolls.max(1) as usize);
+        if Arc::strong_count(&token) - 1 > limit {
+            return Err(format_error!(
+                Overloaded,
+                "[{}] has its [max_open_scrolls] of {limit} streamed searches on this node; read or close some",
+                self.name
+            ));
+        }
+        Ok(token)
     }
 
     /// Delays or refuses a body that is no write, before it is read. `length` is `None` for a chunked one, which
