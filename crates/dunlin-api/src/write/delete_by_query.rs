@@ -13,8 +13,9 @@ use dunlin_dsl::ParsedSearch;
 use dunlin_dsl::json::{Json, JsonWriter, Node};
 use dunlin_protocol::{WriteCondition, WriteEffect};
 use dunlin_query::{SortField, SortKey, SortOrder, TrackTotalHits};
-use dunlin_router::{BulkWrite, ItemAction, TargetName, WriteItem};
+use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem};
 use dunlin_searcher::{HitContent, HitRow, SearchResponse, SearchTarget};
+use futures::future::try_join_all;
 use http::StatusCode;
 use serde_json::{Value, json};
 
@@ -119,44 +120,39 @@ async fn delete_matches(
             (max_document_count - progress.deleted_count).min(MAX_RESULT_WINDOW as u64) as u32;
         let mut call = request.create_search_call(target.clone(), &search, &[])?;
         call.options.hit_content = HitContent::Metadata;
-        let response = request.run_search(call).await?;
+        let mut response = request.run_search(call).await?;
         progress.total =
             response.result.total.map_or(progress.total, |total| total.value.min(max_document_count));
         let Some(last_hit) = response.result.hits.last() else { break };
         (search.request.scroll_after, search.request.track_total_hits) =
             (Some(last_hit.clone()), TrackTotalHits::Disabled);
 
-        let write = Arc::new(create_deletions(&response, request)?);
-        let (router, environment) = (&request.api.get_clients()?.router, &request.api.environment);
-        let deadline = environment.get_monotonic_time() + REFUSAL_TIMEOUT;
-        let outcome = loop {
-            match router.write_documents(write.clone()).await {
-                Err(error)
-                    if error.kind == ErrorKind::Overloaded && environment.get_monotonic_time() < deadline =>
-                {
-                    progress.retry_count += 1;
-                    environment.sleep(Duration::from_secs(1)).await;
-                }
-                result => break result?,
-            }
-        };
-        request.session.record_write(&outcome.session);
+        // A write to several shards of which one refuses has an unknown outcome, and could not be repeated.
+        response.rows.sort_by_key(|row| row.segment.shard);
+        let shards = response.rows.chunk_by(|left, right| left.segment.shard == right.segment.shard);
+        let writes: Vec<_> =
+            shards.map(|rows| create_deletions(&response, rows, request)).collect::<Result<_>>()?;
         progress.batch_count += 1;
-        for (item, result) in write.items.iter().zip(outcome.items) {
-            match result {
-                Ok(document) => {
-                    progress.deleted_count += u64::from(document.receipt.effect == WriteEffect::Deleted)
-                }
-                Err(error) if error.kind != ErrorKind::VersionConflict => return Err(error),
-                Err(error) => {
-                    progress.conflict_count += 1;
-                    if !proceeds_on_conflict && progress.failures.len() < MAX_REPORTED_FAILURE_COUNT {
-                        let cause =
-                            json!({"type": dunlin_dsl::get_error_type(error.kind), "reason": error.message});
-                        let index = &write.targets[item.target].name;
-                        progress
-                            .failures
-                            .push(json!({"index": index, "id": item.id, "cause": cause, "status": 409}));
+        for (write, outcome, retry_count) in
+            try_join_all(writes.into_iter().map(|write| send_deletions(request, write))).await?
+        {
+            progress.retry_count += retry_count;
+            request.session.record_write(&outcome.session);
+            for (item, result) in write.items.iter().zip(outcome.items) {
+                match result {
+                    Ok(document) => {
+                        progress.deleted_count += u64::from(document.receipt.effect == WriteEffect::Deleted)
+                    }
+                    Err(error) if error.kind != ErrorKind::VersionConflict => return Err(error),
+                    Err(error) => {
+                        progress.conflict_count += 1;
+                        if !proceeds_on_conflict && progress.failures.len() < MAX_REPORTED_FAILURE_COUNT {
+                            let cause = json!({"type": dunlin_dsl::get_error_type(error.kind), "reason": error.message});
+                            let index = &write.targets[item.target].name;
+                            progress
+                                .failures
+                                .push(json!({"index": index, "id": item.id, "cause": cause, "status": 409}));
+                        }
                     }
                 }
             }
@@ -165,7 +161,29 @@ async fn delete_matches(
     Ok(())
 }
 
-fn create_deletions(response: &SearchResponse, request: &Request) -> Result<BulkWrite> {
+/// Also returns the number of refusals.
+async fn send_deletions(
+    request: &Request<'_>,
+    write: BulkWrite,
+) -> Result<(Arc<BulkWrite>, BulkOutcome, u64)> {
+    let (write, mut retry_count) = (Arc::new(write), 0);
+    let (router, environment) = (&request.api.get_clients()?.router, &request.api.environment);
+    let deadline = environment.get_monotonic_time() + REFUSAL_TIMEOUT;
+    let outcome = loop {
+        match router.write_documents(write.clone()).await {
+            Err(error)
+                if error.kind == ErrorKind::Overloaded && environment.get_monotonic_time() < deadline =>
+            {
+                retry_count += 1;
+                environment.sleep(Duration::from_secs(1)).await;
+            }
+            result => break result?,
+        }
+    };
+    Ok((write, outcome, retry_count))
+}
+
+fn create_deletions(response: &SearchResponse, rows: &[HitRow], request: &Request) -> Result<BulkWrite> {
     let create_item = |row: &HitRow| {
         let index = response.indexes.get(row.index as usize);
         let index =
@@ -184,7 +202,7 @@ fn create_deletions(response: &SearchResponse, request: &Request) -> Result<Bulk
     let names = response.indexes.iter().map(|index| index.name.clone());
     Ok(BulkWrite {
         targets: names.map(|name| TargetName { name, auto_create: AutoCreate::Never }).collect(),
-        items: response.rows.iter().map(create_item).collect::<Result<_>>()?,
+        items: rows.iter().map(create_item).collect::<Result<_>>()?,
         wait_until_visible: request.read_refresh()?,
         index_quota: None,
         tenant: request.principal.key_id.as_deref().map(dunlin_core::hash_tenant),
