@@ -33,7 +33,7 @@ An owner also kept each sender's last outcomes for an hour, which for a million 
 
 Six tenants with large bulks got a seventh refused 2,036 times in 110 s. Admission compared the pressure before a batch with the threshold, so
 one batch of 100 to 300 MiB jumped past every tenant's. A batch over 16 MiB must now fit as a whole. That left 374 refusals. The cause was the rule that
-a shard with an overdue commit counts five times: long builds make commits overdue too. Its first 32 MiB now count once.
+a shard with an overdue commit counts five times: long builds make commits overdue too. Its first 32 MiB now count once, and large batches stop at a lower pressure. Three further runs had no refusal.
 Exempting every shard that had been idle failed the test of a shard that cannot commit, and was reverted.
 
 ## Results
@@ -47,7 +47,7 @@ Exempting every shard that had been idle failed the test of a shard that cannot 
 
 ## What remains
 
-A shard changes only about 70,000 stored documents a second, so a bulk that deletes or overwrites 900,000 of them gets a 503 after 8.5 s, as it did before.
+A shard changes only about 100,000 stored documents a second, so a bulk that changes 900,000 of them often gets a 503 after 8.5 s, as it did before.
 Per batch of 8,192 deletes, on a busy machine, the void first attempt took 20 to 30 ms, reading the rows 50 to 65, the second attempt 35 to 44 and applying it 8 to 18.
 Probing a segment's hashes in only one of those passes brought the attempts to 16 and 25 ms. Sorting the ids by hash before the read showed no gain, and was removed.
 The rest is spread over per-id look-ups and allocations. Reading a segment's ids in one merged pass, or the next batch's while this one is applied, was not built.

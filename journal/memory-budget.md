@@ -45,6 +45,7 @@ can then hold more than its share, which would leave the others nothing, so that
 With six tenants that send the worst bulks at once (`many-keys`), an indexer still reached 2,519 MB, one run on an idle machine. At the peaks of another run about 850 MB were
 reserved and 300 MB were segments. The other 750 MB were in no counter: presumably builds, decoded messages and free pages. An estimate for each would be wrong for the next input, so an indexer
 reads its resident size. What would not fit beside a full budget in three quarters of its limit is charged to the budget, and large writes wait.
+Together with reserving before a large bulk is parsed, and returning free pages, three runs then peaked at 1,591, 1,584 and 1,559 MB.
 The same on a searcher with a 256 MiB limit turned a permanent 400 into a 429 that never ends, so searchers do not do it.
 
 ## Not done
