@@ -34,11 +34,12 @@ RECORD_MAGICS = [
     b"DLCA",
     b"DLCO",
     b"DLHD",
+    b"DLLG",
     b"DLLO",
-    b"DLLR",
     b"DLMP",
     b"DLOP",
     b"DLSG",
+    b"DLUL",
 ]
 KEEP_FOREVER = {"retention": "-1"}
 TEMPLATE = {
@@ -150,6 +151,7 @@ def write_fixture(cluster: Cluster, path: Path) -> None:
         f" {COMMITTED_COUNT - len(DELETED_NUMBERS[:-1]) + 1 + SMALL_INDEX_COUNT} committed documents"
     )
     wait_until(lambda: committed_text in cluster.verify_store().stdout, "everything is committed")
+    client.fetch_json("POST /_usage/flush")
 
     write_documents(client, range(COMMITTED_COUNT, DOCUMENT_COUNT))
     client.fetch_json(f"DELETE /logs-app/_doc/{DELETED_NUMBERS[-1]}")

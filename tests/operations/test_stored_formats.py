@@ -21,6 +21,7 @@ RELEASED_FIXTURE_HASHES = {
     "bucket-v2.zip": "7175cd13634b3093a8c829fb2ee96784f40ef4bcb51bf6ea1bdd76dd4408c0b5",
     "segment-v2.bin": "3502139bed8e6cd9a23830b464f762364720cb5fced64cf7a3566d872077fcfb",
     "segment-v3.bin": "56299ea8df8739602d7810b50f8fbd9fe7ef48dfede08e9dc2ac044905567a25",
+    "bucket-v3.zip": "8d16ecd74c8a483e781bca96dd4a48604c84513c66bd30a56f356e38ef62dfce",
 }
 
 
@@ -44,6 +45,10 @@ def test_opens_and_extends_the_stored_bucket(path: Path, tmp_path: Path) -> None
             administrator = cluster.create_client(nodes[1])
             administrator.wait_for_success("GET /_count")
             check_contents(administrator, cluster.create_client(nodes[1], key))
+            if "usage/ledger" in objects:
+                request_line = "GET /_cat/usage/indices/other?h=total.lines"
+                administrator.wait_for_success(request_line)
+                assert administrator.send_request(request_line).body.split() == [b"1"]
             assert cluster.stop_nodes(nodes) == [0, 0]
 
 
