@@ -22,7 +22,7 @@ const SURGE_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const SURGE_DURATION: Duration = Duration::from_secs(3);
 const TRANSFERRED_BYTES_PER_CPU_SECOND: f64 = 70e6;
 /// Bounds what a new replica loads before it serves, as a share of the cache.
-const CACHE_SHARE_DIVISOR: u64 = 4;
+const CACHE_SHARE_DIVISOR: u64 = 2;
 /// Searches on both nodes wait behind at most one such batch.
 const SURGE_BATCH_BYTES: u64 = 512 << 10;
 const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(4);

@@ -49,7 +49,7 @@ const MIN_STANDBY_UNIT_AGE: Duration = Duration::from_secs(30);
 const SHRINK_MARGIN: f32 = 1.3;
 const SHRINK_DELAY: Duration = Duration::from_secs(10);
 /// A `Loading` replica serves after this time even if it has not reported that it is loaded.
-const LOADING_TIMEOUT: Duration = Duration::from_secs(8);
+const LOADING_TIMEOUT: Duration = Duration::from_secs(12);
 /// The same while the unit needs over `SATURATED_SHARE` of each serving searcher: a queue is worse than cache misses.
 const SATURATED_LOADING_TIMEOUT: Duration = Duration::from_millis(300);
 /// That timeout is extended by the time that the working set takes at this rate.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{ChunkLoader, ChunkRead, FillCause, SegmentSource, split_reads};
 
 /// For all such loads of a node together. A one-core searcher is saturated at about 50 MB/s.
-const PACED_BYTES_PER_CORE_SECOND: f64 = 12e6;
+const PACED_BYTES_PER_CORE_SECOND: f64 = 18e6;
 /// Searches on both nodes wait behind at most one such batch.
 const BATCH_BYTES: u64 = 192 << 10;
 /// A slot loads a recent segment of this size mostly for fetches.
@@ -31,9 +31,11 @@ impl ChunkLoader {
                         && segment_bytes >= MIN_FETCHED_SEGMENT_BYTES;
                 let _fetch_permit = if is_for_fetches { self.fetch_pacer.acquire().await.ok() } else { None };
                 let permit = self.pacer.acquire().await;
-                environment.sleep(Duration::from_secs_f64(byte_count / bytes_per_second)).await;
-                drop(permit);
-                self.load_chunks(batch, cause).await;
+                let hold_turn = async move {
+                    let _permit = permit;
+                    environment.sleep(Duration::from_secs_f64(byte_count / bytes_per_second)).await;
+                };
+                futures::join!(hold_turn, self.load_chunks(batch, cause));
             }
         }
     }
