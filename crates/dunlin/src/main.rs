@@ -6,7 +6,6 @@ mod allocator;
 mod blob_server;
 mod client;
 mod dev;
-mod huge_pages;
 mod ingest;
 mod json_members;
 mod key;

@@ -148,9 +148,6 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     if config.role == Role::Indexer {
         environment.spawn_task(crate::allocator::release_memory_when_idle(environment.clone()));
     }
-    if config.role == Role::Searcher {
-        environment.spawn_task(crate::huge_pages::collapse_pages_when_busy(environment.clone()));
-    }
     let node = Node::start(&environment, resources, config).await?;
     let api = ApiServer::start(
         &environment,
