@@ -53,7 +53,7 @@ Relays removed the failures and left the p99 where it was. Most slow searches we
   above 300 searches/s reached four serving replicas in 0.45 to 1.3 s with two cores, and in 0.1 to 0.4 s with 16. Counts between 2 and 16 were not run.
 - **The step at the change of hot services grows with the cluster.** About 4,000 searches/s arrive at once on one core, ten times the step at `tenth`. The p99 of that window was still 882 ms with 16 coordinator cores.
 
-Neither is fixed. The candidates are to pass table updates down a tree of searchers, and to let a saturated replica redirect to nodes that follow from the unit's hash, without waiting for a table.
+`heartbeat-relays.md` has the fix of the first. The candidates were to pass table updates down a tree of searchers, and to let a saturated replica redirect to nodes that follow from the unit's hash, without waiting for a table.
 Letting the new replicas of a saturated unit serve at once was started and abandoned: the first 2.5 s of plans were the same, because the plans themselves were late.
 
 ## Remaining

@@ -50,6 +50,7 @@ Checks per search on the plateau, renewals included, with 4,000 services:
 - **A renewal loads the announced segments of the node's units.** At 20 searches/s the mean wait for bytes fell from about 1 ms to under 0.5 ms. At 100 searches/s, where a search sees
   every announcement anyway, neither latency nor bytes changed. The gain is near the noise.
 - **Relays and pacing were deleted** in 9a1035f. With leases, no owner asked for pacing at 150 searchers. At 1,500, pacing saved 4% of the checks (0.87 against 0.91), and that run had failed searches while the one without had none.
+  Pacing returned in d1c481d, without the relays: while leases are suspended, nothing else bounds an owner's requests. With it, 12,000 searches in 0.5 s on 24 searchers cause at most 1,200.
 
 ## Limits
 
