@@ -76,7 +76,6 @@ pub(crate) struct LeafRequest {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LeafResponse {
-    #[serde(with = "crate::compression")]
     pub result: PartialResult,
     /// By index into the request's tasks.
     pub failures: Vec<(u32, Error)>,
@@ -97,7 +96,6 @@ pub(crate) struct ShardSearchRequest {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShardSearchResponse {
-    #[serde(with = "crate::compression")]
     pub result: PartialResult,
     /// Of the view.
     pub sequence: SequenceNumber,
