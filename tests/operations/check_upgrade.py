@@ -1,11 +1,12 @@
 """Kills a loaded cluster of an older version, and starts the present one on its bucket and its disks.
 
-Usage: DUNLIN_BINARY=NEW_BINARY python3 tests/operations/check_upgrade.py OLD_BINARY [SEED]
+Usage: DUNLIN_BINARY=NEW_BINARY python3 tests/operations/check_upgrade.py OLD_BINARY
 
 Every acknowledged write must survive. Random searches must have equal answers from the old version, from the new one on
 the old segments, and from the new one on its own segments. The exit status is 1 otherwise.
 """
 
+import argparse
 import json
 import random
 import re
@@ -26,7 +27,9 @@ Json = dict[str, Any]
 ROLES = ("coordinator", "indexer", "indexer", "searcher", "searcher")
 DOCUMENT_COUNT, SEARCH_COUNT, WRITER_COUNT, BULK_LINE_COUNT = 150_000, 1_500, 3, 200
 WORDS = ["blk", "Block", "java", "io", "IOException", "größe", "İz", "api", "example", "com", "v2", "日志"]
-SEPARATORS = [*"  __..::,;'-/=", "\x1b[31m", "·", "__"]
+COLOUR_CODE = "\x1b[31m"
+SEPARATORS = [*"  __..::,;'-/=", COLOUR_CODE, "·", "__"]
+MIXED_VALUES = [7, 7.0, "7", 8.5, 9]
 COLLAPSE_FIELDS = ["level.keyword", "host.keyword", "path.keyword", "status", "duration"]
 DECLARED_TYPES = {"address": "ip", "day": "date", "ratio": "float", "tags": "keyword"}
 BUCKET_FIELDS = [*COLLAPSE_FIELDS, *DECLARED_TYPES, "is_cached", "code", "@timestamp", "trace.keyword"]
@@ -56,7 +59,7 @@ def create_document(number: int, start_ms: int) -> Json:
         "ratio": random.randrange(30) / 10,
         "tags": random.sample(WORDS, random.randrange(4)),
         "is_cached": random.random() < 0.3,
-        "code": random.choice([7, 7.0, "7", 8.5, 9]),
+        "code": random.choice(MIXED_VALUES),
     }
     document = {"@timestamp": start_ms + number // 3, "number": number, "trace": trace}
     document["message"] = f"{random.choice(WORDS)} request {create_token()} ended at {create_token()}"
@@ -101,7 +104,7 @@ def create_search(documents: list[Json], compound_traces: list[str]) -> Json:
             text = random.choice(
                 [document["message"]] * 3 + [document["trace"], random.choice(compound_traces)]
             )
-            parts = list(re.finditer(r"[^\W_]+", text.replace("\x1b[31m", "     ")))
+            parts = list(re.finditer(r"[^\W_]+", text.replace(COLOUR_CODE, " " * len(COLOUR_CODE))))
             selected_parts = parts[random.randrange(len(parts)) :][: random.choice([1, 1, 2, 3])]
             query: Json = {"query": f'"{text[selected_parts[0].start() : selected_parts[-1].end()]}"'}
             query |= {"match_fragments": True} if kind == "fragment" else {}
@@ -197,15 +200,29 @@ def check_upgrade(cluster: Cluster, old_binary: Path, new_binary: Path) -> bool:
         print(*(json.dumps(part)[:700] for part in difference), sep="\n  ")
     print(f"Of {len(new_answers)} requests, the old version refused {old_answers.count(400)}, ", end="")
     print(f"the new version {new_answers.count(400)}, and {len(differences)} have different answers")
+    print(sum(upgraded != new for *_, upgraded, new in differences), "differ between old and new segments")
     verification = cluster.verify_store()
     print(verification.stdout, verification.stderr)
     return all(results) and replayed_bytes > 0 and not differences and verification.returncode == 0
 
 
 def main() -> None:
-    random.seed(sys.argv[2] if len(sys.argv) > 2 else "0")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old_binary", type=Path)
+    parser.add_argument("--seed", default="0")
+    parser.add_argument(
+        "--plain-values",
+        action="store_true",
+        help="Omits colour codes and quoted numbers, which 0.1.0 searched differently",
+    )
+    arguments = parser.parse_args()
+    if arguments.plain_values:
+        SEPARATORS.remove(COLOUR_CODE)
+        MIXED_VALUES.remove("7")
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory)) as cluster:
-        is_correct = check_upgrade(cluster, Path(sys.argv[1]).resolve(), secured_cluster.DUNLIN_BINARY)
+        # The cluster has drawn its address by now, so concurrent runs get different ones.
+        random.seed(arguments.seed)
+        is_correct = check_upgrade(cluster, arguments.old_binary.resolve(), secured_cluster.DUNLIN_BINARY)
     print("The upgrade is correct." if is_correct else "The upgrade is NOT correct.")
     sys.exit(not is_correct)
 
