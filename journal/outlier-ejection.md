@@ -80,6 +80,11 @@ In one `tenth` run, a machine lost 60% of its CPU to its hypervisor. The acknowl
 
 The 4 ms is an estimate: that machine's log slots were about 6 ms late on average. The rule has not met such a machine again.
 
+## Sixty indexers
+
+With the arguments of `SIXTY_INDEXERS` in the load tests, `--time-scale 0.4` and seeds 1 to 3, no shard moved while all indexers were healthy or all were slow. With three slow ones, each of their 24 shards moved once. A killed
+indexer's 8 shards left and came back, and no other moved. Every run refused 1 to 6 bulks, with or without a fault, and 24 to 87 with all indexers slow. The byte limits there are scaled to about ten bulks.
+
 ## Doubling the indexers
 
 `dunlin-sim load --indexers N --searchers 1 --surge-factor 1 --search-rate 1 --services 100N --line-rate R --bulk-rate R/440 --modelled-indexer-line-rate 40R/N --byte-cost-nanos 800 --message-cost-micros 2000 --disturbance slow-nodes`
