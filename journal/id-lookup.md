@@ -53,6 +53,12 @@ context switches. It had requested 64 MB at once, copied every chunk into both c
 
 The first write took about 3.3 s in all rows, since that machine's network and page faults are cheap. The last row's purpose is the lock, which the real successor held for about 0.2 s by its profile.
 
+With both, `tenth` still had a slowest write of 6.8 s. Its tail was flat, at about a tenth of the bulks, so we take it for those of one index: the successor that got 11 million ids. Segments were loaded smallest first,
+so the large ones began only after a thousand small ones, and each held its read permits until it was sorted. They now start first, without those permits. With 5,000 small indexes added to the script, the
+first write went from 4.23, 4.86 and 4.38 s to 3.30, 4.25 and 3.22 s.
+
+A takeover still grows with an index's ids, at 8 bytes each over the network. Only a standby that keeps the hashes would remove that, for twice the memory. It was not built.
+
 ## Past the memory
 
 512 MiB hold 48 million ids per indexer. At 11,000 ids a second that is 73 minutes. Thirty days are 28 billion ids.

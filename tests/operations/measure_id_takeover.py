@@ -29,7 +29,7 @@ def main() -> None:
     id_count = parser.parse_args().id_count
     with TemporaryDirectory() as directory, Cluster(Path(directory), is_secured=False) as cluster:
         cluster.start_blob_service("cloud")
-        _, owner, _ = cluster.start_nodes("coordinator", "indexer", "searcher")
+        _, owner, searcher = cluster.start_nodes("coordinator", "indexer", "searcher")
         with ThreadPoolExecutor(4) as pool:
             list(
                 pool.map(
@@ -37,6 +37,12 @@ def main() -> None:
                     range(id_count // BULK_LENGTH),
                 )
             )
+        # Their segments compete with the large index's, as on a shard of the surge benchmark.
+        body = "".join(
+            f'{{"index":{{"_index":"small-{index}","_id":"1"}}}}\n{{}}\n' for index in range(5_000)
+        )
+        cluster.create_client(owner).fetch_json("POST /_bulk?filter_path=errors", body)
+        cluster.create_client(searcher).fetch_json("GET /small-*/_count?wait_for_writes=true")
         for _ in range(3):
             time.sleep(15)
             cluster.stop_nodes([owner], signal.SIGKILL)

@@ -70,12 +70,21 @@ impl IdPrefetch {
         mut entries: Vec<Arc<SegmentEntry>>,
         previous: Option<Self>,
     ) -> Self {
-        entries.sort_by_key(|entry| entry.summary.client_id_count);
+        // Large segments are bound by bandwidth, and the small ones, which follow, by latency.
+        entries.sort_by_key(|entry| Reverse(entry.summary.client_id_count));
         let mut previous_cells = previous.map(|previous| previous.cells).unwrap_or_default();
         let attach_cell = |entry: Arc<SegmentEntry>| {
             let cell = previous_cells.remove(&entry.summary.id).unwrap_or_default();
             (entry, cell)
         };
+        // Small segments get the memory first.
+        let mut id_count: u64 = entries.iter().map(|entry| u64::from(entry.summary.client_id_count)).sum();
+        let first_index = entries.iter().position(|entry| {
+            let fits_in_memory = node.has_id_memory(id_count.try_into().unwrap_or(u32::MAX), LOAD_FRACTION);
+            id_count -= u64::from(entry.summary.client_id_count);
+            fits_in_memory
+        });
+        entries.rotate_left(first_index.unwrap_or(0));
         let loads: Vec<_> = entries.into_iter().map(attach_cell).collect();
         let cells = loads.iter().map(|(entry, cell)| (entry.summary.id, cell.clone())).collect();
         let task_node = node.clone();
@@ -129,7 +138,7 @@ impl Node {
 
     /// `None` if the memory budget does not allow it.
     async fn load_id_hashes(&self, entry: &SegmentEntry) -> Result<Option<Arc<IdHashes>>> {
-        let (_permits, id_count) = (self.acquire_id_permits(entry).await, entry.summary.client_id_count);
+        let id_count = entry.summary.client_id_count;
         if !self.has_id_memory(id_count, LOAD_FRACTION) {
             return Ok(None);
         }
@@ -289,7 +298,7 @@ impl Shard {
                     && request.previous.as_ref().is_none_or(|scan| !scan.segments.contains(&segment.get_id()))
             })
         };
-        let mut scan = IdScan::default();
+        let (mut scan, start_time) = (IdScan::default(), self.node.get_time());
         loop {
             let mut segments = Vec::new();
             if let Some(index) = self.state.lock().indexes.get_mut(&uuid) {
@@ -318,7 +327,13 @@ impl Shard {
                 loaded_hashes.extend(loaded.map(|hashes| (id, hashes)));
             }
             drop(results);
+            let id_count: usize = loaded_hashes.iter().map(|(_, hashes)| hashes.count_ids()).sum();
+            let loaded_ms = (self.node.get_time() - start_time).as_millis();
             self.attach_loaded_hashes(uuid, loaded_hashes).await?;
+            if id_count >= 1_000_000 {
+                let total_ms = (self.node.get_time() - start_time).as_millis();
+                tracing::info!(shard = %self.id, index = %uuid, id_count, loaded_ms, total_ms, "loaded id hashes");
+            }
             first_error.map_or(Ok(()), Err)?;
         }
     }
