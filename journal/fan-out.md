@@ -20,7 +20,7 @@ however the rows are sharded. Fewer calls need larger searchers.
 |---|---|
 | A unit gets no more replicas than its share of the caches holds, and one that fills 40% of a cache gets whole searchers | Only the runs below |
 | A shard unit has at most a row per 64 bytes of cache | The same |
-| A root has at most 128 shard calls per core in progress for one index. Others wait 6 s, or 250 ms in a lasting overload, and get 429 | Answered in the last 5 s of overload A: 923, and 0 without it |
+| A root has at most 128 shard calls per core in progress for one index and tenant. Others wait 6 s, or 250 ms in a lasting overload, and get 429 | Answered in the last 5 s of overload A: 923, and 0 without it |
 | The receiving searcher is the root of a search of four or more shards, with no second root | 923, and 736 without it |
 | At most one call in 16 causes a probe | Answered in the last full 5 s of overload B: 825, and 440 without it |
 | A new shard is searched on an earlier shard's replicas for 3 s, and enters the table there. So does a slot that takes over rows from a busy unit. | Worst window of the growing index: 45 ms against 989 at first. After other changes, two seeds: 333 and 647 against 927 and 647. |
@@ -39,7 +39,7 @@ Each figure is one simulated run. Both overloads offer about four times the capa
 - With a cost only per message, the simulation did better **without** the bound: deep queues share packets, and its scans are free. Overload A charges for bytes instead.
 - One unit for the rows that overflow a shard unit, in place of slots by period, saved no call (1.11 per search against 1.07). 1331cce removes it.
 - LZ4 on partial results cut the replies of 23 real shards from 126 to 86 KB per search. That saves about 0.5 ms of network CPU, and the compression cost as much. It is removed again.
-- The bound counts calls, not their cost. With searches of 130 ms on four simulated searchers it admitted over 2 s of work, and about half of the capacity was lost.
+- The bound counts calls, not their cost. With searches of 130 ms on four simulated searchers it admitted over 2 s of work, and about half of the capacity was lost. Many tenants that overload one index together multiply it too.
 
 ## On separate machines
 

@@ -15,9 +15,12 @@ In 0.1.0, 32 searchers served 1.24 times the rate of 16 at the same latency. The
 |---|--:|--:|
 | Simulation, seed 0 | 4,100 and 8,150: **1.99** | 3,760 and 7,200: 1.92 |
 | Simulation, seed 1 | 4,060 and 7,920: **1.95** | 3,770 and 6,770: 1.80 |
+| Separate machines, 2d69126, one run each | Not reached: 17.5 ms at 3,430, and 19.7 ms at 6,870 | 3,200 and 5,950: **1.86** |
+
+Most of the gain since 0.1.0 is probably that of assigned replicas and read leases, which had not been measured this way.
 
 One cost did grow with the tier. A node chooses the less delayed of two replicas, but the more searchers there are, the more rarely it calls each, and a measured delay decays in half a second. The choice now also uses the CPU
-load that the coordinator publishes. With 32 searchers near saturation and 1 ms per message, three seeds had a p50 of 26, 31 and 49 ms, against 151, 112 and 108. The p99 did not change beyond its noise.
+load that the coordinator publishes. With 32 searchers near saturation and 1 ms per message, three seeds had a p50 of 26, 31 and 49 ms, against 151, 112 and 108. The p99 did not change beyond its noise. The run on separate machines lacked this.
 
 ## Each heuristic disabled in turn
 

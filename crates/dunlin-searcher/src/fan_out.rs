@@ -67,7 +67,10 @@ impl FanOut {
         if now - state.answer_time > max_answer_gap {
             return Ok(None);
         }
-        state.refusal_time = now;
+        // A short timeout of one search says nothing about the load.
+        if timeout < max_timeout {
+            state.refusal_time = now;
+        }
         Err(format_error!(
             Overloaded,
             "the searchers of the index's {shard_count} shards had no room for the search within {timeout:?}"
@@ -114,10 +117,18 @@ mod tests {
         let admit_search = || fan_out.admit_search(environment, 32, Duration::MAX);
         let mut permits = futures::future::try_join_all((0..4).map(|_| admit_search())).await.unwrap();
         assert!(permits.iter().all(Option::is_some) && admit_search().await.unwrap().is_none());
-        for expected_timeout in [QUEUE_TIMEOUT, OVERLOADED_QUEUE_TIMEOUT] {
+        let short_timeout = Duration::from_millis(10);
+        for (max_timeout, expected_timeout) in [
+            (short_timeout, short_timeout),
+            (Duration::MAX, QUEUE_TIMEOUT),
+            (Duration::MAX, OVERLOADED_QUEUE_TIMEOUT),
+        ] {
             let start_time = environment.get_monotonic_time();
             fan_out.record_answer(start_time + expected_timeout / 2);
-            assert_eq!(admit_search().await.unwrap_err().kind, ErrorKind::Overloaded);
+            assert_eq!(
+                fan_out.admit_search(environment, 32, max_timeout).await.unwrap_err().kind,
+                ErrorKind::Overloaded
+            );
             assert_eq!(environment.get_monotonic_time() - start_time, expected_timeout);
         }
         permits.pop();

@@ -45,7 +45,8 @@ pub(crate) struct SearcherNode {
     pub owner_fetch_counts: BoundedCache<SegmentId, u32>,
     /// Bounds those loads.
     pub background_loads: Arc<Semaphore>,
-    pub fan_outs: BoundedCache<IndexUuid, Arc<FanOut>>,
+    /// By index and tenant, so that one tenant's overload makes no other wait.
+    pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
     pub load_meter: LoadMeter,
     pub points_in_time: PointsInTime,
     pub metrics: SearchMetrics,

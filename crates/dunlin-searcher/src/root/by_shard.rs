@@ -41,7 +41,10 @@ impl RootSearch<'_> {
             return None;
         }
         let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(environment.get_core_count())));
-        self.node.fan_outs.get_or_insert_with(&self.indexes[0].uuid, create_fan_out).ok()
+        self.node
+            .fan_outs
+            .get_or_insert_with(&(self.indexes[0].uuid, self.ticket.get_tenant()), create_fan_out)
+            .ok()
     }
 
     /// Returns `None` if the search must run on the root's own views. A partial result needs those, so a
