@@ -38,6 +38,8 @@ share of the searcher's profile, which is steadier. All have the lasting standin
 - **Early refusal** (f2a4ee4, removed in 5c02c93). After a 429, the receiving node forwarded only what searchers had lately admitted for that key and index, and refused
   the rest unparsed. The guess was that this would be the main gain. But a client's pool is a closed loop, so a cheaper refusal only brings the next request sooner.
 - **Sending refusals in batches every 32 ms**, for warmer CPU caches: the engine's share was 71 and 72% against 69%, in one run. Not kept.
+- **Judging a small tenant by its searches in progress alone.** Three of the other tenant's 30,485 requests got 429 in five minutes, when 27 or 28 of its searches had
+  accumulated. Its share of the recently admitted searches now counts too.
 - Pacing of at most 2 s left 1,900 refusals a second on 4,000 connections.
 - Past the bound on held connections, which was then half, 9,000 connections gave 26 to 59% of the peak. **A client without a bound on its connections still misses the target**
   for searches under about 4 ms.

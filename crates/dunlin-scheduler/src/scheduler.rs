@@ -79,6 +79,8 @@ const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const STANDING_COUNT_PER_CORE: usize = 64;
 /// That limit shortens the queue itself, so it lasts until it has refused nothing for this long.
 const STANDING_COOL_DOWN: Duration = Duration::from_secs(3);
+/// The counts of recent searches are halved at this total.
+const MAX_RECENT_COUNT: usize = 4_096;
 /// With fewer slots held and awaited, the cores are not what blocked searches lack.
 const MIN_CONGESTED_SLOTS_PER_CORE: usize = 32;
 /// A search passes through the runtime's queue at least this many times outside its slots.
@@ -161,6 +163,31 @@ struct State {
     next_waiter_number: u64,
     time_since_yield: Duration,
     standing_end_time: MonotonicTime,
+    /// The searches that were lately admitted behind others, by tenant and in total.
+    recent_counts: HashMap<u64, usize>,
+    recent_count: usize,
+}
+
+impl State {
+    /// Whether `tenant` has under half of the mean number of searches, either in progress or lately. The latter keeps a
+    /// tenant small while its searches accumulate in a stall, up to its recent count and four times `standing_count`.
+    fn is_small_tenant(&self, tenant: u64, standing_count: usize) -> bool {
+        let get_count = |counts: &HashMap<u64, usize>| counts.get(&tenant).copied().unwrap_or(0) + 1;
+        let is_small = |counts, total_count| 2 * get_count(counts) * counts.len() <= total_count;
+        is_small(&self.admitted_counts, self.admitted_count)
+            || is_small(&self.recent_counts, self.recent_count)
+                && get_count(&self.admitted_counts) < get_count(&self.recent_counts).min(4 * standing_count)
+    }
+
+    fn count_recent_search(&mut self, tenant: u64) {
+        *self.recent_counts.entry(tenant).or_default() += 1;
+        self.recent_count += 1;
+        if self.recent_count >= MAX_RECENT_COUNT {
+            self.recent_counts.values_mut().for_each(|count| *count /= 2);
+            self.recent_counts.retain(|_, count| *count > 0);
+            self.recent_count = self.recent_counts.values().sum();
+        }
+    }
 }
 
 pub struct Scheduler {
@@ -348,12 +375,11 @@ impl Scheduler {
         let is_exempt = is_leaf || self.is_mostly_blocked(&state);
         let tenant_count = state.admitted_counts.get(&tenant).copied().unwrap_or(0);
         let standing_count = STANDING_COUNT_PER_CORE * self.environment.get_core_count();
-        // A small tenant has under half of the mean number of searches.
         if !is_exempt
             && state.admitted_count + tenant_count >= standing_count
             && (now < state.standing_end_time
                 || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD)
-            && 2 * (tenant_count + 1) * state.admitted_counts.len() > state.admitted_count
+            && !state.is_small_tenant(tenant, standing_count)
         {
             state.standing_end_time = now + STANDING_COOL_DOWN;
             return Err(format_error!(
@@ -374,6 +400,9 @@ impl Scheduler {
                  (the limit is {max_count})",
                 state.admitted_count
             ));
+        }
+        if !is_leaf && state.lanes[Lane::Inline as usize].waiter_count > 0 {
+            state.count_recent_search(tenant);
         }
         state.admitted_count += 1;
         state.admission_count += 1;

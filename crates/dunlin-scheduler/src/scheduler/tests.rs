@@ -241,8 +241,10 @@ async fn standing_limit_lasts_through_an_overload_and_spares_a_small_tenant() {
     let others = join_all(
         (0..150).map(|number| run_later(scheduler, MILLISECOND * 100 * number, run_unsized_search(2))),
     );
-    let (flood, others) = futures::join!(flood, others);
-    assert!(others.iter().all(Result::is_ok));
+    // As when a stall has held one second of a small tenant's searches.
+    let burst = join_all((0..60).map(|_| run_later(scheduler, MILLISECOND * 12_300, run_unsized_search(2))));
+    let (flood, others, burst) = futures::join!(flood, others, burst);
+    assert!(others.iter().chain(&burst).all(Result::is_ok));
     let max_duration = flood[flood.len() * 9 / 10..].iter().flatten().max().unwrap();
     assert!(*max_duration < MILLISECOND * 200, "{max_duration:?}");
 }
