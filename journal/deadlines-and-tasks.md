@@ -23,7 +23,7 @@ one core its own segment kept its timer from firing. Its admission waited in the
 | `timeout=1s` | No answer in 120 s | A 503 after 1.15 s, then 0.02 CPU-seconds | 1.02 s, then 0.02 |
 | The client disconnects | Not measured | 0.24 CPU-seconds more | 0.01 |
 
-Merging and finalizing aggregations, and patterns on converted values or on few candidates have no check inside them.
+Merging and finalizing aggregations other than `terms` on strings, and patterns on converted values or on few candidates have no check inside them.
 
 The cost to an ordinary search, together with the memory budget and the new admission: two clusters of each version, alternating every 50 searches of
 100 hits and a histogram, on development builds at a load average of 60. The new one averages 1.9% more, and two copies of one version differ by up to 6%.
@@ -52,6 +52,10 @@ builds without LTO, two one-core searchers, a load average of 50 to 80. The figu
 | 2,000 hits with 4,000 `_source` patterns: before, and with checks in the response writer | 2,220; 20 |
 
 `multi_terms` misses the target of 100 ms. A third run, profiled, had at most 84 ms, and its top three functions free buckets, which no check can skip.
+
+On an idle machine `multi_terms` reached 170 ms, and `terms` 440, in the merges of its sorted runs. Those now check every 16,384 terms. The most of 27 points was 230 ms
+without checks and 290 with checks only while runs are added; with the final merge too, the most of 54 was 70. An interrupted merge keeps both of its runs or
+fails, so no cached result can lack terms.
 
 Response writers have no `RequestLimits`. The first fix passed a flag to the search's writer and checked it between hits. That left out `_mget`, `_field_caps`,
 highlight compilation and one wide document. A pool job can now ask a thread-local whether its caller was dropped.

@@ -203,7 +203,7 @@ impl Finalizer<'_> {
                     && let Some(order) = find_term_order(terms) =>
             {
                 let (buckets, other_count) =
-                    counts.select_buckets(terms.size as usize, terms.min_doc_count, order);
+                    counts.select_buckets(terms.size as usize, terms.min_doc_count, order)?;
                 let mut result = self.finalize_buckets(aggregation, &buckets)?;
                 if let AggregationResult::Buckets { other_doc_count, .. } = &mut result {
                     *other_doc_count += other_count;

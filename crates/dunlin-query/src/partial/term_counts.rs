@@ -8,6 +8,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use dunlin_core::{Result, format_error, is_job_cancelled};
 use serde::{Deserialize, Serialize};
 
 use super::{PartialAggregation, PartialBucket, PartialStats};
@@ -19,6 +20,7 @@ const BLOCK_BYTES: usize = 16;
 const SAMPLE_COUNT: usize = 8;
 /// A run is added in place to one that is at most this many times longer, since that compares every term of both.
 const MAX_SKIPPED_RATIO: usize = 4;
+const TERMS_PER_CANCELLATION_CHECK: usize = 16_384;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TermRun {
@@ -173,7 +175,8 @@ impl TermRun {
         remaining
     }
 
-    fn merge_with(&self, other: &Self) -> Self {
+    /// Returns `None` once `is_cancelled` returns true.
+    fn merge_with(&self, other: &Self, is_cancelled: fn() -> bool) -> Option<Self> {
         let mut merged = Self {
             stats: Vec::with_capacity(self.stats.len() + other.stats.len()),
             metric_count: self.metric_count,
@@ -192,6 +195,9 @@ impl TermRun {
             }
             own_index += usize::from(ordering.is_le());
             other_index += usize::from(ordering.is_ge());
+            if merged.entries.len().is_multiple_of(TERMS_PER_CANCELLATION_CHECK) && is_cancelled() {
+                return None;
+            }
         }
         self.list_entries(own_index)
             .chain(other.list_entries(other_index))
@@ -199,7 +205,7 @@ impl TermRun {
         merged.text.shrink_to(merged.text.len() * 3 / 2);
         merged.entries.shrink_to(merged.entries.len() * 3 / 2);
         merged.stats.shrink_to(merged.stats.len() * 3 / 2);
-        merged
+        Some(merged)
     }
 
     fn get_heap_size(&self) -> usize {
@@ -245,7 +251,12 @@ impl TermCounts {
             run = Arc::new(Arc::make_mut(first).add_common_terms(&run));
         }
         while let Some(last) = self.runs.pop_if(|last| last.entries.len() <= 2 * run.entries.len()) {
-            run = Arc::new(last.merge_with(&run));
+            let Some(merged) = last.merge_with(&run, is_job_cancelled) else {
+                // The counts stay exact, since a term may occur in several runs.
+                self.runs.push(last);
+                break;
+            };
+            run = Arc::new(merged);
         }
         self.runs.extend((!run.entries.is_empty()).then_some(run));
     }
@@ -258,13 +269,14 @@ impl TermCounts {
         self.runs.iter().map(|run| run.get_heap_size()).sum()
     }
 
-    fn merge_runs(&self) -> Arc<TermRun> {
-        let runs = self.runs.iter().rev().cloned();
-        runs.reduce(|merged, run| Arc::new(run.merge_with(&merged))).unwrap_or_default()
+    fn merge_runs(&self, is_cancelled: fn() -> bool) -> Option<Arc<TermRun>> {
+        let mut runs = self.runs.iter().rev();
+        let shortest = runs.next().cloned().unwrap_or_default();
+        runs.try_fold(shortest, |merged, run| run.merge_with(&merged, is_cancelled).map(Arc::new))
     }
 
     pub fn list_buckets(&self) -> Vec<PartialBucket> {
-        let run = self.merge_runs();
+        let run = self.merge_runs(|| false).expect("is_cancelled is always false");
         (0..run.entries.len()).filter_map(|index| run.create_bucket(index)).collect()
     }
 
@@ -275,8 +287,10 @@ impl TermCounts {
         size: usize,
         min_count: u64,
         (count_order, key_order): (Option<SortOrder>, SortOrder),
-    ) -> (Vec<PartialBucket>, u64) {
-        let run = self.merge_runs();
+    ) -> Result<(Vec<PartialBucket>, u64)> {
+        let run = self
+            .merge_runs(is_job_cancelled)
+            .ok_or_else(|| format_error!(Cancelled, "the request was cancelled"))?;
         let get_count = |index: usize| run.entries[index].1;
         let mut indexes: Vec<usize> =
             (0..run.entries.len()).filter(|&index| get_count(index) >= min_count).collect();
@@ -291,7 +305,7 @@ impl TermCounts {
         }
         let total: u64 = run.entries.iter().map(|entry| entry.1).sum();
         let other_count = total - indexes.iter().map(|&index| get_count(index)).sum::<u64>();
-        (indexes.into_iter().filter_map(|index| run.create_bucket(index)).collect(), other_count)
+        Ok((indexes.into_iter().filter_map(|index| run.create_bucket(index)).collect(), other_count))
     }
 }
 
