@@ -55,3 +55,7 @@ Idle 8-core machines, release builds, one one-core searcher, 4,000 connections, 
 | 0.7 s | | | 1.4 a second, above the underestimated peak |
 
 Pacing keeps the client from sending most of its excess: of the 30,000 searches a second that it schedules in the first row, 3,750 reach the node.
+
+With peaks of 20 s, another run gave 89% for the second row over 300 s, and 85% for 8 shards on 4 searchers, where the queue took all 4,000 connections and nothing was refused.
+The first row gave **72%** on 512 connections, where a closed loop of 32 had itself reached only 79% of one of 2. It gave **23%** on 9,000 connections, with 18,600 refusals a second:
+that is past the bound of pacing on a node whose limit on open files allows 10,000.

@@ -41,9 +41,9 @@ An ordinary search of 100 hits took a median of 390 µs of CPU time, against 394
 - `filter_path` removed a member by truncating its output, which cannot work across parts. It now defers keys and opening brackets until something inside is kept.
 - `_field_caps` took 2 KiB a field because every undeclared field had its own definition, and every name two maps. Definitions are now shared, and the table is one
   sorted array over one string.
+- The guess that the memory budget would bound the streams' points in time was wrong: 2,000 unread streams of one key took all of a searcher's. `max_open_scrolls` now bounds them on each node.
 - `_msearch` is not streamed. Its concurrent searches would keep their cores while it is suspended.
 
 ## Not done
 
-- A stream's point in time does not count toward the key's `max_open_scrolls`. Only the memory budget bounds their number.
 - A cold stream waits for the store once per batch of up to 4 MiB. Nothing is read ahead.

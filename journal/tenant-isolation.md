@@ -102,6 +102,7 @@ Decoding a root's large response on the pool was not measured alone. It had been
 
 ## Not done
 
+- A search that loads 1 GB still receives and copies it on the I/O thread. On idle machines the other tenant had a p99 of 76 and 370 ms in two runs.
 - Two tenants with long jobs on one core leave no extra slot for a third.
 - A leaf encodes a large partial result on its I/O thread. The measurement has one searcher, so it does not cover that.
 - Heavy searches take up to 256 MiB each, and only their ordering bounds how many do at once. The searcher peaked at 907 MB.
