@@ -125,6 +125,13 @@ pub fn release_free_memory() {
     mimalloc::collect(true);
 }
 
+/// Keeps free pages resident for longer than a commit interval. An indexer frees its buffers at each commit, and would
+/// otherwise fault the same pages in again.
+pub fn lengthen_purge_delay() {
+    // In milliseconds. mimalloc multiplies it by 4 for whole pages.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 4_000);
+}
+
 /// mimalloc releases free pages only in the course of later allocations, so a process that has become idle would
 /// keep them. Never returns.
 pub async fn release_memory_when_idle(environment: Environment) {

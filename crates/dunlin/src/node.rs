@@ -146,6 +146,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
         cache_disk: Some(Arc::new(FileDisk::open(arguments.data_dir.join("cache")))),
     };
     if config.role == Role::Indexer {
+        crate::allocator::lengthen_purge_delay();
         environment.spawn_task(crate::allocator::release_memory_when_idle(environment.clone()));
     }
     let node = Node::start(&environment, resources, config).await?;
