@@ -206,12 +206,15 @@ impl LogWriter {
         payload: LogPayload,
     ) -> LogPosition {
         let mut state = self.stream.state.lock();
+        // Otherwise the upload task already waits for the start of the next slot.
+        let is_first_unsent = !state.has_unsent_positions();
         let position = state.take_position();
         if self.is_fenced() {
             return position;
         }
         match state.append_record(ShardTail { shard, epoch, position }, metadata.into(), payload) {
-            Ok(()) => self.stream.upload_signal.notify_one(),
+            Ok(()) if is_first_unsent => self.stream.upload_signal.notify_one(),
+            Ok(()) => {}
             Err(error) => {
                 // The position must never be confirmed, so the state stays locked until it cannot be.
                 self.stream.is_fenced.store(true, Ordering::Release);

@@ -218,7 +218,10 @@ impl Router {
             is_admitted |= plans.len() > 1 || progress.may_have_written;
             try_join_all(plans.keys().map(|&shard| self.wait_for_gate(shard, gate_deadline))).await?;
 
-            let sends = plans.iter().map(|(&shard, plan)| {
+            // Consecutive batches for one owner share a system call and its packets.
+            let (mut plans, cluster) = (Vec::from_iter(plans), self.membership.get_state());
+            plans.sort_by_cached_key(|(shard, _)| cluster.get_shard_owner(*shard).map(|owner| owner.id));
+            let sends = plans.iter().map(|&(shard, ref plan)| {
                 self.send_batch(shard, plan, progress.write, is_admitted, progress.deadline)
             });
             let results = join_all(sends).await;
@@ -227,7 +230,7 @@ impl Router {
             });
             // The wait for the log has evicted them from the CPU cache, and the response names each.
             progress.indexes.iter().flatten().for_each(|index| index.prefetch());
-            for ((&shard, plan), result) in plans.iter().zip(results) {
+            for (&(shard, ref plan), result) in plans.iter().zip(results) {
                 let (outcome, is_large) = (result?, progress.is_large());
                 self.environment
                     .run_blocking(is_large, || self.record_outcomes(progress, shard, plan, outcome));

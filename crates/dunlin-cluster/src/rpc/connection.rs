@@ -27,9 +27,17 @@ pub(super) struct Outbox {
     pub frames: FrameQueue,
     /// Set while the I/O task waits for frames.
     waker: Option<Waker>,
+    /// Makes the I/O task yield once before it writes. The runtime runs a newly woken task next, so each of many
+    /// runnable senders would otherwise get a system call and a packet of its own.
+    expects_more_frames: bool,
 }
 
 impl Outbox {
+    /// Lets the tasks that are runnable now add their frames to the write of the next message.
+    pub fn defer_next_write(&mut self) {
+        self.expects_more_frames |= self.waker.is_some();
+    }
+
     pub fn send_message(&mut self, header: Header, message: Message) {
         self.frames.push_message(header, message);
         if let Some(waker) = self.waker.take() {
@@ -63,6 +71,9 @@ pub(super) async fn run_connection<T>(
             let can_read = {
                 let outbox = &mut state.lock().outbox;
                 outbox.waker = None;
+                if std::mem::take(&mut outbox.expects_more_frames) {
+                    break;
+                }
                 !limits_reading || outbox.frames.get_byte_count() < MAX_QUEUED_BYTES
             };
             let mut buffer = ReadBuf::uninit(&mut storage);

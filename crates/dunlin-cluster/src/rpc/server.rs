@@ -25,6 +25,8 @@ use super::{Address, ByteStream, Listener, RpcClient, Transport};
 
 const MAX_CONNECTION_COUNT: usize = 32_768;
 const MAX_CALLS_PER_CONNECTION: usize = 65_536;
+/// With this many waiting calls, several usually end together, as writes do when the log confirms a slot.
+const MIN_CALLS_FOR_DEFERRED_WRITE: usize = 8;
 /// A client closes an idle connection sooner and pings while it waits, so a silent one is half-open.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The pause after a failed accept, as when the process is out of file descriptors.
@@ -286,6 +288,9 @@ impl ServerState {
             let response = call.await;
             let mut state = task_connection.lock();
             if state.calls.remove(&header.call_id).is_some() {
+                if state.calls.len() >= MIN_CALLS_FOR_DEFERRED_WRITE {
+                    state.outbox.defer_next_write();
+                }
                 state.outbox.send_message(response_header, response);
             }
         };
