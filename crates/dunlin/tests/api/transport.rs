@@ -25,6 +25,40 @@ async fn guards_a_cluster_without_a_secret() {
     );
 }
 
+#[tokio::test]
+async fn refuses_excess_bulks_from_their_headers() {
+    let (_cluster, mut client) = start_cluster(&[]).await;
+    // Each node has a budget of its own.
+    client.url = client.node_urls[0].clone();
+    let open_bulk = async |header: &str| {
+        let mut stream = TcpStream::connect(client.url.trim_start_matches("http://")).await.unwrap();
+        let head = format!(
+            "POST /gated/_bulk HTTP/1.1\r\nhost: localhost\r\n{header}content-length: 100000000\r\n\r\n"
+        );
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream
+    };
+    let read_status = async |stream: &mut TcpStream| {
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).await.unwrap();
+        String::from_utf8_lossy(&status_line[9..]).into_owned()
+    };
+    // The node's core count decides whether it admits one of these or two.
+    let (mut streams, mut statuses) = (Vec::new(), Vec::new());
+    for index in 0..3 {
+        streams.push(open_bulk("expect: 100-continue\r\n").await);
+        statuses.push(read_status(&mut streams[index]).await);
+    }
+    assert_eq!([&statuses[0], &statuses[2]], ["100", "429"]);
+    // This client reads no response until it has sent more than the sockets hold.
+    let mut stream = open_bulk("").await;
+    stream.write_all(&vec![b' '; 100_000_000]).await.unwrap();
+    assert_eq!(read_status(&mut stream).await, "429");
+    client.write_numbers("gated", 0..10).await;
+    drop(streams);
+    client.write_numbers("gated", 10..5_000).await;
+}
+
 async fn compresses_a_response_on_request(client: Client) {
     client.write_numbers("compressed", 0..200).await;
     let path = "/compressed/_search?size=200&sort=number&filter_path=hits";
