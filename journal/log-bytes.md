@@ -54,3 +54,41 @@ Latencies are the range of the first five 5 s windows, and half of the bulks wai
 | zstd | 110 | 397 | 1,020 | 193-211 | 298-323 |
 | 70 ms | 108 | 308 | 967 | 232-256 | 333-350 |
 | Rows as differences, and 60 ms | 97 | 305 | 927 | 228-235 | 322-352 |
+
+## Compressing small records together
+
+In the log objects of real indexers under the surge's traffic, with 48 shards, a fifth of the lines made 37% of the bytes:
+
+| Lines per batch | Share of lines | Bytes per line: header, outcomes, payload |
+|--:|--:|--:|
+| 1 to 3 | 4% | 13, 42, 219 |
+| 4 to 15 | 16% | 5, 22, 139 |
+| 16 to 63 | 15% | 1, 14, 89 |
+| 256 and more | 56% | 0, 9, 66 |
+
+| Option, computed from those objects (103 bytes per line) | Result | Verdict |
+|---|---|---|
+| A trained dictionary of 4 KiB | Small payloads fall from 120 to 75 bytes per line | The benchmark has only four layouts. Routers and replay would need it, and it would keep deleted text. |
+| One frame per slot | 76 | A successor could no longer read only its own shards. |
+| One frame per bulk and owner | Not computed | With 60 indexers a bulk has about one batch per owner. |
+| **One frame per shard and slot** | 87 with 24 shards per indexer, 81 with 8 | Built. It measured 99 to 81. |
+
+Batches up to 32 KiB are now compressed by the log, which takes 5% of an indexer's CPU under the log's lock. They still have to reach their owner. With half of the batches
+remote, LZ4 took 2.6 points less of the profile than zstd, and 8 more bytes per line (one run each). We chose LZ4.
+
+## The policies on real traffic
+
+Six indexers at 200,000 lines/s, with the setup of [ingest-cpu.md](ingest-cpu.md). The row of 50 ms has three runs, and the others one. Separate machines have added 25 to 60 ms.
+
+| Interval ms | p50 ms, one service | p99 ms | Log bytes per line | PUT/s | $/month, 60 indexers |
+|--:|--:|--:|--:|--:|--:|
+| 35 | 180 | 308 | 380 | 27.7 | 21,500 |
+| **50** | 199-201 | 340-343 | 291-299 | 19.6 | 15,200 |
+| 70 | 219 | 372 | 226 | 14.1 | 11,000 |
+
+We expected an interval that grows with the unconfirmed bytes to save copies. In a model of the store, nine such rules were no better than fixed intervals:
+30 ms plus a fifth of the repeated span gave 3.27 copies and a p99 of 365 ms, between 60 ms (3.44, 360) and 70 ms (3.12, 372). Sparse repeats were not built, and disjoint objects ran only in virtual time.
+
+## Bulk responses
+
+An item's `_shards` is constant. Without it a line's response is 149 bytes instead of 199. `_seq_no`, `_primary_term` and `_version` stay, since conditional writes need them.

@@ -38,7 +38,7 @@ In the last run 96% of the bulks were acknowledged, after 2 to 3.7 s at the medi
 `--disturbance ingest-flood` sends ten times the bulks to a store that takes only its earlier bytes. Goodput was 2.2 times the earlier rate, since the log then sends about one copy.
 No outcome was unknown, and the p99 was 344 ms from 4 s after the flood.
 
-## A miss: overload of the CPU
+## Overload of the CPU
 
 One real indexer, pinned to one core, was offered ten times its closed-loop rate for 60 s, in bulks of 1,000 lines on 1,500 connections. The machine had a load average of about 100 on
 32 cores, so the indexer got 17 to 66% of its core, and the client could not send everything. One run each, of release builds from before the changes to commit uploads:
@@ -49,7 +49,24 @@ One real indexer, pinned to one core, was offered ten times its closed-loop rate
 | Admission of whole bulks | 295,000 | 134,000 | 71,000 to 213,000 | none |
 
 That is 45%, against a target of 80%, and some clients timed out in both runs. A refused bulk is no longer validated, but its body is still read and split before its shards are known.
-Many refusals said that the store did not respond, which suggests that this work delays the event loop. Refusing before the body is read has not been tried.
+Many refusals said that the store did not respond, which suggests that this work delays the event loop.
+
+`tests/operations/measure_bulk_goodput.py` then offered ten times the peak in an open loop, in uncompressed bulks of 1,600 lines. One run of 30 to 40 s per row, on one core of a busy machine:
+
+| Change, added to the rows above | Connections | Goodput | Indexer memory |
+|---|---|--:|--:|
+| 0.2.0 | Unbounded | 9% | 6,587 MB |
+| A key's bodies in progress are bounded from their headers | Unbounded | 30% | 3,151 MB |
+| The 429 is sent first, and the body dropped with `MSG_TRUNC` | Unbounded | 42 to 45% | 956 MB |
+| A refusal is delayed by 3 s, and past 2,048 of them the body is not received | Unbounded | 27%, with a saturated generator and some 503s | 1,029 MB |
+| The same, with the generator's send buffers at 128 KiB | 2,000 | 72% | 868 MB |
+| Free pages stay resident ([ingest-cpu.md](ingest-cpu.md)) | 2,000 | 86% | 931 MB |
+
+Partly read bodies had filled the budget and then failed together. We expected an unread refusal to be free, but ten times the load is 1 GB/s per core, and on loopback
+the receiver also runs the sender's TCP: dropping the bytes took a quarter of the core. The last two rows are an easier test, since the delay holds the connections and
+most bulks are never sent. The delay's gain alone was not measured.
+
+An owner's delayed writes now queue behind one poller per shard and threshold. Each had polled every 20 ms. That change was not timed.
 
 ## What went wrong
 
