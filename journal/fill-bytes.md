@@ -35,8 +35,12 @@ One run each. The first row of changes holds several, which have no figures of t
 - **Delay created replicas** in two ways. The CPU of transfers was charged to the units, and a preempted searcher reported elapsed time as cost. At three times the search rate a unit went from 2 to 53 replicas in
   0.6 s. Both are corrected, and a serving replica now feeds about 50 MB of new ones at a time.
 - **Fewer moves kept too much on the old searchers**: new ones did 68% of the work, against a target of 70%. With moves from 25% of a searcher they did 79%.
+  The small run is mostly idle and stayed at 63%, so there the limit falls to 12.5%, which gave 70.5% in one run. A second run was void, because the machine stalled.
 - **Moving a slot's fetched groups first did harm.** Tens of slots shared the pace with one shard unit, which then served half loaded, and the small run's worst window went from 65 to 323 ms.
   All loads for fetches now share one turn. The pause and the round trip of a batch were also serial, so a move brought 70 MB of up to 140 before its timeout.
+
+At three times the search rate (9a8dd2b, with gzip responses and before that last correction), the surge p99 fell from 553 to 94 ms, and no search failed. The change of hot services still had a window of 1.9 s,
+down from 4.4, and scale-in 1.4 s, down from 7.4. Fill bytes were 792, down from 2,351.
 
 ## What remains
 

@@ -17,10 +17,12 @@ const MIN_CPU_LIMIT: f32 = 0.25;
 const MIN_MEMORY_LIMIT: f32 = 0.7;
 /// The share of the caches that the replicas of busy units may fill. The rest is for merges, fetches and growth.
 const REPLICATED_CACHE_SHARE: f32 = 0.4;
+/// In a mostly idle tier the CPU limit is this many times the mean instead, down to half of `MIN_CPU_LIMIT`.
+const IDLE_IMBALANCE_FACTOR: f32 = 2.5;
 /// The limits are at least this many times the tier's mean.
 const IMBALANCE_FACTOR: f32 = 1.3;
 /// A move must lower the higher pressure of its two searchers by this share.
-const MIN_MOVE_GAIN: f32 = 0.02;
+const MIN_MOVE_GAIN: f32 = 0.1;
 /// The target of a move must end below this share of the source's pressure, so that noise does not move it back.
 const MAX_TARGET_PRESSURE_RATIO: f32 = 0.8;
 /// The replicas that may start to leave one searcher in one plan. Each makes that searcher send its working set.
@@ -145,7 +147,9 @@ impl Capacity {
 
     /// The CPU load and the working set, as multiples of their limits.
     fn list_pressures(&self, searcher: &SearcherLoad, added: Demand) -> [f32; 2] {
-        let cpu_limit = MIN_CPU_LIMIT.max(IMBALANCE_FACTOR * self.mean_utilization) * searcher.core_count;
+        let min_limit =
+            (IDLE_IMBALANCE_FACTOR * self.mean_utilization).clamp(MIN_CPU_LIMIT / 2.0, MIN_CPU_LIMIT);
+        let cpu_limit = min_limit.max(IMBALANCE_FACTOR * self.mean_utilization) * searcher.core_count;
         [
             (searcher.demand.busy_cores + added.busy_cores) / cpu_limit,
             (searcher.demand.bytes + added.bytes) / self.memory_limit_bytes,

@@ -112,7 +112,7 @@ fn unavailable_searcher_serves_until_another_has_loaded_its_unit() {
 
 #[test]
 fn overloaded_searchers_shed_units_until_they_fit() {
-    for (busy_cores, working_set_bytes) in [(0.06, 0), (0.001, 160_000_000)] {
+    for (busy_cores, working_set_bytes) in [(0.03, 0), (0.001, 160_000_000)] {
         let mut tier = Tier { working_set_bytes, ..Tier::start(vec![busy_cores; 40]) };
         tier.add_searchers(26);
         tier.run_seconds(20);
