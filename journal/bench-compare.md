@@ -55,5 +55,6 @@ per search, alternated with the old binary, had fallen from about 600 µs to 380
 
 The dev cluster's ratio depends on the run. With the corpus sent at once, in one round of 3 s (ca972d8), it did 4,120 trace look-ups per CPU-second against OpenSearch's 1,790, and 1,490 of shape d against 402.
 With three slices and rounds of 1.2 s (d95129d) it did 2,385 against 1,854, and 1,109 against 772. The cause of that difference was not established.
+In a profile of shape c, the balancer had 13% of the CPU, the kernel 29%, and a search made 0.6 calls to another searcher. No function of Dunlin reached 2%.
 
 Figures of 0.1.0 that the manual no longer has: its ratios to the best peer on a busy machine were 6.6, 4.7, 2.8, 4.1, 15 and 20, and 1.9 for ingest. The same binary had 8.9, 5.8, 2.4, 2.7, 6.3, 19 and 1.7 in the new run.

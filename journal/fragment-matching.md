@@ -62,6 +62,6 @@ Microseconds on 4 x 500,000 lines, in two runs at a load of 90: a trace id takes
 On those old segments, a searcher's first fragment still reads the searched columns, and an id whose length occurs inside tokens is scanned for. The cost to ingest was not measured alone.
 
 **What went wrong.** The first version kept a 24-byte cell for every column of every group. With 20,000 fields, 100 hits then took 89 ms instead of 6.6, probably because the footer no
-longer fitted the reader cache. Only sketches that are not empty are kept now.
+longer fitted the reader cache. Only sketches that are not empty are kept now. A later run on a busy machine took 27 ms, so some of the difference is unexplained.
 
 Words in plain dictionaries now use the fragments' single caseless scan, in place of four passes and a copy. The gain was within the noise (6.7 ms, then 6.8 and 5.9); it stays because it is one scan to maintain.

@@ -60,4 +60,6 @@ Of 2,000 more, 3 differed, all in a metric below a nested `rare_terms`. In each,
 | service, host, path, trace id | Later passes count unselected keys in one bucket | 79 | 59 | 39; 60 |
 | `_analyze` of 500 messages | Serialize tokens without a JSON tree | 17 | 4.4 | 2.3; 5.5 |
 
+Path, message, trace id and duration over 5 M lines used to be refused. They now take 5.8 s (one run).
+
 On 20,000 lines three levels still take 4.3 ms against 1.5. Starting them breadth first would fix that, and cost two more round trips for every search with few keys.
