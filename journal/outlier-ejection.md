@@ -82,8 +82,11 @@ The 4 ms is an estimate: that machine's log slots were about 6 ms late on averag
 
 ## Sixty indexers
 
-With the arguments of `SIXTY_INDEXERS` in the load tests, `--time-scale 0.4` and seeds 1 to 3, no shard moved while all indexers were healthy or all were slow. With three slow ones, each of their 24 shards moved once. A killed
+With the arguments of `SIXTY_INDEXERS` and `LOW_RATES` in the load tests, `--time-scale 0.4` and seeds 1 to 3, no shard moved while all indexers were healthy or all were slow. With three slow ones, each of their 24 shards moved once. A killed
 indexer's 8 shards left and came back, and no other moved. Every run refused 1 to 6 bulks, with or without a fault, and 24 to 87 with all indexers slow. The byte limits there are scaled to about ten bulks.
+
+The test of slow indexers at those rates failed after unrelated changes, and for 5 of 24 seeds: a few refusals after the first window, or a 25th move. One 15-line bulk there stands for 50 MB. The test now
+sends five times as many bulks of that size, which models the same load per indexer with limits five times larger. Its assertions and seed are unchanged, and 36 of 36 seeds had neither symptom.
 
 ## Doubling the indexers
 

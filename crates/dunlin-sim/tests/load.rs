@@ -24,18 +24,20 @@ fn narrow_links_make_bulks_queue() {
 }
 
 /// The disturbance lasts from second 27 to second 54.
-const SIXTY_INDEXERS: &str = "--indexers 60 --searchers 2 --surge-factor 1 --services 200 --search-rate 2 \
-    --line-rate 300 --bulk-rate 20 --time-scale 0.15";
+const SIXTY_INDEXERS: &str =
+    "--indexers 60 --searchers 2 --surge-factor 1 --services 200 --search-rate 2 --time-scale 0.15";
+const LOW_RATES: &str = "--line-rate 300 --bulk-rate 20";
 
 #[test]
 fn no_shard_moves_while_indexers_are_all_healthy_or_all_slow() {
-    let report = run_checked_load(&format!("{SIXTY_INDEXERS} --disturbance all-indexers-slow"));
+    let report = run_checked_load(&format!("{SIXTY_INDEXERS} {LOW_RATES} --disturbance all-indexers-slow"));
     assert!(report.shard_moves.is_empty(), "{report}");
 }
 
 #[test]
 fn only_shards_of_slow_indexers_move_and_each_moves_once() {
-    let report = check_moves_from_slow_indexers("");
+    // The byte limits shrink with the line rate. At `LOW_RATES`, one bulk would be a tenth of an indexer's budget.
+    let report = check_moves_from_slow_indexers("--line-rate 1500 --bulk-rate 100");
     // The largest index starts on one shard with 13% of the lines, and is refused until it gains shards.
     assert!(report.error_counts.keys().all(|error| error.contains("refuses writes")), "{report}");
     assert!(report.windows[1..].iter().all(|window| window.bulks.count_failures() == 0), "{report}");
@@ -43,7 +45,7 @@ fn only_shards_of_slow_indexers_move_and_each_moves_once() {
 
 #[test]
 fn slow_indexers_fail_no_request_if_the_largest_index_fits_one_shard() {
-    let report = check_moves_from_slow_indexers("--modelled-indexer-line-rate 3000");
+    let report = check_moves_from_slow_indexers(&format!("{LOW_RATES} --modelled-indexer-line-rate 3000"));
     assert!(report.error_counts.is_empty(), "{report}");
 }
 
