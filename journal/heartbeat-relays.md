@@ -45,6 +45,10 @@ This is 200 to 1,500 searchers and 30,000 searches/s in simulated time, with a o
 
 No search failed. The simulation logs 4,000 lines/s, not 2 M, so a segment has a few lines and its fill bytes are mostly footer.
 
+With relays the leader can afford to publish a changed table after a quarter of the usual interval. With 40,000 indexes, seed 0's worst window then had a p90 of 66 ms and a p99 of 780, from 174 and 1,120.
+Seeds 1 and 2 had a p99 of **1,147 and 1,011 ms**, so the target is not met reliably in 5 s windows; it is defined on 10 s windows, which the simulation does not report. The coordinators used 35% of a core,
+and fills were 890 to 1,020 bytes per line. The worst window is the change of hot services, when about 4,000 searches/s reach a unit with one or two replicas.
+
 With 6 indexers and few searches (`--search-rate 20 --line-rate 200 --bulk-rate 10 --time-scale 0.05`), the coordinators used 7.6% of a core at 300 searchers and 7.2% at 1,500. The simulation charges for messages and bytes, not for planning, which
 still grows with the units and the searchers. With `--disturbance coordinators-killed` at 1,500, the new leader removed nobody and no search failed.
 

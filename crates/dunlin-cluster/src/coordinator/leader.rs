@@ -682,12 +682,14 @@ impl Leader {
         }
     }
 
-    /// A changed assignment is published sooner, since requests wait for it.
+    /// A changed assignment of shards or replicas is published sooner, since requests wait for it.
     fn publish_changes(&mut self, now: MonotonicTime) -> bool {
         let interval =
             MAX_PUBLISH_INTERVAL.min(PUBLISH_INTERVAL_PER_MEMBER * self.state.members.len() as u32);
-        let is_urgent = self.state.shard_owners != self.history.get_state().shard_owners;
-        let interval = if is_urgent { interval / 2 } else { interval };
+        let published = self.history.get_state();
+        let is_urgent = self.state.shard_owners != published.shard_owners
+            || !Arc::ptr_eq(&self.state.assignment, &published.assignment);
+        let interval = if is_urgent { interval / 4 } else { interval };
         if !(is_urgent || self.has_unpublished_changes) || now - self.publish_time < interval {
             return false;
         }
