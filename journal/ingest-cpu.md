@@ -38,3 +38,6 @@ Smaller zstd hash tables saved a tenth of the compression for 1 more byte per li
 
 The traffic of `tenth` for 42 s, on one idle 32-core machine: six indexers on 2 cores each, 200,000 lines/s, eight searchers, up to 900 searches/s, and no TLS.
 So short a run has fewer merges and fills than the full profile.
+
+A line costs 12.1 to 12.8 µs there, 2.5 times the floor. 0.2.0 was not run on that machine, so there is no alternating comparison with it. On separate machines, before the first two
+changes and with compressed fills, the plateau took 3.9 cores with a narrow store and 4.9 with faults, against 4.3 for 0.2.0 undisturbed. That shows no gain from the other changes.

@@ -66,6 +66,19 @@ Partly read bodies had filled the budget and then failed together. We expected a
 the receiver also runs the sender's TCP: dropping the bytes took a quarter of the core. The last two rows are an easier test, since the delay holds the connections and
 most bulks are never sent. The delay's gain alone was not measured.
 
+Five minutes on an idle machine, one run each, side by side:
+
+| Clients | Goodput | Worst 10 s |
+|---|--:|--:|
+| 2,000 connections | 85% | 71% |
+| The same, with gzip | 94% | 83% |
+| The same, uncompressed, reading no response until the body is sent | 87% | 71% |
+| 15,000 connections, **a miss** | 25 to 33% in three sampled windows; the run timed out | |
+
+In the last row the indexer used half of its core, so the generator or the kernel may be the limit. That was not examined.
+
+At `tenth` on separate machines, a narrow store gave 87% goodput and 5,962 refusals, but 560 bulks failed with 503. That also misses its target.
+
 An owner's delayed writes now queue behind one poller per shard and threshold. Each had polled every 20 ms. That change was not timed.
 
 ## What went wrong
