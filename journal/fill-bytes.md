@@ -39,6 +39,9 @@ One run each. The first row of changes holds several, which have no figures of t
 - **Moving a slot's fetched groups first did harm.** Tens of slots shared the pace with one shard unit, which then served half loaded, and the small run's worst window went from 65 to 323 ms.
   All loads for fetches now share one turn. The pause and the round trip of a batch were also serial, so a move brought 70 MB of up to 140 before its timeout.
 
+An undisturbed `tenth` run (3433607) then had 411 fill bytes per line and a surge p99 of 54 ms. The last two windows of scale-in were 260 and 320 ms, but **the worst window was 901 ms**, from three slow seconds of
+the hottest index at 375 s. One of its shards was down to two replicas, because the planner discounted the load by 1.3 during scale-in. That is the likely cause, so the discount was removed. Its effect was not measured alone.
+
 At three times the search rate (9a8dd2b, with gzip responses and before that last correction), the surge p99 fell from 553 to 94 ms, and no search failed. The change of hot services still had a window of 1.9 s,
 down from 4.4, and scale-in 1.4 s, down from 7.4. Fill bytes were 792, down from 2,351.
 

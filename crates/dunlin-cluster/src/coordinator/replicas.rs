@@ -313,10 +313,8 @@ fn resize_unit(
     for replica in replicas.iter_mut().filter(|replica| !capacity.is_available(replica.node)) {
         replica.state = Draining;
     }
-    // During scale-in the load falls, and the smoothed load is too high.
-    let load_factor = if capacity.is_shrinking { 1.0 / SHRINK_MARGIN } else { 1.0 };
     let [min_count, max_count] =
-        [load_factor, SHRINK_MARGIN].map(|factor| history.compute_replica_count(key, capacity, factor));
+        [1.0, SHRINK_MARGIN].map(|factor| history.compute_replica_count(key, capacity, factor));
     let (count, demand) = (list_active_nodes(replicas).count(), history.compute_demand(min_count));
     let loads_per_source =
         (MAX_SENT_BYTES_PER_CORE * capacity.get_mean_core_count() / demand.bytes.max(1.0)).max(1.0);

@@ -57,8 +57,6 @@ pub(super) struct Capacity {
     mean_utilization: f32,
     memory_limit_bytes: f32,
     cache_bytes: f32,
-    /// Whether a searcher has drained lately.
-    pub is_shrinking: bool,
 }
 
 impl Capacity {
@@ -91,7 +89,6 @@ impl Capacity {
             mean_utilization: busy_cores / core_count,
             memory_limit_bytes: MIN_MEMORY_LIMIT * cache_bytes.max(1) as f32,
             cache_bytes: cache_bytes as f32,
-            is_shrinking: drained_join_time.is_some(),
             searchers,
         }
     }
