@@ -82,7 +82,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         Ok(chunks.into())
     });
     register_handler(node, server, |node, request: ReadRowsRequest| async move {
-        Ok(node.segments.serve_rows(&request).await)
+        Ok(node.segments.serve_rows(&request).await.into())
     });
     register_handler(node, server, |node, request: HandoverRequest| async move {
         let Some(shard) = node.shards.read().get(&request.shard).cloned() else { return Ok(None) };

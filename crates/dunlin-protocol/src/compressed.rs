@@ -1,4 +1,4 @@
-//! The compression of chunks between nodes.
+//! The compression of chunks and rows between nodes.
 
 use bytes::Bytes;
 use dunlin_core::codec::{decode_message, encode_message};

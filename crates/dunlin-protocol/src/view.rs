@@ -157,7 +157,7 @@ pub struct ReadRowsRequest {
 }
 
 // `None` for a segment that the owner does not hold, or declines to read now.
-declare_rpc!(124, ReadRowsRequest => Vec<Option<Vec<FetchedRow>>>);
+declare_rpc!(124, ReadRowsRequest => crate::Compressed<Vec<Option<Vec<FetchedRow>>>>);
 
 /// Keeps `objects` in the store for another `limits::VIEW_LEASE`. Fails with `SegmentUnavailable` if the
 /// deletion of one has begun.

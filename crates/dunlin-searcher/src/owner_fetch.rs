@@ -44,6 +44,7 @@ impl SearcherNode {
             .get_rpc_client()
             .call(&owner.rpc_address, &request, OWNER_TIMEOUT)
             .await
+            .map(|rows| rows.value)
             .unwrap_or_default()
     }
 

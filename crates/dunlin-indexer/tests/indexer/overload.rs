@@ -188,6 +188,6 @@ async fn decodes_rows_of_cached_segments_and_declines_others() {
             segments: vec![(summary.clone(), rows)],
             includes_sources: true,
         };
-        assert_eq!(cluster.call_node(0, &request).await.unwrap(), [expected]);
+        assert_eq!(cluster.call_node(0, &request).await.unwrap().value, [expected]);
     }
 }

@@ -152,7 +152,7 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
             let reader = SegmentReader::open(summary, bytes.slice(summary.footer.offset as usize..)).unwrap();
             Some(reader.fetch_rows(bytes, rows).unwrap())
         });
-        std::future::ready(Ok(results.collect()))
+        std::future::ready(Ok(results.collect::<Vec<_>>().into()))
     });
     let state = shared_state.clone();
     server.register_handler(move |request: RenewLeaseRequest| {
