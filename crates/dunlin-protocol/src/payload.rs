@@ -1,5 +1,5 @@
 //! The bytes of a write batch. The sender compresses a large batch with zstd, and the owner logs that form unchanged.
-//! The log compresses small batches together, so those travel as LZ4, which has no fixed cost.
+//! The log compresses small batches together, so those are compressed alone only when they cross the network.
 //! See `journal/log-bytes.md`.
 
 use std::ops::Deref;
@@ -16,12 +16,6 @@ const MAX_SMALL_BYTES: usize = 32 << 10;
 pub struct BatchPayload {
     bytes: Bytes,
     compressed: Option<Bytes>,
-}
-
-#[derive(Serialize, Deserialize)]
-enum EncodedPayload {
-    Zstd(Bytes),
-    Lz4 { length: usize, block: Bytes },
 }
 
 impl BatchPayload {
@@ -46,22 +40,37 @@ impl Deref for BatchPayload {
 
 impl Serialize for BatchPayload {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let encoded = match &self.compressed {
-            Some(frame) => EncodedPayload::Zstd(frame.clone()),
-            None => EncodedPayload::Lz4 { length: self.len(), block: lz4_flex::compress(self).into() },
-        };
-        encoded.serialize(serializer)
+        match &self.compressed {
+            Some(frame) => serializer.serialize_bytes(frame),
+            None => serializer.serialize_bytes(&compress_bytes(self).map_err(serde::ser::Error::custom)?),
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for BatchPayload {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (bytes, compressed) = match EncodedPayload::deserialize(deserializer)? {
-            EncodedPayload::Zstd(frame) => (decompress_bytes(&frame).map_err(D::Error::custom)?, Some(frame)),
-            EncodedPayload::Lz4 { length, block } => {
-                (lz4_flex::decompress(&block, length.min(MAX_SMALL_BYTES)).map_err(D::Error::custom)?, None)
-            }
-        };
+        let frame = Bytes::deserialize(deserializer)?;
+        let bytes = decompress_bytes(&frame).map_err(D::Error::custom)?;
+        let compressed = (bytes.len() > MAX_SMALL_BYTES).then_some(frame);
         Ok(Self { compressed, bytes: bytes.into() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dunlin_core::codec::{decode_message, encode_message};
+
+    use super::*;
+
+    #[test]
+    fn compresses_every_batch_and_keeps_only_large_frames() {
+        for byte_count in [0, 1, MAX_SMALL_BYTES, MAX_SMALL_BYTES + 1] {
+            let payload = BatchPayload::compress(vec![b'x'; byte_count]).unwrap();
+            let message = encode_message(&payload).unwrap();
+            assert!(message.len() < 64, "{byte_count} bytes were encoded in {}", message.len());
+            let decoded: BatchPayload = decode_message(&message).unwrap();
+            assert_eq!(*decoded, *payload);
+            assert_eq!(decoded.get_compressed_bytes().is_some(), byte_count > MAX_SMALL_BYTES);
+        }
     }
 }
