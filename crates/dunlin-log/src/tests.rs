@@ -225,7 +225,7 @@ async fn corrupt_object_gives_an_error_that_names_it() {
 
 #[tokio::test(start_paused = true)]
 async fn slot_rate_falls_as_write_rate_rises() {
-    for (record_bytes, expected_slots_per_second) in [(100, 28), (30_000, 20)] {
+    for (record_bytes, expected_slots_per_second) in [(100, 28), (30_000, 16)] {
         let (fixture, metrics) = (Fixture::new(10), LogMetrics::default());
         let writer =
             LogWriter::start(&fixture.environment, &fixture.store, LogConfig::default(), metrics.clone());

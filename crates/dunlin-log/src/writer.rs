@@ -38,7 +38,7 @@ pub struct LogConfig {
 impl Default for LogConfig {
     fn default() -> Self {
         Self {
-            slot_interval: Duration::from_millis(35)..=Duration::from_millis(50),
+            slot_interval: Duration::from_millis(35)..=Duration::from_millis(60),
             busy_bytes_per_second: 1e6,
             repeat_interval: Duration::from_millis(125),
             max_overlapping_bytes: 24 << 20,
