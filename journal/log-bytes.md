@@ -40,8 +40,8 @@ With lines that small, a record's rows mattered: about 26 bytes of sequence numb
 The plan was 70 ms. But separate machines had measured a p99 of 354 ms at 35 ms, which is 77 ms above this table. By extrapolation 70 ms gives 412 ms, over the
 target of 400, and 60 ms gives 397. The difference is about 30 bytes per line. Below 1 MB/s of log, where copies are cheap, the interval falls with the rate to 35 ms.
 
-That extrapolation left no margin. On separate machines 60 ms gave 379 to 432 ms in the 10 s windows before the hot services changed, and 3.3 copies. The default is
-therefore 50 ms: users notice the latency, and not the 50 bytes per line. `surge-runs.md` has the later runs.
+That extrapolation left no margin. On separate machines 60 ms gave 379 to 432 ms in the 10 s windows before the hot services changed, and 3.3 copies. The default
+became 50 ms, until the last section: users notice the latency, and not the 50 bytes per line. `surge-runs.md` has the later runs.
 
 ## Each change alone
 
@@ -74,7 +74,7 @@ In the log objects of real indexers under the surge's traffic, with 48 shards, a
 | **One frame per shard and slot** | 87 with 24 shards per indexer, 81 with 8 | Built. It measured 99 to 81. |
 
 Batches up to 32 KiB are now compressed by the log, which takes 5% of an indexer's CPU under the log's lock. They still have to reach their owner. With half of the batches
-remote, LZ4 took 2.6 points less of the profile than zstd, and 8 more bytes per line (one run each). We chose LZ4.
+remote, LZ4 took 2.6 points less of the profile than zstd, and 8 more bytes per line (one run each). We chose LZ4, until the last section.
 
 ## The policies on real traffic
 
@@ -92,3 +92,33 @@ We expected an interval that grows with the unconfirmed bytes to save copies. In
 ## Bulk responses
 
 An item's `_shards` is constant. Without it a line's response is 149 bytes instead of 199. `_seq_no`, `_primary_term` and `_version` stay, since conditional writes need them.
+
+## The last 65 bytes
+
+At `tenth` on separate machines (3433607) indexers sent 1,065 bytes per line: 300 of log, 246 of commits, 215 of chunks, 151 of HTTP, 106 of batches and 35 of rows.
+
+The runs are `dunlin-bench surge --profile local --time-scale 0.08 --preload-lines 100000 --search-rate 20`: two indexers at 33,000 lines/s each, with a switch
+for the interval and one for the encoding. The machine's load average was 60 to 110 on 32 cores.
+
+| Change, alone | Before | After | Bytes per line at `tenth`, extrapolated |
+|---|---|---|--:|
+| zstd for the rows that owners send; bytes per search | 1,499 and 2,442; 839 in a shorter run | 333, 242 and 441; 162 in a run with stalls | -28 |
+| zstd instead of LZ4 for small batches; batch bytes per line, half of them remote | 58.4 and 59.2 | 51.9 and 51.5 | -12 |
+| Slots every 60 ms instead of 50; store bytes per line | 445 and 433 | 412 and 394 | -36 |
+
+That extrapolates to 989. In the two simultaneous pairs, 60 ms raised the one-service p50 from 199 and 197 ms to 213 and 209, and the p99 from 333 and 340 ms to 361 and 350.
+Separate machines have measured a p99 of 361 to 391 ms at 50 ms in plain, tripled and `hot-index` runs, so the worst of those may now miss 400.
+
+The other runs were starved of CPU or disk (p99 of 432 ms to several seconds), which changes the number of copies. Two such pairs with all three changes showed **no gain** in store bytes:
+416 to 421, and 398 to 404. Indexer CPU was 0.84 to 0.94 cores with only the first change, 0.93 and 1.03 with the second too, and 0.87 and 0.94 with all three.
+
+### Higher zstd levels
+
+The frames of real log objects, 42,000 lines of an assumed 520 bytes, compressed again in one pass. Cells give bytes per line, then µs per line.
+
+| Frames | **Level 1** | 2 | 3 | 5 | 6 | 9 |
+|---|--:|--:|--:|--:|--:|--:|
+| Up to 32 KiB | 119; 1.5 | 119; 1.5 | 118; 1.7 | 115; 4.9 | 112; 6.5 | 111; 9.3 |
+| Larger | 76; 1.2 | 77; 1.4 | 78; 1.8 | 75; 5.2 | 72; 6.3 | 69; 9.6 |
+
+Level 6 would save about 20 sent bytes for 5 µs, two fifths of a line's CPU, so the level stays 1. Rarer commits and fewer merges were not tried: they lengthen a takeover's replay, and add segments to searches.
