@@ -8,6 +8,7 @@ The peak is measured in a closed loop, and the overload is an open loop. The sto
 import argparse
 import asyncio
 import gzip
+import multiprocessing
 import os
 import random
 import resource
@@ -20,11 +21,13 @@ from itertools import cycle
 from pathlib import Path
 
 from limit_harness import create_log_line
-from secured_cluster import Cluster, Node
+from secured_cluster import TIMEOUT_SECONDS, Cluster, Node
 
 # Filebeat's default.
 LINES_PER_BULK = 1_600
 CLOSED_LOOP_CONNECTION_COUNT = 96
+# One process cannot send ten times the peak, and then sends the admitted bodies too slowly as well.
+PROCESS_COUNT = 4
 # Until the indexer's budget for uncommitted writes is full, it acknowledges lines faster than it builds them.
 WARMUP_SECONDS = 10
 WINDOW_SECONDS = 10
@@ -38,6 +41,16 @@ def create_request(is_compressed: bool) -> bytes:
     body, header = (gzip.compress(body, 1), "Content-Encoding: gzip\r\n") if is_compressed else (body, "")
     head = f"POST /logs/_bulk?filter_path=errors HTTP/1.1\r\nHost: localhost\r\n{header}"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+
+
+@dataclass
+class Window:
+    """What one process measured in one period."""
+
+    outcomes: Counter[str]
+    max_latency: float
+    seconds: float
+    indexer_cpu_seconds: float
 
 
 @dataclass
@@ -104,38 +117,55 @@ class LoadGenerator:
                 task.add_done_callback(tasks.discard)
             await asyncio.sleep(0.002)
 
-    async def measure_goodput(self, name: str, seconds: float) -> float:
-        """Returns the acknowledged lines per second."""
+    async def measure_window(self, seconds: float) -> Window:
         self.outcomes, self.latencies = Counter(), []
         start_time, start_cpu_seconds = time.monotonic(), self.indexer.read_cpu_seconds()
         await asyncio.sleep(seconds)
-        line_count = self.outcomes["200"] * LINES_PER_BULK
-        goodput = line_count / (time.monotonic() - start_time)
-        print(
-            f"{name}: {goodput:,.0f} lines/s,",
-            f"{line_count / (self.indexer.read_cpu_seconds() - start_cpu_seconds):,.0f} per CPU-second,",
-            f"slowest {max(self.latencies, default=0):.2f} s, {dict(self.outcomes)}",
+        seconds, cpu_seconds = (
+            time.monotonic() - start_time,
+            self.indexer.read_cpu_seconds() - start_cpu_seconds,
         )
-        return goodput
+        return Window(self.outcomes.copy(), max(self.latencies, default=0), seconds, cpu_seconds)
 
-    async def measure_overload(self, factor: float, seconds: int) -> None:
-        tasks = [asyncio.create_task(self.send_closed_loop()) for _ in range(CLOSED_LOOP_CONNECTION_COUNT)]
+    async def measure_overload(self, factor: float, seconds: int) -> list[Window]:
+        """The first window is the peak, and the last is at half of the peak after the overload."""
+        connection_count = CLOSED_LOOP_CONNECTION_COUNT // PROCESS_COUNT
+        tasks = [asyncio.create_task(self.send_closed_loop()) for _ in range(connection_count)]
         await asyncio.sleep(WARMUP_SECONDS)
-        peak = await self.measure_goodput("peak", 2 * WINDOW_SECONDS)
+        windows = [await self.measure_window(2 * WINDOW_SECONDS)]
+        peak = windows[0].outcomes["200"] * LINES_PER_BULK / windows[0].seconds
         for task in tasks:
             task.cancel()
         task = asyncio.create_task(self.send_open_loop(factor * peak))
-        window_count = seconds // WINDOW_SECONDS
-        shares = [await self.measure_goodput("overload", WINDOW_SECONDS) / peak for _ in range(window_count)]
+        windows += [await self.measure_window(WINDOW_SECONDS) for _ in range(seconds // WINDOW_SECONDS)]
         task.cancel()
         task = asyncio.create_task(self.send_open_loop(peak / 2))
         await asyncio.sleep(WINDOW_SECONDS)
-        await self.measure_goodput(f"half of the peak, {WINDOW_SECONDS} s later", WINDOW_SECONDS / 2)
+        windows.append(await self.measure_window(WINDOW_SECONDS / 2))
         task.cancel()
-        print(
-            f"goodput {sum(shares) / window_count:.0%} of the peak, worst window {min(shares):.0%};",
-            f"indexer {self.indexer.read_peak_memory_mb()} MB",
-        )
+        return windows
+
+
+def run_generator(
+    indexer: Node,
+    options: argparse.Namespace,
+    results: "multiprocessing.Queue[list[Window]]",
+    requests: list[bytes],
+) -> None:
+    connection_count = options.connection_count // PROCESS_COUNT
+    generator = LoadGenerator(indexer, cycle(requests), options.whole_bodies, connection_count)
+    results.put(asyncio.run(generator.measure_overload(options.factor, options.seconds)))
+
+
+def report_goodput(name: str, windows: tuple[Window, ...]) -> float:
+    """Prints one period of all processes, and returns its acknowledged lines per second."""
+    goodput = sum(window.outcomes["200"] * LINES_PER_BULK / window.seconds for window in windows)
+    outcomes = sum((window.outcomes for window in windows), Counter[str]())
+    print(
+        f"{name}: {goodput:,.0f} lines/s, {windows[0].indexer_cpu_seconds / windows[0].seconds:.0%} CPU,",
+        f"slowest {max(window.max_latency for window in windows):.2f} s, {dict(outcomes)}",
+    )
+    return goodput
 
 
 def main() -> None:
@@ -150,7 +180,7 @@ def main() -> None:
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {options.core})
-    requests = cycle([create_request(options.gzip) for _ in range(100)])
+    requests = [create_request(options.gzip) for _ in range(100)]
     with (
         tempfile.TemporaryDirectory() as directory,
         Cluster(Path(directory), is_secured=False, has_certificate=False) as cluster,
@@ -158,8 +188,22 @@ def main() -> None:
         cluster.start_blob_service("cloud")
         cluster.spawn_node("coordinator")
         [indexer] = cluster.start_nodes("indexer", launcher=["taskset", "--cpu-list", str(options.core)])
-        generator = LoadGenerator(indexer, requests, options.whole_bodies, options.connection_count)
-        asyncio.run(generator.measure_overload(options.factor, options.seconds))
+        context = multiprocessing.get_context("fork")
+        results: multiprocessing.Queue[list[Window]] = context.Queue()
+        for index in range(PROCESS_COUNT):
+            arguments = (indexer, options, results, requests[index::PROCESS_COUNT])
+            context.Process(target=run_generator, args=arguments, daemon=True).start()
+        process_windows = [
+            results.get(timeout=options.seconds + TIMEOUT_SECONDS) for _ in range(PROCESS_COUNT)
+        ]
+        peak_period, *overload_periods, recovery_period = zip(*process_windows, strict=True)
+        peak = report_goodput("peak", peak_period)
+        shares = [report_goodput("overload", period) / peak for period in overload_periods]
+        report_goodput(f"half of the peak, {WINDOW_SECONDS} s later", recovery_period)
+        print(
+            f"goodput {sum(shares) / len(shares):.0%} of the peak, worst window {min(shares):.0%};",
+            f"indexer {indexer.read_peak_memory_mb()} MB",
+        )
 
 
 if __name__ == "__main__":

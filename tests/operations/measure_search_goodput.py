@@ -19,6 +19,7 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -84,8 +85,13 @@ class Connection:
 
     def receive_response(self) -> bool:
         """Reads what has arrived, and returns whether the response is complete."""
-        data = self.stream.recv(1 << 16)
-        assert data, "the node closed a connection without a response"
+        data = b""
+        with suppress(ConnectionError):
+            data = self.stream.recv(1 << 16)
+        if not data:
+            # A node evicts connections past its limit.
+            self.head = b"HTTP/1.1 000\r\nconnection: close"
+            return True
         if not self.head:
             self.head, _, data = data.partition(b"\r\n\r\n")
             self.remaining_bytes = int(self.head.partition(b"content-length: ")[2].partition(b"\r")[0])
@@ -94,7 +100,10 @@ class Connection:
 
 
 def send_load(load: Load) -> dict[int, list[float]]:
-    """Returns the latencies of the responses that arrive within `load.seconds`, by status. Status 0 is a timeout."""
+    """Returns the latencies of the responses that arrive within `load.seconds`, by status.
+
+    Status 0 is a timeout, or a connection that closed without a response.
+    """
     requests, poller = [load.format_request() for _ in range(50_000)], select.epoll()
     addresses = itertools.cycle(load.addresses)
     connections: dict[int, Connection] = {}
@@ -114,9 +123,16 @@ def send_load(load: Load) -> dict[int, list[float]]:
                 idle_connections.append(connections.setdefault(stream.fileno(), Connection(stream)))
             connection, sent_count = idle_connections.pop(), sent_count + 1
             connection.send_time, connection.head = now, b""
-            connection.stream.sendall(requests[sent_count % len(requests)])
+            with suppress(ConnectionError):
+                connection.stream.sendall(requests[sent_count % len(requests)])
         for descriptor, _ in poller.poll(0.001):
-            if not (connection := connections[descriptor]).receive_response():
+            connection = connections[descriptor]
+            if connection.head and connection.remaining_bytes == 0:
+                # The node closed an idle connection.
+                idle_connections.remove(connection)
+                connections.pop(descriptor).stream.close()
+                continue
+            if not connection.receive_response():
                 continue
             latency = time.monotonic() - connection.send_time
             latencies[int(connection.head[9:12]) if latency < CLIENT_TIMEOUT_SECONDS else 0].append(latency)
