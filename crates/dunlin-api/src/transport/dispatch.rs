@@ -197,10 +197,12 @@ impl Api {
                 drop((request, body));
                 if error.kind == ErrorKind::Overloaded && endpoint.access.get_privileges() == Privileges::READ
                 {
+                    // The read has ended, so its connection is evicted before one with a request in progress.
+                    connection.permit.set_busy(false);
                     let min_delay = compute_refusal_delay(&error, announced_length);
                     principal
                         .get_refusal_pacer()
-                        .delay_refusal(&self.environment, min_delay, self.config.max_connection_count)
+                        .delay_refusal(&self.environment, min_delay, start_time.elapsed())
                         .await;
                 } else {
                     Box::pin(delay_refusal(&error)).await;
