@@ -75,7 +75,7 @@ Five minutes on an idle machine, one run each, side by side:
 | The same, uncompressed, reading no response until the body is sent | 87% | 71% |
 | 15,000 connections, **a miss** | 25 to 33% in three sampled windows; the run timed out | |
 
-In the last row the indexer used half of its core, so the generator or the kernel may be the limit. That was not examined.
+In the last row the indexer used half of its core, because the generator's one process was saturated. With four it gave 60%: see [cheap-refusals.md](cheap-refusals.md#many-connections).
 
 At `tenth` on separate machines, a narrow store gave 87% goodput and 5,962 refusals, but 560 bulks failed with 503. That also misses its target.
 
