@@ -81,6 +81,24 @@ At `tenth` on separate machines, a narrow store gave 87% goodput and 5,962 refus
 
 An owner's delayed writes now queue behind one poller per shard and threshold. Each had polled every 20 ms. That change was not timed.
 
+## Admitted bulks that timed out
+
+The 560 failures named one owner, whose log fell from 3.7 to 1 MB/s. Its budget still reflected the earlier rate, and its queue released the oldest bulks,
+which had the least time left. `dunlin-sim load --surge-factor 1 --search-rate 1 --services 100 --bulk-rate 100 --line-rate 10000 --searchers 2 --indexers 3
+--disturbance narrow-store --store-bandwidth-divisor N` gives the same error. Cells hold 503s and acknowledged bulks, of about 9,100 in seeds 1 to 3:
+
+| Variant | N = 2 | N = 6 | N = 9 |
+|---|--:|--:|--:|
+| None | 0; 9,145 | 95; 4,185 | 677; 2,092 |
+| A quarter of the budget while the log is congested | | 1; 4,258 | 317; 2,641 |
+| A quarter, and a delayed bulk needs the time of 8 uploads | | 0; 3,816 | 102; 2,517 |
+| A quarter, and 4 uploads | 0; 8,201 | 1; 4,332 | 181; 2,484 |
+| **Half, and 3 uploads** | 0; 8,753 | 1; 4,365 | 227; 2,387 |
+
+We chose half, since a quarter costs 10% of the goodput at N = 2. On an earlier build, the rule of 8 uploads alone gave 331 against 570 at N = 9.
+Reserving a bulk's bytes for all shards of an owner in each check gave 509, and nothing on top of the other two, so it was removed.
+The remaining 503s were not examined, and nothing here was run on separate machines.
+
 ## What went wrong
 
 - We expected the log's repeats to be the whole cause. After that fix, goodput was still near zero, and nine tenths of the bytes were commits.

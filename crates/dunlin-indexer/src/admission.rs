@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::{BatchSummary, Headroom, WriteBatch};
 use tokio::sync::Mutex;
@@ -36,10 +37,17 @@ const MAX_COLUMN_PRESSURE: f64 = 0.35;
 /// The log's budget is what it has recently confirmed, which bounds the wait for it at any bandwidth. It is at least
 /// this fraction of `max_unconfirmed_bytes`.
 const MIN_LOG_BUDGET_DIVISOR: usize = 16;
+/// Lowers the budget of a congested log, whose recently confirmed bytes may date from a higher bandwidth.
+const CONGESTED_LOG_BUDGET_DIVISOR: usize = 2;
 /// Estimates the log bytes of a batch that has not arrived.
 const COMPRESSION_RATIO: usize = 5;
 /// How long a batch that passed after a delay counts as if it had arrived. Otherwise all delayed ones would pass at once.
 const EXPECTED_BATCH_PERIOD: Duration = Duration::from_millis(50);
+/// The time that a delayed write must have left, in mean upload durations. It waits for the running upload and then for
+/// its own, and each may exceed the mean.
+const RESERVED_UPLOAD_COUNT: u32 = 3;
+/// A write with a shorter delay passes at any upload duration.
+const MIN_DELAY_LIMIT: Duration = Duration::from_secs(1);
 const QUEUE_COUNT: usize = 16;
 
 /// A shard's delayed writes, in one first-in, first-out queue for each range of thresholds. Only the first of a queue
@@ -81,7 +89,8 @@ fn find_exceeded_limit(shard: &Shard, threshold: f64) -> Option<&'static str> {
     let (log_budget, expected_bytes) = if threshold >= HARD_PRESSURE {
         (max_log_budget, 0)
     } else {
-        let confirmed_bytes = shard.log.get_recently_confirmed_bytes();
+        let divisor = if shard.log.is_congested() { CONGESTED_LOG_BUDGET_DIVISOR } else { 1 };
+        let confirmed_bytes = shard.log.get_recently_confirmed_bytes() / divisor;
         (
             confirmed_bytes.clamp(max_log_budget / MIN_LOG_BUDGET_DIVISOR, max_log_budget),
             node.expected_bytes.get_bytes(),
@@ -143,10 +152,28 @@ async fn wait_for_budget(
     Ok(true)
 }
 
+/// Refuses a write if `delay` has left too little of `WRITE_TIMEOUT` for the log to confirm it. Its share of the budget
+/// then goes to a more recent write.
+fn check_remaining_time(shard: &Shard, delay: Duration) -> Result<()> {
+    let upload_duration = shard.log.get_upload_duration().unwrap_or_default();
+    let max_delay = WRITE_TIMEOUT.saturating_sub(RESERVED_UPLOAD_COUNT * upload_duration);
+    if delay <= max_delay.max(MIN_DELAY_LIMIT) {
+        return Ok(());
+    }
+    shard.node.metrics.refused_batches.inc();
+    Err(format_error!(
+        Overloaded,
+        "shard {} refuses writes: uploads to the object store take {} ms",
+        shard.id,
+        upload_duration.as_millis()
+    ))
+}
+
 /// Answers a `CheckAdmissionRequest`.
 pub(crate) async fn check_admission(shard: &Shard, batch: Option<BatchSummary>) -> Result<Headroom> {
     let node = &shard.node;
     if let Some(batch) = batch {
+        let start_time = node.get_time();
         if wait_for_budget(
             shard,
             batch.byte_count,
@@ -155,6 +182,7 @@ pub(crate) async fn check_admission(shard: &Shard, batch: Option<BatchSummary>) 
         )
         .await?
         {
+            check_remaining_time(shard, node.get_time() - start_time)?;
             let (reservation, environment) =
                 (node.expected_bytes.reserve_bytes(batch.byte_count), node.environment.clone());
             node.environment.spawn_task(async move {

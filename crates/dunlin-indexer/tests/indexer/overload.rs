@@ -191,3 +191,38 @@ async fn decodes_rows_of_cached_segments_and_declines_others() {
         assert_eq!(cluster.call_node(0, &request).await.unwrap().value, [expected]);
     }
 }
+
+/// Checks admission during one log upload and after it, once 30 uploads have each taken `upload_delay` longer.
+async fn check_admission_with_slow_log(upload_delay: Duration) -> [Result<Headroom, ErrorKind>; 2] {
+    let config = IndexerConfig { max_unconfirmed_bytes: 8_000, ..IndexerConfig::default() };
+    let (cluster, index) = (Cluster::start(8, 1, config).await, create_index(1, 1));
+    cluster.get_node(0).backend.set_rule(move |method, key| {
+        (method == Method::Put && key.starts_with("log-")).then_some(Fault::Delay(upload_delay))
+    });
+    for _ in 0..30 {
+        cluster.write_documents(&index, &create_lines(0..1_000)).await;
+    }
+    let batch = cluster.create_batch(&index, &create_lines(0..1_000));
+    let check_admission = async || {
+        cluster.sleep_seconds(0.05).await;
+        let summary = BatchSummary { byte_count: 100, operation_counts: vec![(index.uuid, 1)], tenant: None };
+        let request = CheckAdmissionRequest { shard: batch.shard, batch: Some(summary) };
+        cluster.call_node(0, &request).await.map_err(|error| error.kind)
+    };
+    let (response, concurrent_result) = tokio::join!(cluster.call_node(0, &batch), check_admission());
+    response.unwrap();
+    [concurrent_result, check_admission().await]
+}
+
+#[tokio::test(start_paused = true)]
+async fn lowers_budget_of_slow_log() {
+    assert_eq!(check_admission_with_slow_log(Duration::ZERO).await, [Ok(Headroom::Ample); 2]);
+    let expected = [Ok(Headroom::Low), Ok(Headroom::Ample)];
+    assert_eq!(check_admission_with_slow_log(Duration::from_secs(1)).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_delayed_write_with_too_little_time_for_slow_log() {
+    let expected = [Err(ErrorKind::Overloaded), Ok(Headroom::Ample)];
+    assert_eq!(check_admission_with_slow_log(Duration::from_secs(3)).await, expected);
+}

@@ -332,7 +332,11 @@ impl LoadRun {
                 }
             }
             Some(disturbance @ (Disturbance::NarrowStore | Disturbance::IngestFlood)) => {
-                let divisor = if disturbance == Disturbance::NarrowStore { 2.0 } else { 1.0 };
+                let divisor = if disturbance == Disturbance::NarrowStore {
+                    self.options.store_bandwidth_divisor
+                } else {
+                    1.0
+                };
                 store.faults.lock().inbound_bytes_per_second = Some(upload_rate / divisor);
                 executor.sleep(fault_duration).await;
                 store.faults.lock().inbound_bytes_per_second = None;

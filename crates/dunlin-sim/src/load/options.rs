@@ -77,6 +77,9 @@ pub struct LoadOptions {
     /// Begins with the plateau, and ends with it at the latest.
     #[arg(long, value_enum)]
     pub disturbance: Option<Disturbance>,
+    /// `narrow-store` limits the store to its earlier upload rate divided by this.
+    #[arg(long, default_value_t = 2.0)]
+    pub store_bandwidth_divisor: f64,
     #[arg(long, default_value_t = 64)]
     pub memory_cache_mb: u64,
     /// Checks every search's views with their owners, to measure what read leases gain.
