@@ -249,3 +249,78 @@ These remain open:
 - A store outage or a partition that lasts longer than the view lease, on real processes. The bucket was checked for garbage only after two faults.
 - Catalog relays start at 193 searchers, so no fault run or seed reaches them. They were only read.
 - `remove_safety_rules.py` was not run again, apart from checking that its patches apply.
+
+# The fourth check
+
+A model that wrote none of the changes after 4f37894 read them as they landed: bulks in several log records, tombstone groups, merged updates, late builds, stream replacement, prepared moves,
+log record groups, owner fetches, streamed responses, part sketches, breadth-first terms, heartbeat relays, and usage. It also wrote the fixes below, which nobody else has reviewed.
+
+## New checks
+
+| Check | Covers | A defect put into a build | Result |
+|---|---|---|---|
+| `check_large_requests.py`, beside the prefix check | Bulks of 33,000 operations that are not idempotent, updates of 12 MB, and streamed responses of 36 MB, from a second tenant | The later records of a repeated bulk are not deduplicated | Caught in 1 of 77 bulks, during 25 kills of indexers. So a run with few kills would probably miss it. |
+| `check_upgrade.py` | A loaded cluster of an older release is killed and replaced. 1,500 random searches must agree between that release, its segments, and new segments. | A part sketch rules out too much | 12 different answers |
+
+## Runs
+
+All used release builds, on 16 cores of a shared 32-core machine, several at once. b154d4e is the final code. No run lost a write, gave a wrong answer or read a deleted data object.
+
+| Build | Faults used | Seconds | Faults | Operations of the fault test | Deleted data objects | Garbage |
+|---|---|--:|--:|--:|--:|---|
+| 5766d88 | Seed 1, 24 kinds | 897 | 27 | 250,810 | 793 | Not awaited |
+| 5766d88 | 13 kinds, with the prefix, API and large-request checks | 469 | 15 | 112,500 | 1,992 | **22 objects after 633 idle seconds** |
+| 5766d88 | A slow log prefix, which replaced two streams, a kill and a drain | 66 | 3 | 15,140 | 155 | None after 419 idle seconds |
+| b154d4e | 11 kinds, with those three checks | 301 | 14 | 73,616 | 12 | Not awaited, so it reports `NoGarbage` |
+
+**The second run failed `NoGarbage`.** Its timeout was 620 s instead of the default 1,500. The garbage fell from 2,452 objects to 12 after 468 s, and then rose to 22. Probably the commits that record
+deletions replace manifest pages, which then wait for the deletion delay themselves. That was not proved, and the third run, with far fewer indexes, does not replace it.
+The last run also counted 10 reads of deleted log objects, which break no rule and were not traced.
+
+| Check | Build | Result |
+|---|---|---|
+| Simulation, seeds 0 to 9,999 and 12734 | 5766d88 | None failed |
+| Simulation, seeds 12,000 to 15,499 | b154d4e | None failed |
+| The model, without its larger, ignored test | 5766d88 | Passed |
+| Upgrade from 4f37894, killed with 5.4 and 2.6 MB of uncommitted log | 5766d88 and b154d4e | No write lost; 1,501 equal answers |
+| Upgrade from d45b8ef, with `--plain-values`, killed with 6.2 MB | 5766d88 | No write lost; equal answers to the 510 requests that it supports |
+| The same without that option | 5766d88 | No write lost, and old and new segments agree. 92 answers differ from those of 0.1.0, so the script fails. 0.2.0 changed how colour codes and quoted numbers are searched. |
+
+The first run missed the 5 s target after an overload, with **6.8 s**. The next fault, a kill of the coordinators, is reported as missed too, for 190 refusals of writes that were sent before it began. One ordinary write took over 10 s.
+An earlier run on 6 cores took 8.5 s after an overload. The clients were short of CPU in both, and offered at most twice the sustained rate. In one pair of shorter runs, 4f37894 took 1.2 s and 607ce47 2.0 s, and both
+missed the next fault in the same way. In the first, second and fourth runs, requests to other nodes waited at most 3.4 s for a killed or paused indexer, apart from searches of the overload's indexes.
+
+## Findings
+
+Reading and the runs found no lost or duplicated write and no wrong answer. Each of these defects was reproduced on real processes, and has a test.
+
+| Defect | Fix |
+|---|---|
+| A client that paused a streamed `_mget` went on reading current documents after the invalidation of its key was acknowledged. | 20bff30 |
+| Streamed searches opened points in time outside `max_open_scrolls`. One key's 2,000 unread responses filled a searcher, and another key's `_pit` got 429. | 11d5dab |
+| When tombstones filled the tenant's share, `_delete_by_query` over several shards stopped with 503, after 270,000 of 400,000 documents on a 256 MB node. | 3f6d4e7 |
+
+These remain open:
+
+- **An indexer that paused 7 s after a 6 s partition was replaced only after 12.4 s**, against a target of 4, and 467 requests failed. The partition counts as a gap between heartbeats, and the timeout is three times
+  that gap, as in 0.2.0. `docs/guarantees.md` now says so.
+- A bulk with deletes for several shards gets 503, not 429, if only some of them refuse it for tombstone memory. A large bulk can also reach its timeout between two records. Both are partly applied, which a 503 allows.
+- Over HTTP/1.0 a streamed response has no final chunk, so only its unfinished JSON shows a failure.
+- Bulk items no longer have `_shards`. The changelog has the upgrade step.
+- A key with only `create_doc` sees the stored size of the indexes that it can write, which `docs/usage.md` states.
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| `only_shards_of_slow_indexers_move_and_each_moves_once`, whose workload fbbd56d changed after it failed | Accepted. The modelled load, the seed and the assertions are the same. One bulk stood for 50 MB, and refusals are a signal for ejection, which could explain the extra move. The test no longer covers bulks that large, and nobody showed that 4f37894 failed other seeds as often. |
+| The tests of delegation and of sibling requests | Removed with their mechanisms. |
+| The limit on updates of one document, the limit of connections, and an unclosed parenthesis in `dunlin search` | They follow documented changes of behaviour. |
+| The simulation's checks, the fault test's rules, and the surge's targets | Unchanged. |
+
+## Not covered
+
+- Heartbeat relays ran only in the simulation. Usage counts and quotas were only read, and only their API side.
+- No metric was read to show that the runs reached owner fetches or late builds, and no defect was put into that code.
+- An overload, a store outage, the model and the upgrade from 0.1.0 were not repeated on b154d4e. Full disks ran only on 607ce47.
+- `remove_safety_rules.py` was not run, apart from checking that its patches applied to 607ce47.
