@@ -264,7 +264,7 @@ log record groups, owner fetches, streamed responses, part sketches, breadth-fir
 
 ## Runs
 
-All used release builds, on 16 cores of a shared 32-core machine, several at once. b154d4e is the final code. No run lost a write, gave a wrong answer or read a deleted data object.
+All used release builds, on 16 cores of a shared 32-core machine, several at once. 9fc98dc is the final code, and differs from b154d4e only in write admission. No run lost a write, gave a wrong answer or read a deleted data object.
 
 | Build | Faults used | Seconds | Faults | Operations of the fault test | Deleted data objects | Garbage |
 |---|---|--:|--:|--:|--:|---|
@@ -272,15 +272,18 @@ All used release builds, on 16 cores of a shared 32-core machine, several at onc
 | 5766d88 | 13 kinds, with the prefix, API and large-request checks | 469 | 15 | 112,500 | 1,992 | **22 objects after 633 idle seconds** |
 | 5766d88 | A slow log prefix, which replaced two streams, a kill and a drain | 66 | 3 | 15,140 | 155 | None after 419 idle seconds |
 | b154d4e | 11 kinds, with those three checks | 301 | 14 | 73,616 | 12 | Not awaited, so it reports `NoGarbage` |
+| 9fc98dc | 8 kinds, with those three checks | 199 | 8 | 47,360 | 9 | The same |
+| 9fc98dc | Overloads, store outages and stalls | 260 | 5 | 93,433 | 6 | Not awaited |
 
 **The second run failed `NoGarbage`.** Its timeout was 620 s instead of the default 1,500. The garbage fell from 2,452 objects to 12 after 468 s, and then rose to 22. Probably the commits that record
 deletions replace manifest pages, which then wait for the deletion delay themselves. That was not proved, and the third run, with far fewer indexes, does not replace it.
-The last run also counted 10 reads of deleted log objects, which break no rule and were not traced.
+The fourth run also counted 10 reads of deleted log objects, which break no rule and were not traced.
 
 | Check | Build | Result |
 |---|---|---|
 | Simulation, seeds 0 to 9,999 and 12734 | 5766d88 | None failed |
 | Simulation, seeds 12,000 to 15,499 | b154d4e | None failed |
+| Simulation, seeds 12,000 to 13,499 | 9fc98dc | None failed |
 | The model, without its larger, ignored test | 5766d88 | Passed |
 | Upgrade from 4f37894, killed with 5.4 and 2.6 MB of uncommitted log | 5766d88 and b154d4e | No write lost; 1,501 equal answers |
 | Upgrade from d45b8ef, with `--plain-values`, killed with 6.2 MB | 5766d88 | No write lost; equal answers to the 510 requests that it supports |
@@ -289,6 +292,7 @@ The last run also counted 10 reads of deleted log objects, which break no rule a
 The first run missed the 5 s target after an overload, with **6.8 s**. The next fault, a kill of the coordinators, is reported as missed too, for 190 refusals of writes that were sent before it began. One ordinary write took over 10 s.
 An earlier run on 6 cores took 8.5 s after an overload. The clients were short of CPU in both, and offered at most twice the sustained rate. In one pair of shorter runs, 4f37894 took 1.2 s and 607ce47 2.0 s, and both
 missed the next fault in the same way. In the first, second and fourth runs, requests to other nodes waited at most 3.4 s for a killed or paused indexer, apart from searches of the overload's indexes.
+On 9fc98dc they waited at most 3.4 s too, and service resumed 3.9 s after an overload of 2.8 times the sustained rate.
 
 ## Findings
 
@@ -322,5 +326,5 @@ These remain open:
 
 - Heartbeat relays ran only in the simulation. Usage counts and quotas were only read, and only their API side.
 - No metric was read to show that the runs reached owner fetches or late builds, and no defect was put into that code.
-- An overload, a store outage, the model and the upgrade from 0.1.0 were not repeated on b154d4e. Full disks ran only on 607ce47.
+- The model, the 10,000 seeds and the upgrades were not repeated on 9fc98dc. Full disks ran only on 607ce47.
 - `remove_safety_rules.py` was not run, apart from checking that its patches applied to 607ce47.
