@@ -38,6 +38,33 @@ On an idle machine, `compare` at 2891c35 against d45b8ef, three alternating runs
 0.3 to 0.8 µs per line. We first blamed the memory budget for the searches. The likelier cause was one request per shard for old data, which 8f7f6de ended: afterwards, in one concurrent run on a busy machine,
 the six shapes were at 1.20, 1.05, 1.40, 1.22, 0.96 and 1.07 times d45b8ef's rates. That needs an idle run. So does the multi-day p99 at `local`, which was ten times d45b8ef's while the fill budget existed.
 
+## From 0.2.0 to 0.3.0
+
+The simulation had hidden the scale-in failure, so this time main ran on separate machines about every 12 minutes. Two clusters shared one pool of surge searchers, six minutes apart, since a
+surge needs them for only half of a run. Each row is again one run. From 2d69126 on, fill bytes are compressed by about 1.55, so a third of their fall is compression and not fewer copies.
+
+| Commit | What was new | Condition | Search p99, ms | Worst window, ms | Acknowledgement p99, ms | Fill bytes | Indexer bytes |
+|---|---|---|--:|--:|--:|--:|--:|
+| 4f37894 | | Three times the searches | 553 | 7,356 | 379 | 2,351 | 1,326 |
+| d1c481d | Owners return cold rows; standbys get no traffic | One indexer lost 60% of its CPU to its host | 166 | 511 | 669 | 647 | 1,301 |
+| 434412c | Old chunks move with their replica | Slow log prefix | 60 | 501 | 368 | 660 | 1,255 |
+| 2d69126 | Compressed fills and log groups; eviction order | Kill and pause | 60 | 588 | 387 | 516 | 1,076 |
+| 9a8dd2b | | Three times the searches, gzip | 94 | 1,998 | 387 | 792 | 971 |
+| 3433607 | Moved units load before they serve | None | 54 | 901 | 361 | 411 | 1,065 |
+| 3433607 | | Kill and pause | 59 | 368 | 375 | 500 | 1,058 |
+| 5766d88 | | Stalls | 50 | 340 | 996 | 420 | 1,060 |
+| 5766d88 | | Slow data prefix | 57 | Failures | 364 | 416 | 1,066 |
+| 5766d88 | | Slow nodes | 55 | 506 | 364 | 593 | 1,053 |
+FINALROW
+
+- **Our explanation of the killed indexer, above, was wrong.** The benchmark's own 16,000 `_cat/shards` calls saturated the survivors, because each one summed every index on every indexer.
+- **The two runs at three times the rate are not a clean pair.** In the first, the generators received 137 MB/s each, which is their limit. So the second asked for gzip.
+- **Scale-in was also a matter of cache capacity.** A fixed tier of 20 searchers, which we ran only to save machines, drifted from 140 to 500 ms with no scale-in at all. `cache-eviction.md` has the cause.
+- **A machine that its host starves was a better test than our slow node.** It was slow in short slices, so it was never ejected, and it set everybody's acknowledgement time. The rule that it led to has run only in simulation.
+- **`tenth` says little about the hottest index of the full size.** It was on target when `hot-index` answered half of its searches (`fan-out.md`). That is now the largest gap, so we did not run the full size.
+- The change of hot services still costs a window of 1.9 s at three times the rate, and cost 1.5 s in the run with a slow data prefix.
+- The runs that doubled the indexers were not clean either: one store machine of the larger one received 143 MB/s, and bulks got 503 as well as 429 (350 and 673 of them).
+
 ## Runs that were wasted
 
-The store's 8 GiB disks filled in one; 24 GB for each of three machines suffice. Three more were abandoned because the preload could not end before the start time. It takes up to 220 s.
+The store's 8 GiB disks filled in one; 24 GB for each of three machines suffice. Four more were abandoned because the preload could not end before the start time. It takes up to 220 s.
