@@ -55,7 +55,7 @@ surge needs them for only half of a run. Each row is again one run. From 2d69126
 | 5766d88 | | Stalls | 50 | 340 | 996 | 420 | 1,060 |
 | 5766d88 | | Slow data prefix | 57 | Failures | 364 | 416 | 1,066 |
 | 5766d88 | | Slow nodes | 55 | 506 | 364 | 593 | 1,053 |
-FINALROW
+| b154d4e | 60 ms slots; zstd for rows and small batches; a drained replica is replaced in full | None | 44 | 427 | 375 | 435 | 980 |
 
 - **Our explanation of the killed indexer, above, was wrong.** The benchmark's own 16,000 `_cat/shards` calls saturated the survivors, because each one summed every index on every indexer.
 - **The two runs at three times the rate are not a clean pair.** In the first, the generators received 137 MB/s each, which is their limit. So the second asked for gzip.

@@ -97,7 +97,10 @@ which had the least time left. `dunlin-sim load --surge-factor 1 --search-rate 1
 
 We chose half, since a quarter costs 10% of the goodput at N = 2. On an earlier build, the rule of 8 uploads alone gave 331 against 570 at N = 9.
 Reserving a bulk's bytes for all shards of an owner in each check gave 509, and nothing on top of the other two, so it was removed.
-The remaining 503s were not examined, and nothing here was run on separate machines.
+The remaining 503s were not examined.
+
+On separate machines, one run of 9fc98dc had 67 of them against 560, and 122% goodput against 87%. It also had the 60 ms slots, so the gain is not this change's alone. Its acknowledgement p99 was 454 ms, and
+403 to 570 before the limit began. One generator lost nearly two thirds of its CPU to its host, which is our unconfirmed explanation: a cluster without this change had 375 ms at the same time.
 
 ## What went wrong
 
