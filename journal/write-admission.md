@@ -100,7 +100,7 @@ Reserving a bulk's bytes for all shards of an owner in each check gave 509, and 
 The remaining 503s were not examined.
 
 On separate machines, one run of 9fc98dc had 67 of them against 560, and 122% goodput against 87%. It also had the 60 ms slots, so the gain is not this change's alone. Its acknowledgement p99 was 454 ms, and
-403 to 570 before the limit began. One generator lost nearly two thirds of its CPU to its host, which is our unconfirmed explanation: a cluster without this change had 375 ms at the same time.
+403 to 570 before the limit began. One generator lost nearly two thirds of its CPU to its host. In two sampled windows it measured 454 and 570 ms, and the other three 364 to 375.
 
 ## What went wrong
 
