@@ -3,6 +3,8 @@
 //! ```text
 //! meta/coordinator                      leader record; compare-and-swap
 //! meta/shards/{shard}/head              shard head; compare-and-swap
+//! meta/claims/{shard}                   claim marker: the shard has had a head; never deleted
+//! meta/clock                            rewritten to read the store's time; constant content
 //! meta/checks/{seconds}-{random}        temporary object of a start-up check
 //! usage/ledger                          usage of every index and API key; compare-and-swap
 //! usage/final/{node}                    last usage counts of a stopped node; immutable
@@ -29,6 +31,8 @@ pub const PART_BYTES: u64 = 8 << 20;
 pub const COORDINATOR_KEY: &str = "meta/coordinator";
 /// The list prefix of all shard heads.
 pub const HEADS_PREFIX: &str = "meta/shards/";
+pub const CLAIMS_PREFIX: &str = "meta/claims/";
+pub const CLOCK_KEY: &str = "meta/clock";
 pub const CHECKS_PREFIX: &str = "meta/checks/";
 pub const USAGE_LEDGER_KEY: &str = "usage/ledger";
 pub const FINAL_USAGE_PREFIX: &str = "usage/final/";
@@ -37,6 +41,7 @@ pub const FINAL_USAGE_PREFIX: &str = "usage/final/";
 pub enum ParsedKey {
     Coordinator,
     Head { shard: ShardId },
+    Claim { shard: ShardId },
     Check { unix_seconds: u64, random: u64 },
     Slot { stream: StreamId, slot: u64 },
     Seal { stream: StreamId, stripe: usize },
@@ -47,6 +52,10 @@ pub enum ParsedKey {
 
 pub fn format_head_key(shard: ShardId) -> String {
     format!("{HEADS_PREFIX}{:05}/head", shard.0)
+}
+
+pub fn format_claim_key(shard: ShardId) -> String {
+    format!("{CLAIMS_PREFIX}{:05}", shard.0)
 }
 
 pub fn format_final_usage_key(node: NodeId) -> String {
@@ -133,6 +142,7 @@ impl ParsedKey {
             Self::UsageLedger => USAGE_LEDGER_KEY.to_owned(),
             Self::FinalUsage { node } => format_final_usage_key(node),
             Self::Head { shard } => format_head_key(shard),
+            Self::Claim { shard } => format_claim_key(shard),
             Self::Check { unix_seconds, random } => format_check_key(unix_seconds, random),
             Self::Slot { stream, slot } => format_slot_key(stream, slot),
             Self::Seal { stream, stripe } => format_seal_key(stream, stripe),
@@ -157,6 +167,7 @@ fn parse_object_key(key: &str) -> Option<ParsedKey> {
     let parsed = match key.split('/').collect::<Vec<_>>()[..] {
         ["meta", "coordinator"] => ParsedKey::Coordinator,
         ["meta", "shards", shard, "head"] => ParsedKey::Head { shard: ShardId(shard.parse().ok()?) },
+        ["meta", "claims", shard] => ParsedKey::Claim { shard: ShardId(shard.parse().ok()?) },
         ["usage", "ledger"] => ParsedKey::UsageLedger,
         ["usage", "final", node] => ParsedKey::FinalUsage { node: NodeId(parse_hexadecimal(node)?) },
         ["meta", "checks", name] => {

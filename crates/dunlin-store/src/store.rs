@@ -3,18 +3,22 @@
 //! Invariants: every request of a call starts after the call did, so a read reflects every write that
 //! completed before it. Any error from a write, and dropping its future, leaves the write undecided.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Environment, Error, ErrorKind, Result, format_error};
+use dunlin_core::{Environment, Error, ErrorKind, Result, ShardId, format_error};
 use futures::future::try_join_all;
 
 use crate::backend::*;
 use crate::budget::{ReadBudgets, ReadPriority};
 use crate::latency::LatencyTracker;
-use crate::layout::{FIRST_SPLIT_NUMBER, PART_BYTES, format_part_key, parse_data_prefix};
+use crate::layout::{
+    CLAIMS_PREFIX, FIRST_SPLIT_NUMBER, HEADS_PREFIX, PART_BYTES, ParsedKey, format_part_key,
+    parse_data_prefix, parse_key,
+};
 use crate::metrics::{MeteredBackend, count_bytes};
 use crate::prefix_health::PrefixHealth;
 use crate::read_pacer::ReadPacer;
@@ -239,6 +243,17 @@ impl Store {
                 return Ok(objects);
             }
         }
+    }
+
+    /// The shards that have a head or a claim marker.
+    pub async fn list_claimed_shards(&self) -> Result<BTreeSet<ShardId>> {
+        let listings =
+            try_join_all([HEADS_PREFIX, CLAIMS_PREFIX].map(|prefix| self.list_objects(prefix, None)));
+        let parse_shard = |object: &ObjectMetadata| match parse_key(&object.key)? {
+            ParsedKey::Head { shard } | ParsedKey::Claim { shard } => Some(shard),
+            _ => None,
+        };
+        Ok(listings.await?.iter().flatten().filter_map(parse_shard).collect())
     }
 
     /// Writes an immutable object. A repeated attempt may take effect after the call has returned, so `key`

@@ -107,6 +107,9 @@ impl SharedState {
             }
             claim.location.term = record.location.term + 1;
             (claim.counter, claim.shard_count) = (record.counter + 1, record.shard_count);
+        } else if let Some(last_shard) = self.store.list_claimed_shards().await?.last() {
+            // The record was lost, and the bucket is not new.
+            claim.shard_count = claim.shard_count.max(last_shard.0.saturating_add(1));
         }
         Ok(self.swap_record(current.map(|(_, etag)| etag), &claim).await?.map(|etag| (claim, etag)))
     }

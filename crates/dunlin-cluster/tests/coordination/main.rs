@@ -376,3 +376,16 @@ async fn shards_stay_active_during_planned_moves() {
     cluster.advance_time(3.0).await;
     assert_eq!(indexers[0].membership.get_active_shard_count(), shard_count / 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_leader_counts_the_shards_of_a_bucket_without_a_leader_record() {
+    use dunlin_store::{PutCondition, StoreBackend, layout};
+    for key in [layout::format_head_key(ShardId(23)), layout::format_claim_key(ShardId(23))] {
+        let mut cluster = TestCluster::new();
+        cluster.backend.put_object(&key, Vec::new(), PutCondition::None).await.unwrap();
+        let indexers = cluster.start_nodes(Role::Indexer, 1).await;
+        let coordinator = cluster.start_node(Role::Coordinator).await;
+        cluster.advance_time(12.0).await;
+        assert_eq!(coordinator.count_shards(&indexers), [24], "{key}");
+    }
+}
