@@ -390,6 +390,13 @@ impl ViewCache {
         sequence: SequenceNumber,
         check_time: MonotonicTime,
     ) -> Result<Option<SegmentList>> {
+        // Committed views all have the default version, and a merge changes no sequence number. Nothing identifies
+        // such a list, so it is neither cached nor taken for a cached one.
+        if let SegmentListUpdate::Full(segments) = &update.segments
+            && update.version == ViewVersion::default()
+        {
+            return Ok(Some(sort_segments(segments.clone())));
+        }
         let latest = self.views.peek(&key);
         let get_base = || base.ok_or_else(|| format_error!(Internal, "a view refers to an unknown version"));
         let (segments, memory_size) = match (&update.segments, &latest) {

@@ -83,8 +83,15 @@ impl OwnerState {
         if (shard.is_unavailable && !is_exempt) || shard.sequence < request.minimum_sequence {
             return Err(format_error!(Unavailable, "ownership of shard {} is not confirmed", request.shard));
         }
-        let mut indexes: Vec<_> =
-            request.indexes.iter().map(|index| shard.create_index_view(index)).collect();
+        let create_view = |index: &IndexViewRequest| match request.requirement {
+            // As from a real owner, it is a full list without a version.
+            ViewRequirement::Committed => IndexView {
+                version: ViewVersion::default(),
+                ..shard.create_index_view(&IndexViewRequest { known_version: None, ..index.clone() })
+            },
+            _ => shard.create_index_view(index),
+        };
+        let mut indexes: Vec<_> = request.indexes.iter().map(create_view).collect();
         for (view, index) in indexes.iter_mut().zip(&request.indexes) {
             self.full_view_count += usize::from(matches!(view.segments, SegmentListUpdate::Full(_)));
             if self.deleted_indexes.contains(&index.index) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dunlin_cluster::MemberStatus;
-use dunlin_core::{ErrorKind, NodeId};
+use dunlin_core::{ErrorKind, NodeId, ShardId};
 use dunlin_protocol::ViewRequirement;
 use dunlin_searcher::{SearchCall, SearchOptions, SearchTarget, SearcherConfig};
 
@@ -94,4 +94,25 @@ async fn survives_a_rolling_restart() {
     }
     assert!(cluster.client.close_point_in_time(&id).await.unwrap());
     assert_eq!(cluster.list_statuses(|status| status.point_in_time_count)[6..], [0; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lists_the_output_of_a_merge_that_followed_an_earlier_point_in_time() {
+    let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
+    let index = create_index(1, &[1]);
+    let mut inputs = Vec::new();
+    for _ in 0..2 {
+        inputs.push(cluster.add_segment(&index, 1, 70, Residence::StoreOnly).await);
+    }
+    let target = create_call(&[&index]).target;
+    cluster.client.open_point_in_time(target.clone(), SearchOptions::default(), KEEP_ALIVE).await.unwrap();
+
+    // A real merge changes no sequence number.
+    let sequence = cluster.owner.lock().shards[&ShardId(1)].sequence;
+    cluster.merge_segments(&index, &inputs).await;
+    cluster.owner.lock().shards.get_mut(&ShardId(1)).unwrap().sequence = sequence;
+    let id =
+        cluster.client.open_point_in_time(target, SearchOptions::default(), KEEP_ALIVE).await.unwrap().id;
+    let response = cluster.client.search(create_pinned_call(&id)).await.unwrap();
+    assert_eq!(read_answer(&response), cluster.compute_answer(&[&index]));
 }
