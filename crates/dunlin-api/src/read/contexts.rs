@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_catalog::ResourceCondition;
 use dunlin_core::codec::RecordFormat;
-use dunlin_core::{ErrorKind, Result, Timestamp, format_error};
+use dunlin_core::{Environment, ErrorKind, Result, Timestamp, format_error};
+use dunlin_node::NodeClients;
 use dunlin_query::{Hit, Query, SearchRequest, TrackTotalHits};
 use dunlin_searcher::{SearchCall, SearchTarget};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::transport::Request;
@@ -46,9 +47,59 @@ fn format_namespace(request: &Request) -> String {
     format!("search_contexts/{}", request.principal.key_id.as_deref().unwrap_or_default())
 }
 
+async fn close_context(clients: &NodeClients, namespace: &str, point_in_time_id: &str) -> Result<bool> {
+    let was_open = clients.search.close_point_in_time(point_in_time_id).await?;
+    match clients.catalog.delete_resource(namespace, point_in_time_id).await {
+        Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+        _ => Ok(was_open),
+    }
+}
+
+/// Closes a context in the background when it is dropped, as it is when the client disconnects.
+pub(crate) struct ContextGuard {
+    environment: Environment,
+    closing: Option<BoxFuture<'static, ()>>,
+}
+
+impl ContextGuard {
+    fn new(request: &Request<'_>, point_in_time_id: &str) -> Result<Self> {
+        let (clients, namespace) = (request.api.get_clients()?.clone(), format_namespace(request));
+        let id = point_in_time_id.to_owned();
+        // After a failure, the context expires.
+        let closing = async move { drop(close_context(&clients, &namespace, &id).await) };
+        Ok(Self { environment: request.api.environment.clone(), closing: Some(Box::pin(closing)) })
+    }
+
+    pub async fn close_context(mut self) {
+        if let Some(closing) = &mut self.closing {
+            closing.await;
+        }
+        self.closing = None;
+    }
+}
+
+impl Drop for ContextGuard {
+    fn drop(&mut self) {
+        if let Some(closing) = self.closing.take() {
+            self.environment.spawn_task(closing);
+        }
+    }
+}
+
 impl SearchContext {
-    /// Opens a snapshot of the request's indexes.
+    /// Opens a snapshot of the request's indexes, which outlives the request.
     pub async fn open(request: &Request<'_>, kind: ContextKind, keep_alive: Duration) -> Result<Self> {
+        let (context, mut guard) = Self::open_guarded(request, kind, keep_alive).await?;
+        guard.closing = None;
+        Ok(context)
+    }
+
+    /// Opens a snapshot of the request's indexes, which is closed with the guard.
+    pub async fn open_guarded(
+        request: &Request<'_>,
+        kind: ContextKind,
+        keep_alive: Duration,
+    ) -> Result<(Self, ContextGuard)> {
         request.admit_search()?;
         let target = request.create_search_target(request.get_expression(), request.parameters).await?;
         let client = &request.api.get_clients()?.search;
@@ -63,7 +114,7 @@ impl SearchContext {
             Err(error) if request.session.discard_foreign_cookie(&error) => open().await?,
             result => result?,
         };
-
+        let guard = ContextGuard::new(request, &opened.id)?;
         let context = Self {
             kind,
             point_in_time_id: opened.id,
@@ -73,10 +124,10 @@ impl SearchContext {
             last_hit: None,
         };
         if let Err(error) = context.register(request).await {
-            let _ = Self::close(request, &context.point_in_time_id).await;
+            guard.close_context().await;
             return Err(error);
         }
-        Ok(context)
+        Ok((context, guard))
     }
 
     /// Counting after the write makes the limit hold for concurrent requests too.
@@ -135,12 +186,7 @@ impl SearchContext {
 
     /// Returns whether the snapshot was open.
     pub async fn close(request: &Request<'_>, point_in_time_id: &str) -> Result<bool> {
-        let clients = request.api.get_clients()?;
-        let was_open = clients.search.close_point_in_time(point_in_time_id).await?;
-        match clients.catalog.delete_resource(&format_namespace(request), point_in_time_id).await {
-            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
-            _ => Ok(was_open),
-        }
+        close_context(request.api.get_clients()?, &format_namespace(request), point_in_time_id).await
     }
 
     pub async fn list_open_of_kind(request: &Request<'_>, kind: ContextKind) -> Result<Vec<Self>> {

@@ -10,7 +10,7 @@ use dunlin_dsl::json::trim_body;
 use dunlin_dsl::{find_parameter, read_flag};
 use http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT, WWW_AUTHENTICATE};
 use http::request::Parts;
-use http::{HeaderMap, Method, StatusCode};
+use http::{Method, StatusCode};
 use hyper::body::{Body, Incoming};
 
 use super::compression::{ContentEncoding, MIN_COMPRESSED_BYTES};
@@ -92,7 +92,7 @@ impl Api {
         }
         if endpoint.path.ends_with("/v1/logs") {
             Ok(otlp::create_error_reply(&head.headers, error))
-        } else if error.kind.is_transient() && is_rsyslog_write(&head.method, &head.headers) {
+        } else if error.kind.is_transient() && is_rsyslog_write(endpoint.access, head) {
             Err(error)
         } else {
             Ok(Reply::from_error(&error))
@@ -183,7 +183,7 @@ impl Api {
             match (endpoint.handler)(&request).await {
                 Err(error)
                     if error.kind.is_transient()
-                        && is_rsyslog_write(&head.method, &head.headers)
+                        && is_rsyslog_write(endpoint.access, head)
                         && attempt_start_time.elapsed() >= MIN_REPEATED_ATTEMPT_DURATION
                         && start_time.elapsed() < RSYSLOG_RETRY_TIMEOUT => {}
                 result => break result,
@@ -250,11 +250,13 @@ pub(crate) fn compute_refusal_delay(error: &Error, body_length: u64) -> Duration
 }
 
 /// rsyslog drops a batch after a 429 or a 503, and sends it again only after a broken connection. It is the one
-/// known client that sends these two headers and no `User-Agent`.
-fn is_rsyslog_write(method: &Method, headers: &HeaderMap) -> bool {
-    let has_header = |name, expected: &str| headers.get(name).is_some_and(|value| value == expected);
-    method == Method::POST
-        && !headers.contains_key(USER_AGENT)
+/// known log shipper that sends these two headers and no `User-Agent`. Any libcurl client can send them too, so only the
+/// endpoints that store new documents qualify.
+fn is_rsyslog_write(access: Access, head: &Parts) -> bool {
+    let has_header = |name, expected: &str| head.headers.get(name).is_some_and(|value| value == expected);
+    head.method == Method::POST
+        && access == Access::Index(Privileges::CREATE_DOC)
+        && !head.headers.contains_key(USER_AGENT)
         && has_header(ACCEPT, "*/*")
         && has_header(CONTENT_TYPE, "application/json; charset=utf-8")
 }

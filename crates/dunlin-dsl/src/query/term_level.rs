@@ -128,14 +128,21 @@ fn read_range(parser: &QueryParser, object: &mut ObjectReader) -> Result<Predica
     // The relation only matters for range-typed fields, which do not exist.
     object.take_choice("relation", &[("intersects", ()), ("contains", ()), ("within", ())])?;
     let mut take_bound = |inclusive_key, exclusive_key, legacy_key, legacy_flag_key| {
-        let is_legacy_inclusive = object.take_value(legacy_flag_key, Node::read_boolean)?.unwrap_or(true);
-        let keys = [(inclusive_key, true), (exclusive_key, false), (legacy_key, is_legacy_inclusive)];
+        let legacy_flag = object.take_value(legacy_flag_key, Node::read_boolean)?;
+        let keys = [(inclusive_key, true), (exclusive_key, false), (legacy_key, legacy_flag.unwrap_or(true))];
         let mut bounds =
             keys.into_iter().filter_map(|(key, is_inclusive)| Some((object.take_node(key)?, is_inclusive)));
         let Some((node, is_inclusive)) = bounds.next() else { return Ok(None) };
         if let Some((other, _)) = bounds.next() {
             return Err(other.create_invalid_error(format_args!(
                 "[range] takes only one of [{inclusive_key}], [{exclusive_key}] and [{legacy_key}]"
+            )));
+        }
+        if legacy_flag == Some(!is_inclusive) {
+            let key = if is_inclusive { inclusive_key } else { exclusive_key };
+            return Err(node.create_invalid_error(format_args!(
+                "[{key}] contradicts [{legacy_flag_key}: {}]",
+                !is_inclusive
             )));
         }
         let value = dates.read_literal(node)?;

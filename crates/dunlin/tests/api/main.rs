@@ -10,6 +10,7 @@ mod harness;
 mod administration;
 mod catalog_changes;
 mod dates;
+mod deletions;
 mod documents;
 mod mappings;
 mod paging;
