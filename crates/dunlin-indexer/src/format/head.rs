@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::Change;
 
-const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 2 };
+/// Raise the version with that of any object that a head can reference, so that earlier releases refuse the shard.
+const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 3 };
 /// Version 1 lacks `ownership_lease`, which version 2 appends.
 const VERSION_1_OWNERSHIP_LEASE: Duration = Duration::from_secs(1);
 const CONCURRENT_READ_COUNT: usize = 64;
@@ -65,8 +66,12 @@ impl Head {
         let Some(bytes) = bytes else { return Ok(Self { shard, ..Self::default() }) };
         let key = layout::format_head_key(shard);
         let decoded = HEAD_FORMAT.decode_record(bytes).or_else(|error| {
-            let head = RecordFormat { version: 1, ..HEAD_FORMAT }.decode_record(bytes);
-            head.map(|head| (head, VERSION_1_OWNERSHIP_LEASE)).map_err(|_| error.add_context(&key))
+            let decode_version_1 = |_| {
+                let head = RecordFormat { version: 1, ..HEAD_FORMAT }.decode_record(bytes);
+                head.map(|head| (head, VERSION_1_OWNERSHIP_LEASE))
+            };
+            let decoded = RecordFormat { version: 2, ..HEAD_FORMAT }.decode_record(bytes);
+            decoded.or_else(decode_version_1).map_err(|_| error.add_context(&key))
         });
         let (head, ownership_lease): (Self, Duration) = decoded?;
         if head.shard != shard {
@@ -94,10 +99,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn decodes_the_ownership_lease_of_both_versions() {
+    fn decodes_the_ownership_lease_of_every_version() {
         let head = Head { swap_count: 7, ownership_lease: Duration::from_secs(5), ..Head::default() };
         let version_1 = RecordFormat { version: 1, ..HEAD_FORMAT }.encode_record(&head).unwrap();
-        for (bytes, expected_seconds) in [(version_1.into(), 1), (head.encode().unwrap(), 5)] {
+        let version_2 = RecordFormat { version: 2, ..HEAD_FORMAT };
+        let version_2 = version_2.encode_record(&(&head, head.ownership_lease)).unwrap();
+        for (bytes, expected_seconds) in
+            [(version_1.into(), 1), (version_2.into(), 5), (head.encode().unwrap(), 5)]
+        {
             let decoded = Head::decode(head.shard, Some(&bytes)).unwrap();
             assert_eq!((decoded.swap_count, decoded.ownership_lease.as_secs()), (7, expected_seconds));
         }
