@@ -1,0 +1,35 @@
+"""`fields`, `docvalue_fields` and `collapse` return no value for a dynamic template's multi-field.
+
+Trigger: a dynamic template gives strings the multi-field `raw`. Queries and aggregations on `host.raw`
+work, but a hit has no `fields` for it, so a collapsed hit lacks its key.
+
+Cause: `FieldLister::list_fields` (dunlin-dsl/src/response/source_walk.rs) ignores
+`FieldTemplate::multi_fields`.
+
+The control declares the same multi-field in `properties`.
+"""
+
+# Expected failure: always
+
+from collections.abc import Iterator
+from typing import Any
+
+from queries_support import SearchClient, run_checks
+
+DEFINITION = {"type": "text", "fields": {"raw": {"type": "keyword"}}}
+
+
+def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
+    templates = [{"strings": {"match_mapping_type": "string", "mapping": DEFINITION}}]
+    mappings = {"properties": {"host": DEFINITION}} if is_control else {"dynamic_templates": templates}
+    client.create_index("logs", [{"host": "web-1"}], mappings=mappings)
+    for body in [
+        {"fields": ["host.raw"]},
+        {"docvalue_fields": ["host.raw"]},
+        {"collapse": {"field": "host.raw"}},
+    ]:
+        actual = client.run_search("logs", body, lambda result: result["hits"]["hits"][0].get("fields"))
+        yield str(body), {"host.raw": ["web-1"]}, actual
+
+
+run_checks(list_checks)

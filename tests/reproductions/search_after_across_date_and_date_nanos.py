@@ -1,0 +1,35 @@
+"""Paging by `@timestamp` loses and repeats hits if only some indexes declare it as `date_nanos`.
+
+Trigger: `logs-*` covers an index whose `@timestamp` is `date_nanos` and one where it is undeclared or
+`date`. The client sorts by `@timestamp` and `_doc`, and passes each page's last sort values to
+`search_after` unchanged.
+
+Cause: hits are merged by their true time, but `write_value` (dunlin-dsl/src/response/hits.rs) writes
+nanoseconds for one index and milliseconds for the other, and `Conversion::convert_literal`
+(dunlin-query/src/conversion.rs) reads the cursor in the unit of each index. The other index therefore sees
+a cursor in 1970, or one after the year 9999.
+
+The control declares `date_nanos` in both indexes.
+"""
+
+# Expected failure: always
+
+from collections.abc import Iterator
+from typing import Any
+
+from queries_support import SearchClient, run_checks, summarize_ids
+
+
+def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
+    nanosecond_mapping = {"@timestamp": {"type": "date_nanos"}}
+    for parity, (index_name, properties) in enumerate(
+        [("logs-a", nanosecond_mapping), ("logs-b", nanosecond_mapping if is_control else None)]
+    ):
+        documents = [{"@timestamp": f"2026-01-02T03:04:{2 * step + parity:02}Z"} for step in range(25)]
+        client.create_index(index_name, documents, properties)
+    for order in ("desc", "asc"):
+        ids = client.list_paged_ids("logs-*", [{"@timestamp": order}, "_doc"], page_size=10)
+        yield f"order {order}", "50 hits, 50 distinct", summarize_ids(ids)
+
+
+run_checks(list_checks)

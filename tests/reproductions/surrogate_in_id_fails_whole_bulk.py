@@ -1,0 +1,32 @@
+"""One `_id` with half of a surrogate pair makes a whole bulk fail with 400, so its valid items are not
+written.
+
+Trigger: JavaScript or Java truncates a string inside an emoji and uses it as an id; the action line is
+valid JSON, and a document with the same string is accepted. OpenSearch stores all three items. An error on
+that item alone also passes. `--control` sends the whole emoji.
+
+Cause: crates/dunlin-api/src/write/action.rs `read_any_line` returns the error of `Json::parse` for the
+request, although the kind of the action is known.
+"""
+
+# Expected failure: always
+
+from typing import Any
+
+from local_cluster import encode_bulk
+from semantics_support import IS_CONTROL, run_check, send_with_retries
+
+
+def check_bulk(ports: list[int]) -> tuple[Any, Any]:
+    identifiers = ["first", "user-\U0001f600" if IS_CONTROL else "user-\ud83d", "last"]
+    lines = [
+        line for identifier in identifiers for line in ({"index": {"_id": identifier}}, {"user": identifier})
+    ]
+    status = send_with_retries(ports[0], "POST", "/events/_bulk", encode_bulk(lines)).status
+    return (
+        "bulk 200, get 200",
+        f"bulk {status}, get {send_with_retries(ports[0], 'GET', '/events/_doc/last').status}",
+    )
+
+
+run_check(check_bulk)
