@@ -27,7 +27,9 @@ TIMEOUT_SECONDS = 60
 def check_behaviour(is_control: bool) -> tuple[bool, str]:
     is_faulty = threading.Event()
 
-    def deny_request(method: str, _path: str, _headers: dict[str, Any]) -> tuple[int, bytes] | None:
+    def deny_request(
+        method: str, _path: str, _headers: dict[str, Any], body: Any
+    ) -> tuple[int, bytes] | None:
         is_denied = is_faulty.is_set() and (is_control or method == "PUT")
         return (403, b"<Error><Code>AccessDenied</Code></Error>") if is_denied else None
 

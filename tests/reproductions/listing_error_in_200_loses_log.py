@@ -32,7 +32,7 @@ ERROR_DOCUMENT = b'<?xml version="1.0" encoding="UTF-8"?>\n<Error><Code>Internal
 def check_behaviour(is_control: bool) -> tuple[bool, str]:
     is_faulty = threading.Event()
 
-    def fail_listing(_method: str, path: str, _headers: dict[str, Any]) -> Any:
+    def fail_listing(_method: str, path: str, _headers: dict[str, Any], body: Any) -> Any:
         return (
             (500 if is_control else 200, ERROR_DOCUMENT)
             if is_faulty.is_set() and "list-type=2" in path

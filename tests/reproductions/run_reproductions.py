@@ -31,6 +31,7 @@ TIMEOUT_SECONDS = 1_500
 # A script of this duration mostly waits for a timer of the cluster.
 MIN_SLOW_SECONDS = 300
 LOGGED_LINE_COUNT = 30
+HARNESS_FAILURE_STATUS = 2
 ISOLATION_SCRIPT = str(PROJECT_DIRECTORY / "tests/run_isolated.sh")
 DEFAULT_PATHS = {
     "DUNLIN_BINARY": "target/release/dunlin",
@@ -101,7 +102,8 @@ def run_reproduction(reproduction: Reproduction, cores: str, log_path: Path) -> 
             process.wait(TIMEOUT_SECONDS)
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
-        return process.returncode
+    # Python also exits with 1 after an exception that the script's entry point does not catch.
+    return HARNESS_FAILURE_STATUS if b", in <module>" in log_path.read_bytes() else process.returncode
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -18,7 +18,9 @@ ACCESS_DENIED = (403, b"<Error><Code>AccessDenied</Code><Message>Access Denied.<
 
 
 def check_behaviour(is_control: bool) -> tuple[bool, str]:
-    def deny_listing(_method: str, path: str, _headers: dict[str, Any]) -> tuple[int, bytes] | None:
+    def deny_listing(
+        _method: str, path: str, _headers: dict[str, Any], body: Any
+    ) -> tuple[int, bytes] | None:
         return ACCESS_DENIED if "list-type=2" in path or (is_control and path.endswith("-missing")) else None
 
     with ManualCluster() as cluster:

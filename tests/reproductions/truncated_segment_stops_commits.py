@@ -33,7 +33,7 @@ from script_support import run_reproduction, wait_until
 def check_behaviour(is_control: bool) -> tuple[bool, str]:
     is_upload_failing = threading.Event()
 
-    def fail_upload(method: str, path: str, _headers: dict[str, Any]) -> Any:
+    def fail_upload(method: str, path: str, _headers: dict[str, Any], body: Any) -> Any:
         return (500, b"") if is_upload_failing.is_set() and method == "PUT" and "/data-" in path else None
 
     with ManualCluster() as cluster:
