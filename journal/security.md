@@ -10,16 +10,11 @@ within 5 s, and the check runs on every search and bulk. Nothing here was compar
 | Option | Cost of `*` for a tenant with 10 indexes | Leaks |
 |---|---|---|
 | Resolve, then filter the result | 40,000 entries sent and scanned | "No such index" and `allow_no_indices` depend on others' indexes, and each caller must remember to filter. |
-| Pass the key's patterns to the catalog | 10 entries | None, but the catalog and its caches would have to know of keys. |
-| Chosen: rewrite the expression | 10 entries | None: the catalog never sees a name outside the key's. |
+| Chosen: pass the key's patterns to the catalog | 10 entries | None. The patterns are part of a cached lookup's key. |
+| Rewrite the expression, up to 0.3.0 | 10 entries | The rewritten text lost the client's meaning: [an alias leak](bug-alias-added-to-every-index.md) and [hidden indexes](bug-wildcard-selects-hidden-index.md). |
 
-The rewrite intersects each wildcard with each of the key's patterns. The intersection of two globs is a finite set of globs, found by walking both.
-Allowing only a trailing `*` in keys would have made it linear, but data stream names put the tenant last (`logs-*-acme`). So the walk is general, can be
-exponential, and has a budget of steps. A test compares it with plain matching for all 14,641 pairs of patterns up to four characters.
-
-Three details of the catalog's syntax needed care. An intersection without a `*` would be an error if that index were missing. An exclusion counts only
-after a wildcard, which the rewrite may have removed. And an empty expression means *all* indexes, so an empty result is written as a wildcard that no
-name can match. Date math is evaluated before the check, and may not produce a comma.
+For each pair of a term and a key's pattern, the catalog scans the names with the longer literal prefix, and keeps those that match both.
+Date math is evaluated before the check, and may not produce a comma.
 
 A plain name is checked against the key before the catalog is asked, so the 403 is the same whether or not the index exists. Access follows names, as in
 Elasticsearch: an alias opens its indexes, so making one needs the admin privilege on both names. Templates can add aliases to anyone's new index, which

@@ -1,19 +1,10 @@
-"""One `_aliases` request of 18 KB, within the limit of 1,024 actions, ends every indexer in turn.
+"""An alias request within the limit of 1,024 actions keeps every indexer within its memory limit.
 
-Trigger: a key with `admin` on its own 100 indexes adds 1,000 aliases to all of them. Removing 20,000
-aliases of one index with `DELETE /{index}/_alias/*` does the same, since the wildcard becomes 20,000
-actions after the limit's check.
-
-Cause: `Transaction::update_aliases` (dunlin-catalog/src/service/definition_changes.rs) clones each index's
-record for each action, and `Transaction::changes` keeps every version: indexes * actions^2 / 2 aliases, on
-an I/O thread with the writer lock held. `call_shard_owner` then repeats the request at each new owner of
-the catalog for 30 s.
+Trigger: a key with `admin` on its own 100 indexes adds 1,000 aliases to all of them, or removes 20,000
+aliases of one index with `DELETE /{index}/_alias/*`.
 
 With --control each request changes 10 aliases.
 """
-
-# Expected failure: depends on timing
-# Duration: 70 s
 
 from typing import Any
 

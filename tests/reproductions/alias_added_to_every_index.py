@@ -1,17 +1,10 @@
-"""A tenant's alias is added to every index of the cluster, other tenants' included.
+"""A tenant's alias is added to no index of another tenant.
 
 Trigger: a key with `admin` on `acme-*` sends `PUT /acme-tmp-*/_alias/acme-all` while the last index that
 matches `acme-tmp-*` is being deleted.
 
-Cause: `Request::narrow_expression` (dunlin-api/src/security/scope.rs) checks that the expression has an
-index, and then returns `allow_no_indices: true`. `apply_actions` (admin/aliases.rs) resolves it again,
-gets no index, and joins the names to "". `CatalogState::resolve_expression`
-(dunlin-catalog/src/service/resolve.rs) reads "" as `*`.
-
 With --control the deletion is acknowledged before the alias request is sent.
 """
-
-# Expected failure: depends on timing
 
 import threading
 import time

@@ -1,15 +1,9 @@
-"""Two concurrent alias swaps with `must_exist` both get 200, and the alias then refuses every write.
+"""Of two concurrent alias swaps with `must_exist`, one gets 200 and the other 404.
 
 Trigger: two clients each send `remove old (must_exist: true), add NEW` for one alias, as two instances of
-a rollover job do. Elasticsearch and OpenSearch answer one with 200 and the other with 404. Dunlin answers
-both with 200, so the alias has two indexes and no write index, and each bulk item gets a permanent 400.
-`--control` sends the swaps in sequence.
-
-Cause: crates/dunlin-api/src/admin/aliases.rs `apply_actions` checks `must_exist` against an earlier read,
-and sends `AliasAction::Remove { must_exist: false }`, so the catalog's transaction does not check it.
+a rollover job do. If both were applied, the alias would have no write index. `--control` sends the swaps
+in sequence.
 """
-
-# Expected failure: depends on timing
 
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any

@@ -1,15 +1,8 @@
-"""`_all` and `*` select a hidden index if it has any alias, so cluster-wide deletes and retention changes
-reach it.
+"""`_all` and `*` skip a hidden index that has an alias.
 
 Trigger: a hidden audit index with a write alias; the administrator sends `PUT /_settings {"retention":
-"1d"}` and `POST /_all/_delete_by_query`. OpenSearch leaves the index out of both. A hidden alias, which
-would avoid this, is refused. `--control` creates the index without the alias.
-
-Cause: crates/dunlin-catalog/src/service/resolve.rs `expand_pattern` applies `is_visible` only to direct
-matches, and `resolve_expression` expands `_all` and `*` over aliases too.
+"1d"}` and `POST /_all/_delete_by_query`. `--control` creates the index without the alias.
 """
-
-# Expected failure: always
 
 from typing import Any
 

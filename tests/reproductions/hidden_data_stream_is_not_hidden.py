@@ -1,14 +1,8 @@
-"""A template's `"data_stream": {"hidden": true}` gets 200 and is ignored, so a wildcard `_delete_by_query`
-empties the stream.
+"""A wildcard `_delete_by_query` skips a data stream whose template has `"data_stream": {"hidden": true}`.
 
-Trigger: Elasticsearch's own way to declare a hidden data stream. Either applying or refusing the member
-passes. `--control` hides the stream with the setting `index.hidden` instead.
-
-Cause: crates/dunlin-api/src/admin/templates.rs `serve_creation` reads `data_stream` with
-`Node::read_members` and drops its members.
+Either applying or refusing the member passes. `--control` hides the stream with the setting `index.hidden`
+instead.
 """
-
-# Expected failure: always
 
 from typing import Any
 

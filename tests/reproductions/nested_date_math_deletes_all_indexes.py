@@ -1,14 +1,7 @@
-"""An index deletion takes no wildcard, but `DELETE /<<_all>>` deletes every index.
-
-Cause: `describe_deletable_indexes` (dunlin-api/src/admin/indexes.rs) evaluates date math, checks the
-result for `_all` and `*`, and passes it to `describe_expression`, whose `authorize_expression` evaluates
-it a second time. `<<_all>>` is `<_all>` at the check and `_all` afterward. `DELETE /_data_stream/<<_all>>`
-shares the function.
+"""Date math is evaluated once, so `DELETE /<<_all>>` deletes nothing.
 
 With --control the name has one pair of angle brackets, and is refused.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 from urllib.parse import quote

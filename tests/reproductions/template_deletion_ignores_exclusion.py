@@ -1,14 +1,7 @@
-"""`DELETE /_index_template/logs*,-logs-audit*` gets 200 and also deletes the excluded template.
+"""`DELETE /_index_template/logs*,-logs-audit*` keeps the excluded template.
 
-Trigger: an exclusion in the name list, as index expressions and `DELETE /{index}/_alias/{name}` take it.
-OpenSearch answers 404 and deletes nothing. Either applying or refusing the exclusion passes. `--control`
-names only the template to delete.
-
-Cause: crates/dunlin-catalog/src/names.rs `matches_pattern_list` reads `-logs-audit*` as a pattern that
-matches nothing, and service/definition_changes.rs `delete_templates` accepts it because it has a `*`.
+Either applying or refusing the exclusion passes. `--control` names only the template to delete.
 """
-
-# Expected failure: always
 
 from typing import Any
 

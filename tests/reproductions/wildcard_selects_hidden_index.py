@@ -1,13 +1,7 @@
-"""For a key that is granted a hidden index by its exact name, a wildcard selects it and deletes from it.
-
-Cause: `Request::narrow_expression` (dunlin-api/src/security/scope.rs) replaces the wildcard with its
-intersection with the grant, which is a plain name, and the catalog does not skip a hidden index that is
-named.
+"""A wildcard skips a hidden index, also for a key that is granted the index by its exact name.
 
 With --control the key is granted `acme-audit*`.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -11,6 +11,6 @@ mod service;
 mod types;
 
 pub use client::CatalogClient;
-pub use names::validate_index_name;
+pub use names::{matches_name_patterns, validate_index_name};
 pub use service::{CatalogService, CatalogShard};
 pub use types::*;

@@ -6,8 +6,17 @@ pub const MAX_DEFINITION_BYTES: usize = 8 << 20;
 /// The name of a template or policy, or the key of a resource.
 pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_NAMESPACE_BYTES: usize = 128;
-/// Patterns with a wildcard in one index expression. Each may scan every name.
+/// Patterns with a wildcard in one index expression. Each may scan every name. With a [`crate::NameScope`], a pattern
+/// counts once for each wildcard of the scope that it may overlap.
 pub const MAX_WILDCARD_COUNT: usize = 1_024;
+/// One pattern for the names of indexes or aliases. It allows a `*` on both sides of each byte of the longest name.
+pub const MAX_PATTERN_BYTES: usize = 2 * dunlin_core::limits::MAX_INDEX_NAME_BYTES + 1;
+/// The terms of one index expression times the patterns of its [`crate::NameScope`].
+pub const MAX_SCOPE_COMPARISON_COUNT: usize = 1 << 20;
+/// Pairs of an index and an alias that one request adds.
+pub const MAX_ALIAS_ADDITION_COUNT: usize = 250_000;
+/// Comparisons of a name or pattern with an index's aliases, for the removals of one request.
+pub const MAX_ALIAS_COMPARISON_COUNT: usize = 4_000_000;
 /// The memory of all distinct mappings and of all indexes' settings and aliases, apart from the first KiB of each.
 /// Any node may have to hold every mapping.
 pub const MAX_TOTAL_DEFINITION_BYTES: usize = 384 << 20;

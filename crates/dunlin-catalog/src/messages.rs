@@ -17,7 +17,7 @@ pub(crate) enum Lookup {
     WriteTarget(String),
     /// As `WriteTarget`, after creating the name if it is unknown.
     Creation(String, AutoCreate, Option<Arc<IndexQuota>>),
-    Expression(String, ResolveOptions),
+    Expression(String, ResolveOptions, Option<Arc<NameScope>>),
 }
 
 /// Identifies the result of a look-up.
@@ -91,7 +91,10 @@ pub(crate) enum Mutation {
         index: IndexUuid,
         known_shard_count: usize,
     },
-    UpdateAliases(Vec<AliasAction>),
+    UpdateAliases {
+        actions: Vec<AliasAction>,
+        scope: Option<Arc<NameScope>>,
+    },
     PutTemplate {
         template: Arc<Template>,
         must_be_new: bool,
@@ -117,7 +120,7 @@ pub(crate) enum Mutation {
 declare_rpc!(201, MutationRequest => ());
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DescribeRequest(pub String, pub ResolveOptions);
+pub(crate) struct DescribeRequest(pub String, pub ResolveOptions, pub Option<Arc<NameScope>>);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct DescribeResponse {

@@ -1,7 +1,7 @@
 //! Validation of names, by Elasticsearch's rules.
 
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, format_error, matches_wildcard};
 
 const FORBIDDEN_CHARACTERS: [char; 12] = [' ', '"', '*', '\\', '<', '|', ',', '>', '/', '?', '#', ':'];
 
@@ -67,8 +67,16 @@ pub(crate) fn validate_definition_name(noun: &str, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// Whether `name` matches any of the comma-separated `patterns`. An empty list and `_all` match every name.
+/// Whether `patterns` select `name`. A `-pattern` removes earlier matches, and an empty list selects nothing.
+pub fn matches_name_patterns<'a>(patterns: impl IntoIterator<Item = &'a str>, name: &str) -> bool {
+    patterns.into_iter().fold(false, |is_match, pattern| match pattern.strip_prefix('-') {
+        // The name of a template or a policy may start with a minus sign.
+        Some(excluded) => pattern == name || (is_match && !matches_wildcard(excluded, name)),
+        None => is_match || matches_wildcard(pattern, name),
+    })
+}
+
+/// For a listing by comma-separated `patterns`, where `_all` matches every name.
 pub(crate) fn matches_pattern_list(patterns: &str, name: &str) -> bool {
-    matches!(patterns, "" | "_all")
-        || patterns.split(',').any(|pattern| dunlin_core::matches_wildcard(pattern, name))
+    patterns == "_all" || matches_name_patterns(patterns.split(','), name)
 }

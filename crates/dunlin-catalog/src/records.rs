@@ -95,15 +95,20 @@ impl Schema {
 
 /// Encodes `value`, and fails if it is too large to store.
 pub(crate) fn encode_definition(noun: &str, value: &impl Serialize) -> Result<Vec<u8>> {
-    let bytes = encode_message(value)?;
-    if bytes.len() > MAX_DEFINITION_BYTES {
+    check_definition_size(noun, value)?;
+    encode_message(value)
+}
+
+/// Allocates nothing, since `value` may refer to one large filter many times.
+pub(crate) fn check_definition_size(noun: &str, value: &impl Serialize) -> Result<()> {
+    let byte_count = measure_message(value)?;
+    if byte_count > MAX_DEFINITION_BYTES {
         return Err(format_error!(
             LimitExceeded,
-            "the {noun} takes {} bytes, above the limit of {MAX_DEFINITION_BYTES}",
-            bytes.len()
+            "the {noun} takes {byte_count} bytes, above the limit of {MAX_DEFINITION_BYTES}"
         ));
     }
-    Ok(bytes)
+    Ok(())
 }
 
 /// What never changes in an index.

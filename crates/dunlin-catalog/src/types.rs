@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{Mapping, matches_wildcard};
+use dunlin_core::{IndexUuid, Mapping, matches_wildcard};
 use dunlin_protocol::IndexMetadata;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ pub struct IndexSettings {
     pub lifecycle_policy: Option<String>,
     /// See `IndexMetadata::id_window_seconds`. Only a data stream has one by default.
     pub id_window: Option<Retention>,
-    /// Wildcards skip a hidden index.
+    /// Wildcards skip a hidden index, also if they match one of its aliases.
     pub is_hidden: Option<bool>,
     /// Any other settings by flat name, kept only to be reported. In an update, an empty value removes one.
     pub other: BTreeMap<String, String>,
@@ -123,15 +123,35 @@ pub struct IndexDescription {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AliasAction {
-    /// `indexes` is an expression.
-    Add { indexes: String, alias: String, definition: AliasDefinition },
-    /// `alias` may hold wildcards. With `must_exist`, fails with `NotFound` if nothing matches.
-    Remove { indexes: String, alias: String, must_exist: bool },
+pub struct AliasAction {
+    /// Must not be empty.
+    pub indexes: Vec<IndexUuid>,
+    pub change: AliasChange,
 }
 
-/// Starts an exclusion that matches index names but no aliases. No name contains `#`.
-pub const INDEX_EXCLUSION_PREFIX: &str = "-#";
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AliasChange {
+    /// Fails with `IndexNotFound` if one of the indexes was deleted.
+    Add { aliases: Vec<String>, definition: AliasDefinition },
+    /// `patterns` are names, wildcards and exclusions, and match the aliases from before the request. With `must_exist`,
+    /// fails with `NotFound` unless each name and wildcard matches an alias of one of the indexes.
+    Remove { patterns: Vec<String>, must_exist: bool },
+}
+
+/// The names that an API key may use in one request, as patterns. Other names behave as if they did not exist.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NameScope {
+    /// The indexes and aliases that the request may select or change.
+    pub granted_patterns: Vec<String>,
+    /// The aliases that the request may exclude. Excluding any other would reveal that it exists.
+    pub visible_patterns: Vec<String>,
+}
+
+impl NameScope {
+    pub(crate) fn is_granted(&self, name: &str) -> bool {
+        self.granted_patterns.iter().any(|pattern| matches_wildcard(pattern, name))
+    }
+}
 
 /// The defaults are those of a search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

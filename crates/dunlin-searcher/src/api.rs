@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_catalog::ResolveOptions;
+use dunlin_catalog::{NameScope, ResolveOptions};
 use dunlin_core::{Result, SessionToken, Timestamp};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{Hit, Query, SearchRequest};
@@ -19,6 +19,8 @@ pub type AliasFilterParser = fn(&[u8], Timestamp) -> Result<Query>;
 pub struct IndexExpression {
     pub text: String,
     pub options: ResolveOptions,
+    /// Restricts every resolution of `text`. `None` allows every name.
+    pub scope: Option<Arc<NameScope>>,
     pub parse_alias_filter: AliasFilterParser,
 }
 

@@ -120,7 +120,7 @@ impl SearchClient {
     }
 
     async fn resolve_target(&self, target: &SearchTarget) -> Result<Vec<SearchIndex>> {
-        let IndexExpression { text, options, parse_alias_filter } = match target {
+        let IndexExpression { text, options, scope, parse_alias_filter } = match target {
             SearchTarget::Expression(expression) => expression,
             SearchTarget::Indexes(indexes) => return Ok(indexes.clone()),
             SearchTarget::PointInTime { .. } => {
@@ -139,7 +139,8 @@ impl SearchClient {
                 filter: (!filters.is_empty()).then(|| match_any(filters)),
             })
         };
-        self.catalog.resolve_expression(text, *options).await?.iter().map(create_index).collect()
+        let catalog = self.catalog.with_scope(scope.clone());
+        catalog.resolve_expression(text, *options).await?.iter().map(create_index).collect()
     }
 
     /// Spares a search of one index the attempt that would reveal a change which another search has already seen.

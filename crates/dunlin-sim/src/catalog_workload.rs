@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use dunlin_catalog::{
-    AliasAction, AliasDefinition, AutoCreate, CatalogClient, IndexDefinition, ResolveOptions, Template,
-    TemplateKind,
+    AliasAction, AliasChange, AliasDefinition, AutoCreate, CatalogClient, IndexDefinition, ResolveOptions,
+    Template, TemplateKind,
 };
 use dunlin_core::{DocumentId, ErrorKind, FieldMapping, FieldType, Mapping, Result, Timestamp};
 use dunlin_node::NodeClients;
@@ -136,10 +136,10 @@ async fn apply_change(catalog: CatalogClient, name: String, change: Change) -> R
         }
         Change::MoveAlias(suffix) => {
             let definition = AliasDefinition { filter: None, is_write_index: Some(true) };
-            let removal =
-                AliasAction::Remove { indexes: format!("{name}-*"), alias: name.clone(), must_exist: false };
-            let addition =
-                AliasAction::Add { indexes: format!("{name}{suffix}"), alias: name.clone(), definition };
+            let change = AliasChange::Remove { patterns: vec![name.clone()], must_exist: false };
+            let removal = AliasAction { indexes: list_uuids("-*").await?, change };
+            let change = AliasChange::Add { aliases: vec![name.clone()], definition };
+            let addition = AliasAction { indexes: list_uuids(suffix).await?, change };
             catalog.update_aliases(vec![removal, addition]).await
         }
     }

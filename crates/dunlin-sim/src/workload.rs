@@ -44,7 +44,12 @@ pub fn create_target(expression: &str) -> SearchTarget {
     let parse_alias_filter = |_: &[u8], _| Err(format_error!(Internal, "the workload defines no alias"));
     // The indexes of `catalog_workload` are not in the history.
     let expression = if expression == "*" { "*,-catalog-*" } else { expression };
-    SearchTarget::Expression(IndexExpression { text: expression.to_owned(), options, parse_alias_filter })
+    SearchTarget::Expression(IndexExpression {
+        text: expression.to_owned(),
+        options,
+        scope: None,
+        parse_alias_filter,
+    })
 }
 
 fn create_search_call(

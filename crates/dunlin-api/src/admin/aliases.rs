@@ -2,16 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use dunlin_catalog::{AliasAction, AliasDefinition, IndexDescription, ResolveOptions};
+use dunlin_catalog::limits::{MAX_ALIAS_ADDITION_COUNT, MAX_ALIAS_COMPARISON_COUNT};
+use dunlin_catalog::{AliasAction, AliasChange, AliasDefinition, IndexDescription, ResolveOptions};
 use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::{Node, ObjectReader};
 use serde_json::{Map, Value, json};
 
+use super::indexes::list_uuids;
 use super::{matches_name_list, parse_stored_json, serialize_node};
+use crate::index_names::evaluate_name;
+use crate::security::scope::is_exact_name;
 use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
 
 const MAX_ACTION_COUNT: usize = 1_024;
+/// The catalog would refuse actions that list more indexes in total.
+const MAX_LISTED_INDEX_COUNT: usize = MAX_ALIAS_ADDITION_COUNT + MAX_ALIAS_COMPARISON_COUNT;
 
 /// An action as the client wrote it, before its names are authorized.
 struct RequestedAction {
@@ -49,10 +55,17 @@ pub(super) fn describe_aliases(aliases: &BTreeMap<String, AliasDefinition>) -> R
     aliases.iter().map(describe_alias).collect()
 }
 
+/// The path's indexes for a listing of aliases. As in Elasticsearch, that includes hidden ones by default.
+pub(crate) async fn describe_aliased_indexes(request: &Request<'_>) -> Result<Vec<IndexDescription>> {
+    let mut expression = request.authorize_path_expression()?;
+    expression.options.expand_hidden |= request.find_parameter("expand_wildcards").is_none();
+    request.describe_expression(&expression).await
+}
+
 pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
     let (patterns, is_head) = (request.name.map(str::to_owned), request.head.method == "HEAD");
     request
-        .format_listing(request.describe_indexes().await?, move |indexes| {
+        .format_listing(describe_aliased_indexes(request).await?, move |indexes| {
             format_aliases(indexes, patterns.as_deref(), is_head)
         })
         .await
@@ -96,8 +109,12 @@ pub(crate) async fn serve_removal(request: &Request<'_>) -> Result<Reply> {
 }
 
 async fn apply_path_action(request: &Request<'_>, definition: Option<AliasDefinition>) -> Result<Reply> {
-    let (expression, aliases) = (request.get_expression().to_owned(), vec![request.get_name().to_owned()]);
-    apply_actions(request, vec![RequestedAction { expression, aliases, definition, must_exist: true }]).await
+    let aliases = match definition {
+        Some(_) => vec![request.get_name().to_owned()],
+        None => request.get_name().split(',').map(str::to_owned).collect(),
+    };
+    let expression = request.get_expression().to_owned();
+    apply_actions(request, vec![RequestedAction { expression, aliases, definition, must_exist: false }]).await
 }
 
 pub(crate) async fn serve_actions(request: &Request<'_>) -> Result<Reply> {
@@ -135,6 +152,9 @@ fn read_action(node: Node) -> Result<RequestedAction> {
 }
 
 async fn apply_actions(request: &Request<'_>, requested_actions: Vec<RequestedAction>) -> Result<Reply> {
+    if requested_actions.is_empty() {
+        return Err(create_validation_error("[actions] must have at least one alias action"));
+    }
     if requested_actions.iter().map(|action| action.aliases.len()).sum::<usize>() > MAX_ACTION_COUNT {
         return Err(format_error!(
             LimitExceeded,
@@ -143,39 +163,42 @@ async fn apply_actions(request: &Request<'_>, requested_actions: Vec<RequestedAc
     }
     let options =
         ResolveOptions { allow_no_indices: false, allow_aliases: false, ..ResolveOptions::default() };
-    let mut actions = Vec::new();
+    let (mut actions, mut index_count) = (Vec::new(), 0);
     for RequestedAction { expression, aliases, definition, must_exist } in requested_actions {
-        let indexes = request.describe_expression(&expression, options).await?;
-        if let Some(definition) = definition {
-            let names =
-                indexes.iter().map(|index| index.metadata.name.as_str()).collect::<Vec<_>>().join(",");
-            for alias in aliases {
-                let alias = request.authorize_name(&alias)?;
-                actions.push(AliasAction::Add {
-                    indexes: names.clone(),
-                    alias,
-                    definition: definition.clone(),
-                });
+        let expression = request.authorize_expression(&expression, options)?;
+        let change = match definition {
+            Some(definition) => {
+                let aliases =
+                    aliases.iter().map(|alias| request.authorize_name(alias)).collect::<Result<_>>()?;
+                AliasChange::Add { aliases, definition }
             }
-            continue;
-        }
-        // A wildcard removes only the aliases that the descriptions show to this caller.
-        let patterns = crate::index_names::evaluate_expression(&aliases.join(","), request.get_wall_time())?
-            .into_owned();
-        let action_count = actions.len();
-        for index in &indexes {
-            for alias in index.aliases.keys().filter(|alias| matches_name_list(&patterns, alias)) {
-                actions.push(AliasAction::Remove {
-                    indexes: index.metadata.name.clone(),
-                    alias: alias.clone(),
-                    must_exist: false,
-                });
+            None => {
+                let patterns =
+                    aliases.iter().map(|term| authorize_removal(request, term)).collect::<Result<_>>()?;
+                AliasChange::Remove { patterns, must_exist }
             }
+        };
+        let indexes = list_uuids(&request.describe_expression(&expression).await?);
+        index_count += indexes.len();
+        if index_count > MAX_LISTED_INDEX_COUNT {
+            return Err(format_error!(
+                LimitExceeded,
+                "the alias actions select over {MAX_LISTED_INDEX_COUNT} indexes in total"
+            ));
         }
-        if must_exist && actions.len() == action_count {
-            return Err(format_error!(NotFound, "aliases [{patterns}] missing"));
-        }
+        actions.push(AliasAction { indexes, change });
     }
-    request.get_catalog_with_quota()?.update_aliases(actions).await?;
+    request.get_catalog_with_quota()?.with_scope(request.create_scope()).update_aliases(actions).await?;
     Ok(Reply::from_json(json!({"acknowledged": true, "errors": false})))
+}
+
+/// Evaluates one name, wildcard or exclusion of a removal. The catalog restricts a wildcard to the caller's aliases.
+fn authorize_removal(request: &Request<'_>, term: &str) -> Result<String> {
+    let (sign, name) = term.strip_prefix('-').map_or(("", term), |name| ("-", name));
+    let name = evaluate_name(name, request.get_wall_time())?;
+    let pattern = format!("{sign}{}", if name == "_all" { "*" } else { &name });
+    if is_exact_name(&pattern) {
+        request.principal.check_privileges(&pattern, request.privileges)?;
+    }
+    Ok(pattern)
 }

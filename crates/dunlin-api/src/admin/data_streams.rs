@@ -1,29 +1,35 @@
 //! Data streams. Each is one index of the same name, which never rolls over.
 
+use std::collections::BTreeSet;
+
 use dunlin_catalog::{IndexDescription, IndexSettings};
 use dunlin_core::{Result, format_error};
 use serde_json::{Value, json};
 
-use super::indexes::{authorize_creation, describe_deletable_indexes, list_uuids};
+use super::indexes::{authorize_creation, authorize_deletion, list_uuids};
 use super::settings::format_retention;
 use super::templates::take_lifecycle;
+use crate::security::scope::AuthorizedExpression;
 use crate::status::cluster::Health;
 use crate::transport::{Reply, Request};
 
-/// Fails if the path names a plain index.
-fn select_data_streams(
-    request: &Request,
-    mut indexes: Vec<IndexDescription>,
+/// Fails if `expression` names a plain index, or an alias that has no data stream.
+async fn describe_data_streams(
+    request: &Request<'_>,
+    expression: AuthorizedExpression,
 ) -> Result<Vec<IndexDescription>> {
-    let is_named = |index: &IndexDescription| {
-        request.get_expression().split(',').any(|name| name == index.metadata.name)
+    let mut indexes = request.describe_expression(&expression).await?;
+    let list_names = |is_data_stream| -> BTreeSet<&str> {
+        let indexes = indexes.iter().filter(|index| index.is_data_stream == is_data_stream);
+        indexes
+            .flat_map(|index| index.aliases.keys().chain([&index.metadata.name]))
+            .map(String::as_str)
+            .collect()
     };
-    if let Some(index) = indexes.iter().find(|index| !index.is_data_stream && is_named(index)) {
-        return Err(format_error!(
-            IndexNotFound,
-            "no such index [{}]: it is not a data stream",
-            index.metadata.name
-        ));
+    let (stream_names, index_names) = (list_names(true), list_names(false));
+    let is_plain_index = |name: &&str| index_names.contains(name) && !stream_names.contains(name);
+    if let Some(name) = expression.text.split(',').find(is_plain_index) {
+        return Err(format_error!(IndexNotFound, "no such index [{name}]: it is not a data stream"));
     }
     indexes.retain(|index| index.is_data_stream);
     Ok(indexes)
@@ -36,7 +42,7 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_deletion(request: &Request<'_>) -> Result<Reply> {
-    let streams = select_data_streams(request, describe_deletable_indexes(request).await?)?;
+    let streams = describe_data_streams(request, authorize_deletion(request)?).await?;
     request.get_catalog()?.delete_indexes(list_uuids(&streams)).await?;
     Ok(Reply::create_acknowledgement())
 }
@@ -58,7 +64,7 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
             "hidden": stream.settings.is_hidden == Some(true),
         })
     };
-    let streams = select_data_streams(request, request.describe_indexes().await?)?;
+    let streams = describe_data_streams(request, request.authorize_path_expression()?).await?;
     Ok(Reply::from_json(json!({"data_streams": Value::from_iter(streams.iter().map(describe_stream))})))
 }
 
@@ -67,7 +73,7 @@ pub(crate) async fn serve_lifecycle_update(request: &Request<'_>) -> Result<Repl
         retention: Some(request.read_body_with(take_lifecycle)?),
         ..IndexSettings::default()
     };
-    let streams = select_data_streams(request, request.describe_indexes().await?)?;
+    let streams = describe_data_streams(request, request.authorize_path_expression()?).await?;
     request.get_catalog_with_quota()?.update_settings(list_uuids(&streams), settings).await?;
     Ok(Reply::create_acknowledgement())
 }

@@ -6,8 +6,8 @@ use dunlin_dsl::json::{Node, ObjectReader};
 use serde_json::{Value, json};
 
 use super::{aliases, parse_stored_json, serialize_node, settings};
-use crate::index_names::evaluate_expression;
 use crate::read::fields::{ListedIndex, describe_listed_indexes, list_fields};
+use crate::security::scope::AuthorizedExpression;
 use crate::transport::request::read_resolve_options;
 use crate::transport::{Reply, Request};
 
@@ -51,18 +51,19 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
     Ok(Reply::from_json(json!({"acknowledged": true, "shards_acknowledged": true, "index": name})))
 }
 
-/// The path's indexes, which must be named in full, so that no slip deletes more than was meant.
-pub(super) async fn describe_deletable_indexes(request: &Request<'_>) -> Result<Vec<IndexDescription>> {
-    let expression = evaluate_expression(request.get_expression(), request.get_wall_time())?;
-    if expression.split(',').any(|term| term == "_all" || term.contains('*')) {
+/// The path's expression, which must name its indexes in full, so that no slip deletes more than was meant.
+pub(super) fn authorize_deletion(request: &Request<'_>) -> Result<AuthorizedExpression> {
+    let options = ResolveOptions { allow_aliases: false, ..read_resolve_options(request.parameters)? };
+    let expression = request.authorize_expression(request.get_expression(), options)?;
+    if expression.text.split(',').any(|term| term == "_all" || term.contains('*')) {
         return Err(format_error!(InvalidArgument, "Wildcard expressions or all indices are not allowed"));
     }
-    let options = ResolveOptions { allow_aliases: false, ..read_resolve_options(request.parameters)? };
-    request.describe_expression(&expression, options).await
+    Ok(expression)
 }
 
 pub(crate) async fn serve_deletion(request: &Request<'_>) -> Result<Reply> {
-    request.get_catalog()?.delete_indexes(list_uuids(&describe_deletable_indexes(request).await?)).await?;
+    let indexes = request.describe_expression(&authorize_deletion(request)?).await?;
+    request.get_catalog()?.delete_indexes(list_uuids(&indexes)).await?;
     Ok(Reply::create_acknowledgement())
 }
 
@@ -124,17 +125,16 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
             .cloned()
     };
     source = indexes.first().and_then(find_equal_source).map_or(source, Vec::from);
+    let uuids = list_uuids(&indexes);
     if !mapping.rules.is_empty() {
-        for index in
-            Box::pin(list_fields(request, &dunlin_query::Query::MatchAll, &request.reserve_memory(0)?))
-                .await?
-        {
+        let memory = request.reserve_memory(0)?;
+        for index in Box::pin(list_fields(request, indexes, &dunlin_query::Query::MatchAll, &memory)).await? {
             if find_equal_source(&index.description).is_none() {
                 check_stored_fields(&index, &mapping)?;
             }
         }
     }
-    request.get_catalog_with_quota()?.update_mapping(list_uuids(&indexes), mapping, source.into()).await?;
+    request.get_catalog_with_quota()?.update_mapping(uuids, mapping, source.into()).await?;
     Ok(Reply::create_acknowledgement())
 }
 
@@ -150,8 +150,8 @@ pub(crate) async fn serve_force_merge(request: &Request<'_>) -> Result<Reply> {
         ));
     }
     // The refresh has a short timeout, so an unavailable shard is reported in seconds.
-    let reply = serve_refresh(request).await?;
     let indexes = request.describe_indexes().await?;
+    let reply = refresh_indexes(request, &indexes).await?;
     let indexes: Vec<_> = indexes.iter().map(|index| &*index.metadata).collect();
     request.api.get_clients()?.router.expunge_deletes(&indexes).await?;
     Ok(reply)
@@ -159,7 +159,10 @@ pub(crate) async fn serve_force_merge(request: &Request<'_>) -> Result<Reply> {
 
 /// Also `_flush`: an acknowledged write is already durable.
 pub(crate) async fn serve_refresh(request: &Request<'_>) -> Result<Reply> {
-    let indexes = request.describe_indexes().await?;
+    refresh_indexes(request, &request.describe_indexes().await?).await
+}
+
+async fn refresh_indexes(request: &Request<'_>, indexes: &[IndexDescription]) -> Result<Reply> {
     let shards: Vec<_> = indexes.iter().flat_map(|index| index.metadata.shards.iter().copied()).collect();
     let shard_count = shards.len();
     request.api.get_clients()?.router.refresh_shards(shards).await?;
@@ -168,14 +171,14 @@ pub(crate) async fn serve_refresh(request: &Request<'_>) -> Result<Reply> {
 
 /// `_resolve/index`. Lists each name under its kind, as the expression matched it.
 pub(crate) async fn serve_resolution(request: &Request<'_>) -> Result<Reply> {
-    let expression = evaluate_expression(request.get_expression(), request.get_wall_time())?;
+    let expression = request.authorize_path_expression()?;
     let is_match = |name: &str| {
-        super::matches_name_list(&expression, name)
+        super::matches_name_list(&expression.text, name)
             && request.principal.has_privileges(name, request.privileges)
     };
     let (mut indexes, mut data_streams) = (Vec::new(), Vec::new());
     let mut aliases = std::collections::BTreeMap::<&str, Vec<&str>>::new();
-    let descriptions = request.describe_indexes().await?;
+    let descriptions = request.describe_expression(&expression).await?;
     for index in &descriptions {
         let name = &index.metadata.name;
         index

@@ -28,8 +28,6 @@ pub(crate) fn convert_to_value(node: Node) -> Result<Value> {
 
 /// Whether `name` matches a comma-separated list of patterns, in which a later `-pattern` excludes.
 pub(crate) fn matches_name_list(patterns: &str, name: &str) -> bool {
-    patterns.split(',').fold(false, |is_match, pattern| match pattern.strip_prefix('-') {
-        Some(excluded) => is_match && !dunlin_core::matches_wildcard(excluded, name),
-        None => is_match || pattern == "_all" || dunlin_core::matches_wildcard(pattern, name),
-    })
+    let patterns = patterns.split(',').map(|pattern| if pattern == "_all" { "*" } else { pattern });
+    dunlin_catalog::matches_name_patterns(patterns, name)
 }

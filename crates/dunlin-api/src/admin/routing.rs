@@ -17,7 +17,8 @@ impl Request<'_> {
     /// A name without an index is checked against its templates, because a write would create it.
     pub async fn check_routing(&self, expression: &str) -> Result<()> {
         let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
-        let indexes = Box::pin(self.describe_expression(expression, options)).await?;
+        let indexes =
+            Box::pin(self.describe_expression(&self.authorize_expression(expression, options)?)).await?;
         let shard_count = match indexes.iter().map(|index| index.settings.home_shard_count).max() {
             Some(shard_count) => shard_count,
             None => Box::pin(self.find_template_shard_count(expression)).await?,

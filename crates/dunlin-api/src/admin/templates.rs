@@ -35,6 +35,21 @@ fn read_inner_template(node: Node) -> Result<IndexDefinition> {
     })
 }
 
+/// Validates a template's `data_stream`, and returns its `hidden`.
+fn read_hidden_flag(data_stream: Node) -> Result<bool> {
+    data_stream.read_object_with(|object| {
+        // Each request with `routing` is checked by itself, and a refused line is reported to its sender.
+        object.ignore_keys(&["allow_custom_routing", "failure_store"]);
+        if let Some(field) = object.take_node("timestamp_field") {
+            let name = field.read_object_with(|field| field.require_node("name")?.read_string())?;
+            if name != dunlin_core::TIMESTAMP_FIELD {
+                return Err(field.create_unsupported_error("a [timestamp_field] other than [@timestamp]"));
+            }
+        }
+        object.take_flag("hidden")
+    })
+}
+
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
     let (kind, source) = (get_kind(request), request.require_body()?);
     parse_stored_json(&source)?;
@@ -68,7 +83,11 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
             optional_components = body
                 .take_value("ignore_missing_component_templates", Node::read_strings)?
                 .unwrap_or_default();
-            template.is_data_stream = body.take_value("data_stream", Node::read_members)?.is_some();
+            let is_hidden = body.take_value("data_stream", read_hidden_flag)?;
+            template.is_data_stream = is_hidden.is_some();
+            if is_hidden == Some(true) {
+                template.definition.settings.is_hidden = is_hidden;
+            }
             if let Some(node) = body.take_node("allow_auto_create").filter(|node| node.is_disabled()) {
                 return Err(node.create_unsupported_error("[allow_auto_create: false]"));
             }

@@ -113,20 +113,21 @@ async fn list_index(
     }
 }
 
-/// The path's indexes with their fields. An index in which `filter` matches nothing is left out.
+/// `indexes` with their fields. An index in which `filter` matches nothing is left out.
 pub(crate) async fn list_fields(
     request: &Request<'_>,
+    indexes: Vec<IndexDescription>,
     filter: &Query,
     memory: &MemoryReservation,
 ) -> Result<Vec<ListedIndex>> {
-    let descriptions = stream::iter(request.describe_indexes().await?);
-    let listings = descriptions
+    let listings = stream::iter(indexes)
         .map(|index| list_index(request, index, filter, memory))
         .buffered(CONCURRENT_SEARCH_COUNT);
     Ok(listings.try_collect::<Vec<_>>().await?.into_iter().flatten().map(|(index, _)| index).collect())
 }
 
-/// As [`list_fields`], for callers that read no alias or setting. For one index name it rarely calls the catalog.
+/// [`list_fields`] of the path's indexes, for callers that read no alias or setting. For one index name it rarely calls
+/// the catalog.
 async fn list_mappings(
     request: &Request<'_>,
     filter: &Query,
@@ -143,7 +144,8 @@ async fn list_mappings(
         }
         cache.remove(name);
     }
-    let indexes = Box::pin(list_fields(request, filter, memory)).await?;
+    let indexes =
+        Box::pin(list_fields(request, Box::pin(request.describe_indexes()).await?, filter, memory)).await?;
     if let [ListedIndex { description, .. }] = &indexes[..]
         && description.metadata.name == name
     {
@@ -160,7 +162,7 @@ pub(crate) async fn describe_listed_indexes(
 ) -> Result<Reply> {
     request.admit_search()?;
     let memory = request.reserve_memory(0)?;
-    let indexes = list_fields(request, &Query::MatchAll, &memory).await?;
+    let indexes = list_fields(request, request.describe_indexes().await?, &Query::MatchAll, &memory).await?;
     memory.grow_by(estimate_bytes(&indexes))?;
     request
         .run_sized_job(estimate_bytes(&indexes), move || {

@@ -13,6 +13,7 @@ use futures::stream::{self, StreamExt};
 
 use super::large_pages::SearchPage;
 use super::{point_in_time, scroll};
+use crate::security::scope::AuthorizedExpression;
 use crate::transport::dispatch::compute_refusal_delay;
 use crate::transport::request::read_resolve_options;
 use crate::transport::response::{create_missing_context_error, write_error_response};
@@ -34,11 +35,12 @@ impl Request<'_> {
         if parameters.iter().any(|(name, value)| name == "routing" && !value.is_empty()) {
             self.check_routing(expression).await?;
         }
-        let (text, options) =
-            self.authorize_expression(expression, read_resolve_options(parameters)?).await?;
+        let AuthorizedExpression { text, options, scope } =
+            self.authorize_expression(expression, read_resolve_options(parameters)?)?;
         Ok(SearchTarget::Expression(IndexExpression {
             text,
             options,
+            scope,
             parse_alias_filter: dunlin_dsl::parse_query,
         }))
     }

@@ -9,7 +9,7 @@ pub(crate) mod keys;
 mod limits;
 mod origin;
 mod principal;
-mod scope;
+pub(crate) mod scope;
 mod tokens;
 
 pub(crate) use authentication::Authenticator;

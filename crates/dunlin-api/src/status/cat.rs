@@ -13,6 +13,7 @@ use futures::future::join_all;
 use super::cluster::Health;
 use super::statistics::{IndexReport, fetch_index_reports};
 use super::table::{Cell, format_bytes, format_cell, render_items, render_table};
+use crate::admin::aliases::describe_aliased_indexes;
 use crate::admin::matches_name_list;
 use crate::transport::{Reply, Request};
 
@@ -164,7 +165,7 @@ pub(crate) async fn serve_indexes(request: &Request<'_>) -> Result<Reply> {
 
 pub(crate) async fn serve_aliases(request: &Request<'_>) -> Result<Reply> {
     let mut rows = Vec::new();
-    for index in request.describe_indexes().await? {
+    for index in describe_aliased_indexes(request).await? {
         let aliases = index.aliases.iter().filter(|(name, _)| matches_name_list(request.get_name(), name));
         rows.extend(aliases.map(|(name, alias)| {
             let filter = alias.filter.as_ref().and(format_cell("*"));

@@ -40,7 +40,7 @@ impl CatalogClient {
         options: ResolveOptions,
     ) -> Result<Vec<IndexDescription>> {
         let DescribeResponse { records, schemas } =
-            self.read_catalog(DescribeRequest(expression.to_owned(), options)).await?;
+            self.read_catalog(DescribeRequest(expression.to_owned(), options, self.1.scope.clone())).await?;
         let describe_index = |record: Arc<IndexRecord>| {
             let IndexRecord { identity, current, template_name, settings, aliases, .. } =
                 Arc::unwrap_or_clone(record);
@@ -108,9 +108,9 @@ impl CatalogClient {
             .await
     }
 
-    /// Applies all of `actions` or none.
+    /// Applies all of `actions` or none. Fails with `NotFound` if they are only removals and none matches an alias.
     pub async fn update_aliases(&self, actions: Vec<AliasAction>) -> Result<()> {
-        self.send_mutation(Mutation::UpdateAliases(actions)).await
+        self.send_mutation(Mutation::UpdateAliases { actions, scope: self.1.scope.clone() }).await
     }
 
     /// With `must_be_new`, fails with `InvalidArgument` if the name exists.
@@ -118,7 +118,7 @@ impl CatalogClient {
         self.send_mutation(Mutation::PutTemplate { template: Arc::new(template), must_be_new }).await
     }
 
-    /// `pattern` is a comma-separated list of names with wildcards. No match gives an empty list.
+    /// `pattern` is a comma-separated list of names, wildcards and exclusions. No match gives an empty list.
     pub async fn list_templates(&self, kind: TemplateKind, pattern: &str) -> Result<Vec<Template>> {
         self.read_catalog(ListTemplatesRequest(kind, pattern.to_owned())).await
     }

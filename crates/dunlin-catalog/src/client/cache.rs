@@ -37,7 +37,15 @@ struct ExpressionWeighter;
 
 impl Weighter<Lookup, Resolution> for ExpressionWeighter {
     fn weight(&self, lookup: &Lookup, resolution: &Resolution) -> u64 {
-        let text_length = if let Lookup::Expression(expression, _) = lookup { expression.len() } else { 0 };
+        let text_length = match lookup {
+            Lookup::Expression(expression, _, scope) => {
+                let patterns = scope
+                    .iter()
+                    .flat_map(|scope| scope.granted_patterns.iter().chain(&scope.visible_patterns));
+                expression.len() + patterns.map(|pattern| size_of::<String>() + pattern.len()).sum::<usize>()
+            }
+            _ => 0,
+        };
         EXPRESSION_BASE_WEIGHT + (resolution.indexes.len() + text_length / 32) as u64
     }
 }

@@ -144,7 +144,7 @@ impl CatalogClient {
                 }
             });
             // A list of index names is served by the cache of names, which "unchanged" would not refill.
-            if let (Lookup::Expression(expression, _), Ok(resolution)) = (&lookup, &resolution)
+            if let (Lookup::Expression(expression, ..), Ok(resolution)) = (&lookup, &resolution)
                 && !expression.split(',').all(|name| cache.get_index(name).is_some())
             {
                 cache.insert_expression(lookup, resolution.clone());

@@ -41,6 +41,7 @@ pub struct CatalogClient(Arc<ClientState>, CallOptions);
 #[derive(Clone, Default)]
 struct CallOptions {
     quota: Option<Arc<IndexQuota>>,
+    scope: Option<Arc<NameScope>>,
     confirms_reads: bool,
 }
 
@@ -74,7 +75,12 @@ impl CatalogClient {
 
     /// A handle to the same client that creates indexes only within `quota`.
     pub fn with_quota(&self, quota: Option<Arc<IndexQuota>>) -> Self {
-        Self(self.0.clone(), CallOptions { quota, confirms_reads: self.1.confirms_reads })
+        Self(self.0.clone(), CallOptions { quota, ..self.1.clone() })
+    }
+
+    /// A handle whose expressions and alias actions reach only the names in `scope`. `None` allows every name.
+    pub fn with_scope(&self, scope: Option<Arc<NameScope>>) -> Self {
+        Self(self.0.clone(), CallOptions { scope, ..self.1.clone() })
     }
 
     /// With `confirms_reads`, each of the handle's reads at shard 0 waits for one store request, which confirms the
@@ -141,7 +147,7 @@ impl CatalogClient {
         ))
     }
 
-    /// The indexes of an expression such as `a,b*,-c` (empty or `_all` for all), in name order. A list of cached
+    /// The indexes of an expression such as `a,b*,-c` (`_all` for all), in name order. Without a scope, a list of cached
     /// index names needs no request, and a single uncached name may come from a peer's cache. Anything else is
     /// checked with shard 0 after this call began.
     pub async fn resolve_expression(
@@ -149,10 +155,13 @@ impl CatalogClient {
         expression: &str,
         options: ResolveOptions,
     ) -> Result<Arc<[ResolvedIndex]>> {
+        if self.1.scope.is_some() {
+            return self.fetch_expression(expression, options).await;
+        }
         if let Some(indexes) = self.resolve_cached_names(expression) {
             return Ok(indexes);
         }
-        let lookup = Lookup::Expression(expression.to_owned(), options);
+        let lookup = Lookup::Expression(expression.to_owned(), options, None);
         // An alias is among the cached expressions after its first use.
         if validate_index_name(expression).is_ok()
             && self.0.cache.lock().get_expression(&lookup).is_none()
@@ -175,7 +184,8 @@ impl CatalogClient {
             .outage_deadline
             .lock()
             .is_some_and(|deadline| self.0.environment.get_monotonic_time() < deadline);
-        let lookup = self.run_lookup(Lookup::Expression(expression.to_owned(), options));
+        let lookup =
+            self.run_lookup(Lookup::Expression(expression.to_owned(), options, self.1.scope.clone()));
         Ok(self
             .run_with_timeout(if is_outage { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT }, lookup)
             .await?

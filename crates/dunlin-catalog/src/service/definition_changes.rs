@@ -1,6 +1,5 @@
-//! Changes to aliases, templates, lifecycle policies and resources.
+//! Changes to templates, lifecycle policies and resources.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,56 +12,6 @@ use crate::records::*;
 use crate::types::*;
 
 impl Transaction<'_> {
-    pub fn update_aliases(&mut self, actions: &[AliasAction]) -> Result<()> {
-        let options =
-            ResolveOptions { allow_no_indices: false, allow_aliases: false, ..ResolveOptions::default() };
-        let mut added_aliases = BTreeSet::new();
-        for action in actions {
-            let (AliasAction::Add { indexes, alias, .. } | AliasAction::Remove { indexes, alias, .. }) =
-                action;
-            let matches = self.get_state().resolve_expression(indexes, options)?;
-            let records: Vec<_> = matches.into_iter().map(|(record, _)| IndexRecord::clone(record)).collect();
-            let change_count = self.changes.len();
-            for mut record in records {
-                if let AliasAction::Add { definition, .. } = action {
-                    record.aliases.insert(alias.clone(), definition.clone());
-                    encode_definition("index's aliases", &record.aliases)?;
-                    added_aliases.insert(alias);
-                } else {
-                    record.aliases.retain(|name, _| alias.is_empty() || !matches_pattern_list(alias, name));
-                }
-                self.put_record(record);
-            }
-            if matches!(action, AliasAction::Remove { must_exist: true, .. })
-                && self.changes.len() == change_count
-            {
-                return Err(format_error!(NotFound, "aliases [{alias}] missing"));
-            }
-        }
-        added_aliases.into_iter().try_for_each(|alias| self.validate_alias(alias))
-    }
-
-    /// Checks an alias that has been applied.
-    pub fn validate_alias(&self, alias: &str) -> Result<()> {
-        validate_alias_name(alias)?;
-        match self.get_state().indexes.get(alias) {
-            Some(record) if record.is_deleting => {
-                return Err(format_error!(Unavailable, "index [{alias}] is still being deleted"));
-            }
-            Some(_) => {
-                return Err(format_error!(
-                    InvalidArgument,
-                    "Invalid alias name [{alias}]: an index or data stream has the same name"
-                ));
-            }
-            None => {}
-        }
-        if self.get_state().count_write_indexes(alias) > 1 {
-            return Err(format_error!(InvalidArgument, "alias [{alias}] has more than one write index"));
-        }
-        Ok(())
-    }
-
     pub fn put_template(&mut self, template: &Arc<Template>, must_be_new: bool) -> Result<()> {
         let Template { kind, name, .. } = &**template;
         validate_definition_name("template name", name)?;
@@ -87,13 +36,18 @@ impl Transaction<'_> {
 
     pub fn delete_templates(&mut self, kind: TemplateKind, pattern: &str) -> Result<()> {
         let templates = &self.get_state().templates;
-        if let Some(name) = pattern
-            .split(',')
-            .find(|name| !name.contains('*') && !templates.contains_key(&(kind, (*name).to_owned())))
-        {
+        let is_missing = |name: &&str| !templates.contains_key(&(kind, (*name).to_owned()));
+        // As in an index expression, an exclusion needs an earlier wildcard.
+        let wildcard_position = pattern.split(',').position(|term| term.contains('*')).unwrap_or(usize::MAX);
+        let mut exact_names = pattern.split(',').enumerate().filter_map(|(position, term)| {
+            let is_exclusion = term.starts_with('-') && position > wildcard_position;
+            (!term.contains('*') && !is_exclusion).then_some(term)
+        });
+        if let Some(name) = exact_names.find(is_missing) {
             return Err(format_error!(NotFound, "template [{name}] is missing"));
         }
-        let matches = templates.keys().filter(|key| key.0 == kind && matches_pattern_list(pattern, &key.1));
+        let matches =
+            templates.keys().filter(|key| key.0 == kind && matches_name_patterns(pattern.split(','), &key.1));
         let names: Vec<_> = matches.map(|(_, name)| name.clone()).collect();
         let mut components = templates.values().flat_map(|template| &template.composed_of);
         if let Some(name) = components.find(|name| kind == TemplateKind::Component && names.contains(name)) {

@@ -1,5 +1,6 @@
 //! The catalog service of an indexer: it follows the ownership of shard 0 and dispatches requests.
 
+mod alias_changes;
 mod definition_changes;
 mod definitions;
 mod index_changes;
@@ -190,10 +191,10 @@ async fn load_state(environment: &Environment, shard: &dyn CatalogShard) -> Cata
 
 fn describe_indexes(
     state: &CatalogState,
-    DescribeRequest(expression, options): DescribeRequest,
+    DescribeRequest(expression, options, scope): DescribeRequest,
 ) -> Result<DescribeResponse> {
     let mut response = DescribeResponse::default();
-    for (record, _) in state.resolve_expression(&expression, options)? {
+    for (record, _) in state.resolve_expression(&expression, options, scope.as_deref())? {
         response.schemas.insert(record.current.schema, state.get_schema(record.current.schema)?.clone());
         response.records.push(record.clone());
     }

@@ -58,7 +58,7 @@ impl QuotaChecker {
 fn list_quota_indexes<'a>(state: &'a CatalogState, quota: &IndexQuota) -> Result<Vec<IndexMatch<'a>>> {
     let options =
         ResolveOptions { ignore_unavailable: true, expand_hidden: true, ..ResolveOptions::default() };
-    state.resolve_expression(&quota.expression, options)
+    state.resolve_expression(&quota.expression, options, None)
 }
 
 /// Fails with `LimitExceeded` if `state.definition_bytes` has grown from `initial_bytes` to above a limit.

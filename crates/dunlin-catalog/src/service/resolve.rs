@@ -1,7 +1,10 @@
 //! Turns names and expressions into indexes.
 //!
-//! Invariant: only an index's current version is ever returned, never a pending one.
+//! Invariants: only an index's current version is ever returned, never a pending one. An expression is expanded and
+//! restricted to the caller's scope in one pass over one state. Only the names that start as a pattern of that scope
+//! does are scanned, so other tenants' indexes change neither the cost nor the errors.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::ops::Bound;
@@ -12,10 +15,10 @@ use dunlin_core::{Error, Result, format_error, matches_wildcard};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::state::CatalogState;
-use crate::limits::MAX_WILDCARD_COUNT;
+use crate::limits::{MAX_PATTERN_BYTES, MAX_SCOPE_COMPARISON_COUNT, MAX_WILDCARD_COUNT};
 use crate::messages::*;
 use crate::records::IndexRecord;
-use crate::{INDEX_EXCLUSION_PREFIX, ResolveOptions};
+use crate::{NameScope, ResolveOptions};
 
 /// An index, and the filters of which a row must match one. Without filters, every row matches.
 pub(super) type IndexMatch<'a> = (&'a Arc<IndexRecord>, Vec<Bytes>);
@@ -24,25 +27,88 @@ pub(super) fn create_not_found_error(name: &str) -> Error {
     format_error!(IndexNotFound, "no such index [{name}]")
 }
 
-/// Scans only the keys that start with the pattern's literal prefix.
-fn list_matches<'a, V>(
-    map: &'a BTreeMap<String, V>,
-    pattern: &str,
-) -> impl Iterator<Item = (&'a String, &'a V)> {
-    let (prefix, has_wildcard) =
-        pattern.split_once('*').map_or((pattern, false), |(prefix, _)| (prefix, true));
-    let end = if has_wildcard { Bound::Unbounded } else { Bound::Included(pattern) };
-    let candidates = map
-        .range::<str, _>((Bound::Included(prefix), end))
-        .take_while(move |(name, _)| name.starts_with(prefix));
-    candidates.filter(move |(name, _)| matches_wildcard(pattern, name))
+fn check_expression_size(expression: &str, scope: Option<&NameScope>) -> Result<()> {
+    if expression.split(',').any(|term| term.len() > MAX_PATTERN_BYTES && term.contains('*')) {
+        return Err(format_error!(
+            LimitExceeded,
+            "the index expression has a wildcard pattern of over {MAX_PATTERN_BYTES} bytes"
+        ));
+    }
+    let Some(NameScope { visible_patterns, .. }) = scope else { return Ok(()) };
+    let max_term_count = MAX_SCOPE_COMPARISON_COUNT / visible_patterns.len().max(1);
+    if expression.split(',').count() > max_term_count {
+        return Err(format_error!(
+            LimitExceeded,
+            "the index expression has over {max_term_count} terms, the limit for an API key with {} index patterns",
+            visible_patterns.len()
+        ));
+    }
+    Ok(())
+}
+
+fn get_literal_prefix(pattern: &str) -> &str {
+    pattern.split_once('*').map_or(pattern, |(prefix, _)| prefix)
+}
+
+/// The names that match both a term of an expression and a pattern of the caller's scope.
+struct NameScan<'a>([&'a str; 2]);
+
+impl<'a> NameScan<'a> {
+    /// One scan for each of `scope_patterns` that may overlap `pattern`. `None` allows every name.
+    fn list_scans(pattern: &'a str, scope_patterns: Option<&'a [String]>) -> Vec<Self> {
+        if pattern.len() > MAX_PATTERN_BYTES {
+            return Vec::new();
+        }
+        let Some(scope_patterns) = scope_patterns else { return vec![Self([pattern, "*"])] };
+        let may_overlap = |scan: &Self| {
+            let [left, right] = scan.0.map(get_literal_prefix);
+            left.starts_with(right) || right.starts_with(left)
+        };
+        scope_patterns
+            .iter()
+            .map(|scope_pattern| Self([pattern, scope_pattern]))
+            .filter(may_overlap)
+            .collect()
+    }
+
+    fn find_exact_name(&self) -> Option<&'a str> {
+        self.0.into_iter().find(|pattern| !pattern.contains('*'))
+    }
+
+    /// Reads only the keys that start with the longer of the two literal prefixes.
+    fn list_matches<'m, K: Borrow<str> + Ord, V>(
+        &self,
+        map: &'m BTreeMap<K, V>,
+    ) -> impl Iterator<Item = (&'m K, &'m V)> {
+        let [left, right] = self.0.map(get_literal_prefix);
+        let (prefix, end) = match self.find_exact_name() {
+            Some(name) => (name, Bound::Included(name)),
+            None => (std::cmp::max_by_key(left, right, |prefix| prefix.len()), Bound::Unbounded),
+        };
+        map.range::<str, _>((Bound::Included(prefix), end))
+            .take_while(move |(name, _)| K::borrow(name).starts_with(prefix))
+            .filter(|(name, _)| self.0.iter().all(|pattern| matches_wildcard(pattern, K::borrow(name))))
+    }
 }
 
 impl CatalogState {
-    /// The indexes that `pattern` names directly or through an alias, each with the alias's filter.
+    /// The indexes of the aliases that `scans` match, each with the alias's filter.
+    fn expand_aliases(
+        &self,
+        scans: &[NameScan],
+    ) -> impl Iterator<Item = (&Arc<IndexRecord>, Option<&Bytes>)> {
+        scans.iter().flat_map(|scan| scan.list_matches(&self.aliases)).flat_map(|(alias, _)| {
+            self.list_alias_indexes(alias).map(move |record| {
+                (record, record.aliases.get(alias).and_then(|alias| alias.filter.as_ref()))
+            })
+        })
+    }
+
+    /// The indexes that the `scans` of `pattern` match directly or through an alias, each with the alias's filter.
     fn expand_pattern(
         &self,
         pattern: &str,
+        scans: &[NameScan],
         options: ResolveOptions,
     ) -> Vec<(&Arc<IndexRecord>, Option<&Bytes>)> {
         let is_wildcard = pattern.contains('*');
@@ -53,60 +119,66 @@ impl CatalogState {
         let is_visible = |record: &IndexRecord| {
             !record.is_deleting && (includes_hidden || record.settings.is_hidden != Some(true))
         };
-        let records = list_matches(&self.indexes, pattern).map(|(_, record)| record);
-        let mut matches: Vec<_> =
-            records.filter(|record| is_visible(record)).map(|record| (record, None)).collect();
-        for (alias, _) in list_matches(&self.aliases, pattern).filter(|_| options.allow_aliases) {
-            let records = self.list_alias_indexes(alias);
-            matches.extend(
-                records.map(|record| {
-                    (record, record.aliases.get(alias).and_then(|alias| alias.filter.as_ref()))
-                }),
-            );
-        }
-        matches
+        let records = scans.iter().flat_map(|scan| scan.list_matches(&self.indexes));
+        records
+            .map(|(_, record)| (record, None))
+            .chain(self.expand_aliases(if options.allow_aliases { scans } else { &[] }))
+            .filter(|(record, _)| is_visible(record))
+            .collect()
     }
 
-    /// In name order. A `-pattern` removes earlier matches, and is recognized only after a wildcard.
+    /// In name order. A `-pattern` removes earlier matches. An empty `expression` names no index.
     pub fn resolve_expression(
         &self,
         expression: &str,
         options: ResolveOptions,
+        scope: Option<&NameScope>,
     ) -> Result<Vec<IndexMatch<'_>>> {
+        check_expression_size(expression, scope)?;
         let mut selected = BTreeMap::<&str, IndexMatch>::new();
         let mut wildcard_count = 0;
         for term in expression.split(',') {
-            let term = if expression.is_empty() || term == "_all" { "*" } else { term };
-            let exclusion = term.strip_prefix('-').filter(|_| wildcard_count > 0);
-            let is_wildcard = term.contains('*');
-            wildcard_count += usize::from(is_wildcard);
+            let (pattern, is_exclusion) = term.strip_prefix('-').map_or((term, false), |rest| (rest, true));
+            let pattern = if pattern == "_all" { "*" } else { pattern };
+            let scope_patterns = scope.map(|scope| match is_exclusion {
+                true => &*scope.visible_patterns,
+                false => &*scope.granted_patterns,
+            });
+            let (scans, is_wildcard) = (NameScan::list_scans(pattern, scope_patterns), pattern.contains('*'));
+            if is_wildcard {
+                wildcard_count += scans.iter().filter(|scan| scan.find_exact_name().is_none()).count().max(1);
+            }
             if wildcard_count > MAX_WILDCARD_COUNT {
                 return Err(format_error!(
                     LimitExceeded,
                     "the index expression has over {MAX_WILDCARD_COUNT} wildcard patterns"
                 ));
             }
-            if let Some(pattern) = exclusion {
-                let (pattern, allow_aliases) = term
-                    .strip_prefix(INDEX_EXCLUSION_PREFIX)
-                    .map_or((pattern, options.allow_aliases), |pattern| (pattern, false));
-                for (record, _) in self
-                    .expand_pattern(pattern, ResolveOptions { expand_hidden: true, allow_aliases, ..options })
-                {
-                    selected.remove(record.identity.name.as_str());
+            if is_exclusion {
+                // Before the first wildcard, Elasticsearch reads the term as the name of a missing index.
+                if wildcard_count == 0 && !options.ignore_unavailable {
+                    return Err(create_not_found_error(term));
                 }
+                // No scope applies, since an index that was selected through an alias is visible by its own name too.
+                let mut names: Vec<_> =
+                    NameScan([pattern, "*"]).list_matches(&selected).map(|(name, _)| *name).collect();
+                if options.allow_aliases {
+                    names
+                        .extend(self.expand_aliases(&scans).map(|(record, _)| record.identity.name.as_str()));
+                }
+                names.into_iter().for_each(|name| drop(selected.remove(name)));
                 continue;
             }
-            let matches = self.expand_pattern(term, options);
+            let matches = self.expand_pattern(pattern, &scans, options);
             let may_be_empty =
                 if is_wildcard { options.allow_no_indices } else { options.ignore_unavailable };
             if matches.is_empty() && !may_be_empty {
-                return Err(match self.aliases.contains_key(term) {
+                return Err(match !is_wildcard && self.expand_aliases(&scans).next().is_some() {
                     true => format_error!(
                         InvalidArgument,
                         "The provided expression [{term}] matches an alias, specify the corresponding concrete indices instead."
                     ),
-                    false => create_not_found_error(term),
+                    false => create_not_found_error(pattern),
                 });
             }
             for (record, filter) in matches {
@@ -163,7 +235,9 @@ impl CatalogState {
             Lookup::WriteTarget(name) | Lookup::Creation(name, ..) => {
                 vec![(self.resolve_write_target(name)?, Vec::new())]
             }
-            Lookup::Expression(expression, options) => self.resolve_expression(expression, *options)?,
+            Lookup::Expression(expression, options, scope) => {
+                self.resolve_expression(expression, *options, scope.as_deref())?
+            }
         };
         let mut hasher = Xxh3Default::new();
         for (record, filters) in &matches {

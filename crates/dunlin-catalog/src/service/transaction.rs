@@ -172,7 +172,7 @@ impl Transaction<'_> {
                 indexes.iter().try_for_each(|uuid| self.update_settings(*uuid, settings))
             }
             Mutation::GrowIndex { index, known_shard_count } => self.grow_index(*index, *known_shard_count),
-            Mutation::UpdateAliases(actions) => self.update_aliases(actions),
+            Mutation::UpdateAliases { actions, scope } => self.update_aliases(actions, scope.as_deref()),
             Mutation::PutTemplate { template, must_be_new } => self.put_template(template, *must_be_new),
             Mutation::DeleteTemplates { kind, pattern } => self.delete_templates(*kind, pattern),
             Mutation::PutPolicy(policy) => self.put_policy(policy),

@@ -41,14 +41,34 @@ fn create_template(kind: TemplateKind, name: &str, priority: i64, fields: &[(&st
     }
 }
 
-fn add_alias(
-    indexes: &str,
+async fn list_uuids(fixture: &Fixture, expression: &str) -> Vec<dunlin_core::IndexUuid> {
+    let indexes = fixture.client.describe_indexes(expression, Default::default()).await.unwrap();
+    indexes.iter().map(|index| index.metadata.uuid).collect()
+}
+
+async fn add_alias(
+    fixture: &Fixture,
+    expression: &str,
     alias: &str,
     filter: Option<&'static str>,
     is_write_index: Option<bool>,
 ) -> AliasAction {
     let definition = AliasDefinition { filter: filter.map(Bytes::from), is_write_index };
-    AliasAction::Add { indexes: indexes.to_owned(), alias: alias.to_owned(), definition }
+    let change = AliasChange::Add { aliases: vec![alias.to_owned()], definition };
+    AliasAction { indexes: list_uuids(fixture, expression).await, change }
+}
+
+async fn remove_aliases(
+    fixture: &Fixture,
+    expression: &str,
+    patterns: &[&str],
+    must_exist: bool,
+) -> AliasAction {
+    let patterns = patterns.iter().map(|&pattern| pattern.to_owned()).collect();
+    AliasAction {
+        indexes: list_uuids(fixture, expression).await,
+        change: AliasChange::Remove { patterns, must_exist },
+    }
 }
 
 fn create_sharded_definition(home_shard_count: u16) -> IndexDefinition {
@@ -115,7 +135,11 @@ async fn quota_is_exact_under_concurrent_creations_and_after_deletions() {
 async fn refuses_invalid_and_taken_names() {
     let fixture = Fixture::start().await;
     fixture.create_indexes(&["logs", ".kibana", "日志-é"]).await;
-    fixture.client.update_aliases(vec![add_alias("logs", "current", None, None)]).await.unwrap();
+    fixture
+        .client
+        .update_aliases(vec![add_alias(&fixture, "logs", "current", None, None).await])
+        .await
+        .unwrap();
     for name in
         ["", "Logs", "_logs", "-logs", "..", "a b", "a,b", "a*", "a/b", "a:b", "a\n", &"é".repeat(128)]
     {
@@ -144,15 +168,24 @@ async fn resolves_wildcards_exclusions_aliases_and_options() {
     let settings = IndexSettings { is_hidden: Some(true), ..Default::default() };
     fixture.client.create_index("a3", IndexDefinition { settings, ..Default::default() }).await.unwrap();
     let actions = vec![
-        add_alias("a*", "errors", Some("e"), None),
-        add_alias("a1", "warnings", Some("w"), None),
-        add_alias("a2", "plain", None, None),
+        add_alias(&fixture, "a*", "errors", Some("e"), None).await,
+        add_alias(&fixture, "a1", "warnings", Some("w"), None).await,
+        add_alias(&fixture, "a3", "audit", None, None).await,
+        add_alias(&fixture, "a2", "plain", None, None).await,
     ];
     fixture.client.update_aliases(actions).await.unwrap();
     let default = ResolveOptions::default();
     for (expression, options, expected) in [
         ("b1,a1,b1", default, "a1 b1"),
-        ("", default, "a1 a2 b1"),
+        ("_all", default, "a1 a2 b1"),
+        ("", default, "no such index []"),
+        ("", ResolveOptions { ignore_unavailable: true, ..default }, ""),
+        ("audit", default, "a3"),
+        ("aud*", default, ""),
+        ("aud*", ResolveOptions { expand_hidden: true, ..default }, "a3"),
+        ("audit,a*,-aud*", default, "a1 a2"),
+        ("errors,-a1*", default, "a2[e]"),
+        ("errors,-a1", ResolveOptions { ignore_unavailable: true, ..default }, "a2[e]"),
         ("*1", default, "a1 b1"),
         ("*,-a1", default, "a2 b1"),
         ("a*,-a*,a2", default, "a2"),
@@ -210,22 +243,95 @@ async fn alias_changes_are_atomic_and_redirect_writes_at_once() {
             .await
             .map(|target| (target.metadata.name.clone(), target.is_alias))
     };
-    fixture.client.update_aliases(vec![add_alias("a1", "w", None, None)]).await.unwrap();
+    fixture.client.update_aliases(vec![add_alias(&fixture, "a1", "w", None, None).await]).await.unwrap();
     assert_eq!(resolve().await, Ok(("a1".to_owned(), true)));
-    for invalid_action in [add_alias("a*", "w", None, Some(true)), add_alias("a1", "a2", None, None)] {
-        let result =
-            fixture.client.update_aliases(vec![add_alias("a2", "w", None, Some(true)), invalid_action]).await;
+    for invalid_action in [
+        add_alias(&fixture, "a*", "w", None, Some(true)).await,
+        add_alias(&fixture, "a1", "a2", None, None).await,
+    ] {
+        let result = fixture
+            .client
+            .update_aliases(vec![add_alias(&fixture, "a2", "w", None, Some(true)).await, invalid_action])
+            .await;
         assert_eq!(
             (get_error_kind(result), resolve().await),
             (Some(ErrorKind::InvalidArgument), Ok(("a1".to_owned(), true)))
         );
     }
-    fixture.client.update_aliases(vec![add_alias("a2", "w", None, None)]).await.unwrap();
+    fixture.client.update_aliases(vec![add_alias(&fixture, "a2", "w", None, None).await]).await.unwrap();
     assert_eq!(get_error_kind(resolve().await), Some(ErrorKind::InvalidArgument));
-    let removal = AliasAction::Remove { indexes: "a1".to_owned(), alias: "w*".to_owned(), must_exist: true };
+    let removal = remove_aliases(&fixture, "a1", &["w*"], true).await;
     fixture.client.update_aliases(vec![removal.clone()]).await.unwrap();
     assert_eq!(resolve().await, Ok(("a2".to_owned(), true)));
     assert_eq!(get_error_kind(fixture.client.update_aliases(vec![removal]).await), Some(ErrorKind::NotFound));
+}
+
+fn create_scope(granted_patterns: &[&str]) -> Option<Arc<NameScope>> {
+    let granted_patterns: Vec<_> = granted_patterns.iter().map(|&pattern| pattern.to_owned()).collect();
+    Some(Arc::new(NameScope { visible_patterns: granted_patterns.clone(), granted_patterns }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn scope_selects_the_names_that_both_patterns_match() {
+    let fixture = Fixture::start().await;
+    let names = ["a", "aa", "ab", "aba", "abb", "b", "ba", "bab"];
+    fixture.create_indexes(&names).await;
+    let patterns = ["*", "a", "ab", "a*", "ab*", "*a", "*b*", "a*a", "b*b", "c*"];
+    let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
+    for (term, granted) in patterns.iter().flat_map(|term| patterns.map(|granted| (*term, granted))) {
+        // The names are in this client's cache, which must not bypass the scope.
+        let client = fixture.client.with_scope(create_scope(&[granted, "bab"]));
+        let indexes = client.resolve_expression(term, options).await.unwrap();
+        let is_expected = |name: &&str| {
+            dunlin_core::matches_wildcard(term, name)
+                && (dunlin_core::matches_wildcard(granted, name) || *name == "bab")
+        };
+        assert_eq!(
+            Vec::from_iter(indexes.iter().map(|index| index.metadata.name.as_str())),
+            Vec::from_iter(names.into_iter().filter(is_expected)),
+            "{term} {granted}"
+        );
+    }
+    let indexes = fixture.client.with_scope(create_scope(&[])).resolve_expression("*", options).await;
+    assert!(indexes.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn alias_action_changes_only_its_uuids_within_the_scope() {
+    let fixture = Fixture::start().await;
+    fixture.create_indexes(&["own-1", "own-2", "other-1"]).await;
+    let client = fixture.client.with_scope(create_scope(&["own-*"]));
+    let replaced_index_action = add_alias(&fixture, "own-2", "own-alias", None, None).await;
+    client.delete_indexes(replaced_index_action.indexes.clone()).await.unwrap();
+    fixture.create_indexes(&["own-2"]).await;
+    for (action, expected_kind) in [
+        (add_alias(&fixture, "absent*", "own-alias", None, None).await, ErrorKind::InvalidArgument),
+        (add_alias(&fixture, "*-1", "own-alias", None, None).await, ErrorKind::Forbidden),
+        (add_alias(&fixture, "own-1", "other-alias", None, None).await, ErrorKind::Forbidden),
+        (replaced_index_action, ErrorKind::IndexNotFound),
+    ] {
+        assert_eq!(get_error_kind(client.update_aliases(vec![action]).await), Some(expected_kind));
+        assert_eq!(fixture.format_resolution("*-alias", Default::default()).await, "");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn alias_request_has_bounded_work() {
+    let fixture = Fixture::start().await;
+    fixture.create_indexes(&["a"]).await;
+    let create_action = |indexes, alias_count| {
+        let aliases = (0..alias_count).map(|number| format!("alias-{number}")).collect();
+        AliasAction { indexes, change: AliasChange::Add { aliases, definition: Default::default() } }
+    };
+    let indexes = list_uuids(&fixture, "a").await;
+    fixture.client.update_aliases(vec![create_action(indexes.clone(), 20_000)]).await.unwrap();
+    let removal = remove_aliases(&fixture, "a", &["x*"; 1_000], false).await;
+    for action in [create_action(indexes.repeat(1_000), 1_000), removal] {
+        let result = fixture.client.update_aliases(vec![action]).await;
+        assert_eq!(get_error_kind(result), Some(ErrorKind::LimitExceeded));
+    }
+    fixture.client.update_aliases(vec![remove_aliases(&fixture, "a", &["*"], true).await]).await.unwrap();
+    assert_eq!(fixture.format_resolution("alias-*", Default::default()).await, "");
 }
 
 #[tokio::test(start_paused = true)]
@@ -464,7 +570,7 @@ async fn retention_follows_policy_unless_set_on_index() {
     };
     client.put_lifecycle_policy(policy.clone()).await.unwrap();
     assert_eq!(
-        (get_retention().await, client.list_lifecycle_policies("").await.unwrap()),
+        (get_retention().await, client.list_lifecycle_policies("*").await.unwrap()),
         (Some(604_800), vec![policy])
     );
     assert_eq!(
@@ -579,8 +685,7 @@ async fn relayed_lookups_reflect_every_acknowledged_change() {
     fixture.client.update_mapping(vec![uuid], mapping.clone(), Bytes::new()).await.unwrap();
     assert_eq!(*assert_current("logs-*", 2).await[1].metadata.mapping, mapping);
     for filter in ["first", "second"] {
-        let definition = AliasDefinition { filter: Some(filter.into()), is_write_index: None };
-        let action = AliasAction::Add { indexes: "logs-a".into(), alias: "alias".into(), definition };
+        let action = add_alias(&fixture, "logs-a", "alias", Some(filter), None).await;
         fixture.client.update_aliases(vec![action]).await.unwrap();
         assert_eq!(assert_current("alias", 1).await[0].alias_filters, [filter]);
     }

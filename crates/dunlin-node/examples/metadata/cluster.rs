@@ -52,6 +52,7 @@ impl RunningNode {
         let target = SearchTarget::Expression(IndexExpression {
             text: expression.to_owned(),
             options: ResolveOptions::default(),
+            scope: None,
             parse_alias_filter: |_, _| Err(format_error!(Unsupported, "the benchmark has no alias")),
         });
         let call = SearchCall { target, request, options: Default::default() };

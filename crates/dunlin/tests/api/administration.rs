@@ -13,6 +13,11 @@ async fn serves_administration_endpoints() {
         applies_templates_and_policies_to_data_streams,
         applies_legacy_templates,
         reads_and_writes_through_aliases,
+        removes_aliases_by_name_pattern_and_existence,
+        lists_aliases_of_hidden_indexes,
+        evaluates_date_math_once,
+        hides_data_streams_by_template,
+        deletes_only_the_selected_templates,
         reports_declared_and_stored_fields,
         reports_statistics_and_tables,
         expunges_deleted_documents,
@@ -93,6 +98,85 @@ async fn applies_legacy_templates(client: Client) {
         json!({"index": {"retention": "3d"}})
     );
     client.assert_error("DELETE /_data_stream/legacy-a", "", 404, "not a data stream").await;
+}
+
+async fn removes_aliases_by_name_pattern_and_existence(client: Client) {
+    let aliases = json!({"swap-a": {}, "swap-b": {}, "swap-c": {}, "swap-d": {}});
+    client.fetch_json("PUT /swapped-1", json!({"aliases": aliases})).await;
+    client.fetch_json("PUT /swapped-2", "").await;
+    client.assert_error("POST /_aliases", json!({"actions": []}), 400, "at least one").await;
+    for (aliases, must_exist) in
+        [(json!("absent"), false), (json!("swap-a,swap-b"), false), (json!(["swap-a", "absent"]), true)]
+    {
+        let removal = json!({"remove": {"index": "swapped-1", "aliases": aliases, "must_exist": must_exist}});
+        client.assert_error("POST /_aliases", json!({"actions": [removal]}), 404, "missing").await;
+    }
+    // The removal matches only the aliases from before the request, so it does not undo the addition.
+    let actions = json!([
+        {"add": {"index": "swapped-2", "alias": "swap-a"}},
+        {"remove": {"index": "swapped-*", "alias": "swap-a", "must_exist": true}},
+        {"remove": {"index": "swapped-*", "alias": "absent"}},
+    ]);
+    client.fetch_json("POST /_aliases", json!({"actions": actions})).await;
+    client.fetch_json("DELETE /swapped-1/_alias/swap-b,absent", "").await;
+    client.fetch_json("DELETE /swapped-1/_alias/_all,-swap-d", "").await;
+    assert_eq!(
+        client.fetch_json("GET /swapped-*/_alias", "").await,
+        json!({"swapped-1": {"aliases": {"swap-d": {}}}, "swapped-2": {"aliases": {"swap-a": {}}}})
+    );
+}
+
+async fn lists_aliases_of_hidden_indexes(client: Client) {
+    let definition = json!({"settings": {"hidden": true}, "aliases": {"audit": {}}});
+    client.fetch_json("PUT /audit-1", definition).await;
+    client.write_numbers("audit", 0..1).await;
+    assert_eq!((client.count_documents("audit").await, client.count_documents("aud*").await), (1, 0));
+    assert_eq!(list_keys(&client.fetch_json("GET /_alias/audit", "").await), ["audit-1"]);
+    assert_eq!(client.fetch_json("GET /_cat/aliases/audit?format=json", "").await[0]["index"], "audit-1");
+    client.assert_error("GET /_alias/audit?expand_wildcards=open", "", 404, "missing").await;
+}
+
+async fn evaluates_date_math_once(client: Client) {
+    client.fetch_json("PUT /_data_stream/math-stream", "").await;
+    client.fetch_json("PUT /math-plain", json!({"aliases": {"math-alias": {}}})).await;
+    client.assert_error("DELETE /<<math-plain>>", "", 404, "<math-plain>").await;
+    client.assert_error("DELETE /_data_stream/<<math-stream>>", "", 404, "<math-stream>").await;
+    client.assert_error("DELETE /_data_stream/<math-plain>", "", 404, "not a data stream").await;
+    for name in ["<math-plain>", "math-alias"] {
+        let request_line = format!("PUT /_data_stream/{name}/_lifecycle");
+        client.assert_error(&request_line, json!({"data_retention": "400d"}), 404, "not a data stream").await;
+    }
+    client.fetch_json("DELETE /_data_stream/<math-stream>", "").await;
+    assert_eq!(list_keys(&client.fetch_json("GET /math-*", "").await), ["math-plain"]);
+}
+
+async fn hides_data_streams_by_template(client: Client) {
+    let create_template = |options| json!({"index_patterns": ["private-*"], "data_stream": options});
+    for (options, fragment) in
+        [(json!({"hiden": true}), "hiden"), (json!({"timestamp_field": {"name": "time"}}), "timestamp_field")]
+    {
+        client.assert_error("PUT /_index_template/private", create_template(options), 400, fragment).await;
+    }
+    let options =
+        json!({"hidden": true, "allow_custom_routing": false, "timestamp_field": {"name": "@timestamp"}});
+    client.fetch_json("PUT /_index_template/private", create_template(options)).await;
+    client.write_numbers("private-1", 0..1).await;
+    assert_eq!(client.count_documents("private-*").await, 0);
+    assert_eq!(client.fetch_json("GET /_data_stream/private-1", "").await["data_streams"][0]["hidden"], true);
+}
+
+async fn deletes_only_the_selected_templates(client: Client) {
+    for name in ["_all", "-part", "part-a", "part-b", "part-c"] {
+        client.fetch_json(&format!("PUT /_component_template/{name}"), json!({"template": {}})).await;
+    }
+    client.assert_error("DELETE /_component_template/part-a,-part-b", "", 404, "-part-b").await;
+    for names in ["_all", "-part", "part-*,-part-b,-part-c*"] {
+        client.fetch_json(&format!("DELETE /_component_template/{names}"), "").await;
+    }
+    for (names, expected) in [("*part*", json!(["part-b", "part-c"])), ("*part*,-*b", json!(["part-c"]))] {
+        let response = client.fetch_json(&format!("GET /_component_template/{names}"), "").await;
+        assert_eq!(collect_values(&response["component_templates"], "/name"), expected);
+    }
 }
 
 async fn reads_and_writes_through_aliases(client: Client) {

@@ -171,6 +171,8 @@ async fn isolates_and_limits_tenants() {
         revokes_a_key_on_every_node,
         narrows_wildcards,
         keeps_aliases_inside_the_scope,
+        skips_hidden_indexes_for_every_grant,
+        skips_forbidden_names_that_are_cached,
         binds_scrolls_to_their_key,
         limits_indexes,
         limits_indexes_after_deletions,
@@ -255,6 +257,37 @@ async fn narrows_wildcards(administrator: Client) {
     tenant.assert_error("GET /web-a-red,exact/_count", "", 403, "[web-a-red]").await;
     tenant.assert_error("GET /%3Cweb-a-red%3E/_count", "", 403, "[web-a-red]").await;
     tenant.assert_error("GET /web-a-red,web-a-blue/_doc/0", "", 404, "no such index").await;
+}
+
+async fn skips_hidden_indexes_for_every_grant(administrator: Client) {
+    for (index, aliases) in [("ledger-1", json!({"ledger-alias": {}})), (".ledger-2", json!({}))] {
+        let definition = json!({"settings": {"hidden": true}, "aliases": aliases});
+        administrator.fetch_json(&format!("PUT /{index}"), definition).await;
+        administrator.write_numbers(index, 0..1).await;
+    }
+    for grant in ["ledger-1", "ledger-alias", "ledger*", ".ledger*"] {
+        let tenant = create_tenant(&administrator, grant, "read").await;
+        for expression in ["_all", "*", "*ledger*", "*,-other"] {
+            assert_eq!(tenant.count_documents(expression).await, 0, "{grant} {expression}");
+        }
+        let response = tenant.fetch_json("GET /*/_count?expand_wildcards=all", "").await;
+        assert_eq!(response["count"], 1, "{grant}");
+    }
+    assert_eq!(create_tenant(&administrator, ".ledger-2", "read").await.count_documents(".l*").await, 1);
+}
+
+async fn skips_forbidden_names_that_are_cached(administrator: Client) {
+    let administrator = administrator.with_node(1);
+    administrator.write_numbers("lenient-1", 0..2).await;
+    assert_eq!(administrator.count_documents("lenient-1,rival-logs").await, 3);
+    let tenant = create_tenant(&administrator, "lenient-*", "admin").await;
+    for (expression, expected_count) in [("lenient-1,rival-logs", 2), ("rival-logs", 0), ("rival-alias", 0)] {
+        let response = tenant.fetch_json(&format!("GET /{expression}/_count?ignore_unavailable"), "").await;
+        assert_eq!(response["count"], expected_count, "{expression}");
+    }
+    tenant.fetch_json("DELETE /rival-logs?ignore_unavailable", "").await;
+    assert_eq!(administrator.count_documents("rival-logs").await, 1);
+    tenant.assert_error("DELETE /lenient-1/_alias/rival-alias", "", 403, "rival-alias").await;
 }
 
 async fn keeps_aliases_inside_the_scope(administrator: Client) {
