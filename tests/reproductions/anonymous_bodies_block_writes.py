@@ -1,16 +1,8 @@
-"""A client without credentials makes a node refuse every bulk of over 32 KiB, for minutes at a time.
+"""A client without credentials cannot make a node refuse bulks.
 
-Trigger: 17 connections each send `GET /_ready` with all but the last byte of a 16 MiB body.
-
-Cause: `dispatch_request` (dunlin-api/src/transport/dispatch.rs) reads the body before it checks
-`takes_body`, also for a public endpoint. The anonymous principal has no `KeyBodyBudget`, so it can hold
-the node's whole `BUDGET_BYTES` (transport/body.rs), and each body may take 30 s plus 1 s per 64 KiB, which
-is 286 s.
-
-With --control the connections announce the same length and send no body.
+Trigger: 17 connections each send `GET /_ready` with all but the last byte of a 16 MiB body, which add up to
+the node's body budget. With --control the connections announce the same length and send no body.
 """
-
-# Expected failure: depends on timing
 
 import socket
 import time

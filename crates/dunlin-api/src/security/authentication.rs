@@ -12,7 +12,7 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use dunlin_catalog::CatalogClient;
 use dunlin_core::{Error, Result, format_error};
-use futures::future::{BoxFuture, FutureExt, Shared};
+use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use parking_lot::Mutex;
@@ -135,13 +135,8 @@ impl KeyCache {
     }
 
     async fn load_key(&self, id: &str, generation: Bytes, is_known: bool) -> Result<Arc<CachedKey>> {
-        let _permit =
-            (!is_known).then(|| self.unknown_key_lookups.try_acquire()).transpose().map_err(|_| {
-                format_error!(
-                    Overloaded,
-                    "the node is checking its limit of {MAX_UNKNOWN_KEY_LOOKUPS} new API keys"
-                )
-            })?;
+        // A refusal would let a client with invented ids lock out valid keys. The limit of connections bounds the queue.
+        let _permit = OptionFuture::from((!is_known).then(|| self.unknown_key_lookups.acquire())).await;
         let record = fetch_key(&self.catalog, id).await?.ok_or_else(create_credentials_error)?;
         let keys = &mut self.state.lock().keys;
         let principal = Arc::new(Principal {

@@ -137,7 +137,7 @@ impl BodyReader {
         if let Some(encoding) = encoding.filter(|_| !bytes.is_empty()) {
             // Most bodies are small, and so never wait behind another client's large one.
             let inline_result = (bytes.len() <= MAX_INLINE_DECOMPRESSED_BYTES / 4)
-                .then(|| decompress_body(&encoding, &bytes, MAX_INLINE_DECOMPRESSED_BYTES));
+                .then(|| decompress_body(&encoding, &bytes, MAX_INLINE_DECOMPRESSED_BYTES.min(max_length)));
             let _permit;
             bytes = match inline_result.transpose()?.flatten() {
                 Some(decompressed) => decompressed,

@@ -1,10 +1,10 @@
 //! Divides a node's limit of connections between tenants. See `journal/connection-limit.md`.
 //!
-//! A connection over the limit is accepted into a small reserve, since only its request shows whether it is a probe
-//! or which tenant it belongs to.
+//! A connection is anonymous until its first authenticated request, since only a request shows whether it is a probe
+//! or which tenant it belongs to. Anonymous connections use only what tenants leave, plus a small reserve.
 //!
-//! Invariants: at most `max_count` connections are admitted, and at most `reserve_size` more are open. An evicted
-//! connection is in no group, and its task ends.
+//! Invariants: tenants have at most `max_count` connections, and at most `reserve_size` more are open in all. An
+//! evicted connection is in no group, and its task ends.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,8 +20,7 @@ const EVICTION_CANDIDATE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Group {
-    Reserve,
-    /// Admitted, without an authenticated request so far.
+    /// Without an authenticated request so far.
     Anonymous,
     /// The tenant of the latest request.
     Tenant(u64),
@@ -36,6 +35,7 @@ struct ConnectionState {
 struct Groups {
     /// By connection number, so the oldest is first. No group is empty.
     members: HashMap<Group, BTreeMap<u64, Arc<ConnectionState>>>,
+    /// The connections of all tenants.
     admitted_count: usize,
     next_number: u64,
 }
@@ -45,8 +45,12 @@ impl Groups {
         self.members.get(&group).map_or(0, BTreeMap::len)
     }
 
+    fn count_connections(&self) -> usize {
+        self.admitted_count + self.count_members(Group::Anonymous)
+    }
+
     fn insert_member(&mut self, group: Group, number: u64, state: Arc<ConnectionState>) {
-        self.admitted_count += usize::from(group != Group::Reserve);
+        self.admitted_count += usize::from(group != Group::Anonymous);
         self.members.entry(group).or_default().insert(number, state);
     }
 
@@ -56,12 +60,14 @@ impl Groups {
         if members.is_empty() {
             self.members.remove(&group);
         }
-        self.admitted_count -= usize::from(group != Group::Reserve);
+        self.admitted_count -= usize::from(group != Group::Anonymous);
         Some(state)
     }
 
     fn evict_member(&mut self, group: Group) -> Option<()> {
-        let candidates = self.members.get(&group)?.iter().take(EVICTION_CANDIDATE_COUNT);
+        // An anonymous client could keep its own connections busy, so that a new one would be evicted.
+        let candidate_count = if group == Group::Anonymous { 1 } else { EVICTION_CANDIDATE_COUNT };
+        let candidates = self.members.get(&group)?.iter().take(candidate_count);
         let (&number, _) = candidates.min_by_key(|(_, state)| state.is_busy.load(Ordering::Relaxed))?;
         self.remove_member(group, number).map(|state| state.abort_handle.abort())
     }
@@ -69,7 +75,7 @@ impl Groups {
     /// Evicts a connection of the largest group, if that has over twice as many as `group` will. The margin keeps
     /// tenants of similar size from evicting each other's connections in turn.
     fn evict_for_group(&mut self, group: Group) -> Option<()> {
-        let admitted_groups = self.members.iter().filter(|(group, _)| **group != Group::Reserve);
+        let admitted_groups = self.members.iter().filter(|(group, _)| **group != Group::Anonymous);
         let (&largest_group, members) = admitted_groups.max_by_key(|(_, members)| members.len())?;
         (members.len() > 2 * (self.count_members(group) + 1)).then(|| self.evict_member(largest_group))?
     }
@@ -95,13 +101,18 @@ impl ConnectionTable {
         Arc::new(Self { max_count, reserve_size, groups: Mutex::default() })
     }
 
+    /// Whether the next connection evicts one.
+    pub fn is_full(&self) -> bool {
+        self.groups.lock().count_connections() >= self.max_count + self.reserve_size
+    }
+
     /// The registration is aborted when the connection is evicted.
     pub fn add_connection(self: &Arc<Self>) -> (ConnectionPermit, AbortRegistration) {
         let (abort_handle, registration) = AbortHandle::new_pair();
         let state = Arc::new(ConnectionState { abort_handle, is_busy: AtomicBool::new(false) });
         let mut groups = self.groups.lock();
-        let group = if groups.admitted_count < self.max_count { Group::Anonymous } else { Group::Reserve };
-        if group == Group::Reserve && groups.count_members(group) >= self.reserve_size {
+        let group = Group::Anonymous;
+        if groups.count_connections() >= self.max_count + self.reserve_size {
             groups.evict_member(group);
         }
         groups.next_number += 1;
@@ -114,7 +125,8 @@ impl ConnectionTable {
 impl ConnectionPermit {
     /// A connection in the reserve is closed after its first response.
     pub fn is_in_reserve(&self) -> bool {
-        *self.group.lock() == Group::Reserve
+        *self.group.lock() == Group::Anonymous
+            && self.table.groups.lock().count_connections() > self.table.max_count
     }
 
     pub fn set_busy(&self, is_busy: bool) {
@@ -129,7 +141,7 @@ impl ConnectionPermit {
             return Ok(());
         }
         let mut groups = self.table.groups.lock();
-        let is_admitted = *group != Group::Reserve
+        let is_admitted = *group != Group::Anonymous
             || groups.admitted_count < max_count
             || groups.evict_for_group(new_group).is_some();
         let Some(state) = is_admitted.then(|| groups.remove_member(*group, self.number)).flatten() else {
@@ -174,5 +186,27 @@ mod tests {
         drop((first_permits, second_permits));
         let groups = table.groups.lock();
         assert_eq!((groups.admitted_count, groups.members.len()), (0, 0));
+    }
+
+    #[test]
+    fn anonymous_connections_take_no_connection_of_a_tenant() {
+        let table = ConnectionTable::new(12);
+        let anonymous_permits = Vec::from_iter((0..15).map(|_| table.add_connection().0));
+        anonymous_permits.iter().for_each(|permit| permit.set_busy(true));
+        let add_tenant = || Some(table.add_connection().0).filter(|permit| permit.assign_tenant(1).is_ok());
+        let tenant_permits: Vec<_> = std::iter::from_fn(add_tenant).collect();
+        assert_eq!(tenant_permits.len(), 12);
+        let _later_permits = Vec::from_iter((0..100).map(|_| table.add_connection().0));
+        assert!(list_evicted_indexes(&tenant_permits).is_empty());
+    }
+
+    #[test]
+    fn a_probe_outlasts_every_older_anonymous_connection() {
+        let table = ConnectionTable::new(12);
+        let add_busy = || Some(table.add_connection().0).inspect(|permit| permit.set_busy(true));
+        let _earlier_permits: Vec<_> = std::iter::from_fn(add_busy).take(15).collect();
+        let probe_permits = [table.add_connection().0];
+        let _later_permits: Vec<_> = std::iter::from_fn(add_busy).take(14).collect();
+        assert!(list_evicted_indexes(&probe_permits).is_empty());
     }
 }

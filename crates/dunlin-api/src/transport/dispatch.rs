@@ -36,6 +36,9 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 const REFUSED_BYTES_PER_SECOND: f64 = 4e6;
 /// Probes, metrics and status pages are served even when the memory budget is exhausted.
 const MAX_UNREFUSED_RESPONSE_BYTES: usize = 256 << 10;
+/// An endpoint without a body accepts `{}` and whitespace. This much takes nothing from the node's body budget,
+/// which a request without credentials must not hold.
+const MAX_EMPTY_BODY_BYTES: usize = 1 << 10;
 /// Four times Elasticsearch's limit.
 const MAX_URL_BYTES: usize = 16 << 10;
 /// After a failed batch, rsyslog sends each of its lines in a request of its own, which takes minutes. It has no
@@ -129,8 +132,9 @@ impl Api {
         let is_pretty = read_flag(&parameters, "pretty")?;
         let path_filter = find_parameter(&parameters, "filter_path").map(PathFilter::parse).transpose()?;
         let session = Session::read_from(&head.headers, connection.session.clone())?;
-        let (max_body_bytes, announced_length) =
-            (endpoint.access.get_max_body_bytes(), incoming.size_hint().lower());
+        let max_body_bytes =
+            if endpoint.takes_body { endpoint.access.get_max_body_bytes() } else { MAX_EMPTY_BODY_BYTES };
+        let announced_length = incoming.size_hint().lower();
         let delay_refusal = async |error: &Error| {
             if principal.key_id.is_some() {
                 let end_time = start_time + compute_refusal_delay(error, announced_length);
@@ -149,20 +153,20 @@ impl Api {
             }
             Ok(body)
         };
+        let create_body_error = || {
+            let (method, path) = (&head.method, head.uri.path());
+            format_error!(InvalidArgument, "request [{method} {path}] does not support having a body")
+        };
         let body = match read_body.await {
             Ok(body) => body,
             Err(error) => {
                 Box::pin(delay_refusal(&error)).await;
-                return Err(error);
+                let is_unexpected = !endpoint.takes_body && error.kind == ErrorKind::BodyTooLarge;
+                return Err(if is_unexpected { create_body_error() } else { error });
             }
         };
         if !endpoint.takes_body && !matches!(trim_body(&body.bytes), b"" | b"{}") {
-            return Err(format_error!(
-                InvalidArgument,
-                "request [{} {}] does not support having a body",
-                head.method,
-                head.uri.path()
-            ));
+            return Err(create_body_error());
         }
         let request = Request {
             api: self,

@@ -167,6 +167,10 @@ async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_recei
             serve_connection(api.clone(), stream, permit, stop_sender.subscribe()),
             eviction,
         ));
+        if table.is_full() {
+            // The runtime then polls the sockets, so a burst of connections evicts none whose request has arrived.
+            tokio::task::yield_now().await;
+        }
     }
     drop(listener);
     stop_sender.send_replace(true);
