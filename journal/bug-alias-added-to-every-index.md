@@ -8,4 +8,5 @@
 - **Test.** `tests/reproductions/alias_added_to_every_index.py`; `alias_action_changes_only_its_uuids_within_the_scope` and `scope_selects_the_names_that_both_patterns_match` in `dunlin-catalog`.
 
 A search that meets a deleted index resolves its expression again, with the same scope. Read for the same mistakes, with none found:
-shard reports, refreshes and expunges of an empty list; stored bytes of a key without write patterns; key invalidation with empty `ids`; gets.
+shard reports, refreshes and expunges of an empty list; stored bytes of a key without write patterns; key invalidation with empty `ids`; gets;
+usage tables; closing an empty list of scrolls or points in time.
