@@ -62,9 +62,11 @@ impl AdmissionQueues {
 }
 
 /// From `HEAVIEST_WRITER_PRESSURE` to 1, by the shares of the node's recent writes that the batch's indexes and its
-/// tenant have.
+/// tenant have. On a shard that cannot commit, it is lower by the additional pressure of the batch's overdue bytes, which
+/// would otherwise carry a heavy writer past the threshold of a light one.
 fn compute_threshold(shard: &Shard, batch: &BatchSummary) -> f64 {
     let (node, now) = (&shard.node, shard.node.get_time());
+    let overdue_weight = if shard.get_overdue_bytes() > 0 { 4.0 } else { 0.0 };
     let (mut rate_sum, mut operation_count) = (0.0, 0.0_f64);
     let state = shard.state.lock();
     for (uuid, count) in &batch.operation_counts {
@@ -77,7 +79,11 @@ fn compute_threshold(shard: &Shard, batch: &BatchSummary) -> f64 {
     let tenant_rate = batch.tenant.map_or(index_rate, |tenant| rates.get_tenant_rate(tenant, now));
     // The square root separates a writer with a few percent of the writes from a nearly idle one.
     let compute_weight = |rate: f64| (rate / rates.total.get_bytes_per_second(now).max(1.0)).min(1.0).sqrt();
-    1.0 - (1.0 - HEAVIEST_WRITER_PRESSURE) * (compute_weight(index_rate) + compute_weight(tenant_rate)) / 2.0
+    let threshold = 1.0
+        - (1.0 - HEAVIEST_WRITER_PRESSURE) * (compute_weight(index_rate) + compute_weight(tenant_rate)) / 2.0;
+    let byte_count =
+        (batch.byte_count as f64 + operation_count * OPERATION_BYTES as f64).min(MAX_UNCHECKED_BYTES as f64);
+    (threshold - overdue_weight * byte_count / node.config.max_uncommitted_bytes as f64).max(MIN_THRESHOLD)
 }
 
 fn is_store_unreachable(shard: &Shard) -> bool {

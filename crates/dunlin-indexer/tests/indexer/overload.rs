@@ -43,7 +43,13 @@ async fn refuses_writes_during_outage_and_resumes() {
 
 #[tokio::test(start_paused = true)]
 async fn refuses_heaviest_index_first() {
-    let cluster = Cluster::start(2, 1, create_small_config()).await;
+    for seed in 0..24 {
+        check_heaviest_index_is_refused_first(seed).await;
+    }
+}
+
+async fn check_heaviest_index_is_refused_first(seed: u64) {
+    let cluster = Cluster::start(seed, 1, create_small_config()).await;
     let (heavy_index, light_index) = (create_index(1, 1), create_index(2, 1));
     cluster.get_node(0).backend.set_rule(|_, key| key.starts_with("data-").then_some(Fault::Lose));
     let line_count = Cell::new(0);
