@@ -1,16 +1,11 @@
-"""One bit that changes between an indexer and the store destroys acknowledged writes.
+"""An upload in which one bit changes on its way to the store is refused and repeated.
 
 Usage: changed_upload_is_acknowledged.py [data|head|log] [--control]
 Trigger: a proxy inverts one bit in the body of one PUT: of a bundle (the default), a head or a log object.
 The indexer is later killed and started again.
-Cause: dunlin-store/src/s3.rs sends uploads with an unsigned payload and without Content-MD5 or a checksum
-header, and does not compare the returned ETag. The store confirms the changed bytes, and the indexer
-acknowledges the write or deletes the log, which was the only intact copy. The formats' checksums report
-the damage only when it is too late.
 Control: the proxy changes nothing.
 """
 
-# Expected failure: depends on timing
 # Variants: head log
 
 import sys

@@ -1,17 +1,9 @@
-"""Without its leader record a bucket passes `verify`, and its cluster is green while most shards have no
-owner.
+"""A cluster whose leader record is missing serves every shard that has a head.
 
-Trigger: a cluster of three indexers (24 shards) is stopped, and `meta/coordinator` is deleted. That is the
-only remedy for a corrupt record, which `verify` does not report either, and the only way to keep a copy
-from joining its source. The cluster is then started with one indexer. The indexes on shards 8 to 23 stay
-unreadable until there are three again.
-Cause: the shard count is stored only in the leader record. `try_election`
-(dunlin-cluster/src/coordinator/election.rs) starts from `compute_shard_count(1)` without listing
-`meta/shards/`.
+Trigger: a cluster of three indexers (24 shards) is stopped, and `meta/coordinator` is deleted. The cluster is
+then started with one indexer.
 Control: the record stays.
 """
-
-# Expected failure: depends on timing
 
 import time
 

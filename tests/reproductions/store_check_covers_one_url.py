@@ -1,14 +1,10 @@
-"""With several store URLs, an indexer starts although the store of its log ignores conditional writes.
+"""With several store URLs, an indexer refuses to start if any of them ignores conditional writes.
 
 Trigger: `--store URL1,URL2`, where a proxy in front of one URL drops `If-None-Match` and `If-Match`. Each
 URL is tried as the faulty one. Fences are conditional writes, and half of the log prefixes are on each
 URL.
-Cause: `Store::check_conditional_writes` (dunlin-store/src/check.rs) writes only under `meta/checks/`,
-which `S3Backend::get_endpoint_index` maps to one URL.
-Control: both URLs drop the conditions, so that the checked one does.
+Control: both URLs drop the conditions.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

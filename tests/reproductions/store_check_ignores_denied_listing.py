@@ -1,12 +1,8 @@
-"""An indexer starts on a store that denies listing, and acknowledges writes that no takeover can read.
+"""An indexer refuses to start on a store that denies listing.
 
 Trigger: a proxy answers every listing with 403 AccessDenied. A read of a missing key still gets 404.
-Cause: `Store::check_conditional_writes` (dunlin-store/src/check.rs) sends a listing but discards its error
-(`page.and_then(|page| page.ok())`), and infers the permission only from the status of a missing key.
 Control: the proxy also answers a read of the check's missing key with 403.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -1,16 +1,10 @@
-"""A truncated data object stops all commits of its shard, for every index on it.
+"""A truncated data object does not stop the commits of its shard.
 
 Trigger: an indexer is killed after it has logged the delete of a row whose segment is the uncommitted
 output of a merge, so the replay must find that row in the merge's input. The input's object is truncated,
 as by an interrupted copy.
-Cause: a range past the end of an object gets 416, which `convert_read_error` (dunlin-store/src/store.rs)
-makes `Unavailable` instead of `Corrupt`. `prepare_refresh` (dunlin-indexer/src/shard/refresh.rs) defers
-deletes only after a permanent error, so the commit is retried forever. Gets of that object likewise wait 8
-s for a 503.
 Control: the object keeps its length, and its bytes are zeroed.
 """
-
-# Expected failure: depends on timing
 
 import threading
 import time

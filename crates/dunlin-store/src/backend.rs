@@ -4,6 +4,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -57,11 +58,13 @@ pub enum BackendError {
     Race,
     /// 404: the object does not exist.
     NotFound,
+    /// 416: the object ends before the start of the range.
+    RangeNotSatisfiable,
     /// 503 `SlowDown`. S3 does not promise that such a write had no effect, so no caller may assume it.
     Throttled,
     /// No connection could be opened, so the request was not sent.
     Unreachable(String),
-    /// The store refuses the request as it is: wrong credentials, a missing bucket, an invalid range.
+    /// The store refuses the request as it is: wrong credentials or a missing bucket.
     Rejected(String),
     /// A timeout, a lost connection or a server error. A write may have taken effect, or may do so later.
     OutcomeUnknown(String),
@@ -82,6 +85,7 @@ impl fmt::Display for BackendError {
             Self::PreconditionFailed => formatter.write_str("the precondition failed"),
             Self::Race => formatter.write_str("the request conflicted with a concurrent write"),
             Self::NotFound => formatter.write_str("the object does not exist"),
+            Self::RangeNotSatisfiable => formatter.write_str("the object ends before the requested range"),
             Self::Throttled => formatter.write_str("the store throttled the request"),
             Self::Unreachable(cause) => write!(formatter, "the store is unreachable: {cause}"),
             Self::Rejected(cause) => write!(formatter, "the store rejected the request: {cause}"),
@@ -96,7 +100,7 @@ impl std::error::Error for BackendError {}
 #[async_trait]
 pub trait StoreBackend: Send + Sync + 'static {
     /// Reads the object, or a non-empty `range` of it. A range that ends past the object is truncated;
-    /// one that starts past it is `Rejected`.
+    /// one that starts past it is `RangeNotSatisfiable`.
     async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject>;
 
     /// Atomically writes the concatenation of `body`.
@@ -108,4 +112,9 @@ pub trait StoreBackend: Send + Sync + 'static {
     /// Deletes at most [`MAX_KEYS_PER_REQUEST`] keys. Missing keys count as deleted. A batch is not atomic:
     /// after any error, some keys may have been deleted.
     async fn delete_objects(&self, keys: &[String]) -> BackendResult<()>;
+
+    /// If keys are spread over several stores, a backend for each store alone, in order. Otherwise none.
+    fn list_endpoints(&self) -> Vec<Arc<dyn StoreBackend>> {
+        Vec::new()
+    }
 }

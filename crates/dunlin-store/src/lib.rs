@@ -16,6 +16,8 @@ mod read_pacer;
 mod retry;
 mod retry_budget;
 mod s3;
+mod s3_checksum;
+mod s3_response;
 mod s3_transport;
 mod store;
 

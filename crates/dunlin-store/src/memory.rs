@@ -127,7 +127,7 @@ impl StoreBackend for MemoryBackend {
             if let Some(range) = range {
                 let end = range.end.min(object.bytes.len() as u64);
                 if range.start >= end {
-                    return Err(BackendError::Rejected(format!("range {range:?} is not satisfiable")));
+                    return Err(BackendError::RangeNotSatisfiable);
                 }
                 object.bytes = object.bytes.slice(range.start as usize..end as usize);
             }

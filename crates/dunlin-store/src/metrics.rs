@@ -13,6 +13,7 @@ use crate::backend::*;
 
 type CounterFamily = Family<[(&'static str, &'static str); 1], Counter>;
 
+#[derive(Clone)]
 pub(crate) struct MeteredBackend {
     backend: Arc<dyn StoreBackend>,
     requests: CounterFamily,
@@ -51,7 +52,7 @@ impl MeteredBackend {
             Err(BackendError::Race) => "race",
             Err(BackendError::Throttled) => "throttled",
             Err(BackendError::Unreachable(_)) => "unreachable",
-            Err(BackendError::Rejected(_)) => "rejected",
+            Err(BackendError::Rejected(_) | BackendError::RangeNotSatisfiable) => "rejected",
             Err(BackendError::OutcomeUnknown(_)) => "outcome_unknown",
         };
         self.errors.get_or_create(&[("cause", cause)]).inc();
@@ -78,6 +79,11 @@ impl StoreBackend for MeteredBackend {
 
     async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
         self.count_request("delete", self.backend.delete_objects(keys)).await
+    }
+
+    fn list_endpoints(&self) -> Vec<Arc<dyn StoreBackend>> {
+        let add_metrics = |backend| Arc::new(Self { backend, ..self.clone() }) as Arc<dyn StoreBackend>;
+        self.backend.list_endpoints().into_iter().map(add_metrics).collect()
     }
 }
 

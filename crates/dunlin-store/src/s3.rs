@@ -24,6 +24,7 @@ use url::{Host, Url};
 use crate::backend::*;
 use crate::credentials::BackgroundCredentials;
 use crate::layout::{DATA_PREFIX_COUNT, LOG_PREFIX_COUNT, get_rate_prefix};
+use crate::s3_checksum::{UploadChecksum, compute_content_md5};
 use crate::s3_transport::{ClassifyingConnector, FailureSlot};
 
 /// The access key that goes with the cluster secret at the blob service.
@@ -31,6 +32,8 @@ pub const ACCESS_KEY_ID: &str = "dunlin";
 
 /// Of S3 Express One Zone. Fencing and replay list by pages from a key on, which such a bucket does not support.
 const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
+/// That of `object_store`, with which it signs requests if `AWS_REGION` is not set.
+const DEFAULT_REGION: &str = "us-east-1";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Short, so that idle nodes hold no connections, and below the 20 s after which S3 closes one.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,8 +44,10 @@ pub struct S3Backend {
     endpoints: Vec<Endpoint>,
 }
 
+#[derive(Clone)]
 struct Endpoint {
     client: AmazonS3,
+    region: String,
     url: Url,
     /// Empty, or ends with a slash.
     key_prefix: String,
@@ -188,15 +193,17 @@ impl Endpoint {
         };
         let builder = builder
             .with_bucket_name(bucket)
-            // Every stored format has checksums, and SHA-256 of the cumulative log would cost indexer CPU.
+            // `Content-MD5` covers the body, and the signature covers that header.
             .with_unsigned_payload(true)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let region =
+            builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| DEFAULT_REGION.into());
         // Only a built client reveals the provider that the `AWS_*` variables select.
         let provider = builder.clone().build().map_err(create_url_error)?.credentials().clone();
         let credentials = Arc::new(BackgroundCredentials::new(provider));
         let client = builder.with_credentials(credentials).build().map_err(create_url_error)?;
         let key_prefix = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
-        Ok(Self { client, url, key_prefix })
+        Ok(Self { client, region, url, key_prefix })
     }
 
     fn add_prefix(&self, key: &str) -> String {
@@ -267,7 +274,12 @@ impl StoreBackend for S3Backend {
             }),
         };
         let failure = FailureSlot::default();
-        let options = PutOptions { mode, extensions: failure.create_extensions(), ..Default::default() };
+        let mut options = PutOptions { mode, extensions: failure.create_extensions(), ..Default::default() };
+        options.extensions.insert(UploadChecksum {
+            content_md5: compute_content_md5(&body).await,
+            credentials: endpoint.client.credentials().clone(),
+            region: endpoint.region.clone(),
+        });
         let result =
             endpoint.client.put_opts(&endpoint.create_path(key)?, body.into_iter().collect(), options).await;
         match result.map_err(|error| failure.convert_error(error)) {
@@ -302,6 +314,13 @@ impl StoreBackend for S3Backend {
         let deletions =
             self.endpoints.iter().zip(batches).map(|(endpoint, paths)| endpoint.delete_paths(paths));
         try_join_all(deletions).await.map(drop)
+    }
+
+    fn list_endpoints(&self) -> Vec<Arc<dyn StoreBackend>> {
+        let create_backend = |endpoint: &Endpoint| {
+            Arc::new(Self { endpoints: vec![endpoint.clone()] }) as Arc<dyn StoreBackend>
+        };
+        self.endpoints.iter().filter(|_| self.endpoints.len() > 1).map(create_backend).collect()
     }
 }
 

@@ -3,11 +3,12 @@
 //! `object_store` reports 409 and 412 alike, hides the status of a 503, and reports a missing bucket as a
 //! missing key. Invariant: a failure is classified as having no effect only if the store's error code says so
 //! or no connection was opened. Requests for credentials carry no `FailureSlot` and are not classified.
+//! It also adds the checksum of an upload, and refuses a 200 whose body is not the expected document.
 
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
-use http::StatusCode;
+use http::{Method, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -15,13 +16,17 @@ use object_store::client::{
 };
 
 use crate::BackendError;
+use crate::s3_checksum::UploadChecksum;
+use crate::s3_response::{is_complete_listing, is_successful_deletion};
 
 const MAX_MESSAGE_LENGTH: usize = 300;
 /// Codes of a 503. The last two are MinIO's.
 const SLOW_DOWN_CODES: [&str; 3] = ["SlowDown", "SlowDownRead", "SlowDownWrite"];
 /// Codes of a 400 that the AWS SDKs retry.
 const THROTTLING_CODES: [&str; 3] = ["Throttling", "ThrottlingException", "RequestThrottled"];
-const TRANSIENT_CODES: [&str; 2] = ["RequestTimeout", "BadDigest"];
+/// Codes of a 400 for an upload that was damaged in transit. The last is MinIO's, with `AWS_CHECKSUM_ALGORITHM`.
+const TRANSIENT_CODES: [&str; 5] =
+    ["RequestTimeout", "BadDigest", "InvalidDigest", "IncompleteBody", "XAmzContentChecksumMismatch"];
 
 /// A request extension that receives the classification of the request's failure.
 #[derive(Clone, Default)]
@@ -47,15 +52,19 @@ fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
     }
 }
 
+fn describe_response(status: StatusCode, body: &str) -> String {
+    format!("HTTP {status}: {}", &body[..body.floor_char_boundary(MAX_MESSAGE_LENGTH)])
+}
+
 fn classify_response(status: StatusCode, body: &str) -> BackendError {
     let has_code = |code: &str| body.contains(&format!("<Code>{code}</Code>"));
-    let format_message =
-        || format!("HTTP {status}: {}", &body[..body.floor_char_boundary(MAX_MESSAGE_LENGTH)]);
+    let format_message = || describe_response(status, body);
     match status.as_u16() {
         // `object_store` accepts 304 for a failed `If-None-Match` too. No read is conditional.
         304 | 412 => BackendError::PreconditionFailed,
         409 => BackendError::Race,
         404 if has_code("NoSuchKey") => BackendError::NotFound,
+        416 => BackendError::RangeNotSatisfiable,
         429 => BackendError::Throttled,
         503 if SLOW_DOWN_CODES.into_iter().any(has_code) => BackendError::Throttled,
         400 if THROTTLING_CODES.into_iter().any(has_code) => BackendError::Throttled,
@@ -84,14 +93,39 @@ impl HttpConnector for ClassifyingConnector {
 #[derive(Debug)]
 struct ClassifyingService(HttpClient);
 
+impl ClassifyingService {
+    /// Fails if a listing or a batch delete gets a successful status with another body.
+    async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let has_parameter =
+            |expected| request.uri().query().unwrap_or("").split('&').any(|pair| pair == expected);
+        let is_valid_body: fn(&[u8]) -> bool = match *request.method() {
+            Method::GET if has_parameter("list-type=2") => is_complete_listing,
+            Method::POST if has_parameter("delete") => is_successful_deletion,
+            _ => return self.0.execute(request).await,
+        };
+        let (parts, body) = self.0.execute(request).await?.into_parts();
+        let body = body.bytes().await?;
+        if parts.status.is_success() && !is_valid_body(&body) {
+            let response = describe_response(parts.status, &String::from_utf8_lossy(&body));
+            let cause = std::io::Error::other(format!("unexpected response body: {response}"));
+            return Err(HttpError::new(HttpErrorKind::Decode, cause));
+        }
+        Ok(HttpResponse::from_parts(parts, body.into()))
+    }
+}
+
 #[async_trait]
 impl HttpService for ClassifyingService {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(checksum) = request.extensions_mut().remove::<UploadChecksum>() {
+            let result = checksum.add_to_request(&mut request).await;
+            result.map_err(|error| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(error)))?;
+        }
         let Some(FailureSlot(slot)) = request.extensions().get().cloned() else {
-            return self.0.execute(request).await;
+            return self.send_request(request).await;
         };
         let authority = request.uri().authority().cloned();
-        match self.0.execute(request).await {
+        match self.send_request(request).await {
             Ok(response) if !response.status().is_success() => {
                 let (parts, body) = response.into_parts();
                 let body = body.bytes().await?;
@@ -131,6 +165,7 @@ mod tests {
         assert_eq!(classify(503, "SlowDownRead"), BackendError::Throttled);
         assert_eq!(classify(503, "SlowDownWrite"), BackendError::Throttled);
         assert_eq!(classify(400, "ThrottlingException"), BackendError::Throttled);
+        assert_eq!(classify(416, "InvalidRange"), BackendError::RangeNotSatisfiable);
         assert_eq!(classify(304, ""), BackendError::PreconditionFailed);
         assert!(
             classify(400, "BadDigest").is_retryable() && !classify(400, "InvalidArgument").is_retryable()

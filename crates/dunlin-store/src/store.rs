@@ -71,6 +71,7 @@ struct Inner {
 fn convert_read_error(error: BackendError, key: &str) -> Error {
     let kind = match error {
         BackendError::NotFound => ErrorKind::NotFound,
+        BackendError::RangeNotSatisfiable => ErrorKind::Corrupt,
         BackendError::Throttled => ErrorKind::Overloaded,
         _ => ErrorKind::Unavailable,
     };
@@ -143,8 +144,8 @@ impl Store {
         }
     }
 
-    /// Reads exactly `range`. Fails with `NotFound` if the object is missing, `Corrupt` if it ends inside the
-    /// range, `Overloaded` if the prefix stays throttled or its queue is full, and `Unavailable` otherwise.
+    /// Reads exactly `range`. Fails with `NotFound` if the object is missing, `Corrupt` if it ends before the
+    /// range does, `Overloaded` if the prefix stays throttled or its queue is full, and `Unavailable` otherwise.
     pub async fn get_range(&self, key: &str, range: Range<u64>, options: ReadOptions) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());
@@ -231,18 +232,23 @@ impl Store {
     /// Lists every key that starts with `prefix` and is greater than `start_after`, in order. The pages are
     /// not one snapshot: the result has every key that existed throughout the call, and may have others.
     pub async fn list_objects(&self, prefix: &str, start_after: Option<&str>) -> Result<Vec<ObjectMetadata>> {
-        let Inner { backend, retrier, batch_latency, .. } = &*self.0;
         let mut objects: Vec<ObjectMetadata> = Vec::new();
         loop {
             let last_key = objects.last().map(|object| object.key.as_str()).or(start_after);
-            let plan = retrier.create_plan(prefix, batch_latency, 0);
-            let page = retrier.run_request(&plan, || backend.list_page(prefix, last_key)).await;
-            let page = page.map_err(|error| convert_read_error(error, prefix))?;
+            let page = self.list_page(prefix, last_key).await?;
             objects.extend(page.objects);
             if !page.is_truncated {
                 return Ok(objects);
             }
         }
+    }
+
+    /// The first page of [`Self::list_objects`].
+    pub async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> Result<ListPage> {
+        let Inner { backend, retrier, batch_latency, .. } = &*self.0;
+        let plan = retrier.create_plan(prefix, batch_latency, 0);
+        let page = retrier.run_request(&plan, || backend.list_page(prefix, start_after)).await;
+        page.map_err(|error| convert_read_error(error, prefix))
     }
 
     /// The shards that have a head or a claim marker.

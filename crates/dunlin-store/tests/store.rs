@@ -26,6 +26,8 @@ struct ScriptedBackend {
     memory: MemoryBackend,
     /// One per get or put, in order.
     faults: Mutex<VecDeque<Fault>>,
+    /// Replaces every listing.
+    listing: Mutex<Option<BackendResult<ListPage>>>,
 }
 
 impl ScriptedBackend {
@@ -57,7 +59,11 @@ impl StoreBackend for ScriptedBackend {
     }
 
     async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
-        self.memory.list_page(prefix, start_after).await
+        let listing = self.listing.lock().clone();
+        match listing {
+            Some(listing) => listing,
+            None => self.memory.list_page(prefix, start_after).await,
+        }
     }
 
     async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
@@ -87,6 +93,7 @@ async fn reads_ranges_and_reports_missing_or_short_objects() {
     let options = ReadOptions::default();
     assert_eq!(store.get_range("a/b", 3..8, options).await.unwrap(), "lo wo");
     assert_eq!(store.get_range("a/b", 3..80, options).await.unwrap_err().kind, ErrorKind::Corrupt);
+    assert_eq!(store.get_range("a/b", 11..12, options).await.unwrap_err().kind, ErrorKind::Corrupt);
     assert_eq!(store.get_range("a/c", 3..8, options).await.unwrap_err().kind, ErrorKind::NotFound);
     assert_eq!(store.get_object("a/c").await.unwrap(), None);
 }
@@ -287,12 +294,26 @@ async fn start_up_check_refuses_credentials_that_may_not_list() {
     assert!(error.kind == ErrorKind::InvalidArgument && error.message.contains("s3:ListBucket"), "{error}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn start_up_check_refuses_a_store_that_does_not_list_a_new_object() {
+    for (listing, expected_kind) in [
+        (Err(BackendError::Rejected("HTTP 403".into())), ErrorKind::InvalidArgument),
+        (Err(BackendError::Throttled), ErrorKind::Unavailable),
+        (Ok(ListPage { objects: Vec::new(), is_truncated: false }), ErrorKind::Unsupported),
+    ] {
+        let (store, backend) = create_store([]);
+        *backend.listing.lock() = Some(listing);
+        assert_eq!(store.check_conditional_writes().await.unwrap_err().kind, expected_kind);
+    }
+}
+
 #[test]
 fn keys_round_trip_and_foreign_keys_are_not_parsed() {
     let (shard, stream) = (ShardId(12), create_stream_id(0xabc));
     for parsed in [
         ParsedKey::Coordinator,
         ParsedKey::Head { shard },
+        ParsedKey::Claim { shard },
         ParsedKey::Check { unix_seconds: 5, random: 6 },
         ParsedKey::Slot { stream, slot: u64::MAX },
         ParsedKey::Seal { stream, stripe: 1 },
