@@ -1,16 +1,10 @@
-"""A listing that is answered with status 200 and a body that is no listing counts as empty, and a takeover
-loses the log.
+"""A listing that is answered with status 200 and a body that is no listing counts as an error, so a
+takeover keeps the log.
 
 Trigger: an indexer with acknowledged, uncommitted writes is killed and restarted. For 8 s a proxy answers
 listings with 200 and an `<Error>` document. All other requests pass, and no object is lost.
-Cause: `Endpoint::list_page` (dunlin-store/src/s3.rs) trusts `object_store`, whose `ListResponse` has a
-default for every field and ignores the root element. `put_fences` (dunlin-log/src/fencing.rs) then fences
-the first slots, which were truncated long ago, and the replay finds no record. The next commit makes the
-loss permanent.
 Control: the same body comes with status 500.
 """
-
-# Expected failure: depends on timing
 
 import threading
 import time

@@ -1,13 +1,9 @@
-"""After a truncated log object is restored, the takeover keeps failing until the indexer is restarted.
+"""After a truncated log object is restored, the takeover succeeds without a restart.
 
 Trigger: the newest log object of a killed indexer is truncated, and is restored after the new owner has
 failed on it.
-Cause: `StreamReplay` (dunlin-log/src/replay.rs) keeps `listed_slot`, `sealed` and `fenced` across
-attempts, and with them the truncated size, so each attempt reads the same short range.
 Control: the object is zeroed and keeps its size.
 """
-
-# Expected failure: depends on timing
 
 from local_cluster import send_with_retries
 from operator_support import Bucket, ManualCluster, search_documents, write_documents

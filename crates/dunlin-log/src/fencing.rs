@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
-use dunlin_core::{Environment, MonotonicTime, Result, StreamId};
+use dunlin_core::{Environment, MonotonicTime, Result, StreamId, format_error};
 use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{CreateOutcome, Store};
 use futures::future::{select_ok, try_join_all};
@@ -39,6 +39,8 @@ pub(crate) struct SlotListing {
     /// Object sizes by slot.
     pub data: BTreeMap<u64, u64>,
     pub fences: BTreeSet<u64>,
+    /// Of one stripe: whether its seal marker was listed.
+    has_seal: bool,
 }
 
 impl SlotListing {
@@ -97,9 +99,17 @@ pub(crate) async fn seal_stream(
     };
     try_join_all(layout::list_stripes(stream).map(put_marker)).await?;
     let sealed_time = environment.get_monotonic_time();
-    let listing =
-        merge_listings(stream, |stripe| run_twice(move || list_stripe(store, stream, stripe, first_slot)))
-            .await?;
+    // The marker sorts last, so a listing without it is stale or has ended early. Fences that followed from it would be
+    // in truncated slots, and the log would read as empty.
+    let list_sealed_stripe = |stripe| async move {
+        let listing = list_stripe(store, stream, stripe, first_slot).await?;
+        let seal_key = layout::format_seal_key(stream, stripe);
+        match listing.has_seal {
+            true => Ok(listing),
+            false => Err(format_error!(Unavailable, "the store's listing omits [{seal_key}], which exists")),
+        }
+    };
+    let listing = merge_listings(stream, |stripe| run_twice(move || list_sealed_stripe(stripe))).await?;
     Ok(SealedStream { stream, sealed_time, listing })
 }
 
@@ -202,8 +212,10 @@ pub(crate) async fn list_stripe(
     for object in
         store.list_objects(&layout::format_stripe_prefix(stream, stripe), start_after.as_deref()).await?
     {
-        if let Some(ParsedKey::Slot { slot, .. }) = layout::parse_key(&object.key) {
-            listing.add_object(slot, object.byte_count);
+        match layout::parse_key(&object.key) {
+            Some(ParsedKey::Slot { slot, .. }) => listing.add_object(slot, object.byte_count),
+            Some(ParsedKey::Seal { .. }) => listing.has_seal = true,
+            _ => {}
         }
     }
     Ok(listing)

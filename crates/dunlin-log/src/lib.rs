@@ -31,7 +31,7 @@ mod writer;
 pub use fencing::{FencedStream, StreamListing, fence_stream, list_streams, sweep_stream};
 pub use format::{LogPayload, LogPosition, LogRecord, is_marker, read_object_payloads};
 pub use metrics::LogMetrics;
-pub use replay::{RecoveredRecords, ReplayTarget, StreamReplay};
+pub use replay::{RecoveredRecords, ReplayTarget, StreamReplay, list_logged_shards};
 pub use writer::{LogConfig, LogWriter};
 
 /// The upload window and the number of fences. It is part of the stored format.

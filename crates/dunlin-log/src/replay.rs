@@ -7,7 +7,7 @@
 //! Reading starts from listings that are made before the fences exist. Only their cached bytes are used: the result
 //! always comes from the highest data slot that the fencing proved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
-use crate::fencing::{SealedStream, list_slots, put_fences, seal_stream};
+use crate::fencing::{SealedStream, list_slots, list_streams, put_fences, seal_stream};
 use crate::format::{self, DecodedRange, RecordHeader};
 use crate::{FencedStream, LogPayload, LogPosition, LogRecord};
 
@@ -44,9 +44,11 @@ pub struct RecoveredRecords {
 /// `None` is an object that was deleted.
 type RangeCell = OnceCell<Option<Arc<DecodedRange>>>;
 
-/// Fences once and reads each range once, for any number of shards. Every finished step is kept across
+/// Fences once and reads each range once, for any number of shards. Every finished step is kept across transient
 /// errors and cancellation, so repeated calls make progress however slow the store is.
-pub struct StreamReplay {
+pub struct StreamReplay(Mutex<Arc<ReplayProgress>>);
+
+struct ReplayProgress {
     environment: Environment,
     store: Store,
     stream: StreamId,
@@ -72,8 +74,56 @@ async fn run_with_prefetch<T>(task: impl Future<Output = T>, prefetch: impl Futu
     }
 }
 
+/// The shards that the highest data slot of some stream names. A slot that is deleted meanwhile or corrupt is skipped.
+pub async fn list_logged_shards(store: &Store) -> Result<BTreeSet<ShardId>> {
+    let mut shards = BTreeSet::new();
+    for listing in list_streams(store).await?.into_iter().filter(|listing| listing.data_object_count > 0) {
+        let (slot, _) = list_slots(store, listing.stream, 0).await?.get_highest_data_slot();
+        let object = store.get_object(&layout::format_slot_key(listing.stream, slot)).await?;
+        let header = object.and_then(|object| format::decode_range(object.bytes, true).ok()?.header);
+        shards.extend(header.iter().flat_map(|header| &header.tails).map(|tail| tail.shard));
+    }
+    Ok(shards)
+}
+
 impl StreamReplay {
     pub fn new(environment: &Environment, store: &Store, stream: StreamId) -> Self {
+        Self(Mutex::new(Arc::new(ReplayProgress::new(environment, store, stream))))
+    }
+
+    /// The result is complete only if the head that `target` came from is still current afterwards.
+    /// `other_shards` will probably be recovered too, so their records are read by the same requests.
+    pub async fn recover_records(
+        &self,
+        target: ReplayTarget,
+        other_shards: &[ShardId],
+    ) -> Result<RecoveredRecords> {
+        let progress = self.0.lock().clone();
+        let result = progress.recover_records(target, other_shards).await;
+        let mut current = self.0.lock();
+        // A listing may have been wrong, and an object may be restored, with another size, before the next call.
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt)
+            && Arc::ptr_eq(&current, &progress)
+        {
+            *current = Arc::new(ReplayProgress::new(&progress.environment, &progress.store, progress.stream));
+        }
+        result
+    }
+
+    /// Reads without fencing, so the writer may have added or truncated records meanwhile. For `dunlin verify`,
+    /// and to prefetch for [`Self::recover_records`].
+    pub async fn peek_records(
+        &self,
+        target: ReplayTarget,
+        other_shards: &[ShardId],
+    ) -> Result<Vec<LogRecord>> {
+        let progress = self.0.lock().clone();
+        progress.peek_records(target, other_shards).await
+    }
+}
+
+impl ReplayProgress {
+    fn new(environment: &Environment, store: &Store, stream: StreamId) -> Self {
         Self {
             environment: environment.clone(),
             store: store.clone(),
@@ -86,9 +136,7 @@ impl StreamReplay {
         }
     }
 
-    /// The result is complete only if the head that `target` came from is still current afterwards.
-    /// `other_shards` will probably be recovered too, so their records are read by the same requests.
-    pub async fn recover_records(
+    async fn recover_records(
         &self,
         target: ReplayTarget,
         other_shards: &[ShardId],
@@ -115,22 +163,35 @@ impl StreamReplay {
         run_with_prefetch(recovery, self.peek_records(target, other_shards)).await
     }
 
-    /// Reads without fencing, so the writer may have added or truncated records meanwhile. For `dunlin verify`,
-    /// and to prefetch for [`Self::recover_records`].
-    pub async fn peek_records(
-        &self,
-        target: ReplayTarget,
-        other_shards: &[ShardId],
-    ) -> Result<Vec<LogRecord>> {
+    async fn peek_records(&self, target: ReplayTarget, other_shards: &[ShardId]) -> Result<Vec<LogRecord>> {
         let (slot, byte_count) = self.find_listed_slot().await?;
         self.read_records(slot, byte_count, target, other_shards).await
     }
 
-    /// The highest data slot of the first listing, and its size.
+    /// The highest data slot of an early listing, and its size. The slot has been read, so it has held data.
     async fn find_listed_slot(&self) -> Result<(u64, u64)> {
-        let find_slot =
-            || async { Ok(list_slots(&self.store, self.stream, 0).await?.get_highest_data_slot()) };
-        self.listed_slot.get_or_try_init(find_slot).await.copied()
+        let find_slot = || async {
+            let (slot, byte_count) = list_slots(&self.store, self.stream, 0).await?.get_highest_data_slot();
+            self.get_highest_slot(slot, byte_count).await.map(|_| (slot, byte_count))
+        };
+        let find_slot_twice = || async {
+            match find_slot().await {
+                // A running writer may have truncated the slot since the listing.
+                Err(error) if error.kind == ErrorKind::Corrupt => find_slot().await,
+                result => result,
+            }
+        };
+        self.listed_slot.get_or_try_init(find_slot_twice).await.copied()
+    }
+
+    /// `None` only for slot 0, which denotes a stream without data. A listed slot that is missing never counts as that.
+    async fn get_highest_slot(&self, slot: u64, byte_count: u64) -> Result<Option<Arc<DecodedRange>>> {
+        if slot == 0 {
+            return Ok(None);
+        }
+        let key = layout::format_slot_key(self.stream, slot);
+        let range = self.get_range(slot, 0..byte_count).await?;
+        range.map(Some).ok_or_else(|| format_error!(Corrupt, "log object {key} is listed, but missing"))
     }
 
     /// The records of `target` in `highest_slot` and in its chain.
@@ -141,11 +202,7 @@ impl StreamReplay {
         target: ReplayTarget,
         other_shards: &[ShardId],
     ) -> Result<Vec<LogRecord>> {
-        // Only a sweep deletes the highest data slot, and only once no head needs the stream.
-        let mut chain_holder = match highest_slot {
-            0 => None,
-            slot => self.get_range(slot, 0..byte_count).await?,
-        };
+        let mut chain_holder = self.get_highest_slot(highest_slot, byte_count).await?;
         let mut ranges = Vec::from_iter(chain_holder.clone());
         let mut tails = ranges.iter().flat_map(|range| &range.header).flat_map(|header| &header.tails);
         let tail = tails
@@ -162,11 +219,6 @@ impl StreamReplay {
             }
             chain_holder = match (self.follow_links(&ranges, target, tail), links.last()) {
                 (Err(_), Some(oldest)) => self.get_range(oldest.slot, 0..oldest.header_byte_count).await?,
-                (Err(error), None) => {
-                    // The missing object may be restored before the next call.
-                    self.ranges.lock().retain(|_, cell| !matches!(cell.get(), Some(None)));
-                    return Err(error);
-                }
                 (records, _) => return records,
             };
         }
