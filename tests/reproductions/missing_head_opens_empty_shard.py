@@ -1,16 +1,11 @@
-"""A shard whose head is missing is served as empty, and its new owner overwrites the shard's old data
-objects.
+"""A shard whose head is missing is not served, its data objects stay unchanged, and `verify` reports it.
 
 Trigger: a stopped cluster's bucket lacks the head of one shard, as after an incomplete copy. The catalog
 places an index on that shard, and the shard's data objects are in the bucket.
-Cause: `Head::decode` (dunlin-indexer/src/format/head.rs) takes a missing head for a new shard, although
-the shard has data objects. The claim restarts at epoch 1, so commits reuse the names of the old objects,
-and `Store::send_put` has no condition. `verify_store` (dunlin-indexer/src/verify.rs) checks only the heads
-that it lists.
 Control: the head stays in the bucket.
 """
 
-# Expected failure: depends on timing
+# Duration: 65 s
 
 import time
 

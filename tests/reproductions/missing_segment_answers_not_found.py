@@ -1,15 +1,8 @@
-"""A missing data object makes an existence check, a get, a delete and a whole bulk answer HTTP 404.
+"""A missing data object gives an error, never 404, and an `_mget` still returns documents of other indexes.
 
-Trigger: the bundle that holds index `damaged` is deleted while the cluster is stopped. `HEAD
-/damaged/_doc/1` then says that an acknowledged document does not exist, and a delete answers 404 as for a
-document that is gone, although the document returns once the bundle is restored. An `_mget` also fails its
-document of the intact index `intact`.
-Cause: `convert_read_error` (dunlin-store/src/store.rs) returns `ErrorKind::NotFound`, which the indexer
-passes on unchanged and the API maps to 404. Searches convert it to 503.
+Trigger: the bundle that holds index `damaged` is deleted while the cluster is stopped.
 Control: the bundle is corrupt instead of missing, which gives a 5xx.
 """
-
-# Expected failure: depends on timing
 
 from local_cluster import encode_bulk, send_request
 from operator_support import Bucket, ManualCluster, start_nodes, stop_gracefully, write_documents
@@ -32,7 +25,9 @@ def check_behaviour(is_control: bool) -> tuple[bool, str]:
         assert write_documents(port, [("intact", "1")])
         documents = [{"_index": index, "_id": "1"} for index in ("intact", "damaged")]
         multi_get = send_request(port, "POST", "/_mget", {"docs": documents})
-        print(f"_mget: {multi_get.status} {multi_get.body}")
+        intact_document, damaged_document = multi_get.body["docs"]
+        if not intact_document.get("found") or "error" not in damaged_document:
+            return False, f"expected an _mget error only for index `damaged`, actual {multi_get.body}"
         bulk = encode_bulk(
             [{"index": {"_index": "intact"}}, {}, {"create": {"_index": "damaged", "_id": "2"}}, {}]
         )

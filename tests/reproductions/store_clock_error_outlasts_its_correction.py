@@ -1,16 +1,11 @@
-"""After the store's clock was ahead for a few seconds, lines that are written later do not expire.
+"""After the store's clock was ahead for a few seconds, lines that are written later expire on time.
 
 Trigger: the store's `Last-Modified` is one year ahead while the cluster starts, and is then correct. Lines
 with a retention of 10 s are written 70 s later, when every clock is correct.
-Cause: dunlin-indexer/src/clock.rs, `observe_store_time`, keeps the highest lower bound that it ever saw,
-and `get_arrival_time` never goes below it. Until the indexer is restarted it dates every arrival one year
-ahead, and that date is stored in the segments. The expunge times of deleted rows come from the same
-clock.
 Control: the store's clock is always correct.
 """
 
-# Expected failure: depends on timing
-# Duration: 190 s
+# Duration: 100 s
 
 import email.utils
 import time
@@ -35,7 +30,6 @@ def check_behaviour(is_control: bool) -> tuple[bool, str]:
         StoreProxy(proxy_port, cluster.store.port, convert_header=convert_header)
         port = cluster.start_cluster(Bucket(proxy_port).url, arguments=["--shards-per-indexer=2"])[1].port
         offset_seconds = 0
-        # The indexer measures the store's time again after a commit, once a minute.
         for number in range(70):
             assert write_documents(port, [("other", str(number))])
             time.sleep(1)

@@ -2,11 +2,14 @@
 //!
 //! Invariant: a row expires only when the wall clock and a lower bound on the store's clock both say so, and its
 //! arrival is dated by the later of the wall clock and an upper bound. One wrong clock can therefore only delay
-//! a deletion. Neither bound depends on how long a request took, so a pause does not break them.
+//! a deletion. Neither bound depends on how long a request took, so a pause does not break them. Both come from the latest
+//! measurement, and an expiry follows a new one, so two clocks that are wrong at different times delete nothing either.
 
 use std::time::Duration;
 
-use dunlin_core::{Environment, MonotonicTime, Timestamp};
+use dunlin_core::{Environment, MonotonicTime, Result, Timestamp, format_error};
+use dunlin_store::Store;
+use dunlin_store::layout::CLOCK_KEY;
 use parking_lot::Mutex;
 
 /// In nanoseconds, how far an arrival may be dated below the upper bound, which is above the true time by about
@@ -14,8 +17,8 @@ use parking_lot::Mutex;
 const ARRIVAL_TOLERANCE: i64 = 2_000_000_000;
 /// Expiry waits for that, and for the second to which the store truncates its dates.
 const EXPIRY_DELAY: i64 = ARRIVAL_TOLERANCE + 1_000_000_000;
-/// Between measurements of the upper bound, which follow the drift of the monotonic clock.
-const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
+const CLOCK_OBJECT: &str = "clock";
 
 /// The store's time minus the monotonic time, in nanoseconds.
 #[derive(Default)]
@@ -39,18 +42,28 @@ impl RetentionClock {
         Self { environment, offset: Mutex::default() }
     }
 
-    /// `modified_time` is the store's date of any object that already exists.
-    pub(crate) fn observe_store_time(&self, modified_time: Timestamp) {
-        let now = count_nanoseconds(self.environment.get_monotonic_time());
-        let lower_bound = &mut self.offset.lock().lower_bound;
-        *lower_bound = (*lower_bound).max(Some(modified_time.saturating_sub(now)));
+    /// `modified_time` is the store's date of an object that was written after `write_time`. It replaces the bounds of
+    /// earlier writes, so a wrong date has no effect after the next measurement.
+    pub(crate) fn observe_write(&self, modified_time: Timestamp, write_time: MonotonicTime) {
+        let now = self.environment.get_monotonic_time();
+        let [lower_bound, upper_bound] =
+            [now, write_time].map(|time| modified_time.saturating_sub(count_nanoseconds(time)));
+        let mut offset = self.offset.lock();
+        if offset.upper_bound.is_none_or(|(_, measured_time)| measured_time <= write_time) {
+            *offset =
+                StoreOffset { lower_bound: Some(lower_bound), upper_bound: Some((upper_bound, write_time)) };
+        }
     }
 
-    /// `modified_time` is the store's date of an object that was written after `write_time`.
-    pub(crate) fn observe_write(&self, modified_time: Timestamp, write_time: MonotonicTime) {
-        self.observe_store_time(modified_time);
-        let upper_bound = modified_time.saturating_sub(count_nanoseconds(write_time));
-        self.offset.lock().upper_bound = Some((upper_bound, write_time));
+    /// Rewrites an object and reads its date. Another node's write in between gives valid bounds too.
+    pub(crate) async fn measure_offset(&self, store: &Store) -> Result<()> {
+        let write_time = self.environment.get_monotonic_time();
+        store.put_object(CLOCK_KEY, vec![CLOCK_OBJECT.into()]).await?;
+        let object = store.get_object(CLOCK_KEY).await?;
+        let object =
+            object.ok_or_else(|| format_error!(Unavailable, "[{CLOCK_KEY}] is missing after its upload"))?;
+        self.observe_write(object.last_modified, write_time);
+        Ok(())
     }
 
     pub(crate) fn get_upper_bound(&self) -> Timestamp {
@@ -69,13 +82,18 @@ impl RetentionClock {
         self.offset.lock().upper_bound.is_some()
     }
 
-    /// Whether the date of a write that started at `write_time` would improve the bounds.
-    pub(crate) fn needs_measurement(&self, write_time: MonotonicTime) -> bool {
+    /// The bounds leave the wall clock if either clock was or is wrong, if the measurement was imprecise, and as the
+    /// monotonic clock drifts. Otherwise an idle node writes nothing.
+    pub(crate) fn needs_measurement(&self) -> bool {
         let StoreOffset { lower_bound, upper_bound } = *self.offset.lock();
-        upper_bound.is_none_or(|(upper_bound, measured_time)| {
-            let is_imprecise = Some(upper_bound.saturating_sub(ARRIVAL_TOLERANCE)) > lower_bound;
-            write_time - measured_time > if is_imprecise { Duration::ZERO } else { MEASUREMENT_INTERVAL }
-        })
+        let (Some(lower_bound), Some((upper_bound, measured_time))) = (lower_bound, upper_bound) else {
+            return true;
+        };
+        let wall_time = self.environment.get_wall_time();
+        let is_near_wall_time =
+            |offset| self.apply_offset(Some(offset)).abs_diff(wall_time) <= ARRIVAL_TOLERANCE as u64;
+        !(is_near_wall_time(lower_bound) && is_near_wall_time(upper_bound))
+            && self.environment.get_monotonic_time() - measured_time > MIN_MEASUREMENT_INTERVAL
     }
 
     fn apply_offset(&self, offset: Option<i64>) -> Timestamp {

@@ -22,6 +22,7 @@ mod handlers;
 mod handover;
 mod merge_policy;
 mod metrics;
+mod missing_head;
 mod node;
 mod recovery;
 mod segment_storage;

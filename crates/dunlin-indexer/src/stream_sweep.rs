@@ -1,20 +1,31 @@
 //! Deletes the log objects of streams that no shard needs any more.
 //!
 //! Invariant: a stream is swept only if no head that was read after its fencing names it. A head that comes to
-//! name it later, through a delayed claim, has no acknowledged write in it.
+//! name it later, through a delayed claim, has no acknowledged write in it. A lost head may have named any stream,
+//! so it stops every sweep.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use dunlin_core::{Result, ShardId, StreamId};
 use dunlin_log::{fence_stream, list_streams, sweep_stream};
+use dunlin_store::ReadOptions;
 use futures::future::try_join_all;
 
-use crate::format::head::read_all_heads;
+use crate::format::head::{Head, read_all_heads};
+use crate::missing_head::read_head_object;
 use crate::node::Node;
 
 async fn list_named_streams(node: &Node) -> Result<BTreeSet<StreamId>> {
-    let heads = read_all_heads(&node.store).await?;
+    let mut unread_shards = node.store.list_claimed_shards().await?;
+    unread_shards.extend((0..node.membership.get_state().get_shard_count() as u16).map(ShardId));
+    let mut heads = read_all_heads(&node.store).await?;
+    // A listed head that then reads as missing is decoded as one that was never swapped.
+    heads.iter().filter(|head| head.swap_count > 0).for_each(|head| _ = unread_shards.remove(&head.shard));
+    for shard in unread_shards {
+        let stored = read_head_object(&node.store, shard, ReadOptions::default()).await?;
+        heads.push(Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?);
+    }
     Ok(heads.iter().flat_map(|head| &head.streams).map(|reference| reference.stream).collect())
 }
 

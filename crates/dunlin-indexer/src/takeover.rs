@@ -24,6 +24,7 @@ use crate::format::head::{Head, StreamReference};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
 use crate::format::record::Record;
 use crate::handover::{HandoverOffer, request_offer};
+use crate::missing_head::{read_head_object, write_claim_marker};
 use crate::node::Node;
 use crate::recovery::get_replay;
 use crate::shard::Shard;
@@ -49,6 +50,8 @@ const SECOND_STRIPE_TIMEOUT: Duration = Duration::from_millis(300);
 struct ClaimedShard {
     shard: Arc<Shard>,
     claim: ClaimedHead,
+    /// Whether the claim created the head.
+    is_new: bool,
 }
 
 /// What a head references. The manifest lacks the history, if there is one.
@@ -126,9 +129,18 @@ pub(crate) async fn own_shard(
     while node.is_assigned(shard) {
         let start_time = node.get_time();
         match takeover.claim_shard().await {
-            Ok(Some(ClaimedShard { shard, claim })) => {
+            Ok(Some(ClaimedShard { shard, claim, is_new })) => {
                 drop(takeover);
                 node.metrics.takeovers.inc();
+                let (marker_node, id) = (node.clone(), shard.id);
+                let write_marker = async move { write_claim_marker(&marker_node, id).await };
+                // The creator of an existing head may have crashed before this, or was a release without markers.
+                let _marker_task = if is_new {
+                    write_marker.await;
+                    None
+                } else {
+                    Some(node.environment.spawn_guarded_task(write_marker))
+                };
                 return shard.run_ownership(claim).await;
             }
             Ok(None) => node.environment.sleep_until(start_time + RELEASE_POLL_INTERVAL).await,
@@ -155,8 +167,7 @@ async fn wait_while_expected(node: &Node, shard: ShardId) {
 
 async fn read_head(node: &Node, shard: ShardId, is_duplicated: bool) -> Result<ObtainedHead> {
     let options = ReadOptions { is_duplicated, ..ReadOptions::default() };
-    let stored = node.store.get_object_with_options(&layout::format_head_key(shard), options).await?;
-    stored.iter().for_each(|stored| node.clock.observe_store_time(stored.last_modified));
+    let stored = read_head_object(&node.store, shard, options).await?;
     let head = Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?;
     Ok(ObtainedHead { head, etag: stored.map(|stored| stored.etag), committed_state: None })
 }
@@ -339,7 +350,8 @@ impl Takeover {
             start: self.log.get_next_position(),
         });
         // Requests wait for the swap, so it is sent twice. Each copy recognises the other's success.
-        let (body, copy_count) = (head.encode()?, if etag.is_some() { 2 } else { 1 });
+        let is_new = etag.is_none();
+        let (body, copy_count) = (head.encode()?, if is_new { 1 } else { 2 });
         let swaps = (0..copy_count).map(|_| Box::pin(node.swap_head(shard, etag.as_ref(), body.clone())));
         let outcome = select_all(swaps).await.0;
         let SwapOutcome::Swapped(etag) = outcome else { return Ok(None) };
@@ -363,7 +375,7 @@ impl Takeover {
         shard.acknowledgement_time = acknowledgement_time.unwrap_or_default();
         let shard = Arc::new(shard);
         *shard.id_loader.prefetch.lock() = self.id_prefetch.take();
-        Ok(Some(ClaimedShard { shard, claim }))
+        Ok(Some(ClaimedShard { shard, claim, is_new }))
     }
 
     async fn obtain_head(&mut self) -> Result<ObtainedHead> {

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dunlin_core::{Environment, Error, Result, StreamId, format_error};
-use dunlin_log::{ReplayTarget, StreamReplay};
+use dunlin_core::{Environment, Error, Result, ShardId, StreamId, format_error};
+use dunlin_log::{ReplayTarget, StreamReplay, list_logged_shards};
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_segment::verify_segment;
 use dunlin_store::layout::{self, ParsedKey};
-use dunlin_store::{ReadOptions, Store};
+use dunlin_store::{ObjectMetadata, ReadOptions, Store};
 use futures::{StreamExt, stream};
 
 use crate::format::checkpoint::fetch_checkpoints;
@@ -15,6 +15,7 @@ use crate::format::entry::{Key, Segment, Value, decode_deleted_rows};
 use crate::format::format_object_key;
 use crate::format::head::{Head, StreamReference, read_all_heads};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
+use crate::missing_head::{create_missing_head_error, describe_log_trace};
 
 const CONCURRENT_READ_COUNT: usize = 8;
 
@@ -52,7 +53,9 @@ pub async fn verify_store(store: &Store) -> Result<StoreReport> {
     report.referenced_keys.sort_unstable();
     let named_streams: BTreeSet<StreamId> =
         heads.iter().flat_map(|head| &head.streams).map(|named| named.stream).collect();
-    for object in store.list_objects("", None).await? {
+    let objects = store.list_objects("", None).await?;
+    report.errors.extend(find_missing_heads(store, &heads, &objects).await?);
+    for object in objects {
         match layout::parse_key(&object.key) {
             Some(ParsedKey::Data { .. }) if report.referenced_keys.binary_search(&object.key).is_ok() => {}
             Some(parsed @ ParsedKey::Data { .. }) if garbage_keys.contains(&parsed.format_key()) => {
@@ -68,6 +71,35 @@ pub async fn verify_store(store: &Store) -> Result<StoreReport> {
         }
     }
     Ok(report)
+}
+
+/// An error for each shard without a head of which `objects` or the log have a trace.
+async fn find_missing_heads(store: &Store, heads: &[Head], objects: &[ObjectMetadata]) -> Result<Vec<Error>> {
+    let mut traces = BTreeMap::new();
+    let mut add_trace = |shard, trace: &str| _ = traces.entry(shard).or_insert_with(|| trace.to_owned());
+    for object in objects {
+        match layout::parse_key(&object.key) {
+            Some(ParsedKey::Claim { shard }) => add_trace(shard, &object.key),
+            Some(ParsedKey::Data { shard, .. }) => {
+                add_trace(shard, &object.key);
+                add_trace(ShardId::CATALOG, &object.key);
+            }
+            _ => {}
+        }
+    }
+    for shard in list_logged_shards(store).await? {
+        add_trace(shard, &describe_log_trace(shard));
+        add_trace(ShardId::CATALOG, &describe_log_trace(shard));
+    }
+    heads.iter().filter(|head| head.swap_count > 0).for_each(|head| _ = traces.remove(&head.shard));
+    let mut errors = Vec::new();
+    for (shard, trace) in traces {
+        // A running cluster may have claimed the shard since `heads` were read.
+        if store.get_object(&layout::format_head_key(shard)).await?.is_none() {
+            errors.push(create_missing_head_error(shard, &trace));
+        }
+    }
+    Ok(errors)
 }
 
 /// Reads the log records that no commit includes yet, as a takeover would. Returns their number, and an error for each

@@ -197,7 +197,7 @@ pub struct GetOptions {
 pub struct GetResponse {
     /// A view at this sequence number includes all that `documents` reveals, absence too.
     pub sequence: SequenceNumber,
-    /// An `Err` is `StaleCatalog` for a deleted index.
+    /// An `Err` is `StaleCatalog` for a deleted index, or `Corrupt` for one with a damaged segment.
     pub documents: Vec<Result<Option<StoredDocument>, Error>>,
 }
 

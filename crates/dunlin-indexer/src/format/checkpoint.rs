@@ -91,7 +91,7 @@ pub(crate) async fn fetch_checkpoints(
         reads.push(async move {
             let stored = store.get_object(&key).await?;
             let stored =
-                stored.ok_or_else(|| format_error!(NotFound, "buffer checkpoint {key} is missing"))?;
+                stored.ok_or_else(|| format_error!(Corrupt, "buffer checkpoint {key} is missing"))?;
             Ok(StoredCheckpoint { object, live_positions, bytes: stored.bytes })
         });
     }

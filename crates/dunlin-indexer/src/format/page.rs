@@ -36,7 +36,7 @@ pub(crate) async fn fetch_pages(store: &Store, head: &Head, cache: &mut PageCach
     let read_page = |object: ObjectId| async move {
         let key = format_object_key(head.shard, object);
         let stored = store.get_object(&key).await?;
-        Ok((object, stored.ok_or_else(|| format_error!(NotFound, "manifest page {key} is missing"))?.bytes))
+        Ok((object, stored.ok_or_else(|| format_error!(Corrupt, "manifest page {key} is missing"))?.bytes))
     };
     let reads: Vec<_> =
         head.pages.iter().copied().filter(|page| !cache.contains_key(page)).map(read_page).collect();

@@ -147,11 +147,16 @@ impl SegmentStorage {
         let read =
             self.store.get_data_range(&key, object.number, start..start + u64::from(range.length), options);
         let bytes = if priority == ReadPriority::Low {
-            self.store.run_unless_slow(&key, Box::pin(read)).await?
+            self.store.run_unless_slow(&key, Box::pin(read)).await
         } else {
             let _permit = self.lookup_permits[layout::parse_data_prefix(&key).unwrap_or(0)].acquire().await;
-            read.await?
+            read.await
         };
+        // `NotFound` would tell a client that its document does not exist.
+        let bytes = bytes.map_err(|error| match error.kind {
+            dunlin_core::ErrorKind::NotFound => format_error!(Corrupt, "{error}"),
+            _ => error,
+        })?;
         verify(&bytes).map_err(|error| error.add_context(&key))?;
         Ok(bytes)
     }

@@ -1,10 +1,11 @@
 //! Real-time gets. They read the newest applied state, and answer once it is durable and a probe that
 //! started after their arrival has confirmed the ownership. No clock is trusted.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{IndexUuid, Result, format_error};
+use dunlin_core::{ErrorKind, IndexUuid, Result, format_error};
 use dunlin_protocol::{GetOptions, GetResponse, StoredDocument};
 
 use super::Shard;
@@ -52,7 +53,7 @@ impl Shard {
     ) -> Result<GetResponse> {
         let confirmation = self.log.confirm_ownership(self.node.get_time());
         let documents: Vec<_> = documents.iter().map(|(uuid, id)| (*uuid, id.as_str())).collect();
-        let reads = futures::future::try_join(self.read_durable_documents(&documents, options), confirmation);
+        let reads = futures::future::try_join(self.read_intact_documents(&documents, options), confirmation);
         match self.node.environment.run_with_timeout(VIEW_TIMEOUT, reads).await {
             Some(result) => Ok(result?.0),
             None => Err(format_error!(
@@ -63,14 +64,51 @@ impl Shard {
         }
     }
 
-    async fn read_durable_documents(
+    /// A damaged segment fails only the documents of its index.
+    async fn read_intact_documents(
         self: &Arc<Self>,
         documents: &[(IndexUuid, &str)],
         options: GetOptions,
     ) -> Result<GetResponse> {
+        let create_memory = || Arc::new(GetMemory::new(&self.node.environment, options));
+        let has_several_indexes = || documents.windows(2).any(|pair| pair[0].0 != pair[1].0);
+        match self.read_durable_documents(documents, options, create_memory()).await {
+            Err(error) if error.kind == ErrorKind::Corrupt && has_several_indexes() => {}
+            result => return result,
+        }
+        let mut positions_by_index = BTreeMap::<IndexUuid, Vec<usize>>::new();
+        for (position, (uuid, _)) in documents.iter().enumerate() {
+            positions_by_index.entry(*uuid).or_default().push(position);
+        }
+        let memory = create_memory();
+        let mut response =
+            GetResponse { sequence: Default::default(), documents: vec![Ok(None); documents.len()] };
+        for positions in positions_by_index.into_values() {
+            let index_documents = Vec::from_iter(positions.iter().map(|&position| documents[position]));
+            let results = match self.read_durable_documents(&index_documents, options, memory.clone()).await {
+                Ok(index_response) => {
+                    response.sequence = index_response.sequence;
+                    index_response.documents
+                }
+                Err(error) if error.kind == ErrorKind::Corrupt => vec![Err(error); positions.len()],
+                Err(error) => return Err(error),
+            };
+            positions
+                .into_iter()
+                .zip(results)
+                .for_each(|(position, result)| response.documents[position] = result);
+        }
+        Ok(response)
+    }
+
+    async fn read_durable_documents(
+        self: &Arc<Self>,
+        documents: &[(IndexUuid, &str)],
+        options: GetOptions,
+        memory: Arc<GetMemory>,
+    ) -> Result<GetResponse> {
         self.wait_for_history().await?;
         let mut lookups = Lookups::new(!options.omits_sources);
-        let memory = Arc::new(GetMemory::new(&self.node.environment, options));
         lookups.memory = Some(memory.clone());
         loop {
             let (response, last_position) = {

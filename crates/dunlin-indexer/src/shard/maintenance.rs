@@ -94,8 +94,8 @@ impl GarbageCollector<'_> {
             while self.shard.state.lock().tombstones.remove_expired_group(node.get_time()) {
                 tokio::task::yield_now().await;
             }
-            if node.clock.needs_measurement(self.shard.commits.get_swap_time()) {
-                report_result("reading the store's time", self.shard.measure_store_time().await);
+            if node.clock.needs_measurement() {
+                report_result("reading the store's time", node.clock.measure_offset(&node.store).await);
             }
             report_result("applying retention", self.expire_segments().await);
             report_result("rewriting bundles", self.rewrite_sparse_bundles().await);
@@ -136,6 +136,9 @@ impl GarbageCollector<'_> {
         {
             return Ok(());
         }
+        // The store's clock may have been wrong at the last measurement, and the wall clock since then.
+        self.shard.node.clock.measure_offset(&self.shard.node.store).await?;
+        let now = now.min(self.shard.node.clock.get_expiry_time());
         self.shard
             .write_metadata(|state, record| {
                 record.expired_segments =

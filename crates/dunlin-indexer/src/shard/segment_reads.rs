@@ -73,7 +73,7 @@ impl Shard {
         let reads = stream::iter(reads).buffer_unordered(CONCURRENT_SEGMENT_COUNT).try_collect::<Vec<_>>();
         let result = try_join(reads, try_join_all(scans)).await;
         // A successor may have deleted the object while this node was paused. The caller must then be told `NotOwner`.
-        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound) {
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
             self.log
                 .confirm_ownership(self.node.get_time())
                 .await

@@ -52,7 +52,7 @@ async fn keeps_objects_for_a_renewed_lease_across_merges_and_moves() {
 async fn owner_that_wakes_mid_commit_or_deletion_damages_nothing() {
     for (seed, (paused_method, prefix)) in (0..).zip([
         (Method::Put, "data-"),
-        (Method::Put, "meta/"),
+        (Method::Put, "meta/shards/"),
         (Method::Delete, "data-"),
         (Method::Delete, "log-"),
     ]) {

@@ -1,0 +1,71 @@
+//! A missing object gives an error that names it, and restoring it brings the data back.
+
+use dunlin_core::{ErrorKind, ShardId};
+use dunlin_indexer::verify_store;
+use dunlin_protocol::*;
+use dunlin_store::layout;
+
+use crate::harness::*;
+
+/// Kills node 0, deletes the head of `shard` and `other_keys`, and restores the head after a successor has failed for long
+/// enough to have swept the log.
+async fn check_lost_head(cluster: &Cluster, shard: ShardId, other_keys: &[String]) {
+    cluster.kill_node(0);
+    cluster.sleep_seconds(2.0).await;
+    let key = layout::format_head_key(shard);
+    let head = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+    cluster.store.delete_objects(&[other_keys, std::slice::from_ref(&key)].concat()).await.unwrap();
+    let errors = verify_store(&cluster.store).await.unwrap().errors;
+    assert!(matches!(&errors[..], [error] if error.message.starts_with(&key)), "{errors:?}");
+    cluster.assign_all_shards(1);
+    cluster.sleep_seconds(200.0).await;
+    assert_eq!(cluster.store.get_object(&key).await.unwrap(), None);
+    cluster.store.put_object(&key, vec![head]).await.unwrap();
+    cluster.wait_until_served().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_head_keeps_data_that_is_only_in_the_log() {
+    let (cluster, index) = (Cluster::start(1, 2, create_short_config()).await, create_index(1, 1));
+    cluster.get_node(0).backend.set_rule(|_, key| key.starts_with("data-").then_some(Fault::Lose));
+    cluster.write_documents(&index, &create_lines(0..3)).await;
+    assert_eq!(cluster.list_keys("data-"), [""; 0]);
+    check_lost_head(&cluster, ShardId(1), &[]).await;
+    cluster.assert_lines(&index, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_head_is_detected_in_a_bucket_without_claim_markers() {
+    for (shard, is_committed) in [(ShardId(1), true), (ShardId::CATALOG, true), (ShardId::CATALOG, false)] {
+        let (cluster, index) = (Cluster::start(2, 2, create_short_config()).await, create_index(1, 1));
+        let must_fail = move |key: &str| !is_committed && key.starts_with("data-");
+        cluster.get_node(0).backend.set_rule(move |_, key| must_fail(key).then_some(Fault::Lose));
+        cluster.write_documents(&index, &create_lines(0..3)).await;
+        cluster.sleep_seconds(10.0).await;
+        check_lost_head(&cluster, shard, &cluster.list_keys(layout::CLAIMS_PREFIX)).await;
+        cluster.assert_lines(&index, 3).await;
+        assert_eq!(cluster.list_keys(layout::CLAIMS_PREFIX).len(), usize::from(SHARD_COUNT));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_or_truncated_segment_fails_only_the_gets_of_its_index() {
+    for is_truncated in [false, true] {
+        let cluster = Cluster::start(3, 1, create_short_config()).await;
+        let (damaged_index, intact_index) = (create_index(1, 1), create_index(2, 1));
+        cluster.write_document(&damaged_index, create_put("a", "{}")).await.unwrap();
+        cluster.get_view(&create_view_request(&damaged_index, ViewRequirement::Committed)).await;
+        let key = cluster.list_keys("data-").remove(0);
+        match is_truncated {
+            true => cluster.store.put_object(&key, Vec::new()).await.unwrap(),
+            false => cluster.store.delete_objects(std::slice::from_ref(&key)).await.unwrap(),
+        }
+        cluster.restart_all_nodes().await;
+        cluster.write_document(&intact_index, create_put("a", "{}")).await.unwrap();
+        let documents = [&intact_index, &damaged_index].map(|index| (index.uuid, "a".to_owned())).into();
+        let request = GetRequest { shard: ShardId(1), documents, options: Default::default() };
+        let documents = cluster.call_owner(request.shard, &request).await.unwrap().documents;
+        let [Ok(Some(_)), Err(error)] = &documents[..] else { panic!("{documents:?}") };
+        assert!(error.kind == ErrorKind::Corrupt && error.message.contains(&key), "{error:?}");
+    }
+}
