@@ -1,15 +1,8 @@
 """After a 429, nothing of the request was written.
 
 Trigger: an API key with a `searches_per_second` limit runs `_delete_by_query` over more than one page of
-hits. The control has no limit. Any other refusal of a later page, or of one shard's deletes for 80 s, has
-the same effect.
-
-Cause: `serve_delete_by_query` (dunlin-api/src/write/delete_by_query.rs) returns an `Overloaded` error of
-`delete_matches` unchanged, although earlier deletes are durable. With `max_docs`, a client that retries
-the 429 deletes more than it asked for.
+hits. The control has no limit.
 """
-
-# Expected failure: always
 
 import os
 import sys

@@ -1,18 +1,11 @@
-"""`_delete_by_query` deletes more than `max_docs`, and reports `max_docs`, for a client with libcurl's
-headers.
+"""`_delete_by_query` deletes at most `max_docs`, also for a client with libcurl's headers.
 
 Trigger: a store outage of 12 s during the request, which has no `User-Agent`, `Accept: */*` and
 `Content-Type: application/json; charset=utf-8`. libcurl, PHP's curl extension and Rust's reqwest send the
-first two by default. The client sends one request, and gets a 200.
+first two by default. The client sends one request.
 
-Cause: `is_rsyslog_write` (crates/dunlin-api/src/transport/dispatch.rs) checks the method and the headers
-but not the endpoint, so `dispatch_request` runs the handler again after a transient failure, with a new
-count of deletions.
-
-`--control` omits the charset, and gets a 503 with at most `max_docs` deleted.
+`--control` omits the charset.
 """
-
-# Expected failure: depends on timing
 
 import http.client
 import json

@@ -1,17 +1,11 @@
-"""A new scroll, point in time, streamed search or `_delete_by_query` fails on a healthy cluster.
+"""A new scroll lists the current segments, whatever an earlier scroll has listed.
 
 Trigger: a scroll is opened and cleared. The shard then gets no write, its segments are merged, and the
-merge's inputs are deleted 5.5 minutes later. Every later scroll lists those deleted inputs, and gets 503.
-
-Cause: every committed view has `ViewVersion::default()` (`get_committed_view` in
-dunlin-indexer/src/shard/view.rs), and a merge changes no sequence number. `ViewCache::apply_update` in
-dunlin-views/src/views.rs therefore takes the cached committed view for the same update, and discards the
-full list that the owner has just sent.
+merge's inputs are deleted 5.5 minutes later.
 
 With `--control` the first scroll is left out. The test takes about 8 minutes.
 """
 
-# Expected failure: depends on timing
 # Duration: 480 s
 
 import time
