@@ -25,10 +25,8 @@ the segment's result. A search on a mixed field takes two passes, each with its 
 
 ## What it gives up
 
-- This is the one exception to [results being independent of the split](query-semantics.md). A field is mixed if the searched segments
-  together have both kinds, and a footer also counts deleted rows and rows outside the time range. If every live row in the range is quoted,
-  such a row decides whether keys are `"200"` or `200`. A search that stops early sees only the segments that it read.
-- A pattern of fields is not inspected, since that would report every column of every segment.
+- At first, footers alone decided, so deleted rows and skipped segments changed results, and patterns of fields were not inspected.
+  See [the fix](bug-mixed-field-depends-on-segments.md).
 - A sign is not part of a token, so rows with `-5` are subtracted from the token matches of `5`. A row whose array has both `-5` and the
   text `error 5` was at first lost with them. Now a row is subtracted only if none of its other strings has the token.
 

@@ -1,16 +1,10 @@
-"""A query on `_index` matches no alias name, and `terms` and `match` on it match no pattern.
+"""The value of a query on `_index` may be an alias or a pattern, as in Elasticsearch.
 
-Trigger: `{"term": {"_index": ALIAS}}`, or `{"terms": {"_index": ["logs-a*"]}}`. They match nothing, so
-under `must_not` they exclude nothing, also in `_delete_by_query`. Elasticsearch resolves the value as an
-index expression.
-
-Cause: `Compiler::select_fields` (dunlin-query/src/plan/query.rs) treats only `Predicate::Term` with `*` as
-a pattern, and `Source::IndexName` knows only the concrete name.
+Trigger: `{"term": {"_index": ALIAS}}`, or `{"terms": {"_index": ["logs-a*"]}}`, also under `must_not` in
+`_delete_by_query`.
 
 The control names the concrete index.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,17 +1,8 @@
-"""`_delete_by_query` with a misspelled date bound on an undeclared date field deletes every document, with a
-200.
+"""`_delete_by_query` with a misspelled date bound on an undeclared date field deletes nothing.
 
 Trigger: `{"range": {"created": {"lt": "now-30days"}}}`, where every `created` is an ISO 8601 time of
-today. Elasticsearch and OpenSearch answer 400 and delete nothing, as Dunlin does for `@timestamp`. The
-manual says that a bound which is no date is compared as text, but also that such values are dates in
-ranges. The bound is compared with the words of each value, so `2020-02-30` also deletes values that are
-greater as text, and a `time_zone` does not make the bound a date. `--control` sends valid bounds.
-
-Cause: crates/dunlin-query/src/plan/predicate.rs `compile_undeclared` discards the error of the date parser
-and falls back to a range over tokens.
+today. `--control` sends valid bounds.
 """
-
-# Expected failure: depends on timing
 
 from datetime import UTC, datetime
 from typing import Any

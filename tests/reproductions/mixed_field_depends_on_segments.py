@@ -1,14 +1,9 @@
 """The result for an undeclared field depends only on the live documents in the query's time range.
 
 Trigger: `value` has quoted numbers, and one plain number in a row that is deleted, outside the time range,
-or in a segment that a small page does not read. `GET 404` in all fields also misses a plain 404. The
+or in a segment that a small page does not read. `GET 404` in all fields finds 404 in both spellings. The
 control declares `value`, and quotes the 404.
-
-Cause: `SearchRequest::create_mixed_request` (dunlin-query/src/plan/mixed.rs) decides from the footers of
-the segments that the first pass read, and no pattern of fields is inspected.
 """
-
-# Expected failure: depends on timing
 
 import time
 from typing import Any

@@ -3,14 +3,9 @@
 Trigger 1: searches run while each of 50 indexes gets its first document with `user`. No state of an index
 has that document in the result: before it the result is the older documents, and after it the result is
 empty.
-Trigger 2: the only document with `user` is deleted. The same `_delete_by_query` deletes nothing before the
-merge that removes its row, and every document after it. The control declares `user` as text.
-
-Cause: `RootSearch::find_stringless_fields` (dunlin-searcher/src/root.rs) acquires a snapshot of its own,
-and reads footers, which include deleted rows.
+Trigger 2: the only document with `user` is deleted. The same `_delete_by_query` deletes as much before the
+merge that removes its row as after it. The control declares `user` as text.
 """
-
-# Expected failure: depends on timing
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -29,6 +29,8 @@ pub(crate) enum Conversion {
     Scalars,
     /// Strings.
     Strings,
+    /// Strings that are not ISO 8601 dates.
+    NonDateStrings,
     /// Numbers, and strings that spell one.
     Numbers,
     /// As `Numbers`, and also booleans and ISO 8601 strings.
@@ -124,7 +126,10 @@ impl Conversion {
             (Self::Adjusted(inner, _), _) => inner.accepts_some(value_type),
             (_, ValueType::String) => *self != Self::Scalars,
             (_, ValueType::Boolean) => matches!(self, Self::Scalars | Self::Boolean),
-            _ => !matches!(self, Self::Strings | Self::IsoDates | Self::Ip | Self::Boolean),
+            _ => !matches!(
+                self,
+                Self::Strings | Self::NonDateStrings | Self::IsoDates | Self::Ip | Self::Boolean
+            ),
         }
     }
 
@@ -261,7 +266,10 @@ impl Conversion {
             {
                 None
             }
-            Self::Raw | Self::Strings | Self::Keyword { .. } => return output.assign_string(text),
+            Self::NonDateStrings if parse_iso_date(text).is_some() => None,
+            Self::Raw | Self::Strings | Self::NonDateStrings | Self::Keyword { .. } => {
+                return output.assign_string(text);
+            }
             Self::RawWithDates { has_nanoseconds } => match parse_date(*has_nanoseconds) {
                 None => return output.assign_string(text),
                 date => date,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use dunlin_core::{SegmentId, SequenceNumber, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
+use crate::{InspectedPath, Value};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SearchResult {
@@ -17,9 +17,10 @@ pub struct SearchResult {
     /// One for each of the request's aggregations, in the same order.
     pub aggregations: Vec<AggregationResult>,
     pub statistics: ScoringStatistics,
-    /// The kinds of values at each path. The mapping is not applied and `.keyword` is not listed. A search lists only
-    /// the paths that [`crate::SearchRequest::create_mixed_request`] needs.
+    /// The kinds of values at each path. The mapping is not applied and `.keyword` is not listed.
     pub fields: BTreeMap<String, ValueKinds>,
+    /// For [`crate::FieldInspection`].
+    pub inspected_paths: BTreeMap<String, InspectedPath>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //! caller that allows partial results.
 
 mod by_shard;
+mod field_kinds;
 mod nested_terms;
 
 use std::collections::BTreeMap;
@@ -19,7 +20,7 @@ use dunlin_core::{
     Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, TimeRange, format_error,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::{PartialResult, RequestKind, SearchRequest, SearchResult, StringlessField};
+use dunlin_query::{FieldInspection, PartialResult, SearchRequest, SearchResult, StringlessField};
 use dunlin_scheduler::{InlineSlot, Phase, Ticket};
 use dunlin_views::{Resolved, Snapshot, SnapshotRequest};
 use futures::future::{maybe_done, try_join_all};
@@ -52,6 +53,8 @@ struct RootSearch<'a> {
     request: &'a Arc<SearchRequest>,
     options: &'a SearchOptions,
     unit: Option<UnitKey>,
+    /// The snapshot's values in these fields decide what `request` means.
+    possibly_stringless_fields: &'a [StringlessField],
     time_range: TimeRange,
     deadline: MonotonicTime,
 }
@@ -92,30 +95,21 @@ impl SearcherNode {
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
         let deadline = start_time + timeout;
         let time_range = compute_time_range(request, indexes);
-        let resolved_request;
-        let mut search = RootSearch {
+        let possibly_stringless_fields: &Vec<_> = &indexes
+            .iter()
+            .flat_map(|index| request.list_possibly_stringless_fields(&index.name, &index.mapping))
+            .collect();
+        let search = RootSearch {
             node: self,
             ticket,
             indexes,
             request,
             options,
             unit: call.unit,
+            possibly_stringless_fields,
             time_range,
             deadline,
         };
-        let fields: Vec<_> = indexes
-            .iter()
-            .flat_map(|index| request.list_tokenless_fields(&index.name, &index.mapping))
-            .collect();
-        if !fields.is_empty() {
-            let stringless_fields = match Box::pin(search.find_stringless_fields(fields, snapshot)).await? {
-                Resolved::Current(fields) => fields,
-                Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
-            };
-            resolved_request = Arc::new(SearchRequest { stringless_fields, ..SearchRequest::clone(request) });
-            search.request = &resolved_request;
-            search.time_range = compute_time_range(search.request, indexes);
-        }
         let (mut response, sent_call_count) = match search.run_search(snapshot).await? {
             Resolved::Current(searched) => searched,
             Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
@@ -139,39 +133,6 @@ impl RootSearch<'_> {
         };
         searched
             .map_err(|error| if is_segment_failure(&error) { create_incomplete_error(error) } else { error })
-    }
-
-    /// Returns those of `fields` that hold no string in their index. Footers outside the time range are read only if
-    /// those inside it do not decide. Fails if an unread segment could change the answer.
-    async fn find_stringless_fields(
-        &self,
-        mut fields: Vec<StringlessField>,
-        snapshot: Option<&Snapshot>,
-    ) -> Result<Resolved<Vec<StringlessField>>> {
-        let mut time_range = self.time_range;
-        loop {
-            let request = &Arc::new(SearchRequest {
-                kind: RequestKind::InspectFields,
-                size: 0,
-                stringless_fields: fields.clone(),
-                ..SearchRequest::default()
-            });
-            let response = match (RootSearch { request, time_range, ..*self }).run_search(snapshot).await? {
-                Resolved::Current((response, _)) => response,
-                Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
-            };
-            response.result.retain_stringless_fields(&mut fields);
-            if !fields.is_empty() && (response.timed_out || !response.failures.is_empty()) {
-                let cause = response.failures.into_iter().next().map(|failure| failure.error);
-                return Err(create_incomplete_error(
-                    cause.unwrap_or_else(|| format_error!(Unavailable, "it exceeded its timeout")),
-                ));
-            }
-            if fields.is_empty() || time_range == TimeRange::ALL {
-                return Ok(Resolved::Current(fields));
-            }
-            time_range = TimeRange::ALL;
-        }
     }
 
     /// Returns the response and the number of its leaf requests.
@@ -201,7 +162,10 @@ impl RootSearch<'_> {
             let now = environment.get_monotonic_time();
             let request = SnapshotRequest {
                 indexes: self.indexes,
-                start_time: self.time_range.start,
+                start_time: match self.possibly_stringless_fields {
+                    [] => self.time_range.start,
+                    _ => TimeRange::ALL.start,
+                },
                 session: &self.options.session,
                 requirement: match self.options.wait_for_writes {
                     _ if restart_count >= COMMITTED_RESTART_COUNT => ViewRequirement::Committed,
@@ -255,9 +219,15 @@ impl RootSearch<'_> {
             }
             view_failures.insert((part.index, part.shard), error.clone());
         }
+        let search = async {
+            match self.possibly_stringless_fields {
+                [] => self.search_and_fetch(snapshot, view_failures, may_restart).await,
+                _ => Box::pin(self.inspect_and_search(snapshot, view_failures, may_restart)).await,
+            }
+        };
         tokio::select! {
             biased;
-            searched = self.search_and_fetch(snapshot, view_failures, may_restart) => searched,
+            searched = search => searched,
             never = async { Box::pin(self.node.views.renew_leases(snapshot)).await } => match never {},
         }
     }
@@ -294,10 +264,11 @@ impl RootSearch<'_> {
             }
             let mut result =
                 self.run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
-            if let Some(request) = request.create_mixed_request(&result).map(Arc::new) {
-                result = self
-                    .run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart)
-                    .await?;
+            let inspection = FieldInspection::new(&request, &mut result);
+            if !inspection.is_result_final() {
+                let passes =
+                    self.finish_inspection(inspection, &placement, &mut slot, &mut outcome, &needs_restart);
+                result = Box::pin(passes).await?.unwrap_or(result);
             }
             result.hits.extend_from_slice(&self.options.known_hits);
             let (mut rows, excluded_count) = (Vec::new(), excluded.len());

@@ -4,6 +4,7 @@ pub(crate) mod analyze;
 pub(crate) mod contexts;
 pub(crate) mod fields;
 pub(crate) mod get;
+mod index_clauses;
 mod large_pages;
 pub(crate) mod point_in_time;
 pub(crate) mod scroll;

@@ -72,6 +72,7 @@ impl Request<'_> {
 
     /// Runs the search within the request's session.
     pub async fn run_search(&self, mut call: SearchCall) -> Result<SearchResponse> {
+        self.resolve_index_clauses(&mut call.request).await?;
         let client = &self.api.get_clients()?.search;
         let is_point_in_time = matches!(call.target, SearchTarget::PointInTime { .. });
         if is_point_in_time {

@@ -108,7 +108,7 @@ fn read_options(request: &Request) -> Result<Options> {
     let mut search = dunlin_dsl::parse_count(&search_body, request.parameters, request.get_wall_time())?;
     search.request.sort = vec![SortField::new(SortKey::Doc, SortOrder::Ascending)];
     Ok(Options {
-        search: search.request,
+        search: SearchRequest { is_deletion: true, ..search.request },
         max_document_count: merge_option("max_docs", url_max_count, body_max_count)?.unwrap_or(u64::MAX),
         proceeds_on_conflict: Node::from_root(&Json::from_text(conflicts.unwrap_or("abort")))
             .read_choice(&[("abort", false), ("proceed", true)])?,
@@ -116,7 +116,9 @@ fn read_options(request: &Request) -> Result<Options> {
 }
 
 pub(crate) async fn serve_delete_by_query(request: &Request<'_>) -> Result<Reply> {
-    let (options, mut progress) = (read_options(request)?, Progress::default());
+    let (mut options, mut progress) = (read_options(request)?, Progress::default());
+    // An alias that changes between two pages must not change the query.
+    request.resolve_index_clauses(&mut options.search).await?;
     let (context, guard) = SearchContext::open_guarded(request, ContextKind::Internal, KEEP_ALIVE).await?;
     let result = delete_matches(request, &context.point_in_time_id, options, &mut progress).await;
     guard.close_context().await;

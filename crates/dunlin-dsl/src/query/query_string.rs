@@ -295,6 +295,19 @@ impl<'a> SyntaxParser<'a> {
                 self.parser.count_clauses(1)?;
                 return Ok(Query::MatchAll);
             }
+            // In `1168?a`, the question mark is a wildcard or a part of a pasted line.
+            Token::Term(text)
+                if self.matches_fragments
+                    && field.is_none()
+                    && text.contains('?')
+                    && !text.contains(['*', '\\'])
+                    && Literal::from_text(text).has_tokens() =>
+            {
+                let predicates =
+                    [self.build_term(text, false, proximity)?, self.build_phrase(text, 0, false, false)];
+                let queries = predicates.into_iter().map(|predicate| self.build_field_query(None, predicate));
+                return Ok(Query::DisMax { queries: queries.collect::<Result<_>>()?, tie_breaker: 0.0 });
+            }
             Token::Term(text) => self.build_term(text, field.is_some(), proximity)?,
             Token::Verbatim(text) => self.build_comparison(text, field.is_some()).unwrap_or_else(|| {
                 let prefix = text.strip_suffix('*');

@@ -296,16 +296,7 @@ impl<'a> GroupReader<'a> {
             }
             (Source::Columns(path), _) => {
                 for column in self.find_leaf_columns(leaf, path) {
-                    let mut add_selection = |selection: Selection| {
-                        if !selection.is_empty() {
-                            add_rows(&mut union, selection.find_rows(candidates));
-                        }
-                    };
-                    if !self.select_values(leaf, column, candidates, &mut add_selection)?
-                        && let Some(rows) = self.match_candidates(leaf, column, candidates)?
-                    {
-                        add_rows(&mut union, rows);
-                    }
+                    self.add_column_matches(leaf, column, candidates, &mut union)?;
                 }
             }
         }
@@ -314,6 +305,27 @@ impl<'a> GroupReader<'a> {
             Some(rows) => rows,
             None => Bitmap::new_empty(candidates.len()),
         })
+    }
+
+    /// Adds those of `candidates` whose values in `column` match `leaf` to `union`.
+    pub fn add_column_matches(
+        &mut self,
+        leaf: &Leaf,
+        column: ColumnInfo,
+        candidates: &Bitmap,
+        union: &mut Option<Bitmap>,
+    ) -> Result<()> {
+        let mut add_selection = |selection: Selection| {
+            if !selection.is_empty() {
+                add_rows(union, selection.find_rows(candidates));
+            }
+        };
+        if !self.select_values(leaf, column, candidates, &mut add_selection)?
+            && let Some(rows) = self.match_candidates(leaf, column, candidates)?
+        {
+            add_rows(union, rows);
+        }
+        Ok(())
     }
 
     fn find_leaf_columns<'b>(

@@ -7,6 +7,7 @@ mod dates;
 mod evaluate;
 mod group;
 mod hits;
+mod inspect;
 mod keys;
 mod leaf;
 mod metric;
@@ -23,13 +24,12 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use aggregate::{collect_rows, create_collectors, find_common_bucket, finish_collectors, load_collectors};
-use dunlin_core::{IndexUuid, RequestLimits, Result, SegmentSummary, TimeRange, matches_wildcard};
-use dunlin_segment::{
-    Bitmap, ChunkSource, ColumnInfo, MemoizedChunks, MissingChunks, ReadResult, SegmentReader, ValueType,
-};
+use dunlin_core::{IndexUuid, RequestLimits, Result, SegmentSummary, TimeRange};
+use dunlin_segment::{Bitmap, ChunkSource, MemoizedChunks, MissingChunks, ReadResult, SegmentReader};
 use evaluate::ScoreMode;
 use group::GroupReader;
 use hits::{HitList, HitReader, Scores};
+use inspect::SegmentInspector;
 use prune::{GroupPruner, LeafScope, find_id_rows};
 use roaring::RoaringBitmap;
 use rows::Rows;
@@ -40,7 +40,6 @@ use crate::partial::{PartialAggregation, PartialBucket, get_list_heap_size};
 use crate::plan::Scoring;
 use crate::plan::aggregation::{AggregationPlan, Operation};
 use crate::plan::node::{BoundField, Node};
-use crate::plan::tokenless::format_field_key;
 use crate::request::nested_terms::ROOT_PATH_HASH;
 use crate::*;
 
@@ -135,6 +134,7 @@ impl SearchPlan {
         if self.kind != RequestKind::Search
             || !matches!(self.root, Node::All(_))
             || self.post_filter.is_some()
+            || !self.inspected_paths.is_empty()
             || !self.time_range.intersect(context.time_range).covers(summary.time_range)
             || (context.hit_mode == HitMode::Collect && self.hits.limit > 0)
         {
@@ -167,7 +167,8 @@ impl SearchPlan {
         }
         segment.prefetch_footer(group_range.clone());
         let chunks = &MemoizedChunks::new(chunks);
-        let id_rows = find_id_rows(&self.id_lists, context, segment, chunks)?;
+        let id_lists = if self.kind.is_inspection() { &[][..] } else { &self.id_lists };
+        let id_rows = find_id_rows(id_lists, context, segment, chunks)?;
         let group = segment.get_group(group_range.start, chunks);
         let mut reader = GroupReader {
             context,
@@ -180,13 +181,11 @@ impl SearchPlan {
             opened_columns: Vec::new(),
             last_leaf_column: Default::default(),
         };
+        let mut inspector =
+            SegmentInspector { plan: self, reader: &mut reader, chunks, group_range: group_range.clone() };
         match self.kind {
             RequestKind::Search => {
-                result.fields.clone_from(&self.inspected_paths);
-                list_fields(
-                    self.inspected_paths.keys().flat_map(|path| segment.find_columns(path)),
-                    &mut result,
-                );
+                inspector.inspect_footer(&mut result);
                 self.search_groups(&mut reader, chunks, group_range, &mut result)?
             }
             RequestKind::Statistics => {
@@ -201,19 +200,14 @@ impl SearchPlan {
                 }
                 result.statistics = collector.into_statistics();
             }
-            RequestKind::InspectFields => {
-                for pattern in self.inspected_paths.keys() {
-                    for column in
-                        segment.list_columns().filter(|column| matches_wildcard(pattern, column.path))
-                    {
-                        let path = &format_field_key(context.index_name, pattern);
-                        list_fields(std::iter::once(ColumnInfo { path, ..column }), &mut result);
-                    }
-                }
-            }
+            RequestKind::InspectFields => inspector.inspect_fields(&mut result)?,
+            RequestKind::InspectFooters => inspector.inspect_footer(&mut result),
+            RequestKind::InspectRows => inspector.inspect_rows(&mut result)?,
             RequestKind::ListFields => {
                 result.fields.entry(TIMESTAMP_FIELD.to_owned()).or_default().has_dates = true;
-                list_fields(segment.list_columns(), &mut result)
+                for column in segment.list_columns() {
+                    result.fields.entry(column.path.to_owned()).or_default().add_column(column);
+                }
             }
         }
         reader.missing.into_result().map(|()| result)
@@ -437,18 +431,4 @@ fn aggregate_summary(
         _ => None,
     };
     plans.iter().map(aggregate_plan).collect()
-}
-
-/// Lists the columns of the whole segment, from its footer alone.
-fn list_fields<'a>(columns: impl Iterator<Item = ColumnInfo<'a>>, result: &mut PartialResult) {
-    for column in columns {
-        let kinds = result.fields.entry(column.path.to_owned()).or_default();
-        match column.value_type {
-            ValueType::Integer | ValueType::Unsigned => kinds.has_integers = true,
-            ValueType::Float => kinds.has_floats = true,
-            ValueType::Boolean => kinds.has_booleans = true,
-            ValueType::String if column.has_only_dates => kinds.has_dates = true,
-            ValueType::String => kinds.has_strings = true,
-        }
-    }
 }

@@ -131,8 +131,8 @@ impl SearchPlan {
                 && !test_columns(source, |_, column| column.value_type == ValueType::String)
         };
         let is_bounded = match (self.kind, &self.scoring) {
-            (RequestKind::ListFields | RequestKind::InspectFields, _) => return 0,
             (RequestKind::Statistics, _) => true,
+            (kind, _) if kind != RequestKind::Search => return 0,
             (_, Scoring::Constant(_)) if hits.limit == 0 || hits.is_led_by_time => return 1,
             _ if hits.limit > MAX_BOUNDED_HIT_COUNT
                 || hits.search_after.is_some()
@@ -177,6 +177,12 @@ impl SearchPlan {
             let column_count =
                 find_reader().map_or(max_column_count, |reader| reader.list_columns().size_hint().0);
             return column_count as u64 * LISTED_FIELD_COST;
+        }
+        if self.kind.is_inspection() {
+            // Their query and aggregations are not run, and one row group usually decides.
+            let row_count =
+                if self.kind == RequestKind::InspectRows { row_count.min(GROUP_ROW_COUNT) } else { 0 };
+            return self.inspected_paths.len() as u64 * (LISTED_FIELD_COST + row_count);
         }
         let reads_one_end = matches!(self.root, Node::All(_))
             && self.post_filter.is_none()

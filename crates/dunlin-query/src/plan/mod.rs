@@ -2,7 +2,9 @@
 
 pub(crate) mod aggregation;
 mod cost;
+mod deletion;
 pub(crate) mod field;
+mod index_names;
 pub(crate) mod mixed;
 pub(crate) mod node;
 mod pattern;
@@ -49,8 +51,8 @@ pub struct SearchPlan {
     pub(crate) max_aggregation_bytes: usize,
     /// Parallel to `PartialResult::term_lists`.
     pub(crate) term_lists: Vec<AggregationPlan>,
-    /// Each segment adds the kinds of its values at these paths to those of the request's literals. See [`mixed`].
-    pub(crate) inspected_paths: BTreeMap<String, ValueKinds>,
+    /// Each segment reports the kinds of its values at these paths. See [`mixed`].
+    pub(crate) inspected_paths: BTreeMap<String, InspectedPath>,
     /// Of everything but `time_range` that a partial result depends on.
     hash: u128,
     /// If no column is a costly one.
@@ -72,7 +74,8 @@ pub(crate) struct Compiler<'a> {
     mixed_paths: &'a [String],
     absent_paths: &'a [String],
     stringless_fields: &'a [StringlessField],
-    inspected_paths: BTreeMap<String, ValueKinds>,
+    aliased_indexes: &'a [(Vec<String>, Vec<String>)],
+    inspected_paths: BTreeMap<String, InspectedPath>,
     leaf_count: usize,
     automaton_bytes: usize,
     constant_score: Option<f32>,
@@ -151,17 +154,21 @@ impl SearchPlan {
             mixed_paths: &request.mixed_paths,
             absent_paths: &request.absent_paths,
             stringless_fields: &request.stringless_fields,
+            aliased_indexes: request.aliased_indexes.as_deref().unwrap_or_default(),
             inspected_paths: BTreeMap::new(),
             leaf_count: 0,
             automaton_bytes: 0,
             constant_score: None,
         };
         let mut request = request.clone();
+        if request.is_deletion {
+            request.query = request.create_deletion_query(&mut compiler.resolver)?;
+        }
         let time_range =
             extract_time_range(&mut request.query, &mut compiler.resolver, compiler.stringless_fields);
         if request.kind == RequestKind::InspectFields {
             let patterns = request.stringless_fields.iter().map(|field| field.pattern.clone());
-            compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, ValueKinds::default())));
+            compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, InspectedPath::default())));
         }
         let mut root = compiler.compile_query(&request.query)?;
         let uses_bm25 = request.uses_scores() && request.query.uses_bm25();
@@ -182,6 +189,10 @@ impl SearchPlan {
         };
         let term_lists: Vec<_> =
             request.collect_zero_count_terms().into_iter().map(compile_term_list).collect::<Result<_>>()?;
+
+        if request.kind == RequestKind::InspectRows {
+            compiler.retain_candidate_paths(&request.candidate_paths);
+        }
 
         clear_final_options(&mut request.aggregations);
         let encoded = postcard::to_stdvec(&request)

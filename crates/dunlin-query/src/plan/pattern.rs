@@ -166,6 +166,13 @@ impl Compiler<'_> {
             };
             template_nodes.push(classes.into_iter().map(compile_class).collect::<Result<_>>()?);
         }
+        let mut declared_nodes: Vec<_> = nodes.into_iter().map(|entry| entry.1).collect();
+        if let Some((paths, node)) = self.select_mixed_paths(pattern, predicate, options)? {
+            for path in paths {
+                declared.entry(path.clone()).or_default().push((path, node.clone()));
+            }
+            declared_nodes.push(node);
+        }
         Ok(SelectedFields::Pattern(Box::new(PatternFields {
             matching_paths: None,
             pattern: pattern.to_owned(),
@@ -179,7 +186,7 @@ impl Compiler<'_> {
             declared,
             rules: Mapping { rules, ..Mapping::default() },
             template_nodes,
-            declared_nodes: nodes.into_iter().map(|entry| entry.1).collect(),
+            declared_nodes,
             declared_names,
         })))
     }

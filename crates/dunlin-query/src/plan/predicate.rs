@@ -8,7 +8,9 @@ use std::ops::Bound;
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{Result, ValueOptions, format_error};
-use dunlin_segment::{FilterProbe, TokenFragment, append_lowercase, parse_large_integer_part, tokenize};
+use dunlin_segment::{
+    FilterProbe, TokenFragment, append_lowercase, parse_large_integer_part, starts_like_date, tokenize,
+};
 
 use super::field::FieldClass;
 use super::node::{BoolNode, Leaf, Node, ValueRange, ValueRanges};
@@ -184,6 +186,34 @@ fn create_fragment_node(mut tests: Vec<TokenTest>) -> Node {
     Node::from(Leaf::Phrase(Phrase::new(tests, 0))).apply_constant_score()
 }
 
+pub(super) fn count_required_tokens(options: &MatchOptions, token_count: usize) -> usize {
+    let count = match (options.operator, &options.minimum_should_match) {
+        (Operator::Or, Some(minimum)) if token_count > 1 => minimum.count_required(token_count),
+        (Operator::Or, _) => 1,
+        _ => token_count,
+    };
+    count.max(1)
+}
+
+/// Matches the rows that have a phrase of `node` in a value that `conversion` keeps as a string.
+pub(super) fn create_phrase_values_node(node: &Node, conversion: &Conversion) -> Node {
+    let mut nodes = Vec::new();
+    node.visit_positive_leaves(&mut |leaf| {
+        if let Leaf::Phrase(phrase) = leaf {
+            nodes.push(Leaf::Pattern(conversion.clone(), TermMatcher::from_phrase(phrase.clone())).into());
+        }
+    });
+    Node::create_union(nodes)
+}
+
+/// Whether `text` is meant as a date, valid or not, as `now-30days`, `2020-02-30` and `2020-01||-1x` are.
+pub(super) fn resembles_date(text: &str) -> bool {
+    let follows_now = text.split_at_checked(3).is_some_and(|(start, rest)| {
+        start.eq_ignore_ascii_case("now") && !rest.starts_with(char::is_alphabetic)
+    });
+    follows_now || starts_like_date(text.as_bytes()) || text.contains("||")
+}
+
 fn compile_text(predicate: &Predicate) -> Result<Node> {
     if let Some(matcher) = compile_matcher(predicate, true)? {
         return Ok(create_token_node(TokenTest::Pattern(matcher)));
@@ -213,14 +243,12 @@ fn compile_text(predicate: &Predicate) -> Result<Node> {
                 && (!options.requires_prefix_at_end
                     || options.value.find_last_token_end() == Some(options.value.text.len()));
             let tests = create_tests(&options.value, is_prefix, options.fuzziness)?;
-            let min_should_count = match (options.operator, &options.minimum_should_match) {
-                _ if tests.is_empty() && options.matches_all_without_tokens => return Ok(Node::All(1.0)),
-                (Operator::Or, Some(minimum)) if tests.len() > 1 => minimum.count_required(tests.len()),
-                (Operator::Or, _) => 1,
-                _ => tests.len(),
-            };
+            if tests.is_empty() && options.matches_all_without_tokens {
+                return Ok(Node::All(1.0));
+            }
+            let min_should_count = count_required_tokens(options, tests.len());
             let should = tests.into_iter().map(create_token_node).collect();
-            BoolNode { should, min_should_count: min_should_count.max(1), ..BoolNode::default() }.simplify()
+            BoolNode { should, min_should_count, ..BoolNode::default() }.simplify()
         }
         _ => compile_exact_values(predicate, |text| create_token_node(TokenTest::Exact(text.to_owned()))),
     })
@@ -362,7 +390,9 @@ fn compile_undeclared(
             compile_text(predicate)
         }
     };
-    if let Predicate::Range { .. } = predicate {
+    if let Predicate::Range { lower, upper } = predicate {
+        let is_invalid_date =
+            |bound: &RangeBound| bound.value.time_range.is_none() && resembles_date(&bound.value.text);
         let compile_range = |conversion| compile_typed(predicate, &conversion);
         return match compile_range(Conversion::Numbers.apply_options(number_options)) {
             Ok(numbers) if has_text_dates => {
@@ -381,12 +411,39 @@ fn compile_undeclared(
                 numbers,
                 compile_range(Conversion::IsoDates).unwrap_or(Node::None),
             ])),
-            Err(_) => {
-                compile_range(Conversion::Date { format: None, has_nanoseconds: false }).or_else(|_| {
-                    let booleans = compile_range(Conversion::Scalars).unwrap_or(Node::None);
-                    Ok(Node::create_union(vec![compile_strings()?, booleans]))
-                })
-            }
+            Err(_) => match compile_range(Conversion::Date { format: None, has_nanoseconds: false }) {
+                Err(error) if lower.iter().chain(upper).any(is_invalid_date) => {
+                    if is_named {
+                        Err(error)
+                    } else {
+                        Ok(Node::None)
+                    }
+                }
+                // Numbers and dates are not compared as text.
+                Err(_) => {
+                    let options = ValueOptions { ignore_above, ..ValueOptions::default() };
+                    let strings = match has_keyword_strings {
+                        true => compile_keyword(
+                            predicate,
+                            &Conversion::NonDateStrings.apply_options(options),
+                            None,
+                        )?,
+                        false => {
+                            {
+                                let text = compile_text(predicate)?;
+                                let values = create_phrase_values_node(&text, &Conversion::NonDateStrings);
+                                // As a negation, `values` tests only the rows of `text`, and is not highlighted.
+                                text.subtract_node(Node::All(1.0).subtract_node(values))
+                            }
+                        }
+                    };
+                    Ok(Node::create_union(vec![
+                        strings,
+                        compile_range(Conversion::Scalars).unwrap_or(Node::None),
+                    ]))
+                }
+                dates => dates,
+            },
         };
     }
     let literals = list_equal_values(predicate).unwrap_or_default();

@@ -124,6 +124,7 @@ impl Compiler<'_> {
     fn compile_field_query(&mut self, query: &FieldQuery) -> Result<Node> {
         if let Some((path, text)) = query.get_ambiguous_clause()
             && self.absent_paths.contains(path)
+            && self.is_undeclared(path)
         {
             let (value, fragment) = (Literal::from_text(text), Some(FragmentScope::TextAndKeywords));
             let text_query = FieldQuery {
@@ -132,7 +133,7 @@ impl Compiler<'_> {
                 is_lenient: true,
                 ..*query
             };
-            // A segment that the first pass skipped may have the field.
+            // `host.keyword` is no path, but still selects the path `host`.
             return Ok(Node::create_union(vec![
                 self.compile_selectors(query)?,
                 self.compile_selectors(&text_query)?,
@@ -209,23 +210,12 @@ impl Compiler<'_> {
         let name = if has_wildcard { TIMESTAMP_FIELD } else { pattern };
         if matches_wildcard(pattern, name) {
             for (source, class) in self.resolver.resolve_name(name)? {
-                let node = match predicate {
-                    // Elasticsearch reads a value of `_index` as a pattern.
-                    Predicate::Term { value, .. }
-                        if source == Source::IndexName && value.text.contains('*') =>
-                    {
-                        let wildcard = Predicate::Wildcard {
-                            pattern: value.text.clone(),
-                            case_mode: CaseMode::Sensitive,
-                        };
-                        self.compile_counted(&wildcard, &class, false)?
-                    }
-                    _ => self.compile_counted(predicate, &class, query.is_lenient || has_wildcard)?,
-                };
+                let node = self.compile_counted(predicate, &class, query.is_lenient || has_wildcard)?;
                 let node = match (&source, &class) {
                     (Source::Columns(path), FieldClass::Undeclared { .. }) => {
-                        self.adapt_to_mixed_field(path, predicate, node)?
+                        self.adapt_to_mixed_field(path, predicate, &class, node)?
                     }
+                    (Source::IndexName, _) => self.add_index_patterns(predicate, &class, node)?,
                     _ => node,
                 };
                 selected.push(select_one(name, source, node));

@@ -1,7 +1,7 @@
 //! Decides which query string clauses without a token are dropped.
 //!
-//! Invariant: such a clause on an undeclared field is dropped only in an index where the field holds strings. The root
-//! starts from [`SearchRequest::list_tokenless_fields`], and removes those in which an inspection pass finds strings.
+//! Invariant: such a clause on an undeclared field is dropped only in an index where a live row has a string in it. The root
+//! starts from [`SearchRequest::list_possibly_stringless_fields`], and removes those in which an inspection pass finds strings.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -19,8 +19,8 @@ pub(crate) fn format_field_key(index_name: &str, pattern: &str) -> String {
 }
 
 impl SearchRequest {
-    /// The undeclared fields of an index whose values decide whether a clause is dropped.
-    pub fn list_tokenless_fields(&self, index_name: &str, mapping: &Mapping) -> Vec<StringlessField> {
+    /// The undeclared fields whose values decide whether a clause is dropped.
+    pub(super) fn list_tokenless_patterns(&self, mapping: &Mapping) -> BTreeSet<String> {
         let mut patterns = BTreeSet::new();
         self.visit_queries(&mut |query| {
             visit_clause_lists(query, &mut |list| {
@@ -31,11 +31,24 @@ impl SearchRequest {
                 });
             })
         });
+        patterns
+    }
+
+    /// The undeclared fields of an index whose values decide whether a clause is dropped, or whether a deletion is valid.
+    pub fn list_possibly_stringless_fields(
+        &self,
+        index_name: &str,
+        mapping: &Mapping,
+    ) -> Vec<StringlessField> {
+        let mut patterns = self.list_tokenless_patterns(mapping);
+        if self.is_deletion {
+            patterns.extend(self.list_checked_paths(mapping));
+        }
         let create_field = |pattern: String| StringlessField {
             has_text_dates: mapping.find_value_options(&pattern).has_text_dates,
             index_name: index_name.to_owned(),
             pattern,
-            has_values: false,
+            kinds: ValueKinds::default(),
         };
         patterns.into_iter().map(create_field).collect()
     }
@@ -55,8 +68,8 @@ impl SearchResult {
     pub fn retain_stringless_fields(&self, fields: &mut Vec<StringlessField>) {
         fields.retain_mut(|field| {
             let kinds = self.fields.get(&format_field_key(&field.index_name, &field.pattern));
-            field.has_values = kinds.is_some();
-            kinds.is_none_or(|kinds| !(kinds.has_strings || kinds.has_dates && field.has_text_dates))
+            field.kinds = kinds.copied().unwrap_or_default();
+            !(field.kinds.has_strings || field.kinds.has_dates && field.has_text_dates)
         });
     }
 }
@@ -88,7 +101,7 @@ pub(super) fn resolve_clauses(
             .map(|pattern| stringless_fields.iter().find(|field| Some(&field.pattern) == pattern.as_ref()));
         // Beside a text field, an absent field is ignored, and a numeric one keeps the clause.
         fields.clone().any(|field| field.is_none())
-            && fields.all(|field| field.is_none_or(|field| !field.has_values))
+            && fields.all(|field| field.is_none_or(|field| field.kinds == ValueKinds::default()))
     };
     query.drop_tokenless_clauses(&mut is_analyzed).unwrap_or(Query::MatchNone)
 }

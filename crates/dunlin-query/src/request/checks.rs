@@ -63,6 +63,7 @@ impl SearchRequest {
             query: self.query.clone(),
             size: 0,
             stringless_fields: self.stringless_fields.clone(),
+            aliased_indexes: self.aliased_indexes.clone(),
             ..Self::default()
         }
     }

@@ -14,7 +14,7 @@ pub use clause_list::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
 
-use crate::ScoringStatistics;
+use crate::{ScoringStatistics, ValueKinds};
 
 pub use dunlin_core::TIMESTAMP_FIELD;
 
@@ -41,13 +41,22 @@ pub struct SearchRequest {
     pub aggregations: Vec<Aggregation>,
     /// The result of the statistics pass, if [`SearchRequest::needs_statistics`].
     pub statistics: Option<ScoringStatistics>,
-    /// The undeclared fields in which quoted numbers and booleans equal plain ones. See [`SearchRequest::create_mixed_request`].
+    /// The undeclared fields in which quoted numbers and booleans equal plain ones. See [`crate::FieldInspection`].
     pub mixed_paths: Vec<String>,
-    /// The names in [`FragmentScope::TextOrClause`] clauses that are no field of any searched segment.
+    /// The undeclared names in [`FragmentScope::TextOrClause`] clauses that no live row in the time range has.
     pub absent_paths: Vec<String>,
-    /// The undeclared fields on which a clause without a token is kept. See [`SearchRequest::list_tokenless_fields`].
+    /// The paths that [`RequestKind::InspectRows`] reads.
+    pub candidate_paths: Vec<String>,
+    /// Those of [`SearchRequest::list_possibly_stringless_fields`] in which no live row has a string.
     pub stringless_fields: Vec<StringlessField>,
+    /// For each of [`SearchRequest::list_index_clauses`], the indexes that it reaches only through an alias. `None` until
+    /// the catalog has been asked.
+    pub aliased_indexes: Option<AliasedIndexes>,
+    /// The matches will be deleted, so a doubtful query is refused or read narrowly.
+    pub is_deletion: bool,
 }
+
+pub type AliasedIndexes = Vec<(Vec<String>, Vec<String>)>;
 
 /// An undeclared field of one index in which no string has been found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,8 +65,8 @@ pub struct StringlessField {
     pub(crate) pattern: String,
     /// The mapping reads its ISO 8601 strings as text.
     pub(crate) has_text_dates: bool,
-    /// It holds numbers, booleans or dates.
-    pub(crate) has_values: bool,
+    /// The numbers, booleans and dates that it holds.
+    pub(crate) kinds: ValueKinds,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,8 +77,19 @@ pub enum RequestKind {
     Statistics,
     /// Fills only `SearchResult::fields`, from the segments that overlap the query's time range.
     ListFields,
-    /// As `ListFields`, but only for `stringless_fields`, and separately for each index.
+    /// As `ListFields`, but only for `stringless_fields`, from live rows, and separately for each index.
     InspectFields,
+    /// Fills only `SearchResult::inspected_paths`, from the footers of all segments in the query's time range.
+    InspectFooters,
+    /// As `InspectFooters`, but only for `candidate_paths`, and from the live rows in that range.
+    InspectRows,
+}
+
+impl RequestKind {
+    /// Whether the query only selects the paths and the time range, and is not run.
+    pub(crate) fn is_inspection(self) -> bool {
+        matches!(self, Self::InspectFooters | Self::InspectRows)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,7 +181,10 @@ impl Default for SearchRequest {
             statistics: None,
             mixed_paths: Vec::new(),
             absent_paths: Vec::new(),
+            candidate_paths: Vec::new(),
             stringless_fields: Vec::new(),
+            aliased_indexes: None,
+            is_deletion: false,
         }
     }
 }

@@ -163,7 +163,17 @@ pub enum Access<'a> {
     Optimized { cache: &'a mut HashMap<(SegmentId, u128), PartialResult>, max_round_count: usize },
 }
 
+/// The first pass, which the oracle describes. Only a root reads `inspected_paths`, to decide on further passes.
 pub fn run_search(
+    request: &SearchRequest,
+    mapping: &Mapping,
+    segments: &[Segment],
+    access: &mut Access,
+) -> Result<SearchResult> {
+    Ok(SearchResult { inspected_paths: BTreeMap::new(), ..run_pass(request, mapping, segments, access)? })
+}
+
+pub fn run_pass(
     request: &SearchRequest,
     mapping: &Mapping,
     segments: &[Segment],
@@ -228,11 +238,7 @@ pub fn run_search(
         };
         merged.merge(&partial, &request)?;
     }
-    let mut result = merged.finalize(&request)?;
-    // The oracle describes the first pass, and only a root reads these to decide on a second one.
-    if request.kind == RequestKind::Search {
-        result.fields.clear();
-    }
+    let result = merged.finalize(&request)?;
     for hit in result.collect_hits() {
         let segment = segments.iter().find(|segment| segment.built.summary.id == hit.segment).unwrap();
         let metadata = &segment.reader.fetch_metadata(&segment.built.bytes, &[hit.row]).unwrap()[0];

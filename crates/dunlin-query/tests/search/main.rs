@@ -2,6 +2,7 @@
 
 mod cost;
 mod examples;
+mod field_kinds;
 mod fragments;
 mod generate_aggregation;
 mod generate_data;

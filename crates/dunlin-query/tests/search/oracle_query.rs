@@ -334,7 +334,8 @@ impl Oracle<'_> {
                             .ok()
                             .map(|boolean| (Value::Boolean(boolean), Value::Boolean(boolean)))
                     };
-                    self.score_text(document, field, predicate).is_some()
+                    let texts = strings.iter().filter(|text| parse_date(text).is_none());
+                    texts.flat_map(|text| split_tokens(text)).any(|term| matches_term(&term, predicate, true))
                         || matches_values(&booleans, predicate, read_boolean) == Some(true)
                 }
             };

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use dunlin_core::{ErrorKind, HashSet, Result, format_error};
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
+use dunlin_query::FieldInspection;
 use dunlin_scheduler::{InlineSlot, Phase, SearchClass, Ticket};
 use dunlin_views::{Resolved, SnapshotRequest};
 use futures::future::try_join_all;
@@ -36,6 +37,7 @@ impl RootSearch<'_> {
         let environment = &self.node.environment;
         let is_recent = self.time_range.start >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
         if self.ticket.get_class() != SearchClass::Ordinary
+            || !self.possibly_stringless_fields.is_empty()
             || !can_search_by_shard(self.indexes, self.request, self.options, is_recent)
         {
             return None;
@@ -115,8 +117,8 @@ impl RootSearch<'_> {
         }
         let mut slot = InlineSlot::new(ticket);
         slot.acquire().await;
-        let result = merged.into_response().result.finalize(request)?;
-        if request.create_mixed_request(&result).is_some() {
+        let mut result = merged.into_response().result.finalize(request)?;
+        if !FieldInspection::new(request, &mut result).is_result_final() {
             return Ok(None);
         }
         let (fetch, mut rows) =

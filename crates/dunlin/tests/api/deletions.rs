@@ -13,7 +13,13 @@ const SECRET: &str = "a-secret-of-at-least-32-characters-0123456789";
 #[tokio::test]
 async fn refuses_ambiguous_deletions() {
     let (_cluster, client) = start_cluster(&[]).await;
-    run_cases!(client, refuses_conflicting_options);
+    run_cases!(
+        client,
+        refuses_conflicting_options,
+        refuses_values_that_do_not_fit,
+        reads_tokenless_clauses_narrowly,
+        excludes_indexes_by_alias_and_pattern
+    );
 }
 
 async fn refuses_conflicting_options(client: Client) {
@@ -42,6 +48,120 @@ async fn refuses_conflicting_options(client: Client) {
     let body = json!({"query": {"range": {"number": {"gte": 3, "include_lower": true}}}, "max_docs": 2});
     client.fetch_json("POST /options/_delete_by_query?max_docs=2&refresh", body).await;
     assert_eq!(client.count_documents("options").await, 8);
+}
+
+async fn write_sources(client: &Client, index: &str, sources: &[Value]) {
+    let format_item = |(id, source)| format!("{}\n{source}\n", json!({"index": {"_id": id}}));
+    let body: String = sources.iter().enumerate().map(format_item).collect();
+    assert_eq!(client.fetch_json(&format!("POST /{index}/_bulk?refresh"), body).await["errors"], false);
+}
+
+async fn delete_matches(client: &Client, index: &str, query: Value) -> Value {
+    let request_line = format!("POST /{index}/_delete_by_query?refresh");
+    client.fetch_json(&request_line, json!({"query": query})).await["deleted"].clone()
+}
+
+fn create_query_string(text: &str) -> Value {
+    json!({"query_string": {"query": text}})
+}
+
+async fn refuses_values_that_do_not_fit(client: Client) {
+    let keyword_strings =
+        json!([{"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}}]);
+    let declared =
+        json!({"number": {"type": "long"}, "created": {"type": "date"}, "flag": {"type": "boolean"}});
+    for (index, mappings) in [
+        ("undeclared", json!({})),
+        ("keywords", json!({"dynamic_templates": keyword_strings})),
+        ("declared", json!({"properties": declared})),
+    ] {
+        client.fetch_json(&format!("PUT /{index}"), json!({"mappings": mappings})).await;
+        let create_source = |seen| json!({"number": 1_767_323_045, "created": "2026-01-02T03:04:05Z", "flag": true, "seen": seen, "name": "nowak"});
+        write_sources(&client, index, &[create_source("2026-01-02T03:04:05Z"), create_source("never")]).await;
+        let negate = |query| json!({"bool": {"must_not": query}});
+        for query in [
+            json!({"range": {"created": {"lt": "undefined"}}}),
+            json!({"range": {"created": {"lt": ""}}}),
+            json!({"range": {"seen": {"lt": "now-30days"}}}),
+            json!({"range": {"seen": {"gte": "2020-01-01", "lt": "undefined"}}}),
+            json!({"range": {"number": {"lt": "now-30d"}}}),
+            json!({"range": {"number": {"lt": "abc"}}}),
+            negate(json!({"range": {"created": {"gte": "yesterday"}}})),
+            negate(json!({"term": {"number": "abc"}})),
+            negate(json!({"terms": {"number": [1, "abc"]}})),
+            negate(json!({"match": {"flag": "yes"}})),
+            negate(json!({"prefix": {"number": "17"}})),
+            create_query_string("NOT number:abc"),
+            create_query_string("NOT created:>now-30days"),
+            create_query_string("NOT @timestamp:>now-30days"),
+            create_query_string("created:<2020-02-30"),
+            json!({"simple_query_string": {"query": "-abc", "fields": ["number"]}}),
+            json!({"query_string": {"query": "NOT absent:8080", "match_fragments": true}}),
+        ] {
+            let response = client
+                .send_request(&format!("POST /{index}/_delete_by_query"), json!({"query": query}))
+                .await;
+            assert_eq!(response.status, 400, "{index}: {query}: {}", response.text);
+        }
+        for query in [
+            create_query_string("number:abc"),
+            create_query_string("name:>nowhere"),
+            negate(json!({"term": {"name": "nowak"}})),
+            negate(json!({"term": {"number": "1767323045"}})),
+            negate(json!({"ids": {"values": [0, 1]}})),
+            negate(json!({"terms": {"_id": [0, 1]}})),
+        ] {
+            assert_eq!(delete_matches(&client, index, query.clone()).await, 0, "{index}: {query}");
+        }
+        // A bound that is text is not compared with dates.
+        assert_eq!(delete_matches(&client, index, json!({"range": {"seen": {"lt": "undefined"}}})).await, 1);
+        assert_eq!(delete_matches(&client, index, negate(json!({"term": {"absent": "abc"}}))).await, 1);
+    }
+}
+
+async fn reads_tokenless_clauses_narrowly(client: Client) {
+    let sources = [json!({"status": 404}), json!({"status": 200}), json!({"user": "ann"})];
+    write_sources(&client, "tokenless", &sources).await;
+    for is_user_deleted in [false, true] {
+        if is_user_deleted {
+            client.fetch_json("DELETE /tokenless/_doc/2?refresh", "").await;
+        }
+        for text in
+            [r#"NOT user:"-""#, r#"NOT user:"-" AND NOT absent:"-""#, r#"(NOT user:"-") OR status:500"#]
+        {
+            assert_eq!(delete_matches(&client, "tokenless", create_query_string(text)).await, 0, "{text}");
+        }
+    }
+    // Both readings agree.
+    assert_eq!(
+        delete_matches(&client, "tokenless", create_query_string(r#"status:404 AND NOT user:"-""#)).await,
+        1
+    );
+}
+
+async fn excludes_indexes_by_alias_and_pattern(client: Client) {
+    for index in ["named-audit", "named-web"] {
+        write_sources(&client, index, &[json!({"message": "line"})]).await;
+    }
+    client.fetch_json("PUT /named-audit/_alias/Kept", "").await;
+    for clause in [
+        json!({"term": {"_index": "Kept"}}),
+        json!({"terms": {"_index": ["absent", "-named-audit", "a,b", "Kept"]}}),
+        json!({"terms": {"_index": ["named-a*"]}}),
+        json!({"match_phrase": {"_index": "Ke*"}}),
+        json!({"prefix": {"_index": "Kep"}}),
+        json!({"wildcard": {"_index": "*ept"}}),
+        create_query_string("_index:Kept"),
+    ] {
+        let search = json!({"query": clause, "aggs": {"matches": {"filter": clause}}});
+        let response = client.fetch_json("POST /named-*/_search", search).await;
+        assert_eq!(collect_values(&response["hits"]["hits"], "/_index"), json!(["named-audit"]), "{clause}");
+        assert_eq!(response["aggregations"]["matches"]["doc_count"], 1, "{clause}");
+        delete_matches(&client, "named-*", json!({"bool": {"must_not": clause}})).await;
+        assert_eq!(client.count_documents("named-audit").await, 1, "{clause}");
+        assert_eq!(client.count_documents("named-web").await, 0, "{clause}");
+        write_sources(&client, "named-web", &[json!({"message": "line"})]).await;
+    }
 }
 
 /// Stores `document_count` documents in `logs`. Returns an administrator, a key with `limits`, and its `Authorization`.

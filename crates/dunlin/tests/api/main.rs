@@ -12,6 +12,7 @@ mod catalog_changes;
 mod dates;
 mod deletions;
 mod documents;
+mod field_kinds;
 mod mappings;
 mod paging;
 mod query_strings;

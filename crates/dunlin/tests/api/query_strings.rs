@@ -209,6 +209,8 @@ async fn matches_fragments_at_punctuation() {
             ("http://localhost:9200/api/v1/users?id=7", &[2]),
             ("/api/v1/users", &[2]),
             ("users?id=7", &[2]),
+            ("users?id", &[2]),
+            ("conn?ct", &[1]),
             ("/api/v1/us*", &[2]),
             ("/conn.ct/ conect~1 conn*", &[1]),
             (r"[main] 123456 std::vector Http\Kernel --force fe80::1 12:34:56 сети", &[3]),

@@ -1,0 +1,140 @@
+//! Reports the kinds of values that one segment holds at some paths. See [`crate::inspection`].
+
+use std::ops::Range;
+
+use dunlin_core::{Result, matches_wildcard};
+use dunlin_segment::{ChunkSource, ColumnInfo, RowGroup, SegmentReader, ValueType};
+
+use super::group::GroupReader;
+use crate::conversion::Conversion;
+use crate::plan::node::Leaf;
+use crate::plan::tokenless::format_field_key;
+use crate::{InspectedPath, PartialResult, SearchPlan, ValueKinds};
+
+impl ValueKinds {
+    /// What the footer says of `column`.
+    pub(super) fn add_column(&mut self, column: ColumnInfo) {
+        match column.value_type {
+            ValueType::Integer | ValueType::Unsigned => self.has_integers = true,
+            ValueType::Float => self.has_floats = true,
+            ValueType::Boolean => self.has_booleans = true,
+            ValueType::String if column.has_only_dates => self.has_dates = true,
+            ValueType::String => self.has_strings = true,
+        }
+    }
+}
+
+fn select_columns<'a>(segment: &'a SegmentReader, pattern: &'a str) -> impl Iterator<Item = ColumnInfo<'a>> {
+    let (named, others) = match pattern.contains('*') {
+        true => (None, Some(segment.list_columns().filter(|column| matches_wildcard(pattern, column.path)))),
+        false => (Some(segment.find_columns(pattern)), None),
+    };
+    named.into_iter().flatten().chain(others.into_iter().flatten())
+}
+
+/// The row groups of a segment that overlap the time range.
+pub(super) struct SegmentInspector<'a, 'b> {
+    pub plan: &'a SearchPlan,
+    pub reader: &'b mut GroupReader<'a>,
+    pub chunks: &'a dyn ChunkSource,
+    pub group_range: Range<usize>,
+}
+
+impl<'a> SegmentInspector<'a, '_> {
+    /// Reads no chunk.
+    pub fn inspect_footer(&self, result: &mut PartialResult) {
+        let segment = self.reader.segment;
+        result.inspected_paths.clone_from(&self.plan.inspected_paths);
+        for (path, usage) in &self.plan.inspected_paths {
+            for column in select_columns(segment, path).filter(|_| usage.is_pattern) {
+                let entry = result.inspected_paths.entry(column.path.to_owned()).or_default();
+                entry.affects_scalars = true;
+                entry.kinds.add_column(column);
+            }
+            let entry = result.inspected_paths.entry(path.clone()).or_default();
+            for column in segment.find_columns(path) {
+                entry.kinds.add_column(column);
+                entry.has_live_values |= usage.is_ambiguous && self.has_live_group(column);
+            }
+        }
+    }
+
+    /// For [`crate::RequestKind::InspectRows`].
+    pub fn inspect_rows(&mut self, result: &mut PartialResult) -> Result<()> {
+        for (path, usage) in &self.plan.inspected_paths {
+            let kinds = self.find_live_kinds(self.reader.segment.find_columns(path))?;
+            let entry = InspectedPath { kinds, has_live_values: kinds != ValueKinds::default(), ..*usage };
+            result.inspected_paths.insert(path.clone(), entry);
+        }
+        Ok(())
+    }
+
+    /// For [`crate::RequestKind::InspectFields`].
+    pub fn inspect_fields(&mut self, result: &mut PartialResult) -> Result<()> {
+        for pattern in self.plan.inspected_paths.keys() {
+            let kinds = self.find_live_kinds(select_columns(self.reader.segment, pattern))?;
+            result.fields.insert(format_field_key(self.reader.context.index_name, pattern), kinds);
+        }
+        Ok(())
+    }
+
+    /// The kinds of the values of the live rows in the time range. Beside other strings, dates may be left out.
+    fn find_live_kinds(&mut self, columns: impl Iterator<Item = ColumnInfo<'a>>) -> Result<ValueKinds> {
+        let mut kinds = ValueKinds::default();
+        for column in columns {
+            let mut extended = kinds;
+            extended.add_column(column);
+            if extended == kinds {
+                continue;
+            }
+            // The footer's `has_only_dates` may be false because of rows that a merge has dropped.
+            if column.value_type != ValueType::String || column.has_only_dates {
+                if self.has_live_group(column) || self.has_live_value(column, Conversion::Raw)? {
+                    kinds = extended;
+                }
+            } else if self.has_live_value(column, Conversion::NonDateStrings)? {
+                kinds = extended;
+            } else if self.reader.miss_count == 0 {
+                kinds.has_dates |= self.has_live_value(column, Conversion::Raw)?;
+            }
+        }
+        Ok(kinds)
+    }
+
+    fn list_groups(&self, column: ColumnInfo<'a>) -> impl Iterator<Item = RowGroup<'a>> + use<'a> {
+        let (segment, chunks) = (self.reader.segment, self.chunks);
+        let groups = self.group_range.clone().map(move |index| segment.get_group(index, chunks));
+        groups.filter(move |group| group.has_column(column.id))
+    }
+
+    /// Whether `column` is in a row group whose rows are all live and in the time range. Reads no chunk.
+    fn has_live_group(&self, column: ColumnInfo<'a>) -> bool {
+        let context = self.reader.context;
+        let time_range = self.plan.time_range.intersect(context.time_range);
+        self.list_groups(column).any(|group| {
+            let rows = group.get_first_row()..group.get_first_row() + group.get_row_count();
+            time_range.covers(group.get_time_range())
+                && context.deletes.is_none_or(|deletes| deletes.range_cardinality(rows) == 0)
+        })
+    }
+
+    /// Whether a live row in the time range has a value of `column` that fits `conversion`. The first row group usually
+    /// has one, so the chunks of the others are requested only after it was read.
+    fn has_live_value(&mut self, column: ColumnInfo<'a>, conversion: Conversion) -> Result<bool> {
+        let leaf = Leaf::Exists(conversion);
+        let old_miss_count = self.reader.miss_count;
+        for (position, group) in self.list_groups(column).enumerate() {
+            self.reader.group = group;
+            let ((live_rows, _), mut matches) = (self.plan.find_live_rows(self.reader)?, None);
+            if live_rows.has_ones() {
+                self.reader.add_column_matches(&leaf, column, &live_rows, &mut matches)?;
+            }
+            match self.reader.miss_count == old_miss_count {
+                true if matches.is_some_and(|rows| rows.has_ones()) => return Ok(true),
+                false if position == 0 => break,
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+}

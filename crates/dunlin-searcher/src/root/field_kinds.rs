@@ -1,0 +1,78 @@
+//! The passes that establish which kinds of values the undeclared fields of a search hold.
+//!
+//! Invariant: they read the same snapshot as the search.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dunlin_core::{Error, Result, ShardId, TimeRange, format_error};
+use dunlin_query::{FieldInspection, RequestKind, SearchRequest, SearchResult};
+use dunlin_scheduler::InlineSlot;
+use dunlin_views::Snapshot;
+
+use super::{Outcome, RootSearch, create_incomplete_error};
+use crate::SearchResponse;
+use crate::placement::Placement;
+use crate::routing::compute_time_range;
+
+impl RootSearch<'_> {
+    /// Finds those of `possibly_stringless_fields` that hold no string in their index, and then searches. Segments outside
+    /// the time range are read only if those inside it do not decide. Fails if an unread segment could change the answer.
+    pub(super) async fn inspect_and_search(
+        &self,
+        snapshot: &Snapshot,
+        view_failures: BTreeMap<(u32, ShardId), Error>,
+        may_restart: bool,
+    ) -> Result<(SearchResponse, u32)> {
+        let (mut fields, mut time_range) = (self.possibly_stringless_fields.to_vec(), self.time_range);
+        loop {
+            let request = &Arc::new(SearchRequest {
+                kind: RequestKind::InspectFields,
+                size: 0,
+                stringless_fields: fields.clone(),
+                ..SearchRequest::default()
+            });
+            let inspection = RootSearch { request, time_range, ..*self };
+            let (response, _) =
+                inspection.search_and_fetch(snapshot, view_failures.clone(), may_restart).await?;
+            response.result.retain_stringless_fields(&mut fields);
+            if !fields.is_empty() && (response.timed_out || !response.failures.is_empty()) {
+                let cause = response.failures.into_iter().next().map(|failure| failure.error);
+                return Err(create_incomplete_error(
+                    cause.unwrap_or_else(|| format_error!(Unavailable, "it exceeded its timeout")),
+                ));
+            }
+            if fields.is_empty() || time_range == TimeRange::ALL {
+                break;
+            }
+            time_range = TimeRange::ALL;
+        }
+        let request =
+            &Arc::new(SearchRequest { stringless_fields: fields, ..SearchRequest::clone(self.request) });
+        let search = RootSearch { request, time_range: compute_time_range(request, self.indexes), ..*self };
+        search.search_and_fetch(snapshot, view_failures, may_restart).await
+    }
+
+    /// Runs the remaining passes of `inspection`. Returns the result that replaces the first, if there is one.
+    pub(super) async fn finish_inspection(
+        &self,
+        mut inspection: FieldInspection<'_>,
+        placement: &Placement<'_>,
+        slot: &mut InlineSlot<'_>,
+        outcome: &mut Outcome,
+        needs_restart: &impl Fn(u32, ShardId, &Error) -> bool,
+    ) -> Result<Option<SearchResult>> {
+        while let Some(request) =
+            inspection.create_pass_request().filter(|_| !outcome.timed_out).map(Arc::new)
+        {
+            let result = self.run_pass(placement, &request, slot, outcome, needs_restart).await?;
+            inspection.apply_result(&request, result);
+        }
+        match inspection.create_final_request().filter(|_| !outcome.timed_out).map(Arc::new) {
+            Some(request) => {
+                self.run_search_passes(placement, &request, slot, outcome, needs_restart).await.map(Some)
+            }
+            None => Ok(None),
+        }
+    }
+}
