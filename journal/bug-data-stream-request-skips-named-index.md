@@ -7,5 +7,5 @@
 - **Cost.** None.
 - **Test.** `evaluates_date_math_once` in the API tests.
 
-A wildcard still skips plain indexes, including a `logs-a-b` that a write created without a template. `GET /_data_stream` does not list it either.
+A wildcard skips plain indexes. For a `logs-a-b` that a write created without a template, see journal/bug-default-retention-under-a-policy.md.
 Including it could shorten the retention of an index that was created as a plain one.

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Installs Chromium and the tools that inject faults, and unpacks promtool under target/prometheus. Needs Debian, as root.
-# It also needs micromamba, to install Helm and SeaweedFS under target/conda.
+# It also needs micromamba, to install Helm, MinIO and SeaweedFS under target/conda.
 # The prometheus package is only unpacked, since installing it would start a service.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-micromamba create --quiet --yes --prefix "$PWD/target/conda" --channel conda-forge kubernetes-helm seaweedfs
+micromamba create --quiet --yes --prefix "$PWD/target/conda" --channel conda-forge kubernetes-helm minio-server seaweedfs
 mkdir -p target/prometheus
 cd target/prometheus
 

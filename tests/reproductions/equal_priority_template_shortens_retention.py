@@ -1,16 +1,8 @@
-"""A second template with the same priority silently replaces the retention of the first.
+"""A second template with the same priority does not replace the retention of the first.
 
-Trigger: the `audit` template of docs/api.md (400 days, no priority), then a template `default` for `*` (7
-days, no priority). Elasticsearch refuses the second with a 400, since the patterns overlap at one
-priority.
-
-Cause: `Transaction::put_template` (dunlin-catalog/src/service/definition_changes.rs) has no overlap check,
-and `select_templates` (types.rs) uses `max_by_key`, so the template whose name sorts last wins.
-
-With --control the `audit` template has priority 1.
+Trigger: the `audit` template of docs/api.md (400 days, no priority), then a template `default` for `*`
+(7 days, no priority). With --control the `audit` template has priority 1.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

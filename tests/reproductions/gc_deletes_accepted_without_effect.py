@@ -1,15 +1,7 @@
-"""`index.gc_deletes: 1h` is accepted and reported, but a delayed older version replaces a deleted document
-after 60 s.
+"""`index.gc_deletes: 1h` is refused, or keeps a delayed older version from replacing a deleted document.
 
-Trigger: `delete X version 5`, and 70 s later `index X version 4`. Elasticsearch answers 409 for an hour.
-Either applying or refusing the setting passes. `--control` sends the older version after 1 s.
-
-Cause: crates/dunlin-api/src/admin/settings.rs lists `gc_deletes` in `INERT_SETTINGS`, and
-crates/dunlin-indexer/src/state/tombstones.rs has a constant `LIFETIME`.
+Trigger: `delete X version 5`, and 70 s later `index X version 4`. `--control` sends it after 1 s.
 """
-
-# Expected failure: depends on timing
-# Duration: 70 s
 
 import time
 from typing import Any

@@ -1,17 +1,7 @@
-"""An ILM policy whose delete phase says 400d is accepted, and then keeps lines for a shorter time.
+"""A policy whose delete phase says 400d is refused, or keeps lines for that long.
 
-Triggers:
-- `no-action`: the delete phase has `min_age: 400d` and empty `actions`. The retention is the default of 30
-  days.
-- `misspelled`: the phase has `min-age` for `min_age`. The retention is the rollover's `max_age`, here 5 s,
-  and the line is deleted. A misspelled index setting is refused, "so that a misspelled `retention` cannot
-  cost data".
-Cause: `read_retention_seconds` (dunlin-api/src/admin/lifecycle.rs) reads two JSON pointers, and validates
-no key of a phase.
-Control: the delete phase is well formed.
+Triggers: the delete phase has empty `actions`, or `min-age` for `min_age`. In the control it is well formed.
 """
-
-# Expected failure: depends on timing
 
 import time
 

@@ -1,14 +1,9 @@
 """A lifecycle policy deletes no line before the `min_age` of its earlier phases.
 
 Trigger: the policy has a rollover `max_age` of 4 s, a cold phase at 90 days, and a delete phase with
-`min_age: 0ms`, which is how Elasticsearch prints an omitted `min_age`. Elasticsearch runs the phases in
-order. A refusal of the policy is also right. The control sets the delete phase's `min_age` to 90 days.
-
-Cause: `read_retention_seconds` (dunlin-api/src/admin/lifecycle.rs) falls back to `max_age` and ignores the
-other phases.
+`min_age: 0ms`, which is how Elasticsearch prints an omitted `min_age`. A refusal of the policy is also right.
+The control sets the delete phase's `min_age` to 90 days.
 """
-
-# Expected failure: depends on timing
 
 import time
 from typing import Any

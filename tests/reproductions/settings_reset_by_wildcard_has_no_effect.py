@@ -1,16 +1,7 @@
-"""`PUT _settings {"index.lifecycle.*": null}` gets 200 but leaves the policy attached, which then deletes the
-lines.
+"""`PUT _settings {"index.lifecycle.*": null}` detaches the policy, which then deletes no line.
 
-Trigger: Elasticsearch's wildcard form of resetting settings, sent to stop a policy's deletion. `{"index":
-{"lifecycle": null}}` and `{"index.query.*": null}` are also acknowledged without an effect. Either
-applying or refusing the request passes. `--control` sends `{"index.lifecycle.name": null}`.
-
-Cause: crates/dunlin-api/src/admin/settings.rs `read_setting` stores any name in an inert group under
-`other`, and crates/dunlin-catalog/src/service/definitions.rs `merge_settings` removes only that literal
-name.
+A refusal is also right. `--control` sends `{"index.lifecycle.name": null}`.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -1,14 +1,8 @@
-"""An unknown name in a lifecycle setting or policy is accepted, and the index gets a shorter retention.
+"""An unknown name in a lifecycle setting or policy is refused, so it cannot shorten a retention.
 
-Cause: `INERT_SETTINGS` (dunlin-api/src/admin/settings.rs) accepts every name below `lifecycle`, and
-`read_retention_seconds` (admin/lifecycle.rs) reads a policy by JSON pointers and ignores other members. A
-misplaced `min_age` then counts as 0, which selects the rollover's `max_age`. Elasticsearch refuses all
-three requests.
-
-With --control the names are correct.
+Triggers: the settings `lifecycle.data_retention` and `lifecycle.policy`, and a `min_age` inside the delete
+action. With --control the names are correct.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

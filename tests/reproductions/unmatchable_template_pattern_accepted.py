@@ -1,15 +1,8 @@
-"""A template whose pattern can match no index gets 200, so its retention silently never applies.
+"""A template whose pattern can match no index is refused, so its retention cannot silently fail to apply.
 
-Trigger: `"index_patterns": "audit-*,billing-*"` (the comma list that every index expression takes), or a
-pattern with a space. Elasticsearch and OpenSearch refuse both with 400. Dunlin keeps the audit lines for
-30 days instead of 400. Either applying or refusing the pattern passes. `--control` sends a JSON array of
-valid patterns.
-
-Cause: crates/dunlin-catalog/src/service/definition_changes.rs `put_template` checks only that the list is
-not empty.
+Triggers: `"index_patterns": "audit-*,billing-*"`, and a pattern with a space. `--control` sends a JSON array
+of valid patterns.
 """
-
-# Expected failure: always
 
 from typing import Any
 

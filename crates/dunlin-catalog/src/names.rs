@@ -38,6 +38,15 @@ pub fn validate_index_name(name: &str) -> Result<()> {
     }
 }
 
+/// Refuses a pattern that matches no valid index name, since its template would silently never apply.
+pub(crate) fn validate_template_pattern(pattern: &str) -> Result<()> {
+    let defect = find_name_defect(&pattern.replace('*', "a"))
+        .or_else(|| (pattern.to_lowercase() != pattern).then(|| "must be lowercase".to_owned()));
+    defect.map_or(Ok(()), |defect| {
+        Err(format_error!(InvalidArgument, "Invalid index pattern [{}], {defect}", truncate_name(pattern)))
+    })
+}
+
 pub(crate) fn validate_alias_name(name: &str) -> Result<()> {
     match find_name_defect(name) {
         Some(defect) => {

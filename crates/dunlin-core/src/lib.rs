@@ -40,7 +40,7 @@ pub use time::{
     convert_to_milliseconds, convert_to_nanoseconds, find_millisecond_end, find_millisecond_start,
 };
 pub use usage::{DailyUsage, Day, UsageCounters, UsageDelta};
-pub use wildcard::matches_wildcard;
+pub use wildcard::{has_common_match, matches_wildcard};
 
 /// A hash map whose iteration order is a function of its operations, so that simulations replay.
 #[allow(clippy::disallowed_types)]

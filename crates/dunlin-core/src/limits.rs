@@ -43,6 +43,9 @@ pub const VIEW_TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout of a search that sets none or a longer one.
 pub const MAX_SEARCH_DURATION: Duration = Duration::from_secs(3_600);
 
+/// The version of a deleted document is kept for this long, so that an older write of it still conflicts.
+pub const DELETED_VERSION_LIFETIME: Duration = Duration::from_secs(60);
+
 /// The `index.id_window` of an index that sets none.
 pub const DEFAULT_ID_WINDOW_SECONDS: u32 = 900;
 /// A shorter `index.id_window` is raised to this, so a client may retry a `create` for this long in any index.

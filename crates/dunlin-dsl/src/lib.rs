@@ -10,6 +10,7 @@
 mod aggregation;
 mod hit_options;
 pub mod json;
+mod lifecycle;
 mod literal;
 mod mapping;
 mod multi_search;
@@ -22,6 +23,7 @@ mod sort;
 mod source_filter;
 mod value_format;
 
+pub use lifecycle::{parse_policy_retention, round_up_to_seconds, validate_lifecycle_policy};
 pub use literal::parse_duration;
 pub use mapping::{
     FieldCapsRequest, FieldCapsWriter, IndexFields, parse_field_caps, parse_mapping, write_mapping,

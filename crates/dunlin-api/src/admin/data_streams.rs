@@ -13,14 +13,19 @@ use crate::security::scope::AuthorizedExpression;
 use crate::status::cluster::Health;
 use crate::transport::{Reply, Request};
 
+fn is_data_stream(index: &IndexDescription) -> bool {
+    index.is_data_stream
+}
+
 /// Fails if `expression` names a plain index, or an alias that has no data stream.
 async fn describe_data_streams(
     request: &Request<'_>,
     expression: AuthorizedExpression,
+    is_stream: fn(&IndexDescription) -> bool,
 ) -> Result<Vec<IndexDescription>> {
     let mut indexes = request.describe_expression(&expression).await?;
     let list_names = |is_data_stream| -> BTreeSet<&str> {
-        let indexes = indexes.iter().filter(|index| index.is_data_stream == is_data_stream);
+        let indexes = indexes.iter().filter(|index| is_stream(index) == is_data_stream);
         indexes
             .flat_map(|index| index.aliases.keys().chain([&index.metadata.name]))
             .map(String::as_str)
@@ -31,7 +36,7 @@ async fn describe_data_streams(
     if let Some(name) = expression.text.split(',').find(is_plain_index) {
         return Err(format_error!(IndexNotFound, "no such index [{name}]: it is not a data stream"));
     }
-    indexes.retain(|index| index.is_data_stream);
+    indexes.retain(is_stream);
     Ok(indexes)
 }
 
@@ -42,7 +47,7 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_deletion(request: &Request<'_>) -> Result<Reply> {
-    let streams = describe_data_streams(request, authorize_deletion(request)?).await?;
+    let streams = describe_data_streams(request, authorize_deletion(request)?, is_data_stream).await?;
     request.get_catalog()?.delete_indexes(list_uuids(&streams)).await?;
     Ok(Reply::create_acknowledgement())
 }
@@ -59,12 +64,13 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
             "generation": 1,
             "status": status,
             "template": stream.template_name,
-            "ilm_policy": stream.settings.lifecycle_policy,
+            "ilm_policy": stream.settings.lifecycle_policy.as_ref().filter(|name| !name.is_empty()),
             "lifecycle": {"enabled": true, "data_retention": retention},
             "hidden": stream.settings.is_hidden == Some(true),
         })
     };
-    let streams = describe_data_streams(request, request.authorize_path_expression()?).await?;
+    let streams =
+        describe_data_streams(request, request.authorize_path_expression()?, is_data_stream).await?;
     Ok(Reply::from_json(json!({"data_streams": Value::from_iter(streams.iter().map(describe_stream))})))
 }
 
@@ -73,7 +79,13 @@ pub(crate) async fn serve_lifecycle_update(request: &Request<'_>) -> Result<Repl
         retention: Some(request.read_body_with(take_lifecycle)?),
         ..IndexSettings::default()
     };
-    let streams = describe_data_streams(request, request.authorize_path_expression()?).await?;
+    // Elasticsearch's built-in template makes such a name a data stream, unless another template applies.
+    let has_lifecycle = |index: &IndexDescription| {
+        index.is_data_stream
+            || index.template_name.is_none()
+                && dunlin_core::matches_wildcard("logs-*-*", &index.metadata.name)
+    };
+    let streams = describe_data_streams(request, request.authorize_path_expression()?, has_lifecycle).await?;
     request.get_catalog_with_quota()?.update_settings(list_uuids(&streams), settings).await?;
     Ok(Reply::create_acknowledgement())
 }

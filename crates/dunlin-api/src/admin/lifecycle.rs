@@ -1,5 +1,5 @@
-//! ILM policies. The delete phase sets the retention. The other phases move data between tiers, which Dunlin
-//! does not have, so they are only stored.
+//! ILM policies. The time of their delete phase is the retention. Their other actions move data between tiers, which
+//! Dunlin does not have, so they are only stored.
 
 use dunlin_catalog::LifecyclePolicy;
 use dunlin_core::{Result, format_error};
@@ -8,43 +8,16 @@ use serde_json::{Value, json};
 use super::{convert_to_value, parse_stored_json};
 use crate::transport::{Reply, Request};
 
-const PHASES: [&str; 5] = ["hot", "warm", "cold", "frozen", "delete"];
-
-/// Elasticsearch counts `min_age` from an index's rollover, so that is the least that it keeps a line. A policy
-/// that deletes at rollover keeps a line for up to the rollover's `max_age`.
-fn read_retention_seconds(policy: &Value) -> Result<Option<u64>> {
-    let phases = policy["phases"]
-        .as_object()
-        .ok_or_else(|| format_error!(Parsing, "[policy.phases] must be an object"))?;
-    if let Some(name) = phases.keys().find(|name| !PHASES.contains(&name.as_str())) {
-        return Err(format_error!(InvalidArgument, "the lifecycle phase [{name}] is not one of {PHASES:?}"));
-    }
-    if policy.pointer("/phases/delete/actions/delete").is_none() {
-        return Ok(None);
-    }
-    for age in ["/phases/delete/min_age", "/phases/hot/actions/rollover/max_age"]
-        .into_iter()
-        .filter_map(|path| policy.pointer(path))
-    {
-        let seconds =
-            dunlin_dsl::parse_duration(&age.as_str().map_or_else(|| age.to_string(), str::to_owned))?
-                .as_secs();
-        if seconds > 0 {
-            return Ok(Some(seconds));
-        }
-    }
-    Err(format_error!(
-        Unsupported,
-        "the delete phase needs a [min_age] of at least 1s, since retention is by age"
-    ))
-}
-
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
-    let policy = request.read_body_with(|body| convert_to_value(body.require_node("policy")?))?;
+    let source = request.read_body_with(|body| {
+        let policy = body.require_node("policy")?;
+        dunlin_dsl::validate_lifecycle_policy(policy)?;
+        Ok(convert_to_value(policy)?.to_string())
+    })?;
     let policy = LifecyclePolicy {
         name: request.get_name().to_owned(),
-        delete_after_seconds: read_retention_seconds(&policy)?,
-        source: policy.to_string().into(),
+        delete_after_seconds: dunlin_dsl::parse_policy_retention(source.as_bytes())?,
+        source: source.into(),
     };
     request.get_catalog()?.put_lifecycle_policy(policy).await?;
     Ok(Reply::create_acknowledgement())

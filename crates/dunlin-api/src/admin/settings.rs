@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use dunlin_catalog::{IndexDescription, IndexSettings, Retention};
-use dunlin_core::Result;
+use dunlin_catalog::{DATA_RETENTION_KEY, IndexDescription, IndexSettings, Retention};
+use dunlin_core::limits::DELETED_VERSION_LIFETIME;
+use dunlin_core::{ErrorKind, Result};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
 use dunlin_dsl::json::{Json, Node};
 use serde_json::{Map, Value, json};
@@ -16,10 +17,20 @@ use crate::transport::{Reply, Request};
 
 /// The first components of the names that are stored without effect.
 const INERT_SETTINGS: &str = "analysis analyze auto_expand_replicas blocks codec compound_format default_pipeline \
-    final_pipeline gc_deletes highlight indexing lifecycle load_fixed_bitset_filters_eagerly look_ahead_time \
+    final_pipeline gc_deletes highlight indexing load_fixed_bitset_filters_eagerly look_ahead_time \
     look_back_time mapping merge mode number_of_replicas number_of_routing_shards opendistro plugins priority \
     queries query refresh_interval replication requests routing routing_partition_size search shard similarity \
     soft_deletes sort store translog unassigned write";
+
+/// Whole names that are stored. Any other below `lifecycle` or `max_` could be meant as a retention.
+const STORED_SETTINGS: &str = "lifecycle.indexing_complete lifecycle.origination_date \
+    lifecycle.parse_origination_date lifecycle.prefer_ilm lifecycle.rollover_alias lifecycle.skip \
+    lifecycle.step.wait_time_threshold max_adjacency_matrix_filters max_docvalue_fields_search \
+    max_inner_result_window max_ngram_diff max_refresh_listeners max_regex_length max_rescore_window \
+    max_result_window max_script_fields max_shingle_diff max_slices_per_pit max_slices_per_scroll max_terms_count";
+
+/// A nested name repeats the keys above it for each setting.
+const MAX_SETTING_NAME_BYTES: usize = 512;
 
 /// Of `mapping.*`: Dunlin has its own limits, and always stores a malformed value.
 const INERT_MAPPING_SUFFIXES: [&str; 4] =
@@ -36,20 +47,61 @@ const DEFAULT_DEFINITION_PREFIXES: [&str; 6] = [
 ];
 
 pub(super) fn read_settings(root: Node) -> Result<IndexSettings> {
-    let mut settings = IndexSettings::default();
-    read_members(root, "", &mut settings)?;
+    let (mut nodes, mut settings) = (BTreeMap::new(), IndexSettings::default());
+    collect_members(root, "", &mut nodes)?;
+    // Resets come first, so that a request can reset a group and set one of its members.
+    let (resets, values): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|(_, node)| node.is_null());
+    for (name, node) in resets {
+        read_reset(&name, node, &mut settings)?;
+    }
+    for (name, node) in values {
+        read_setting(&name, node, &mut settings)?;
+    }
     Ok(settings)
 }
 
 /// Nested objects and dotted names are equivalent, and the prefix `index.` is optional.
-fn read_members(object: Node, prefix: &str, settings: &mut IndexSettings) -> Result<()> {
+fn collect_members<'a>(object: Node<'a>, prefix: &str, nodes: &mut BTreeMap<String, Node<'a>>) -> Result<()> {
     for (key, node) in object.read_members()? {
+        if prefix.len() + key.len() > MAX_SETTING_NAME_BYTES {
+            let message =
+                format_args!("a setting's name exceeds the limit of {MAX_SETTING_NAME_BYTES} bytes");
+            return Err(object.create_error(ErrorKind::LimitExceeded, message));
+        }
         let name = format!("{prefix}{key}");
-        match node.is_object() {
-            true => read_members(node, &format!("{name}."), settings)?,
-            false => read_setting(name.strip_prefix("index.").unwrap_or(&name), node, settings)?,
+        if node.is_object() {
+            collect_members(node, &format!("{name}."), nodes)?;
+            continue;
+        }
+        let name = name.strip_prefix("index.").unwrap_or(&name);
+        let previous = nodes.insert(name.to_owned(), node);
+        if previous.is_some_and(|previous| serialize_node(previous) != serialize_node(node)) {
+            return Err(node.create_invalid_error(format_args!("the setting [index.{name}] has two values")));
         }
     }
+    Ok(())
+}
+
+/// `null` resets a setting, a group such as `lifecycle`, or the names that start with the text before a final `*`.
+fn read_reset(name: &str, node: Node, settings: &mut IndexSettings) -> Result<()> {
+    let prefix = match name.strip_suffix('*') {
+        Some(prefix) => prefix.to_owned(),
+        None if name == "lifecycle" => "lifecycle.".to_owned(),
+        None => {
+            read_setting(name, node, settings)?;
+            format!("{name}.")
+        }
+    };
+    // Resetting either by accident would delete lines or duplicate ids.
+    if prefix.contains('*') || ["retention", "id_window"].iter().any(|name| name.starts_with(&prefix)) {
+        return Err(node.create_unsupported_error(format_args!("resetting the pattern [index.{name}]")));
+    }
+    for name in ["hidden", "lifecycle.name", "query.default_field"] {
+        if name.starts_with(&prefix) {
+            read_setting(name, node, settings)?;
+        }
+    }
+    settings.other.insert(format!("{prefix}*"), String::new());
     Ok(())
 }
 
@@ -63,6 +115,13 @@ fn read_setting(name: &str, node: Node, settings: &mut IndexSettings) -> Result<
     let changes_results = match (group, text.as_str()) {
         (_, "") => false,
         ("default_pipeline" | "final_pipeline", value) => value != "_none",
+        ("gc_deletes", value) => {
+            value != "-1" && node.locate_error(dunlin_dsl::parse_duration(value))? > DELETED_VERSION_LIFETIME
+        }
+        ("lifecycle", _) if name == "lifecycle.origination_date" => {
+            node.read_integer::<i64>()? > jiff::Timestamp::now().as_millisecond()
+        }
+        ("opendistro" | "plugins", _) => name.ends_with("policy_id"),
         ("blocks", value) => value != "false",
         ("mode", value) => !matches!(value, "standard" | "logsdb"),
         ("mapping", value) if name == "mapping.coerce" => value != "true",
@@ -74,18 +133,24 @@ fn read_setting(name: &str, node: Node, settings: &mut IndexSettings) -> Result<
         ),
         _ => DEFAULT_DEFINITION_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
     };
+    let is_stored = INERT_SETTINGS.split(' ').any(|inert| inert == group)
+        || STORED_SETTINGS.split(' ').any(|stored| stored == name);
     match name {
         "number_of_shards" => settings.home_shard_count = Some(node.read_integer()?),
+        "retention" if node.is_null() => drop(settings.other.insert(name.to_owned(), text)),
         "retention" => settings.retention = Some(read_retention(node)?),
         "id_window" => settings.id_window = Some(read_retention(node)?),
         "lifecycle.name" => settings.lifecycle_policy = Some(text),
         "hidden" => settings.is_hidden = Some(!node.is_null() && node.read_boolean()?),
+        "lifecycle.prefer_ilm" | "lifecycle.skip" if !node.is_null() => {
+            settings.other.insert(name.to_owned(), node.read_boolean()?.to_string());
+        }
         // A copy of another index's settings has these.
         "uuid" | "creation_date" | "provided_name" | "version.created" => {}
         _ if changes_results => {
             return Err(node.create_unsupported_error(format_args!("the setting [index.{name}]")));
         }
-        _ if group.starts_with("max_") || INERT_SETTINGS.split(' ').any(|inert| inert == group) => {
+        _ if is_stored && !name.contains('*') => {
             settings.other.insert(name.to_owned(), text);
         }
         _ => return Err(node.create_invalid_error(format_args!("unknown setting [index.{name}]"))),
@@ -98,10 +163,10 @@ pub(super) fn read_retention(node: Node) -> Result<Retention> {
     match node.read_text()? {
         "-1" => Ok(Retention::Forever),
         text => {
-            match node.locate_error(dunlin_dsl::parse_duration(text))?.as_secs() {
-                0 => Err(node
+            match node.locate_error(dunlin_dsl::parse_duration(text))? {
+                duration if duration.as_secs() == 0 => Err(node
                     .create_invalid_error("the retention or window must be at least 1s, or -1 for no limit")),
-                seconds => Ok(Retention::Seconds(seconds)),
+                duration => Ok(Retention::Seconds(dunlin_dsl::round_up_to_seconds(duration))),
             }
         }
     }
@@ -134,7 +199,7 @@ fn list_settings(settings: &IndexSettings) -> BTreeMap<String, String> {
         .clone()
         .into_iter()
         .chain(effective_settings)
-        .filter(|(_, value)| !value.is_empty())
+        .filter(|(name, value)| !value.is_empty() && name != DATA_RETENTION_KEY)
         .collect()
 }
 

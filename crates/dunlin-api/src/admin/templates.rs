@@ -1,6 +1,6 @@
 //! Index templates, component templates and legacy templates.
 
-use dunlin_catalog::{IndexDefinition, Retention, Template, TemplateKind};
+use dunlin_catalog::{DATA_RETENTION_KEY, IndexDefinition, Retention, Template, TemplateKind};
 use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::{Node, ObjectReader};
 use serde_json::{Value, json};
@@ -29,8 +29,17 @@ fn read_inner_template(node: Node) -> Result<IndexDefinition> {
     node.read_object_with(|object| {
         object.ignore_keys(&["data_stream_options"]);
         let mut definition = take_definition(object)?;
-        let retention = object.take_value("lifecycle", |node| node.read_object_with(take_lifecycle))?;
-        definition.settings.retention = definition.settings.retention.or(retention);
+        // `null` removes the lifecycle of an earlier component, and so is not the same as an absent member.
+        if let Ok(node) = object.require_nullable_node("lifecycle") {
+            let retention =
+                if node.is_null() { Retention::Forever } else { node.read_object_with(take_lifecycle)? };
+            let text = if let Retention::Seconds(seconds) = retention {
+                seconds.to_string()
+            } else {
+                "-1".to_owned()
+            };
+            definition.settings.other.insert(DATA_RETENTION_KEY.to_owned(), text);
+        }
         Ok(definition)
     })
 }

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, format_error, has_common_match};
 
 use super::transaction::Transaction;
 use crate::limits::{MAX_NAME_BYTES, MAX_NAMESPACE_BYTES};
 use crate::names::*;
 use crate::records::*;
 use crate::types::*;
+
+/// Bounds the time for which a new template holds the catalog to tens of milliseconds.
+const MAX_PATTERN_COMPARISON_COUNT: usize = 1 << 20;
 
 impl Transaction<'_> {
     pub fn put_template(&mut self, template: &Arc<Template>, must_be_new: bool) -> Result<()> {
@@ -30,7 +33,56 @@ impl Transaction<'_> {
         if must_be_new && self.get_state().templates.contains_key(&(*kind, name.clone())) {
             return Err(format_error!(InvalidArgument, "template [{name}] already exists"));
         }
+        template.patterns.iter().try_for_each(|pattern| validate_template_pattern(pattern))?;
+        self.check_template_precedence(template)?;
         self.set_entry(EntryKey::Template(*kind, name.clone()), Some(Entry::Template(template.clone())));
+        Ok(())
+    }
+
+    /// Refuses a template that would leave it to the order of names which retention a new index gets.
+    fn check_template_precedence(&self, template: &Template) -> Result<()> {
+        let Template { kind, name, patterns, priority, definition, .. } = template;
+        let get_retention =
+            |settings: &IndexSettings| (settings.retention, settings.lifecycle_policy.clone());
+        let templates = &self.get_state().templates;
+        // A shipper puts its template again at each start, and an earlier release may have accepted an overlap.
+        if templates.get(&(*kind, name.clone())).is_some_and(|stored| **stored == *template) {
+            return Ok(());
+        }
+        let is_conflict = |other: &&Arc<Template>| {
+            let retentions =
+                [definition, &other.definition].map(|definition| get_retention(&definition.settings));
+            // Legacy templates all apply, so they conflict only in what both set.
+            let has_conflicting_effect = *kind == TemplateKind::Composable
+                || retentions[0] != retentions[1] && !retentions.contains(&(None, None));
+            (other.kind, other.priority) == (*kind, *priority)
+                && other.name != *name
+                && has_conflicting_effect
+        };
+        let mut comparison_count = 0;
+        for other in templates.values().filter(is_conflict) {
+            comparison_count += patterns.len() * other.patterns.len();
+            if comparison_count > MAX_PATTERN_COMPARISON_COUNT {
+                return Err(format_error!(
+                    LimitExceeded,
+                    "template [{name}] has over {MAX_PATTERN_COMPARISON_COUNT} pairs of patterns with the other templates of priority [{priority}]"
+                ));
+            }
+            let has_overlap =
+                |pattern: &&String| other.patterns.iter().any(|other| has_common_match(pattern, other));
+            if let Some(pattern) = patterns.iter().find(has_overlap) {
+                return Err(format_error!(
+                    InvalidArgument,
+                    "template [{name}] has the index pattern [{pattern}] matching patterns from existing template [{}] that has the same priority [{priority}]; use a different {}",
+                    other.name,
+                    if *kind == TemplateKind::Legacy {
+                        "order, since their retentions differ"
+                    } else {
+                        "priority"
+                    }
+                ));
+            }
+        }
         Ok(())
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error};
 
+use super::retention::DATA_RETENTION_KEY;
 use super::state::CatalogState;
 use crate::records::Schema;
 use crate::types::*;
@@ -13,15 +14,6 @@ impl CatalogState {
     /// The templates that apply to a new index called `name`, in ascending precedence.
     pub fn list_applicable_templates(&self, name: &str) -> Vec<Arc<Template>> {
         select_templates(self.templates.values(), name)
-    }
-
-    pub fn compute_retention_seconds(&self, settings: &IndexSettings) -> Option<u64> {
-        let policy = settings.lifecycle_policy.as_ref().and_then(|name| self.policies.get(name));
-        match settings.retention {
-            Some(Retention::Seconds(seconds)) => Some(seconds),
-            Some(Retention::Forever) => None,
-            None => policy.and_then(|policy| policy.delete_after_seconds).or(Some(DEFAULT_RETENTION_SECONDS)),
-        }
     }
 }
 
@@ -43,15 +35,22 @@ impl IndexSettings {
     }
 
     pub(super) fn merge_settings(&mut self, overrides: &Self) {
+        if ["retention", DATA_RETENTION_KEY].iter().any(|name| overrides.other.contains_key(*name)) {
+            self.retention = None;
+        }
         self.home_shard_count = overrides.home_shard_count.or(self.home_shard_count);
         self.retention = overrides.retention.or(self.retention);
         self.id_window = overrides.id_window.or(self.id_window);
         self.is_hidden = overrides.is_hidden.or(self.is_hidden);
-        self.lifecycle_policy = overrides
-            .lifecycle_policy
-            .clone()
-            .or(self.lifecycle_policy.take())
-            .filter(|name| !name.is_empty());
+        // An empty name stays only in place of a policy, where it suspends expiry.
+        let policy = overrides.lifecycle_policy.clone();
+        self.lifecycle_policy = policy
+            .filter(|name| !name.is_empty() || self.lifecycle_policy.is_some())
+            .or(self.lifecycle_policy.take());
+        for prefix in overrides.other.keys().filter_map(|name| name.strip_suffix('*')) {
+            let names = prefix.to_owned()..format!("{prefix}{}", char::MAX);
+            self.other.extract_if(names, |name, _| name != DATA_RETENTION_KEY).for_each(drop);
+        }
         self.other.extend(overrides.other.clone());
         self.other.retain(|_, value| !value.is_empty());
     }

@@ -9,6 +9,7 @@ mod ownership;
 mod placement;
 mod quota;
 mod resolve;
+pub(crate) mod retention;
 mod state;
 mod transaction;
 

@@ -56,7 +56,12 @@ impl Ownership {
         shard: Arc<dyn CatalogShard>,
         state: CatalogState,
     ) -> Self {
-        let working = WorkingState::new(state.clone());
+        let (mut working, changes_queued) = (WorkingState::new(state.clone()), Notify::new());
+        let _ = working.run_transaction(&environment, &membership.get_state(), |transaction| {
+            transaction.lengthen_retentions();
+            Ok(())
+        });
+        changes_queued.notify_one();
         Self {
             id: environment.generate_random_u64(),
             environment,
@@ -69,7 +74,7 @@ impl Ownership {
                 is_ended: false,
             }),
             durable_state: RwLock::new(state),
-            changes_queued: Notify::new(),
+            changes_queued,
             batch_written: Notify::new(),
         }
     }

@@ -562,7 +562,7 @@ async fn retention_follows_policy_unless_set_on_index() {
         .await
         .unwrap();
     let get_retention = async || fixture.create_client().get_index("logs").await.unwrap().retention_seconds;
-    assert_eq!(get_retention().await, Some(DEFAULT_RETENTION_SECONDS));
+    assert_eq!(get_retention().await, None);
     let policy = LifecyclePolicy {
         name: "week".to_owned(),
         delete_after_seconds: Some(604_800),
@@ -588,6 +588,28 @@ async fn retention_follows_policy_unless_set_on_index() {
     client.delete_lifecycle_policy("week").await.unwrap();
     let result = client.update_settings(vec![index.uuid], create_sharded_definition(2).settings).await;
     assert_eq!(get_error_kind(result), Some(ErrorKind::InvalidArgument));
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_lengthens_the_retention_of_a_policy_that_an_earlier_release_stored() {
+    let fixture = Fixture::start().await;
+    let source =
+        r#"{"phases":{"cold":{"min_age":"90s"},"delete":{"min_age":"0ms","actions":{"delete":{}}}}}"#;
+    for (name, stored_seconds) in [("shorter", 4), ("longer", 500)] {
+        let policy = LifecyclePolicy {
+            name: name.to_owned(),
+            delete_after_seconds: Some(stored_seconds),
+            source: source.into(),
+        };
+        fixture.client.put_lifecycle_policy(policy).await.unwrap();
+        let settings = IndexSettings { lifecycle_policy: Some(name.to_owned()), ..Default::default() };
+        fixture.client.create_index(name, IndexDefinition { settings, ..Default::default() }).await.unwrap();
+    }
+    fixture.move_catalog();
+    fixture.advance_time(Duration::from_secs(5)).await;
+    for (name, expected) in [("shorter", 90), ("longer", 500)] {
+        assert_eq!(fixture.create_client().get_index(name).await.unwrap().retention_seconds, Some(expected));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,7 +14,7 @@ use crate::format::record::IndexWrites;
 use crate::format::tombstone_group::TombstoneGroup;
 
 /// How long the version of a deleted document is remembered, as Elasticsearch's `index.gc_deletes`.
-const LIFETIME: Duration = Duration::from_secs(60);
+const LIFETIME: Duration = dunlin_core::limits::DELETED_VERSION_LIFETIME;
 /// The memory of a tombstone, apart from its id in a group and in a manifest page.
 const TOMBSTONE_BYTES: usize = 96;
 

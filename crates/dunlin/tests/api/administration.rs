@@ -12,6 +12,9 @@ async fn serves_administration_endpoints() {
         changes_retention_and_refuses_unknown_settings,
         applies_templates_and_policies_to_data_streams,
         applies_legacy_templates,
+        deletes_only_under_a_policy_that_deletes,
+        combines_data_retention_with_a_policy,
+        refuses_ambiguous_retentions,
         reads_and_writes_through_aliases,
         removes_aliases_by_name_pattern_and_existence,
         lists_aliases_of_hidden_indexes,
@@ -85,6 +88,105 @@ async fn applies_templates_and_policies_to_data_streams(client: Client) {
         client.fetch_json(&format!("DELETE /{path}"), "").await;
         client.assert_error(&format!("HEAD /{path}"), "", 404, "").await;
     }
+}
+
+fn create_deletion_policy(min_age: &str) -> serde_json::Value {
+    json!({"policy": {"phases": {"delete": {"min_age": min_age, "actions": {"delete": {}}}}}})
+}
+
+async fn deletes_only_under_a_policy_that_deletes(client: Client) {
+    client.fetch_json("PUT /held", json!({"settings": {"lifecycle.name": "holding"}})).await;
+    assert_eq!(get_retention(&client, "held").await, "-1");
+    let rollover_policy =
+        json!({"policy": {"phases": {"hot": {"actions": {"rollover": {"max_age": "30d"}}}}}});
+    for (policy, expected) in [(rollover_policy, "-1"), (create_deletion_policy("400d"), "400d")] {
+        client.fetch_json("PUT /_ilm/policy/holding", policy).await;
+        assert_eq!(get_retention(&client, "held").await, expected);
+    }
+    for (settings, expected) in [
+        (json!({"lifecycle.skip": true}), "-1"),
+        (json!({"lifecycle.*": null, "lifecycle.name": "holding"}), "400d"),
+        (json!({"retention": "500d"}), "500d"),
+        (json!({"retention": null}), "400d"),
+        (json!({"index": {"lifecycle": null}}), "-1"),
+        (json!({"lifecycle.name": "holding"}), "400d"),
+        (json!({"lifecycle.name": null}), "-1"),
+    ] {
+        client.fetch_json("PUT /held/_settings", &settings).await;
+        assert_eq!(get_retention(&client, "held").await, expected, "{settings}");
+    }
+    client.fetch_json("PUT /held/_settings", json!({"query.default_field": "a", "sort.order": "asc"})).await;
+    client.fetch_json("PUT /held/_settings", json!({"index.query.*": null, "sort": null})).await;
+    let listing =
+        client.fetch_json("GET /held/_settings/index.query.*,index.sort.*,index.lifecycle.*", "").await;
+    assert_eq!(listing, json!({"held": {"settings": {}}}));
+    client.fetch_json("DELETE /_ilm/policy/holding", "").await;
+
+    client.fetch_json("POST /logs-plain-default/_doc", json!({"message": "a"})).await;
+    client.fetch_json("PUT /logs-plain-default/_settings", json!({"lifecycle.name": null})).await;
+    assert_eq!(get_retention(&client, "logs-plain-default").await, "30d");
+    client.fetch_json("PUT /_data_stream/logs-plain-*/_lifecycle", json!({"data_retention": "90d"})).await;
+    assert_eq!(get_retention(&client, "logs-plain-default").await, "90d");
+}
+
+async fn combines_data_retention_with_a_policy(client: Client) {
+    client.fetch_json("PUT /_ilm/policy/combined", create_deletion_policy("400d")).await;
+    let component = json!({"template": {"lifecycle": {"data_retention": "7d"}}});
+    client.fetch_json("PUT /_component_template/combined", component).await;
+    for (number, (inner_template, expected)) in [
+        (json!({}), "7d"),
+        (json!({"lifecycle": null}), "-1"),
+        (json!({"settings": {"lifecycle.name": "combined"}}), "400d"),
+        (json!({"settings": {"lifecycle": {"name": "combined", "prefer_ilm": false}}}), "7d"),
+        (json!({"settings": {"lifecycle.name": "combined", "retention": "2d"}}), "2d"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let name = format!("combined-{number}");
+        let template = json!({"index_patterns": [name], "data_stream": {}, "composed_of": ["combined"], "template": inner_template});
+        client.fetch_json(&format!("PUT /_index_template/{name}"), &template).await;
+        client.fetch_json(&format!("PUT /_data_stream/{name}"), "").await;
+        assert_eq!(get_retention(&client, &name).await, expected, "{template}");
+    }
+}
+
+async fn refuses_ambiguous_retentions(client: Client) {
+    for (settings, cause) in [
+        (json!({"lifecycle.policy": "a"}), "unknown setting"),
+        (json!({"lifecycle": "a"}), "unknown setting"),
+        (json!({"max_age": "400d"}), "unknown setting"),
+        (json!({"lifecycle.skip": "yes"}), "lifecycle.skip"),
+        (json!({"lifecycle.origination_date": 99_999_999_999_999_u64}), "origination_date"),
+        (json!({"plugins.index_state_management.policy_id": "a"}), "policy_id"),
+        (json!({"retention": "400d", "index": {"retention": "1d"}}), "two values"),
+        (json!({"index.*": null}), "resetting"),
+        (json!({"gc_deletes": "61s"}), "gc_deletes"),
+        (json!({"sort": {"a".repeat(600): 1}}), "512 bytes"),
+    ] {
+        client.assert_error("PUT /ambiguous", json!({"settings": settings}), 400, cause).await;
+    }
+    for pattern in ["Ambiguous-*", "-ambiguous-*", "ambiguous-?", ""] {
+        client
+            .assert_error("PUT /_template/ambiguous", json!({"index_patterns": [pattern]}), 400, "pattern")
+            .await;
+    }
+    let create_template = |pattern, settings| json!({"index_patterns": [pattern], "settings": settings});
+    client
+        .fetch_json(
+            "PUT /_template/ambiguous-1",
+            create_template("ambiguous-*", json!({"retention": "400d"})),
+        )
+        .await;
+    client
+        .fetch_json(
+            "PUT /_template/ambiguous-2",
+            create_template("ambiguous-a*", json!({"codec": "default"})),
+        )
+        .await;
+    let template = create_template("ambig*-a", json!({"retention": "1d"}));
+    client.assert_error("PUT /_template/ambiguous-3", &template, 400, "[ambiguous-1]").await;
+    client.fetch_json("PUT /_template/ambiguous-3?order=1", template).await;
 }
 
 async fn applies_legacy_templates(client: Client) {
