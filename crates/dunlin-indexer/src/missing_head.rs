@@ -2,23 +2,45 @@
 //!
 //! Invariant: a shard without a head counts as new only if the bucket has no other trace of it. A head is never
 //! deleted, and is written before any such trace. Its claim marker is written before its first write is acknowledged,
-//! so it also covers data that is only in the log or in the head. Buckets of 0.3.0 have no markers until they are claimed.
+//! so it also covers data that is only in the log or in the head.
+//!
+//! A bucket of 0.3.0, or a copy without `meta/`, has no markers. The log is therefore searched too until the catalog's
+//! shard has its marker, which is written only after those of all shards in the log.
 
 use dunlin_core::{Error, Result, ShardId, format_error};
 use dunlin_log::list_logged_shards;
 use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{ReadOptions, Store, StoredObject};
 use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::node::Node;
 
 const CLAIM_MARKER: &str = "claimed";
+const CONCURRENT_PUT_COUNT: usize = 64;
 
 /// The head of `shard` must exist.
 pub(crate) async fn write_claim_marker(node: &Node, shard: ShardId) {
-    let key = layout::format_claim_key(shard);
-    let put_marker = || node.store.put_object(&key, vec![CLAIM_MARKER.into()]);
-    node.retry_until_success("writing a claim marker", put_marker).await
+    let store = &node.store;
+    let put_marker = |shard| async move {
+        store.put_object(&layout::format_claim_key(shard), vec![CLAIM_MARKER.into()]).await
+    };
+    let put_markers = || async {
+        if shard == ShardId::CATALOG && !has_claim_marker(store, shard).await? {
+            let other_shards = list_logged_shards(store).await?.into_iter().filter(|&other| other != shard);
+            stream::iter(other_shards)
+                .map(put_marker)
+                .buffer_unordered(CONCURRENT_PUT_COUNT)
+                .try_collect::<()>()
+                .await?;
+        }
+        put_marker(shard).await
+    };
+    node.retry_until_success("writing a claim marker", put_markers).await
+}
+
+async fn has_claim_marker(store: &Store, shard: ShardId) -> Result<bool> {
+    Ok(store.get_object(&layout::format_claim_key(shard)).await?.is_some())
 }
 
 /// `trace` describes what shows that `shard` had a head.
@@ -43,20 +65,26 @@ pub(crate) async fn read_head_object(
 
 /// Nothing is written to any shard before the catalog has an index, so all data is a trace of the catalog's shard.
 async fn find_trace(store: &Store, shard: ShardId) -> Result<Option<String>> {
-    let (claim_key, is_catalog) = (layout::format_claim_key(shard), shard == ShardId::CATALOG);
+    let is_catalog = shard == ShardId::CATALOG;
     let list_data = |prefix: String| async move {
         let prefix = if is_catalog { format!("{}/", layout::get_rate_prefix(&prefix)) } else { prefix };
         store.list_page(&prefix, None).await
     };
     let listings = try_join_all(layout::list_data_prefixes(shard).into_iter().map(list_data));
-    let list_log =
-        async { if is_catalog { list_logged_shards(store).await } else { Ok(Default::default()) } };
-    let (marker, (pages, logged_shards)) =
-        try_join(store.get_object(&claim_key), try_join(listings, list_log)).await?;
+    let find_marker_or_record = async {
+        // Read first: if it exists, so does the marker of every shard in the log.
+        let are_markers_complete = has_claim_marker(store, ShardId::CATALOG).await?;
+        let has_marker =
+            if is_catalog { are_markers_complete } else { has_claim_marker(store, shard).await? };
+        if has_marker || are_markers_complete {
+            return Ok(has_marker.then(|| layout::format_claim_key(shard)));
+        }
+        let mut logged_shards = list_logged_shards(store).await?.into_iter();
+        Ok(logged_shards.find(|&logged| is_catalog || logged == shard).map(describe_log_trace))
+    };
+    let (trace, pages) = try_join(find_marker_or_record, listings).await?;
     let mut keys = pages.into_iter().flat_map(|page| page.objects).map(|object| object.key);
-    let data_key = keys.find(|key| matches!(layout::parse_key(key), Some(ParsedKey::Data { .. })));
-    let log_trace = logged_shards.first().map(|&shard| describe_log_trace(shard));
-    Ok(marker.map(|_| claim_key).or(data_key).or(log_trace))
+    Ok(trace.or_else(|| keys.find(|key| matches!(layout::parse_key(key), Some(ParsedKey::Data { .. })))))
 }
 
 pub(crate) fn describe_log_trace(shard: ShardId) -> String {

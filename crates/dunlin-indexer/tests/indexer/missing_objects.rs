@@ -8,8 +8,8 @@ use dunlin_store::layout;
 use crate::harness::*;
 
 /// Kills node 0, deletes the head of `shard` and `other_keys`, and restores the head after a successor has failed for long
-/// enough to have swept the log.
-async fn check_lost_head(cluster: &Cluster, shard: ShardId, other_keys: &[String]) {
+/// enough to have swept the log. The other shards are assigned `claim_delay_seconds` after the catalog's.
+async fn check_lost_head(cluster: &Cluster, shard: ShardId, other_keys: &[String], claim_delay_seconds: f64) {
     cluster.kill_node(0);
     cluster.sleep_seconds(2.0).await;
     let key = layout::format_head_key(shard);
@@ -17,6 +17,8 @@ async fn check_lost_head(cluster: &Cluster, shard: ShardId, other_keys: &[String
     cluster.store.delete_objects(&[other_keys, std::slice::from_ref(&key)].concat()).await.unwrap();
     let errors = verify_store(&cluster.store).await.unwrap().errors;
     assert!(matches!(&errors[..], [error] if error.message.starts_with(&key)), "{errors:?}");
+    cluster.assign_shard(ShardId::CATALOG, 1);
+    cluster.sleep_seconds(claim_delay_seconds).await;
     cluster.assign_all_shards(1);
     cluster.sleep_seconds(200.0).await;
     assert_eq!(cluster.store.get_object(&key).await.unwrap(), None);
@@ -30,19 +32,26 @@ async fn lost_head_keeps_data_that_is_only_in_the_log() {
     cluster.get_node(0).backend.set_rule(|_, key| key.starts_with("data-").then_some(Fault::Lose));
     cluster.write_documents(&index, &create_lines(0..3)).await;
     assert_eq!(cluster.list_keys("data-"), [""; 0]);
-    check_lost_head(&cluster, ShardId(1), &[]).await;
+    check_lost_head(&cluster, ShardId(1), &[], 0.0).await;
     cluster.assert_lines(&index, 3).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn lost_head_is_detected_in_a_bucket_without_claim_markers() {
-    for (shard, is_committed) in [(ShardId(1), true), (ShardId::CATALOG, true), (ShardId::CATALOG, false)] {
+    for (shard, is_committed, claim_delay_seconds) in [
+        (ShardId(1), true, 0.0),
+        (ShardId(1), false, 0.0),
+        (ShardId(1), false, 100.0),
+        (ShardId::CATALOG, true, 0.0),
+        (ShardId::CATALOG, false, 0.0),
+    ] {
         let (cluster, index) = (Cluster::start(2, 2, create_short_config()).await, create_index(1, 1));
         let must_fail = move |key: &str| !is_committed && key.starts_with("data-");
         cluster.get_node(0).backend.set_rule(move |_, key| must_fail(key).then_some(Fault::Lose));
         cluster.write_documents(&index, &create_lines(0..3)).await;
         cluster.sleep_seconds(10.0).await;
-        check_lost_head(&cluster, shard, &cluster.list_keys(layout::CLAIMS_PREFIX)).await;
+        check_lost_head(&cluster, shard, &cluster.list_keys(layout::CLAIMS_PREFIX), claim_delay_seconds)
+            .await;
         cluster.assert_lines(&index, 3).await;
         assert_eq!(cluster.list_keys(layout::CLAIMS_PREFIX).len(), usize::from(SHARD_COUNT));
     }
