@@ -15,7 +15,7 @@ An unquoted `10.0.0.1:8080` was read as a field and a value. The fix had to work
 
 `name:value` is ambiguous (`localhost:8080`, `Pool.java:42`). The first version used the inspection pass of tokenless clauses. That would add a round
 to every `level:error`, and fail a partial search, so it was removed. Segments now report whether they have the field, as for mixed fields, and the root searches again
-only if none has. So the reading depends on the searched segments: over a range with only plain text, `level:error` also finds the text `level=error`.
+only if none has. So the reading depends on the documents in the time range: over a range with only plain text, `level:error` also finds the text `level=error`.
 
 ## CPU
 
@@ -41,7 +41,7 @@ Comparing a letter in place of the middle byte took the trace id from 1,691 (one
 ## Check against a regular expression
 
 Of 1,000 random unquoted fragments of 5,000 generated lines, 4 found too few lines: in `1168?a` and `7582?a=b`, `?` was a wildcard. A term with both `?` and `=` is now text,
-and the other form needs quotes. 12 found more lines than the expression did in `message`. All were two-digit numbers, which the time field also holds.
+and the other form is [read both ways](bug-fragments-miss-lines.md). 12 found more lines than the expression did in `message`. All were two-digit numbers, which the time field also holds.
 
 ## Part sketches
 

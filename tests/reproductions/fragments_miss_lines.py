@@ -3,13 +3,7 @@
 Triggers: `localhost:8080` after one unrelated document with a field `localhost` was written and deleted;
 `1168?a`; and a fragment across the 255th character of a word. The control quotes the first two, and
 shortens the word.
-
-Causes: `create_mixed_request` (dunlin-query/src/plan/mixed.rs) takes `absent_paths` from footers;
-dunlin-dsl/src/query/ pasted_text.rs reads `?` as text only beside `=`; the tokenizer splits a word at 255
-characters.
 """
-
-# Expected failure: depends on timing
 
 import time
 from typing import Any

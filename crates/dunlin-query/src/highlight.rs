@@ -37,8 +37,11 @@ impl Highlighter<'_> {
         let mut ranges = Vec::new();
         for leaf in &self.leaves {
             match leaf {
-                Leaf::Phrase(phrase) if may_contain_phrase(text, phrase) => {
-                    phrase.visit_occurrences(text, |tokens, _| ranges.extend_from_slice(tokens));
+                Leaf::Phrase(phrase) => {
+                    let phrases = [phrase].into_iter().chain(phrase.unsplit.as_deref());
+                    for phrase in phrases.filter(|phrase| may_contain_phrase(text, phrase)) {
+                        phrase.visit_occurrences(text, |tokens, _| ranges.extend_from_slice(tokens));
+                    }
                 }
                 Leaf::Keyword { text: keyword, .. } if keyword == text => ranges.push(0..text.len()),
                 Leaf::Pattern(_, matcher) if matcher.matches_term(text) => ranges.push(0..text.len()),

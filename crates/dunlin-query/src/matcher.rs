@@ -210,11 +210,7 @@ impl TermMatcher {
         (self.prefix.is_empty() || term.starts_with(&self.prefix))
             && match &self.test {
                 TermTest::Always => true,
-                TermTest::Phrase(phrase) => {
-                    let mut has_occurrence = false;
-                    phrase.visit_occurrences(term, |_, _| has_occurrence = true);
-                    has_occurrence
-                }
+                TermTest::Phrase(phrase) => phrase.has_occurrence(term),
                 TermTest::Range(lower, upper) => {
                     let bounds = (lower.as_ref().map(String::as_str), upper.as_ref().map(String::as_str));
                     RangeBounds::<str>::contains(&bounds, term)

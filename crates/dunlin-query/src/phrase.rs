@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use dunlin_core::HashMap;
-use dunlin_segment::{FilterProbe, TokenFragment, TokenMatcher, tokenize};
+use dunlin_segment::{
+    FilterProbe, MAX_TOKEN_CHARACTERS, TokenFragment, TokenMatcher, tokenize, tokenize_unsplit,
+};
 
 use crate::matcher::TermMatcher;
 
@@ -37,6 +39,9 @@ pub(crate) struct Phrase {
     first_equal_tests: Vec<usize>,
     pub slop: u32,
     pub probe: FilterProbe,
+    /// For a fragment: the same phrase on words that are not split at 255 characters.
+    pub unsplit: Option<Box<Phrase>>,
+    is_unsplit: bool,
 }
 
 impl Phrase {
@@ -52,7 +57,35 @@ impl Phrase {
         };
         let first_equal_tests =
             if tests.len() > 1 { tests.iter().enumerate().map(find_first).collect() } else { Vec::new() };
-        Self { first_equal_tests, slop: if tests.len() > 1 { slop } else { 0 }, tests, probe }
+        Self {
+            first_equal_tests,
+            slop: if tests.len() > 1 { slop } else { 0 },
+            tests,
+            probe,
+            unsplit: None,
+            is_unsplit: false,
+        }
+    }
+
+    /// `unsplit_tests` are from [`tokenize_unsplit`].
+    pub fn from_fragment(tests: Vec<TokenTest>, unsplit_tests: Vec<TokenTest>) -> Self {
+        let unsplit = Self { is_unsplit: true, ..Self::new(unsplit_tests, 0) };
+        Self { unsplit: Some(Box::new(unsplit)), ..Self::new(tests, 0) }
+    }
+
+    fn visit_tokens(&self, text: &str, visit: impl FnMut(&str, Range<usize>)) {
+        match self.is_unsplit {
+            false => tokenize(text, visit),
+            true if text.len() > MAX_TOKEN_CHARACTERS => tokenize_unsplit(text, visit),
+            // No word is split, so the other phrase finds every occurrence.
+            true => {}
+        }
+    }
+
+    pub fn has_occurrence(&self, text: &str) -> bool {
+        let mut is_found = false;
+        self.visit_occurrences(text, |_, _| is_found = true);
+        is_found
     }
 
     /// Calls `action` with the tests in the form that a segment takes.
@@ -82,7 +115,7 @@ impl Phrase {
     pub fn visit_occurrences(&self, text: &str, mut visit: impl FnMut(&[Range<usize>], u32)) -> u32 {
         let mut token_count = 0;
         if let [test] = &self.tests[..] {
-            tokenize(text, |token, range| {
+            self.visit_tokens(text, |token, range| {
                 token_count += 1;
                 if test.matches_token(token) {
                     visit(&[range], 0);
@@ -92,7 +125,7 @@ impl Phrase {
         }
         // The position and the byte range of each token that passes a test, kept at the first of equal tests.
         let mut lists: Vec<Vec<(i64, Range<usize>)>> = vec![Vec::new(); self.tests.len()];
-        tokenize(text, |token, range| {
+        self.visit_tokens(text, |token, range| {
             for (index, test) in self.tests.iter().enumerate() {
                 if self.first_equal_tests[index] == index && test.matches_token(token) {
                     lists[index].push((token_count.into(), range.clone()));

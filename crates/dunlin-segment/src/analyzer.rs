@@ -15,7 +15,7 @@ use unicode_segmentation::UnicodeSegmentation;
 use wide::u8x16;
 
 /// A longer word is split.
-pub(crate) const MAX_TOKEN_CHARACTERS: usize = 255;
+pub const MAX_TOKEN_CHARACTERS: usize = 255;
 
 const ESCAPE: u8 = 0x1b;
 /// The ASCII punctuation that a token can contain.
@@ -27,6 +27,23 @@ pub fn tokenize(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
     visit_token_spans(text.as_bytes(), |span, _| {
         visit(convert_to_lowercase(&text.as_bytes()[span.clone()], &mut buffer), span)
     });
+}
+
+/// As [`tokenize`], but a word of over 255 characters is one token.
+pub fn tokenize_unsplit(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
+    let (mut spans, mut may_continue) = (Vec::<Range<usize>>::new(), false);
+    visit_token_spans(text.as_bytes(), |span, _| {
+        let is_full = text[span.clone()].chars().count() == MAX_TOKEN_CHARACTERS;
+        match spans.last_mut() {
+            Some(last) if may_continue && last.end == span.start => last.end = span.end,
+            _ => spans.push(span),
+        }
+        may_continue = is_full;
+    });
+    let mut buffer = String::new();
+    for span in spans {
+        visit(convert_to_lowercase(&text.as_bytes()[span.clone()], &mut buffer), span)
+    }
 }
 
 /// Appends `text` lowercased as the analyzer does it, for prefix and wildcard patterns.

@@ -119,6 +119,8 @@ pub(crate) struct ProbeKey {
 pub struct FilterProbe {
     keys: Vec<ProbeKey>,
     pub(crate) is_client_id: bool,
+    /// The tokens are those of a fragment, so a value with a split word may match without having them.
+    pub(crate) has_fragment: bool,
 }
 
 impl FilterProbe {
@@ -135,8 +137,9 @@ impl FilterProbe {
     /// For rows that have every one of `tokens`, which are analyzer output, in strings of any field.
     /// Each comes with whether it is a fragment.
     pub fn from_tokens<'a>(tokens: impl IntoIterator<Item = (&'a str, bool)>) -> Self {
-        let mut tokens: Vec<_> =
-            tokens.into_iter().filter(|(token, _)| has_digit(token.as_bytes())).collect();
+        let mut tokens: Vec<_> = tokens.into_iter().collect();
+        let has_fragment = tokens.iter().any(|&(_, is_fragment)| is_fragment);
+        tokens.retain(|(token, _)| has_digit(token.as_bytes()));
         tokens.sort_by_key(|&(token, is_fragment)| (is_fragment, std::cmp::Reverse(token.len())));
         let create_key = |(token, is_fragment): (&str, bool)| {
             Some(ProbeKey {
@@ -146,7 +149,7 @@ impl FilterProbe {
             })
         };
         let keys = tokens.into_iter().filter_map(create_key).take(Self::MAX_HASH_COUNT).collect();
-        Self { keys, is_client_id: false }
+        Self { keys, is_client_id: false, has_fragment }
     }
 
     /// For rows with this client id.
@@ -154,6 +157,7 @@ impl FilterProbe {
         Self {
             keys: vec![ProbeKey { hash: hash_client_id(client_id), fragment: None, is_part: false }],
             is_client_id: true,
+            has_fragment: false,
         }
     }
 

@@ -15,7 +15,7 @@ use crate::filter::MAX_PARTITION_COUNT;
 use crate::section::{VarintReader, report_malformed, write_varint};
 
 const MAGIC: [u8; 4] = *b"DLSG";
-const FORMAT_VERSION: u16 = 3;
+const FORMAT_VERSION: u16 = 4;
 /// A flag in a column's type code.
 const HAS_ONLY_DATES: u32 = 8;
 /// A path omits the prefix that it shares with the preceding path, but stores at least one byte in this many. The
@@ -105,8 +105,10 @@ pub(crate) struct Footer {
     pub columns: Vec<ColumnName>,
     pub groups: Vec<GroupEntry>,
     pub column_locations: Vec<ColumnLocation>,
-    /// Whether the footer stores the sketch of every string column, as from format version 3 with an identifier filter.
+    /// Whether the footer stores the sketch of every string column, as from format version 4 with an identifier filter.
     pub stores_part_sketches: bool,
+    /// Every sketch is stored, and none is saturated.
+    pub lacks_split_fragments: bool,
     /// Ascending by index in `column_locations`. Stored sketches that are empty are omitted. In an older footer, each
     /// is set by the first search for a fragment in its column.
     pub part_sketches: Vec<(usize, OnceLock<PartSketch>)>,
@@ -293,8 +295,12 @@ impl Footer {
             footer.decode_group(reader, version)?;
         }
         if summary.filter_chunk_count > 0 {
-            footer.stores_part_sketches = version >= 3;
+            // The sketches of version 3, which end the body, do not show split words. They are computed again.
+            footer.stores_part_sketches = version >= 4;
             footer.part_sketches = footer.decode_part_sketches(reader)?;
+            let mut sketches = footer.part_sketches.iter().filter_map(|(_, sketch)| sketch.get());
+            footer.lacks_split_fragments =
+                footer.stores_part_sketches && !sketches.any(PartSketch::is_saturated);
         }
         let row_count = footer.groups.last().map_or(0, |group| group.first_row + group.statistics.row_count);
         let filter_bytes = u64::from(summary.filter_chunk_count) * u64::from(summary.filter_chunk_length);

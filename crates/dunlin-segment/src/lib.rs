@@ -24,7 +24,7 @@ mod read;
 mod section;
 mod shapes;
 
-pub use analyzer::{append_lowercase, classify_token, tokenize};
+pub use analyzer::{MAX_TOKEN_CHARACTERS, append_lowercase, classify_token, tokenize, tokenize_unsplit};
 pub use bitmap::Bitmap;
 pub use build::{
     BuiltSegment, GroupLimits, InputRow, MergeInput, MergeRowMap, MergeStep, MergedSegment, StreamingMerge,

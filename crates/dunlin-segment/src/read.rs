@@ -227,8 +227,13 @@ impl SegmentReader {
                 !(key.is_part && group.get_statistics().has_part_keys)
                     && columns.iter().any(|&column| group.may_contain_fragment(column, fragment))
             };
+            let may_be_split = |index: u32| {
+                let group = self.get_group(index as usize, source);
+                columns.iter().any(|&column| group.may_have_split_fragments(column))
+            };
             candidates.retain(|index| {
                 find_group_block(index).is_some_and(|block| may_contain(block, key.hash))
+                    || probe.has_fragment && !self.footer.lacks_split_fragments && may_be_split(index)
                     || key.fragment.as_ref().is_some_and(|fragment| may_be_inside_token(index, fragment))
             });
         }

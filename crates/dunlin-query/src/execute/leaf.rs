@@ -15,6 +15,7 @@ use super::group::{GroupReader, StoredColumn, ValueColumn};
 use super::rows::Rows;
 use crate::Value;
 use crate::conversion::Conversion;
+use crate::matcher::EMPTY_PREFIX;
 use crate::phrase::Phrase;
 use crate::plan::field::{KEYWORD, Source};
 use crate::plan::node::{BoundField, Leaf, Node, ValueRanges};
@@ -355,7 +356,19 @@ impl<'a> GroupReader<'a> {
             Leaf::Phrase(phrase) if phrase.slop > 0 => return Ok(false),
             Leaf::Phrase(phrase) => {
                 let postings = self.read_postings(column.id)?;
-                phrase.call_with_matchers(|matchers| self.group.select_phrase(column.id, postings, matchers))
+                let selection = phrase
+                    .call_with_matchers(|matchers| self.group.select_phrase(column.id, postings, matchers));
+                if let Some(unsplit) = &phrase.unsplit
+                    && let Some(strings) =
+                        self.record_read(self.group.read_split_strings(column.id))?.flatten()
+                {
+                    visit(
+                        strings.select_pattern(postings, (EMPTY_PREFIX, &[]), |text| {
+                            unsplit.has_occurrence(text)
+                        }),
+                    );
+                }
+                selection
             }
             _ => {
                 let (stored, postings) = (self.read_column(column)?, self.read_postings(column.id)?);

@@ -10,6 +10,7 @@ use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{Result, ValueOptions, format_error};
 use dunlin_segment::{
     FilterProbe, TokenFragment, append_lowercase, parse_large_integer_part, starts_like_date, tokenize,
+    tokenize_unsplit,
 };
 
 use super::field::FieldClass;
@@ -171,8 +172,8 @@ fn create_token_node(test: TokenTest) -> Node {
     Leaf::Phrase(Phrase::new(vec![test], 0)).into()
 }
 
-/// The phrase of `tests`, which may start and end at punctuation inside a token.
-fn create_fragment_node(mut tests: Vec<TokenTest>) -> Node {
+/// Lets the phrase of `tests` start and end at punctuation inside a token.
+fn open_phrase_ends(mut tests: Vec<TokenTest>) -> Vec<TokenTest> {
     let last_index = tests.len() - 1;
     for index in [0, last_index] {
         if let TokenTest::Exact(text) = &mut tests[index] {
@@ -183,7 +184,7 @@ fn create_fragment_node(mut tests: Vec<TokenTest>) -> Node {
             ));
         }
     }
-    Node::from(Leaf::Phrase(Phrase::new(tests, 0))).apply_constant_score()
+    tests
 }
 
 pub(super) fn count_required_tokens(options: &MatchOptions, token_count: usize) -> usize {
@@ -218,8 +219,7 @@ fn compile_text(predicate: &Predicate) -> Result<Node> {
     if let Some(matcher) = compile_matcher(predicate, true)? {
         return Ok(create_token_node(TokenTest::Pattern(matcher)));
     }
-    let create_tests = |value: &Literal, is_prefix: bool, fuzziness| -> Result<Vec<TokenTest>> {
-        let tokens = analyze_text(&value.text)?;
+    let create_tests = |tokens: Vec<String>, is_prefix: bool, fuzziness| -> Result<Vec<TokenTest>> {
         let token_count = tokens.len();
         let create_test = |(index, token): (usize, String)| match fuzziness {
             _ if is_prefix && index + 1 == token_count => {
@@ -232,9 +232,15 @@ fn compile_text(predicate: &Predicate) -> Result<Node> {
     };
     Ok(match predicate {
         Predicate::Phrase { value, slop, is_prefix, fragment } => {
-            match create_tests(value, *is_prefix, None)? {
+            match create_tests(analyze_text(&value.text)?, *is_prefix, None)? {
                 tests if tests.is_empty() => Node::None,
-                tests if fragment.is_some() => create_fragment_node(tests),
+                tests if fragment.is_some() => {
+                    let mut words = Vec::new();
+                    tokenize_unsplit(&value.text, |word, _| words.push(word.to_owned()));
+                    let unsplit_tests = open_phrase_ends(create_tests(words, *is_prefix, None)?);
+                    let phrase = Phrase::from_fragment(open_phrase_ends(tests), unsplit_tests);
+                    Node::from(Leaf::Phrase(phrase)).apply_constant_score()
+                }
                 tests => Leaf::Phrase(Phrase::new(tests, *slop)).into(),
             }
         }
@@ -242,7 +248,7 @@ fn compile_text(predicate: &Predicate) -> Result<Node> {
             let is_prefix = options.is_prefix
                 && (!options.requires_prefix_at_end
                     || options.value.find_last_token_end() == Some(options.value.text.len()));
-            let tests = create_tests(&options.value, is_prefix, options.fuzziness)?;
+            let tests = create_tests(analyze_text(&options.value.text)?, is_prefix, options.fuzziness)?;
             if tests.is_empty() && options.matches_all_without_tokens {
                 return Ok(Node::All(1.0));
             }

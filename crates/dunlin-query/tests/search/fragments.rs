@@ -9,6 +9,8 @@ use serde_json::json;
 use crate::harness::*;
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/fragments-v2.bin");
+/// `build_split_segment(LIMITS)`, as format version 3 wrote it.
+const SPLIT_FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/split-words-v3.bin");
 const LIMITS: GroupLimits = GroupLimits { max_rows: 100, max_source_bytes: 1 << 20, chunk_bytes: 4_096 };
 const ROW_COUNT: u64 = 400;
 
@@ -56,8 +58,11 @@ fn build_segment() -> Segment {
 }
 
 fn open_fixture() -> Segment {
-    let (summary, bytes): (SegmentSummary, Vec<u8>) =
-        decode_message(&std::fs::read(FIXTURE_PATH).unwrap()).unwrap();
+    open_segment(FIXTURE_PATH)
+}
+
+fn open_segment(path: &str) -> Segment {
+    let (summary, bytes): (SegmentSummary, Vec<u8>) = decode_message(&std::fs::read(path).unwrap()).unwrap();
     let built = BuiltSegment { summary, bytes: bytes.into() };
     Segment { reader: built.open_reader().unwrap(), built, deletes: Default::default() }
 }
@@ -143,5 +148,61 @@ fn absent_identifier_reads_only_the_filter() {
     for segment in [new_segment, old_segment, merge_segment(open_fixture(), LIMITS)] {
         assert!(reads_only_filter(&segment, "0af7651916cd43dd8448eb211c80319c"));
         assert!(reads_only_filter(&segment, "550e8400-e29b-41d4-a716-446655440000"));
+    }
+}
+
+/// Each is in one row of one group. They must never change, as the fixture has them.
+fn list_split_words() -> [String; 3] {
+    let (package, identifier) = ("package.", create_identifier(ROW_COUNT));
+    [
+        format!("{}PaymentException.handler", package.repeat(31)),
+        format!("{}_{identifier}_{}_end", "é".repeat(250), "x7".repeat(150)),
+        format!("log4j.{}Gateway.Timeout", package.repeat(31)),
+    ]
+}
+
+fn build_split_segment(limits: GroupLimits) -> Segment {
+    let words = list_split_words();
+    let create_document = |row: u64| {
+        let [mut message, mut label] = create_values(row);
+        if row > 100 && row % 100 == 10 {
+            message = format!("failed on {} today", words[row as usize / 100 - 1]);
+            label.clone_from(&message);
+        }
+        Document::new(START_TIME + row as i64, 0, row + 1, &json!({"message": message, "label": label}))
+    };
+    let documents: Vec<_> = (0..ROW_COUNT).map(create_document).collect();
+    Segment::build(0, &Mapping::default(), documents.iter().collect(), limits)
+}
+
+#[test]
+fn finds_fragments_across_the_split_of_a_long_word() {
+    let open_version_3 = || open_segment(SPLIT_FIXTURE_PATH);
+    let segments = [
+        build_split_segment(LIMITS),
+        build_split_segment(GroupLimits::default()),
+        open_version_3(),
+        merge_segment(open_version_3(), LIMITS),
+        merge_segment(build_split_segment(LIMITS), GroupLimits { max_rows: 300, ..LIMITS }),
+    ];
+    let identifier = create_identifier(ROW_COUNT);
+    for (fragment, expected_count) in [
+        ("PaymentException", 1),
+        ("package.PaymentException.handler today", 1),
+        ("Gateway.Timeout", 1),
+        (&identifier, 1),
+        (&format!("{identifier}_{}", "x7".repeat(150)), 1),
+        ("PaymentExceptio", 0),
+        ("PaymentException today", 0),
+    ] {
+        for field in ["message", "label", "*"] {
+            let request = create_request(field, fragment);
+            let plan = SearchPlan::compile(&request, &Mapping::default()).unwrap();
+            for (index, segment) in segments.iter().chain([&open_version_3()]).enumerate() {
+                let partial = segment.search_cold(&plan, &segment.create_context(HitMode::Skip)).unwrap().0;
+                let total = partial.finalize(&request).unwrap().total.unwrap();
+                assert_eq!(total.value, expected_count, "{field}:{fragment} in segment {index}");
+            }
+        }
     }
 }

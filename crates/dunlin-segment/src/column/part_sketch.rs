@@ -5,6 +5,7 @@
 //!
 //! Invariant: if a fragment matches inside a longer token, each of its parts is a part of that token, and the token
 //! has more units. The sketch maps the class of each part to the most units of any compound token with such a part.
+//! A fragment across the split of a long word is in no token, so a column that may have one has the greatest count in every class.
 //! Segments store sketches, so a change to the classes is a format change.
 
 use wide::u8x16;
@@ -12,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::strings::Entries;
 use crate::StringColumn;
-use crate::analyzer::{convert_to_lowercase_bytes, visit_token_spans};
+use crate::analyzer::{MAX_TOKEN_CHARACTERS, convert_to_lowercase_bytes, visit_token_spans};
 use crate::packed::StringTable;
 
 /// Parts with a digit are too many to hash, so their class is their length, up to this, and whether they have a letter.
@@ -63,6 +64,35 @@ fn visit_joined_entries<'a>(table: &StringTable<'a>, mut visit: impl FnMut(&'a [
     }
 }
 
+impl StringColumn<'_> {
+    /// False if no fragment can start inside a token and continue after that token's split. `self` has its variables.
+    pub(crate) fn may_have_split_fragments(&self) -> bool {
+        let is_split = |token: &[u8]| {
+            token.len() >= MAX_TOKEN_CHARACTERS && !token.iter().all(u8::is_ascii_alphanumeric)
+        };
+        let has_split_token = |text: &[u8]| {
+            let mut is_found = false;
+            if text.len() > MAX_TOKEN_CHARACTERS {
+                visit_token_spans(text, |span, _| is_found |= is_split(&text[span]));
+            }
+            is_found
+        };
+        match &self.entries {
+            Entries::Hex(_) => false,
+            Entries::Plain(table) => (0..table.len()).any(|ordinal| has_split_token(table.get(ordinal))),
+            Entries::Text(text) => {
+                (0..text.get_word_count()).any(|piece| is_split(text.split_word(piece).1))
+                    || (0..text.variables.len()).any(|variable| is_split(text.variables.get(variable)))
+            }
+            Entries::StaleText(_) => {
+                let entry = &mut Vec::new();
+                (0..self.get_entry_count())
+                    .any(|ordinal| has_split_token(self.get_entry_bytes(ordinal, entry)))
+            }
+        }
+    }
+}
+
 /// Pairs of a class and a unit count, ascending by class.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PartSketch(pub Box<[[u8; 2]]>);
@@ -97,7 +127,15 @@ impl PartSketch {
                     .for_each(|ordinal| add_text(column.get_entry_bytes(ordinal, entry)));
             }
         }
+        if column.may_have_split_fragments() {
+            unit_counts.fill(u8::MAX);
+        }
         Self((0..=u8::MAX).zip(unit_counts).filter(|pair| pair.1 > 0).map(Into::into).collect())
+    }
+
+    /// True if [`StringColumn::may_have_split_fragments`] is.
+    pub fn is_saturated(&self) -> bool {
+        self.0.len() == CLASS_COUNT && self.0.iter().all(|pair| pair[1] == u8::MAX)
     }
 
     /// The least sketch of a column in which `token` matches inside a longer one.

@@ -246,6 +246,22 @@ impl<'a> RowGroup<'a> {
         })
     }
 
+    /// [`PartSketch::is_saturated`] for the string `column`, and true if its sketch is not yet known. Reads no chunk.
+    pub(super) fn may_have_split_fragments(&self, column: ColumnId) -> bool {
+        !self.reader.footer.lacks_split_fragments
+            && self.find_position(column).is_some_and(|position| {
+                self.find_part_sketch(position).and_then(OnceLock::get).is_none_or(PartSketch::is_saturated)
+            })
+    }
+
+    /// The string `column`, if a fragment may lie across the split of one of its words. [`Self::select_phrase`] does not find those.
+    pub fn read_split_strings(&self, column: ColumnId) -> ReadResult<Option<StringColumn<'a>>> {
+        if !self.may_have_split_fragments(column) {
+            return Ok(None);
+        }
+        Ok(self.read_strings(column)?.filter(StringColumn::may_have_split_fragments))
+    }
+
     fn find_column(&self, column: ColumnId) -> Option<(&'a ColumnLocation, ValueType)> {
         let location = &self.get_column_locations()[self.find_position(column)?];
         Some((location, self.reader.footer.columns[column.0 as usize].value_type))
