@@ -61,7 +61,9 @@ impl S3Backend {
     /// over 12. The list is part of the layout: every node must give the same stores in the same order for as long
     /// as the data lives.
     pub fn from_url(urls: &str, cluster_secret: Option<&str>) -> Result<Self> {
-        let endpoints = urls.split(',').map(|url| Endpoint::from_url(url.trim(), cluster_secret));
+        let mut aws_credentials = None;
+        let endpoints =
+            urls.split(',').map(|url| Endpoint::from_url(url.trim(), cluster_secret, &mut aws_credentials));
         Ok(Self { endpoints: endpoints.collect::<Result<_>>()? })
     }
 
@@ -163,7 +165,12 @@ fn require_etag(etag: Option<String>) -> BackendResult<ETag> {
 }
 
 impl Endpoint {
-    fn from_url(text: &str, cluster_secret: Option<&str>) -> Result<Self> {
+    /// Every `s3://` URL shares `aws_credentials`, so that a rarely used one does not need the token service to be up.
+    fn from_url(
+        text: &str,
+        cluster_secret: Option<&str>,
+        aws_credentials: &mut Option<Arc<BackgroundCredentials>>,
+    ) -> Result<Self> {
         let create_syntax_error = || {
             create_url_error(format!("expected s3://bucket/prefix or http://HOST:PORT/bucket, got [{text}]"))
         };
@@ -200,7 +207,10 @@ impl Endpoint {
             builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| DEFAULT_REGION.into());
         // Only a built client reveals the provider that the `AWS_*` variables select.
         let provider = builder.clone().build().map_err(create_url_error)?.credentials().clone();
-        let credentials = Arc::new(BackgroundCredentials::new(provider));
+        let mut credentials = Arc::new(BackgroundCredentials::new(provider));
+        if url.scheme() == "s3" {
+            credentials = aws_credentials.get_or_insert(credentials).clone();
+        }
         let client = builder.with_credentials(credentials).build().map_err(create_url_error)?;
         let key_prefix = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
         Ok(Self { client, region, url, key_prefix })

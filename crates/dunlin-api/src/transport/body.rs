@@ -212,10 +212,11 @@ fn create_budget_error(owner: &str) -> Error {
 /// Returns `None` if the result has over `max_length` bytes.
 fn decompress_body(encoding: &str, compressed: &[u8], max_length: usize) -> Result<Option<Vec<u8>>> {
     let create_error = |error| format_error!(Parsing, "the request body is not valid {encoding}: {error}");
+    let mut remaining = compressed;
     let decoder: Box<dyn Read> = match encoding {
-        "gzip" | "x-gzip" => Box::new(flate2::bufread::MultiGzDecoder::new(compressed)),
-        "deflate" => Box::new(flate2::bufread::ZlibDecoder::new(compressed)),
-        "zstd" => Box::new(zstd::Decoder::with_buffer(compressed).map_err(create_error)?),
+        "gzip" | "x-gzip" => Box::new(flate2::bufread::MultiGzDecoder::new(&mut remaining)),
+        "deflate" => Box::new(flate2::bufread::ZlibDecoder::new(&mut remaining)),
+        "zstd" => Box::new(zstd::Decoder::with_buffer(&mut remaining).map_err(create_error)?),
         _ => {
             return Err(format_error!(
                 Unsupported,
@@ -225,5 +226,12 @@ fn decompress_body(encoding: &str, compressed: &[u8], max_length: usize) -> Resu
     };
     let mut bytes = Vec::new();
     decoder.take(max_length as u64 + 1).read_to_end(&mut bytes).map_err(create_error)?;
+    if bytes.len() <= max_length && !remaining.is_empty() {
+        let byte_count = remaining.len();
+        return Err(format_error!(
+            Parsing,
+            "the request body has {byte_count} bytes after its {encoding} stream"
+        ));
+    }
     Ok((bytes.len() <= max_length).then_some(bytes))
 }

@@ -79,6 +79,12 @@ fn create_acceptor([certificate_file, key_file]: &PemFiles) -> Result<TlsAccepto
     let chain = chain
         .filter(|chain| !chain.is_empty())
         .ok_or_else(|| format_error!(InvalidArgument, "--tls-cert holds no valid PEM certificate"))?;
+    // rustls parses only the first certificate, and clients fail on a damaged later one. This parser also takes old roots.
+    for (index, certificate) in chain.iter().enumerate().skip(1) {
+        rustls::RootCertStore::empty().add(certificate.clone()).map_err(|error| {
+            format_error!(InvalidArgument, "certificate {} of --tls-cert is damaged: {error}", index + 1)
+        })?;
+    }
     // The parser's error may quote the file, so it is not reported.
     let key = PrivateKeyDer::from_pem_slice(key_file)
         .map_err(|_| format_error!(InvalidArgument, "--tls-key holds no unencrypted PEM private key"))?;

@@ -144,7 +144,9 @@ impl Process {
             let request = client.get(format!("http://127.0.0.1:{}{}", self.port, self.readiness_path));
             let response = request.timeout(READINESS_TIMEOUT).send().await;
             self.is_ready = response.is_ok_and(|response| !response.status().is_server_error());
-            self.has_been_ready |= self.is_ready;
+            if self.is_ready {
+                (self.has_been_ready, self.failed_start_count) = (true, 0);
+            }
         }
     }
 
