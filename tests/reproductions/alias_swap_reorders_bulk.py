@@ -1,18 +1,8 @@
-"""A bulk `delete X, index X` through an alias applies its items in reverse order relative to one atomic alias
-swap.
+"""A bulk `delete X, index X` through an alias leaves X readable, wherever an atomic alias swap falls.
 
-Trigger: the alias moves from `old` to `new`, which both hold X (the end of a reindex), while the bulk
-runs. The first item (delete) goes to `new` and the second (index) to `old`. Both are acknowledged, and a
-get of X through the alias returns 404. No position of the swap before, between or after the items gives
-that result. Elasticsearch resolves every item of a bulk against one cluster state. `--control` swaps the
-alias before the bulk is sent.
-
-Cause: crates/dunlin-api/src/write/plan.rs `find_target` gives deletes a target of their own, and
-crates/dunlin-router/src/write.rs `fetch_targets` resolves those in a second catalog round, after the
-creating targets.
+Trigger: the alias moves from `old` to `new`, which both hold X (the end of a reindex), while the bulk runs.
+`--control` swaps the alias before the bulk is sent.
 """
-
-# Expected failure: depends on timing
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -3,13 +3,7 @@
 Trigger: a node has cached the entry of `logs`. Another node deletes and recreates it. A bulk on the first
 node then writes one id through the index name and then through an alias. The control leaves out the
 recreation.
-
-Cause: `Router::route_items` (dunlin-router/src/write.rs) takes the name from the cache and the alias from
-the catalog. The first item goes to the deleted index and is routed again in round 2, after the second item
-was applied in round 1.
 """
-
-# Expected failure: always
 
 import sys
 

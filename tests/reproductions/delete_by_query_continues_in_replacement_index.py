@@ -1,16 +1,9 @@
-"""A running `_delete_by_query` deletes from another index once its own index is deleted and its name becomes
-an alias.
+"""A running `_delete_by_query` deletes nothing from an index that replaces its own under the same name.
 
 Trigger: `orders` and its copy `orders-v2` were loaded in the same order on otherwise idle shards, so their
 sequence numbers are equal. While `orders/_delete_by_query` runs, its node pauses for about a second, and
-`orders` is replaced by an alias of `orders-v2`. The request then deletes documents of `orders-v2` that do
-not match its query. `--control` deletes `orders` but does not create the alias.
-
-Cause: crates/dunlin-api/src/write/delete_by_query.rs `create_deletions` addresses each hit by index name,
-not by UUID. The condition has only a sequence number and an epoch, which are not unique across shards.
+`orders` is replaced by an alias of `orders-v2`. `--control` deletes `orders` but does not create the alias.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import time

@@ -1,18 +1,9 @@
-"""After an index is replaced by an alias of its name, a bulk applies two writes of one document in reverse
-order.
+"""A bulk's writes of one document apply in order after an index is replaced by an alias of its name.
 
 Trigger: through node A, `orders` is deleted and made an alias of `orders-v2`, the usual end of a reindex.
 Node B has both old entries cached. Later B gets one valid bulk: revision 1 of X to `orders`, then revision
-2 of X to `orders-v2`. Both are acknowledged, and a get returns revision 1. No index is created again, and
-no name is fetched before the first send, so unifying the targets of one name does not fix it. `--control`
-lets B write to `orders` only once it is an alias.
-
-Cause: crates/dunlin-router/src/write.rs `route_items` sends the items of the cached `orders-v2` in round
-0. The item of the stale `orders` gets StaleCatalog, is resolved to `orders-v2` in round 1, and overwrites
-the later item.
+2 of X to `orders-v2`. `--control` lets B write to `orders` only once it is an alias.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -1,14 +1,8 @@
-"""With `_bulk?require_alias=true`, a delete that names an index gets 404 and the document stays.
+"""With `_bulk?require_alias=true`, a delete that names an index is applied.
 
 Trigger: a bulk writes a document through the alias and deletes its old copy from the index that a search
-reported, as is needed after a rollover. OpenSearch deletes it. Dunlin answers that item with status 404,
-which clients read as already deleted, so the alias has the id twice. `--control` omits the parameter.
-
-Cause: crates/dunlin-api/src/write/plan.rs `find_target` tests `requires_alias` before
-`ActionKind::Delete`.
+reported, as is needed after a rollover. `--control` omits the parameter.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -1,20 +1,11 @@
 """The items of one bulk for one id apply in order, so a get returns the last acknowledged one.
 
 Trigger: an index is deleted and created again through one node, while a second node has cached the old
-entry. The second node then gets a bulk with `delete X`, `index X` and one invalid document. The delete is
-applied after the index item, so X is acknowledged with 201 and does not exist. With --alias, the bulk has
-no invalid document: it writes version 1 of X through the index's name and version 2 through an alias, and
-version 1 remains.
-The control does not delete the index.
-
-Cause: crates/dunlin-api/src/write/plan.rs, find_target, gives one index several targets, since a delete
-has another AutoCreate. crates/dunlin-router/src/write.rs, confirm_refusals, refreshes only the targets of
-refused items (and route_items fetches only uncached ones), so the targets of one name hold two index
-UUIDs. Items of the fresh target are applied in round 0. The others get StaleCatalog and are applied in
-round 1.
+entry. The second node then gets a bulk with `delete X`, `index X` and one invalid document. With --alias,
+the bulk has no invalid document: it writes version 1 of X through the index's name and version 2 through an
+alias. The control does not delete the index.
 """
 
-# Expected failure: depends on timing
 # Variants: --alias
 
 import sys

@@ -1,15 +1,8 @@
-"""A delete with an external version is forgotten if it is the first operation on its index, so an older
-version is then stored.
+"""A delete with an external version creates its index, so an older version is then refused with 409.
 
-Trigger: change events arrive out of order, which external versions exist for: `delete X version 5`, then
-`index X version 4`. Elasticsearch and OpenSearch create the index for such a delete, answer `not_found`,
-and refuse version 4 with 409. Dunlin answers the delete with 404 too (index_not_found), and then stores
-the deleted document. `--control` creates the index first.
-
-Cause: crates/dunlin-api/src/write/plan.rs `find_target` gives every delete `AutoCreate::Never`.
+Trigger: change events arrive out of order, which external versions exist for: `delete X version 5` on a
+missing index, then `index X version 4`. `--control` creates the index first.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -195,18 +195,16 @@ pub struct WriteTarget {
 }
 
 impl WriteTarget {
-    /// The request flag that this target violates, and what that flag requires.
-    pub(crate) fn find_violated_flag(&self, auto_create: AutoCreate) -> Option<(&'static str, &'static str)> {
+    /// Whether a write with `auto_create` may go to this target.
+    pub(crate) fn satisfies(&self, auto_create: AutoCreate) -> bool {
         match auto_create {
-            AutoCreate::RequireAlias if !self.is_alias => Some(("require_alias", "an alias")),
+            AutoCreate::Never | AutoCreate::Index => true,
+            AutoCreate::RequireAlias => self.is_alias,
             // Elasticsearch's built-in template makes every such name a data stream, and shippers rely on that.
-            AutoCreate::DataStream
-                if !self.is_data_stream
-                    && !dunlin_core::matches_wildcard("logs-*-*", &self.metadata.name) =>
-            {
-                Some(("require_data_stream", "a data stream"))
+            AutoCreate::DataStream => {
+                self.is_data_stream || dunlin_core::matches_wildcard("logs-*-*", &self.metadata.name)
             }
-            _ => None,
+            AutoCreate::RequireUuid(uuid) => self.metadata.uuid == uuid,
         }
     }
 }
@@ -231,12 +229,8 @@ pub enum AutoCreate {
     DataStream,
     /// Nothing, and any name but an alias fails with `IndexNotFound`.
     RequireAlias,
-}
-
-impl AutoCreate {
-    pub fn can_create(self) -> bool {
-        matches!(self, Self::Index | Self::DataStream)
-    }
+    /// Nothing, and any index but this one fails with `IndexNotFound`, whatever has replaced it under its name.
+    RequireUuid(IndexUuid),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

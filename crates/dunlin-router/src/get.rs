@@ -1,6 +1,6 @@
 //! Real-time gets by id, answered by shard owners.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dunlin_catalog::ResolveOptions;
@@ -82,11 +82,15 @@ impl Router {
         deadline: MonotonicTime,
         session: &mut SessionToken,
     ) -> Vec<Result<GetResult>> {
+        // The items with one name read one index, even while an alias moves.
+        let names: BTreeSet<&str> = items.iter().map(|item| item.target.as_str()).collect();
         let indexes =
-            join_all(items.iter().map(|item| self.resolve_single_index(&item.target, is_catalog_refreshed)))
-                .await;
-        let mut results: Vec<Result<GetResult>> =
-            indexes.into_iter().map(|index| index.map(|index| GetResult { index, document: None })).collect();
+            join_all(names.iter().map(|name| self.resolve_single_index(name, is_catalog_refreshed))).await;
+        let indexes: BTreeMap<_, _> = names.into_iter().zip(indexes).collect();
+        let create_result = |item: &&GetItem| {
+            indexes[item.target.as_str()].clone().map(|index| GetResult { index, document: None })
+        };
+        let mut results: Vec<Result<GetResult>> = items.iter().map(create_result).collect();
         let mut requests = BTreeMap::<ShardId, (Vec<usize>, GetRequest)>::new();
         let mut failures = Vec::new();
         for (position, (item, result)) in items.iter().zip(&results).enumerate() {

@@ -13,7 +13,7 @@ use dunlin_segment::validate_document_with_format;
 #[derive(Clone, Debug, Default)]
 pub struct BulkWrite {
     pub targets: Vec<TargetName>,
-    /// Items with the same target and id are applied in order.
+    /// Items for one id are applied in order, whichever targets they use.
     pub items: Vec<WriteItem>,
     /// Return only once every later search includes the items.
     pub wait_until_visible: bool,
@@ -23,7 +23,7 @@ pub struct BulkWrite {
     pub index_quota: Option<Arc<IndexQuota>>,
 }
 
-/// An index, alias or data stream.
+/// An index, alias or data stream. Several targets of a write may have one name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TargetName {
     pub name: String,

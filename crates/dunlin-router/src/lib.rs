@@ -3,12 +3,14 @@
 //! Invariants: a document is validated before it leaves this crate. A write either fails as a whole with a
 //! transient error, or reports for each item an outcome that a retry would not change. No outcome rests on a cached
 //! catalog entry alone: the shard's owner checks the entry of an accepted item, and the catalog that of a refused one.
+//! The targets with one name share a resolution, and those of one index a version. Items for one id apply in order.
 
 mod admission;
 mod batch;
 mod gate;
 mod get;
 mod item;
+mod linked_targets;
 mod pending;
 mod shard_choice;
 mod shards;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
     CpuPriority, DocumentId, Error, ErrorKind, GeneratedId, HashMap, HashSet, IndexUuid, MonotonicTime,
@@ -14,8 +15,9 @@ use dunlin_protocol::IndexMetadata;
 use futures::future::{join_all, try_join_all};
 
 use crate::batch::{BatchPlan, MAX_BATCH_OPERATION_COUNT, PlanOutcome, PlannedItem};
+use crate::linked_targets::LinkedTargets;
 use crate::shard_choice::choose_shard;
-use crate::{BulkOutcome, BulkWrite, Router, TargetName, WriteItem, WrittenDocument};
+use crate::{BulkOutcome, BulkWrite, Router, WriteItem, WrittenDocument};
 
 /// Larger writes are validated on the CPU pool, so that they do not delay the I/O thread by over about 0.3 ms.
 const MAX_INLINE_VALIDATION_BYTES: usize = 512 << 10;
@@ -37,6 +39,7 @@ struct WriteProgress<'a> {
     indexes: Vec<Option<Arc<IndexMetadata>>>,
     /// The permanent error of each target that could not be resolved.
     target_errors: HashMap<usize, Error>,
+    linked_targets: LinkedTargets,
     /// The entries that a shard reported as outdated in this round.
     stale_indexes: BTreeMap<IndexUuid, Arc<IndexMetadata>>,
     outcomes: Vec<Option<Result<WrittenDocument>>>,
@@ -55,16 +58,54 @@ impl WriteProgress<'_> {
     }
 
     /// The distinct targets of the items, ascending.
-    fn list_targets(&self, items: &[UnroutedItem]) -> Vec<usize> {
+    fn list_targets(&self, items: impl Iterator<Item = usize>) -> Vec<usize> {
         let mut is_listed = vec![false; self.write.targets.len()];
-        items.iter().for_each(|&(item_index, _)| is_listed[self.write.items[item_index].target] = true);
+        items.for_each(|item_index| is_listed[self.write.items[item_index].target] = true);
         (0..is_listed.len()).filter(|&target| is_listed[target]).collect()
+    }
+
+    fn list_unrouted_items(&self) -> impl Iterator<Item = usize> {
+        self.unrouted_items.iter().map(|&(item_index, _)| item_index)
+    }
+
+    /// Adds to `outdated_targets` those that must be resolved with them: the `pending_targets` with the same names,
+    /// and for a linked target all other linked ones. A target without a pending item must not create its index.
+    fn select_lookups(
+        &self,
+        outdated_targets: &[usize],
+        pending_targets: &[usize],
+    ) -> BTreeMap<usize, AutoCreate> {
+        let (targets, linked_targets) = (&self.write.targets, &self.linked_targets);
+        let names: HashSet<&str> =
+            outdated_targets.iter().map(|&target| targets[target].name.as_str()).collect();
+        let has_linked_target = outdated_targets.iter().any(|&target| linked_targets.contains(target));
+        let decided_targets = self.list_targets(linked_targets.list_decided_items());
+        let mut lookups: BTreeMap<_, _> =
+            decided_targets.into_iter().map(|target| (target, AutoCreate::Never)).collect();
+        lookups.extend(pending_targets.iter().map(|&target| (target, targets[target].auto_create)));
+        lookups.retain(|&target, _| {
+            names.contains(targets[target].name.as_str())
+                || (has_linked_target && linked_targets.contains(target))
+        });
+        lookups
+    }
+
+    /// Gives all targets of one index the newest of their entries, so that their items are validated and placed alike.
+    fn unify_versions(&mut self) {
+        let mut newest_indexes = HashMap::<IndexUuid, Arc<IndexMetadata>>::default();
+        for index in self.indexes.iter().flatten() {
+            if newest_indexes.get(&index.uuid).is_none_or(|newest| newest.version < index.version) {
+                newest_indexes.insert(index.uuid, index.clone());
+            }
+        }
+        self.indexes.iter_mut().flatten().for_each(|index| *index = newest_indexes[&index.uuid].clone());
     }
 
     /// Documents that were already written keep referring to the index that holds them.
     fn replace_indexes(&mut self, resolutions: Vec<(usize, Result<Arc<IndexMetadata>>)>) {
         let mut moved_positions = HashMap::default();
         for (target, resolution) in resolutions {
+            self.target_errors.remove(&target);
             let index = resolution.map_err(|error| self.target_errors.insert(target, error)).ok();
             if let Some(previous) = std::mem::replace(&mut self.indexes[target], index)
                 && self.may_have_written
@@ -78,6 +119,7 @@ impl WriteProgress<'_> {
                 document.index = moved_positions.get(&document.index).copied().unwrap_or(document.index);
             }
         }
+        self.unify_versions();
     }
 }
 
@@ -92,6 +134,7 @@ impl Router {
             deadline: self.environment.get_monotonic_time() + WRITE_TIMEOUT,
             indexes: vec![None; write.targets.len()],
             target_errors: HashMap::default(),
+            linked_targets: LinkedTargets::default(),
             stale_indexes: BTreeMap::new(),
             outcomes: vec![None; write.items.len()],
             unrouted_items: (0..write.items.len()).map(|item_index| (item_index, arrival_time)).collect(),
@@ -100,6 +143,8 @@ impl Router {
             slow_shards: self.slow_shards.list_shards(self.environment.get_monotonic_time()),
             may_have_written: false,
         };
+        progress.linked_targets =
+            self.environment.run_blocking(progress.is_large(), || LinkedTargets::new(&write));
         match self.route_items(&mut progress).await {
             Ok(()) => Ok(BulkOutcome {
                 indexes: progress.indexes,
@@ -166,14 +211,20 @@ impl Router {
         progress: &mut WriteProgress<'_>,
         refused_items: Vec<UnroutedItem>,
     ) -> Result<()> {
-        let mut targets = progress.list_targets(&refused_items);
+        let list_refused_items = || refused_items.iter().map(|&(item_index, _)| item_index);
+        let mut targets = progress.list_targets(list_refused_items());
         targets.retain(|&target| progress.indexes[target].is_some());
+        let pending_targets =
+            progress.list_targets(progress.list_unrouted_items().chain(list_refused_items()));
         let list_versions = |progress: &WriteProgress| -> Vec<_> {
-            let indexes = targets.iter().map(|&target| progress.indexes[target].as_ref());
-            indexes.map(|index| index.map(|index| (index.uuid, index.version))).collect()
+            progress
+                .indexes
+                .iter()
+                .map(|index| index.as_ref().map(|index| (index.uuid, index.version)))
+                .collect()
         };
         let cached_versions = list_versions(progress);
-        self.fetch_targets(progress, &targets, true).await?;
+        self.fetch_targets(progress, &targets, &pending_targets, true).await?;
         if list_versions(progress) != cached_versions {
             progress.unrouted_items.extend(refused_items);
             progress.unrouted_items.sort_unstable();
@@ -200,11 +251,12 @@ impl Router {
     async fn route_items(&self, progress: &mut WriteProgress<'_>) -> Result<()> {
         let (gate_deadline, mut is_admitted) = (progress.deadline - MIN_SEND_TIME, false);
         for round in 0..MAX_ROUTING_ROUNDS {
-            let mut targets = progress.list_targets(&progress.unrouted_items);
-            if round == 0 {
-                self.resolve_cached_targets(progress, &mut targets);
-            }
-            self.fetch_targets(progress, &targets, round > 0).await?;
+            let targets = progress.list_targets(progress.list_unrouted_items());
+            let outdated_targets = match round {
+                0 => self.resolve_cached_targets(progress, &targets).await,
+                _ => targets.clone(),
+            };
+            self.fetch_targets(progress, &outdated_targets, &targets, round > 0).await?;
             if round == 0 && !self.has_ample_headroom(progress) {
                 Box::pin(self.admit_write(progress, gate_deadline)).await?;
                 is_admitted = true;
@@ -213,8 +265,15 @@ impl Router {
             if round == 0 && !refused_items.is_empty() {
                 Box::pin(self.confirm_refusals(progress, refused_items)).await?;
             }
-            let plans =
-                self.environment.run_blocking(progress.is_large(), || self.plan_batches(progress, round > 0));
+            let plans = self.environment.run_blocking(progress.is_large(), || -> Result<_> {
+                let get_index = |target: usize| progress.indexes[target].as_ref().map(|index| index.uuid);
+                progress.linked_targets.check_order(
+                    progress.write,
+                    progress.list_unrouted_items(),
+                    get_index,
+                )?;
+                Ok(self.plan_batches(progress, round > 0))
+            })?;
             is_admitted |= plans.len() > 1 || progress.may_have_written;
             try_join_all(plans.keys().map(|&shard| self.wait_for_gate(shard, gate_deadline))).await?;
 
@@ -257,44 +316,60 @@ impl Router {
         self.admit_batches(&plans, progress.write, deadline).await
     }
 
-    /// Removes the cached ones from `targets`. A future for each of hundreds of targets would cost more than their lines.
-    fn resolve_cached_targets(&self, progress: &mut WriteProgress<'_>, targets: &mut Vec<usize>) {
-        let names = targets.iter().map(|&target| &progress.write.targets[target]);
-        let names: Vec<_> = names.map(|target| (target.name.as_str(), target.auto_create)).collect();
-        let mut cached_indexes = self.catalog.get_cached_indexes(&names).into_iter();
-        targets.retain(|&target| {
-            progress.indexes[target] = cached_indexes.next().flatten();
-            progress.indexes[target].is_none()
-        });
-    }
-
-    /// Resolves `targets` at shard 0. With `may_refuse`, the router may refuse items by the result, which no shard checks.
-    async fn fetch_targets(
+    /// Returns the `targets` that must be fetched. A future for each of hundreds of targets would cost more than their lines.
+    async fn resolve_cached_targets(
         &self,
         progress: &mut WriteProgress<'_>,
         targets: &[usize],
+    ) -> Vec<usize> {
+        let names = targets.iter().map(|&target| &progress.write.targets[target]);
+        let names: Vec<_> = names.map(|target| (target.name.as_str(), target.auto_create)).collect();
+        let mut outdated_targets = Vec::new();
+        for (&target, index) in targets.iter().zip(self.catalog.get_cached_indexes(&names)) {
+            outdated_targets.extend(index.is_none().then_some(target));
+            progress.indexes[target] = index;
+        }
+        let WriteProgress { linked_targets, indexes, .. } = &*progress;
+        // The name of a deleted index may now be an alias of another linked target. If shard 0 does not answer, the
+        // write goes ahead, and `LinkedTargets::check_order` fails it in that case.
+        if !linked_targets.is_empty()
+            && !outdated_targets.iter().any(|&target| linked_targets.contains(target))
+        {
+            let check_target = |&target: &usize| async move {
+                self.catalog.is_index_known_deleted(indexes[target].as_ref()?).await.then_some(target)
+            };
+            let checks = targets.iter().filter(|&&target| linked_targets.contains(target)).map(check_target);
+            outdated_targets.extend(join_all(checks).await.into_iter().flatten());
+        }
+        outdated_targets
+    }
+
+    /// Resolves `outdated_targets` at shard 0, and those of `pending_targets` that must agree with them. With `may_refuse`,
+    /// the router may refuse items by the result, which no shard checks.
+    async fn fetch_targets(
+        &self,
+        progress: &mut WriteProgress<'_>,
+        outdated_targets: &[usize],
+        pending_targets: &[usize],
         may_refuse: bool,
     ) -> Result<()> {
-        if targets.is_empty() {
+        if outdated_targets.is_empty() {
             return Ok(());
         }
-        let BulkWrite { targets: names, index_quota, .. } = &**progress.write;
-        let catalog = &self.catalog.with_quota(index_quota.clone()).with_confirmed_reads(may_refuse);
-        let resolve_target = |target: usize| async move {
-            let TargetName { name, auto_create } = &names[target];
-            (target, catalog.resolve_write_target(name, *auto_create).await.map(|resolved| resolved.metadata))
-        };
-        // A delete must find the index that an earlier item of the same write creates.
-        let (creating_targets, other_targets): (Vec<usize>, Vec<usize>) =
-            targets.iter().partition(|&&target| names[target].auto_create.can_create());
-        let resolve_all = async {
-            let mut resolutions = join_all(creating_targets.into_iter().map(resolve_target)).await;
-            resolutions.extend(join_all(other_targets.into_iter().map(resolve_target)).await);
-            resolutions
-        };
-        let resolutions = self.environment.run_until(progress.deadline, resolve_all).await;
-        let resolutions =
-            resolutions.ok_or_else(|| format_error!(Unavailable, "the catalog did not answer"))?;
+        let BulkWrite { targets, index_quota, .. } = &**progress.write;
+        let catalog = self.catalog.with_quota(index_quota.clone()).with_confirmed_reads(may_refuse);
+        let lookups = progress.select_lookups(outdated_targets, pending_targets);
+        let names: Vec<_> = lookups
+            .iter()
+            .map(|(&target, &auto_create)| (targets[target].name.as_str(), auto_create))
+            .collect();
+        let results = self
+            .environment
+            .run_until(progress.deadline, Box::pin(catalog.resolve_write_targets(&names)))
+            .await;
+        let results = results.ok_or_else(|| format_error!(Unavailable, "the catalog did not answer"))?;
+        let indexes = results.into_iter().map(|result| result.map(|target| target.metadata));
+        let resolutions: Vec<_> = lookups.into_keys().zip(indexes).collect();
         let mut errors = resolutions.iter().filter_map(|(_, resolution)| resolution.as_ref().err());
         match errors.find(|error| error.kind.is_transient()).cloned() {
             Some(error) if error.kind == ErrorKind::Overloaded => return Err(error),
@@ -338,11 +413,6 @@ impl Router {
                         plan.indexes.push(index.clone());
                         plan.indexes.len() as u32 - 1
                     });
-                    // Two targets may hold different versions of one index. The owner must check the older one.
-                    let planned_index = &mut plan.indexes[batch_index as usize];
-                    if planned_index.version > index.version {
-                        *planned_index = index.clone();
-                    }
                     plan.items.push(PlannedItem { item_index, batch_index, timestamp });
                 }
                 None if is_catalog_refreshed => {
@@ -370,14 +440,15 @@ impl Router {
         let outcomes =
             batches.iter().flat_map(|(batch, operation_count)| batch.expand_outcomes(*operation_count));
         for (planned, outcome) in plan.items.iter().zip(outcomes) {
+            let index = &plan.indexes[planned.batch_index as usize];
             if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleCatalog) {
-                let index = &plan.indexes[planned.batch_index as usize];
                 if progress.stale_indexes.insert(index.uuid, index.clone()).is_none() {
                     self.catalog.invalidate_index(index);
                 }
                 progress.unrouted_items.push((planned.item_index, planned.timestamp));
                 continue;
             }
+            progress.linked_targets.record_decision(progress.write, planned.item_index, index.uuid);
             let WriteItem { id, target, .. } = &progress.write.items[planned.item_index];
             progress.outcomes[planned.item_index] = Some(outcome.map(|receipt| {
                 let generated_id = GeneratedId {

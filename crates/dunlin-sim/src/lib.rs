@@ -14,6 +14,7 @@ mod faults;
 mod history;
 pub mod load;
 mod network;
+mod ordering_workload;
 mod process;
 mod run;
 mod scenarios;

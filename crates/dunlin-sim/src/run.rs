@@ -167,6 +167,9 @@ impl Run {
         (0..settings.session_count).for_each(|_| workload.start_session(SESSION_PAUSE_SECONDS));
         workload.start_polling();
         crate::catalog_workload::start_catalog_workload(&self);
+        if scenario.is_none() {
+            crate::ordering_workload::start_ordering_workload(&self);
+        }
         let observe_bucket = async {
             loop {
                 executor.sleep(OBSERVATION_INTERVAL).await;

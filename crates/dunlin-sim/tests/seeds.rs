@@ -23,6 +23,7 @@ fn check_random_faults(seeds: Range<u64>) {
         "metric indexer_lease_invalidations",
         "catalog writes checked",
         "catalog cycles completed",
+        "item pairs checked for order",
         "store objects deleted, data",
         "store requests with a fault",
     ] {

@@ -276,9 +276,13 @@ fn create_deletions(response: &SearchResponse, rows: &[HitRow], request: &Reques
             source: Default::default(),
         })
     };
-    let names = response.indexes.iter().map(|index| index.name.clone());
+    // A condition could also match a document of another index that has taken the name.
+    let targets = response.indexes.iter().map(|index| TargetName {
+        name: index.name.clone(),
+        auto_create: AutoCreate::RequireUuid(index.uuid),
+    });
     Ok(BulkWrite {
-        targets: names.map(|name| TargetName { name, auto_create: AutoCreate::Never }).collect(),
+        targets: targets.collect(),
         items: rows.iter().map(create_item).collect::<Result<_>>()?,
         wait_until_visible: request.read_refresh()?,
         index_quota: None,

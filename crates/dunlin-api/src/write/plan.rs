@@ -35,7 +35,7 @@ pub(crate) struct WritePlan {
     write: BulkWrite,
     /// One per action. One that is not refused stands for the next item of `write`.
     actions: Vec<PlannedAction>,
-    /// By name as sent, in one map for each `AutoCreate`.
+    /// By name as sent, in one map for each `AutoCreate` that an action can have.
     target_positions: [foldhash::HashMap<String, usize>; 4],
 }
 
@@ -140,13 +140,19 @@ impl WritePlan {
 
     fn find_target(&mut self, action: &Action) -> Result<usize> {
         let name = action.index.as_deref().ok_or_else(|| create_validation_error("index is missing"))?;
-        let auto_create = match action {
-            Action { requires_alias: true, .. } => AutoCreate::RequireAlias,
-            Action { kind: ActionKind::Delete, .. } => AutoCreate::Never,
-            Action { requires_data_stream: true, .. } => AutoCreate::DataStream,
-            _ => AutoCreate::Index,
+        let has_external_version = matches!(
+            action.condition,
+            WriteCondition::ExternalVersion(_) | WriteCondition::ExternalVersionOrEqual(_)
+        );
+        let [never, index, alias, data_stream] = &mut self.target_positions;
+        let (auto_create, positions) = match action {
+            // The index keeps the version, so that an older one that arrives later is refused.
+            Action { kind: ActionKind::Delete, .. } if has_external_version => (AutoCreate::Index, index),
+            Action { kind: ActionKind::Delete, .. } => (AutoCreate::Never, never),
+            Action { requires_alias: true, .. } => (AutoCreate::RequireAlias, alias),
+            Action { requires_data_stream: true, .. } => (AutoCreate::DataStream, data_stream),
+            _ => (AutoCreate::Index, index),
         };
-        let positions = &mut self.target_positions[auto_create as usize];
         if let Some(&position) = positions.get(name) {
             return Ok(position);
         }
@@ -244,13 +250,17 @@ impl CompletedWrite {
         let Ok(clients) = request.api.get_clients() else { return };
         let create_item = |(action, (_, result)): (&PlannedAction, (_, Result<WrittenItem, _>))| {
             let WrittenItem { index, document, .. } = action.source_filter.as_ref().and(result.ok())?;
-            Some(GetItem { target: index.name.clone(), id: document.id.encode(index.uuid) })
+            Some((GetItem { target: index.name.clone(), id: document.id.encode(index.uuid) }, index.uuid))
         };
-        let items: Vec<GetItem> =
-            self.actions.iter().zip(self.list_items()).filter_map(create_item).collect();
+        let (items, uuids): (Vec<GetItem>, Vec<_>) =
+            self.actions.iter().zip(self.list_items()).filter_map(create_item).unzip();
         let outcome = clients.router.get_documents(&items).await;
         request.session.record_read(&outcome.session);
-        self.updated_documents = outcome.items.into_iter().map(|result| result.ok()?.document).collect();
+        // Another index may have taken the name since the write.
+        let results = outcome.items.into_iter().zip(uuids);
+        self.updated_documents = results
+            .map(|(result, uuid)| result.ok().filter(|result| result.index.uuid == uuid)?.document)
+            .collect();
     }
 
     pub fn get_action_count(&self) -> usize {

@@ -97,7 +97,7 @@ impl CatalogCache {
         let hashes: Vec<u64> = targets.iter().map(|(name, _)| hash_name(name)).collect();
         let find_candidate = |(hash, &(_, auto_create)): (&u64, &(&str, AutoCreate))| {
             let cached = self.indexes.get(hash)?;
-            cached.find_violated_flag(auto_create).is_none().then_some(&cached.metadata)
+            cached.satisfies(auto_create).then_some(&cached.metadata)
         };
         let candidates: Vec<_> = hashes.iter().zip(targets).map(find_candidate).collect();
         candidates.iter().flatten().for_each(|metadata| metadata.prefetch());

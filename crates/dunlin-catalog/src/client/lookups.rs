@@ -1,7 +1,7 @@
 //! Batched look-ups at shard 0.
 //!
 //! Invariant: a caller joins only a batch that has not been sent, so its result reflects every change that was
-//! acknowledged before its call.
+//! acknowledged before its call. A group is never split between batches, so shard 0 answers it from one state.
 
 use std::sync::Arc;
 
@@ -31,44 +31,69 @@ pub(super) enum Lane {
 
 #[derive(Default)]
 pub(super) struct LookupQueue {
-    waiters: Vec<(Lookup, Waiter)>,
+    /// Each with whether it is the last of its group.
+    waiters: Vec<(Lookup, Waiter, bool)>,
     sender_task_count: usize,
 }
 
 impl CatalogClient {
     /// The caller applies a timeout.
     pub(super) async fn run_lookup(&self, lookup: Lookup) -> Result<Resolution> {
-        let lane = match lookup {
+        self.run_lookup_group(vec![lookup]).await?.remove(0)
+    }
+
+    /// One result for each of `lookups`. Unless a relay answers, all come from one catalog state. The caller applies a timeout.
+    pub(super) async fn run_lookup_group(&self, lookups: Vec<Lookup>) -> Result<Vec<Result<Resolution>>> {
+        let lane = match lookups.iter().any(|lookup| matches!(lookup, Lookup::Creation(..))) {
             _ if self.1.confirms_reads => Lane::Confirmed,
-            Lookup::Creation(..) => Lane::Creation,
-            _ => Lane::Read,
+            true => Lane::Creation,
+            false => Lane::Read,
         };
-        self.run_lookup_in_lane(lane, lookup).await
+        self.run_group_in_lane(lane, lookups).await
     }
 
     pub(super) async fn run_lookup_in_lane(&self, lane: Lane, lookup: Lookup) -> Result<Resolution> {
+        self.run_group_in_lane(lane, vec![lookup]).await?.remove(0)
+    }
+
+    async fn run_group_in_lane(&self, lane: Lane, lookups: Vec<Lookup>) -> Result<Vec<Result<Resolution>>> {
         let max_task_count = match lane {
             Lane::Read => 2,
             Lane::Creation | Lane::Confirmed => 64,
             Lane::Relay => 1,
         };
-        let (sender, receiver) = oneshot::channel();
+        let (group_length, mut receivers) = (lookups.len(), Vec::new());
         {
             let mut queue = self.0.queues[lane as usize].lock();
-            if queue.waiters.len() >= MAX_QUEUED_LOOKUP_COUNT {
+            if queue.waiters.len() + group_length > MAX_QUEUED_LOOKUP_COUNT {
                 return Err(format_error!(
                     Overloaded,
                     "over {MAX_QUEUED_LOOKUP_COUNT} catalog look-ups are queued"
                 ));
             }
-            queue.waiters.push((lookup, sender));
+            let previous_batch_count = queue.waiters.len().div_ceil(MAX_BATCH_LOOKUP_COUNT);
+            for lookup in lookups {
+                let (sender, receiver) = oneshot::channel();
+                receivers.push(receiver);
+                queue.waiters.push((lookup, sender, receivers.len() == group_length));
+            }
             // A task was started for the first waiter, or one will return for it.
-            if queue.waiters.len() % MAX_BATCH_LOOKUP_COUNT == 1 && queue.sender_task_count < max_task_count {
+            if queue.waiters.len().div_ceil(MAX_BATCH_LOOKUP_COUNT) > previous_batch_count
+                && queue.sender_task_count < max_task_count
+            {
                 queue.sender_task_count += 1;
                 self.0.environment.spawn_task(self.clone().send_batches(lane));
             }
         }
-        receiver.await.map_err(|_| format_error!(Unavailable, "the catalog look-up was abandoned"))?
+        let mut results = Vec::with_capacity(group_length);
+        for receiver in receivers {
+            results.push(
+                receiver
+                    .await
+                    .unwrap_or_else(|_| Err(format_error!(Unavailable, "the catalog look-up was abandoned"))),
+            );
+        }
+        Ok(results)
     }
 
     async fn send_batches(self, lane: Lane) {
@@ -81,9 +106,11 @@ impl CatalogClient {
                     queue.sender_task_count -= 1;
                     return;
                 }
-                let batch_length = queue.waiters.len().min(MAX_BATCH_LOOKUP_COUNT);
-                for (lookup, waiter) in
-                    queue.waiters.drain(..batch_length).filter(|(_, waiter)| !waiter.is_closed())
+                let batch_length = (MAX_BATCH_LOOKUP_COUNT..queue.waiters.len())
+                    .find(|&length| matches!(queue.waiters[length - 1], (_, _, true)))
+                    .unwrap_or(queue.waiters.len());
+                for (lookup, waiter, _) in
+                    queue.waiters.drain(..batch_length).filter(|(_, waiter, _)| !waiter.is_closed())
                 {
                     let position = *positions.entry(lookup).or_insert_with_key(|lookup: &Lookup| {
                         batch.push((lookup.clone(), Vec::new()));

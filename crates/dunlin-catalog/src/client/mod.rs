@@ -10,6 +10,7 @@ mod cache;
 mod lookups;
 mod peers;
 mod relays;
+mod write_targets;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use dunlin_core::{
 use dunlin_protocol::{IndexMetadata, Rpc};
 use parking_lot::Mutex;
 
-use self::cache::CatalogCache;
+use self::cache::{CatalogCache, Resolution};
 use self::lookups::LookupQueue;
 use self::peers::PeerList;
 use crate::messages::{ConfirmedRead, Lookup, Mutation};
@@ -55,6 +56,19 @@ struct ClientState {
     /// Set by a batch of reads that timed out, and cleared by one that succeeds.
     outage_deadline: Mutex<Option<MonotonicTime>>,
     growth_request_times: Mutex<HashMap<IndexUuid, MonotonicTime>>,
+}
+
+/// For the look-up of one name.
+fn create_write_target(resolution: Resolution) -> Result<WriteTarget> {
+    let index = resolution
+        .indexes
+        .first()
+        .ok_or_else(|| format_error!(Internal, "the catalog resolved a name to no index"))?;
+    Ok(WriteTarget {
+        metadata: index.metadata.clone(),
+        is_alias: false,
+        is_data_stream: resolution.data_stream_flags[0],
+    })
 }
 
 impl CatalogClient {
@@ -95,56 +109,6 @@ impl CatalogClient {
             Some(target) => Ok(target.metadata),
             None => self.run_with_timeout(READ_TIMEOUT, self.fetch_index(name)).await,
         }
-    }
-
-    /// The index that a write to `name` goes to. Bypasses the cache, and corrects it. Concurrent calls are batched.
-    pub async fn resolve_write_target(&self, name: &str, auto_create: AutoCreate) -> Result<WriteTarget> {
-        let result = self.fetch_write_target(name, auto_create).await;
-        // A shard detects an outdated index, but neither an outdated alias nor a refusal.
-        let needs_confirmation =
-            result.as_ref().map_or_else(|error| !error.kind.is_transient(), |target| target.is_alias);
-        if self.1.confirms_reads || !needs_confirmation {
-            return result;
-        }
-        self.with_confirmed_reads(true).fetch_write_target(name, auto_create).await
-    }
-
-    async fn fetch_write_target(&self, name: &str, auto_create: AutoCreate) -> Result<WriteTarget> {
-        let resolve = async {
-            let mut lookup = Lookup::WriteTarget(name.to_owned());
-            loop {
-                match self.fetch_target(lookup.clone()).await {
-                    Ok(target) if target.metadata.name == name => return Ok(target),
-                    Ok(target) => {
-                        self.0.cache.lock().remove_name(name);
-                        return Ok(WriteTarget { is_alias: true, ..target });
-                    }
-                    Err(error) if error.kind == ErrorKind::IndexNotFound => {
-                        self.0.cache.lock().remove_name(name);
-                        if !auto_create.can_create() {
-                            return Err(error);
-                        }
-                        lookup = Lookup::Creation(name.to_owned(), auto_create, self.1.quota.clone());
-                    }
-                    // An index of this name is still being deleted.
-                    Err(error) if error.kind == ErrorKind::Unavailable => {
-                        self.0.environment.sleep(POLL_INTERVAL).await
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-        };
-        let result = self.run_with_timeout(READ_TIMEOUT, resolve).await;
-        let violated_flag = match &result {
-            Ok(target) => target.find_violated_flag(auto_create),
-            Err(error) => (error.kind == ErrorKind::IndexNotFound && auto_create == AutoCreate::RequireAlias)
-                .then_some(("require_alias", "an alias")),
-        };
-        let Some((flag, requirement)) = violated_flag else { return result };
-        Err(format_error!(
-            IndexNotFound,
-            "no such index [{name}] and [{flag}] request flag is [true] and [{name}] is not {requirement}"
-        ))
     }
 
     /// The indexes of an expression such as `a,b*,-c` (`_all` for all), in name order. Without a scope, a list of cached
@@ -284,24 +248,11 @@ impl CatalogClient {
 
     /// Bypasses the cache, and corrects it.
     async fn fetch_index(&self, name: &str) -> Result<Arc<IndexMetadata>> {
-        let result = self.fetch_target(Lookup::Index(name.to_owned())).await;
+        let result = self.run_lookup(Lookup::Index(name.to_owned())).await.and_then(create_write_target);
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::IndexNotFound) {
             self.0.cache.lock().remove_name(name);
         }
         Ok(result?.metadata)
-    }
-
-    async fn fetch_target(&self, lookup: Lookup) -> Result<WriteTarget> {
-        let resolution = self.run_lookup(lookup).await?;
-        let index = resolution
-            .indexes
-            .first()
-            .ok_or_else(|| format_error!(Internal, "the catalog resolved a name to no index"))?;
-        Ok(WriteTarget {
-            metadata: index.metadata.clone(),
-            is_alias: false,
-            is_data_stream: resolution.data_stream_flags[0],
-        })
     }
 
     /// The future is boxed so that callers, which mostly hit the cache, stay small.

@@ -1,6 +1,7 @@
 //! The catalog through its client, in virtual time.
 
 mod fixture;
+mod write_targets;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

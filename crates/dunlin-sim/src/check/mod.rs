@@ -43,6 +43,8 @@ pub enum Promise {
     Correctness,
     /// A write is decided by a catalog state that is no older than the last acknowledged change.
     CurrentCatalog,
+    /// The items of one bulk for one id apply in request order, whichever names they use.
+    ItemOrder,
     /// Once the faults end, every request succeeds.
     Progress,
     /// No panic, busy loop or error that indicates a defect.

@@ -14,6 +14,11 @@ async fn applies_catalog_changes_on_every_node() {
         accepts_alias_that_replaced_index,
         accepts_data_stream_that_replaced_index,
         reads_recreated_index,
+        keeps_item_order_when_data_stream_replaced_index,
+        keeps_item_order_across_spellings_of_one_name,
+        creates_one_data_stream_for_items_with_different_flags,
+        deletes_through_alias_that_same_bulk_creates,
+        creates_index_only_for_delete_with_external_version,
     );
 }
 
@@ -48,6 +53,76 @@ async fn keeps_item_order_when_format_changes(client: Client) {
         json!([201, 200, 400])
     );
     assert_eq!(writer.fetch_json("GET /ordered/_doc/1", "").await["_source"], sources[1]);
+}
+
+fn encode_lines(lines: &[Value]) -> String {
+    lines.iter().map(|line| format!("{line}\n")).collect()
+}
+
+/// The cached plain index does not satisfy `require_data_stream`, so only that item's target is uncached.
+async fn keeps_item_order_when_data_stream_replaced_index(client: Client) {
+    let (administrator, writer) = (client.with_node(0), client.with_node(1));
+    writer.fetch_json("POST /flagged/_doc", "{}").await;
+    administrator.fetch_json("DELETE /flagged", "").await;
+    administrator.fetch_json("PUT /_data_stream/flagged", "").await;
+    let body = encode_lines(&[
+        json!({"create": {"_id": "1"}}),
+        json!({"number": 1}),
+        json!({"create": {"_id": "1", "require_data_stream": true}}),
+        json!({"number": 2}),
+    ]);
+    assert_eq!(list_item_statuses(&writer.fetch_json("POST /flagged/_bulk", body).await), json!([201, 409]));
+}
+
+/// Only the second spelling has a refused item, which makes the writer refresh its entry.
+async fn keeps_item_order_across_spellings_of_one_name(client: Client) {
+    let (administrator, writer) = (client.with_node(0), client.with_node(1));
+    writer.fetch_json("POST /spelled/_doc", "{}").await;
+    administrator.fetch_json("DELETE /spelled", "").await;
+    let body = encode_lines(&[
+        json!({"index": {"_index": "spelled", "_id": "1"}}),
+        json!({"number": 1}),
+        json!({"index": {"_index": "<spelled>", "_id": "1"}}),
+        json!({"number": 2}),
+        json!({"index": {"_index": "<spelled>"}}),
+        json!({"@timestamp": "x"}),
+    ]);
+    assert_eq!(list_item_statuses(&writer.fetch_json("POST /_bulk", body).await), json!([201, 200, 400]));
+    assert_eq!(writer.fetch_json("GET /spelled/_source/1", "").await, json!({"number": 2}));
+}
+
+async fn creates_one_data_stream_for_items_with_different_flags(client: Client) {
+    let body = encode_lines(&[
+        json!({"create": {}}),
+        json!({}),
+        json!({"create": {"require_data_stream": true}}),
+        json!({}),
+    ]);
+    assert_eq!(list_item_statuses(&client.fetch_json("POST /mixed/_bulk", body).await), json!([201, 201]));
+}
+
+async fn deletes_through_alias_that_same_bulk_creates(client: Client) {
+    let template = json!({"index_patterns": ["templated"], "template": {"aliases": {"templated-alias": {}}}});
+    client.fetch_json("PUT /_index_template/templated", template).await;
+    let body = encode_lines(&[
+        json!({"index": {"_index": "templated", "_id": "1"}}),
+        json!({}),
+        json!({"delete": {"_index": "templated-alias", "_id": "1"}}),
+    ]);
+    assert_eq!(list_item_statuses(&client.fetch_json("POST /_bulk", body).await), json!([201, 200]));
+}
+
+async fn creates_index_only_for_delete_with_external_version(client: Client) {
+    let body = encode_lines(&[
+        json!({"delete": {"_index": "unversioned", "_id": "1"}}),
+        json!({"delete": {"_index": "versioned", "_id": "1", "version": 5, "version_type": "external_gte"}}),
+    ]);
+    let response = client.fetch_json("POST /_bulk?require_alias=true", body).await;
+    assert_eq!(collect_values(&response["items"], "/delete/result"), json!([null, "not_found"]));
+    client.assert_error("GET /unversioned/_doc/1", "", 404, "no such index").await;
+    client
+        .assert_error("PUT /versioned/_doc/1?version=4&version_type=external", "{}", 409, "version conflict")
+        .await;
 }
 
 async fn accepts_alias_that_replaced_index(client: Client) {

@@ -1,0 +1,143 @@
+//! Resolves the names of one write.
+//!
+//! Invariants: the targets with one name share one result. All aliases and refusals of a call come from one catalog
+//! state, which is read last and with a confirmed read. An index keeps its name for life, so a name that resolved to
+//! its own index earlier denotes it in that state too, or the index's shards refuse the write.
+
+use std::time::Duration;
+
+use dunlin_core::{ErrorKind, HashMap, Result, format_error};
+use dunlin_protocol::IndexMetadata;
+use futures::future::join_all;
+
+use super::{CatalogClient, POLL_INTERVAL, READ_TIMEOUT, create_write_target};
+use crate::messages::Lookup;
+use crate::{AutoCreate, WriteTarget};
+
+/// A write to cached indexes waits at most this long for shard 0.
+const EXISTENCE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A distinct name of a write, with the `AutoCreate` of each of its targets.
+struct NameRequest<'a> {
+    name: &'a str,
+    requirements: Vec<AutoCreate>,
+}
+
+impl NameRequest<'_> {
+    /// A data stream satisfies both kinds of target that create.
+    fn choose_creation(&self) -> Option<AutoCreate> {
+        [AutoCreate::DataStream, AutoCreate::Index].into_iter().find(|kind| self.requirements.contains(kind))
+    }
+
+    /// A shard detects an outdated index, but neither an outdated alias nor a refusal.
+    fn needs_confirmation(&self, result: &Result<WriteTarget>) -> bool {
+        match result {
+            Ok(target) => target.is_alias || !self.requirements.iter().all(|&kind| target.satisfies(kind)),
+            Err(error) => !error.kind.is_transient(),
+        }
+    }
+}
+
+/// The outcome for one target of `name`, given what the name resolved to.
+fn check_requirement(
+    name: &str,
+    auto_create: AutoCreate,
+    result: &Result<WriteTarget>,
+) -> Result<WriteTarget> {
+    let (flag, requirement) = match (result, auto_create) {
+        (Ok(target), _) if target.satisfies(auto_create) => return result.clone(),
+        (Err(error), _) if error.kind.is_transient() => return result.clone(),
+        (_, AutoCreate::RequireUuid(uuid)) => {
+            return Err(format_error!(IndexNotFound, "no such index [{name}/{uuid}]: it was deleted"));
+        }
+        (Err(error), _) if error.kind != ErrorKind::IndexNotFound => return result.clone(),
+        (_, AutoCreate::Never | AutoCreate::Index) => return result.clone(),
+        (_, AutoCreate::RequireAlias) => ("require_alias", "an alias"),
+        (_, AutoCreate::DataStream) => ("require_data_stream", "a data stream"),
+    };
+    Err(format_error!(
+        IndexNotFound,
+        "no such index [{name}] and [{flag}] request flag is [true] and [{name}] is not {requirement}"
+    ))
+}
+
+impl CatalogClient {
+    /// [`Self::resolve_write_targets`] for one target.
+    pub async fn resolve_write_target(&self, name: &str, auto_create: AutoCreate) -> Result<WriteTarget> {
+        self.resolve_write_targets(&[(name, auto_create)]).await.remove(0)
+    }
+
+    /// The index that each target of a write goes to. Bypasses the cache, and corrects it. Concurrent calls are batched.
+    pub async fn resolve_write_targets(&self, targets: &[(&str, AutoCreate)]) -> Vec<Result<WriteTarget>> {
+        let (mut requests, mut positions) = (Vec::new(), HashMap::default());
+        for &(name, auto_create) in targets {
+            let position = *positions.entry(name).or_insert_with(|| {
+                requests.push(NameRequest { name, requirements: Vec::new() });
+                requests.len() - 1
+            });
+            requests[position].requirements.push(auto_create);
+        }
+        let fetch_name = |request| async move { self.fetch_names(&[request]).await.remove(0) };
+        let mut results = join_all(requests.iter().map(fetch_name)).await;
+        // This also lets a target find an alias that the creation of another name has added.
+        if !self.1.confirms_reads || requests.len() > 1 {
+            let pairs = requests.iter().zip(&mut results);
+            let (unconfirmed_requests, unconfirmed_results): (Vec<_>, Vec<_>) =
+                pairs.filter(|(request, result)| request.needs_confirmation(result)).unzip();
+            let confirmed_results = self.with_confirmed_reads(true).fetch_names(&unconfirmed_requests).await;
+            for (result, confirmed_result) in unconfirmed_results.into_iter().zip(confirmed_results) {
+                *result = confirmed_result;
+            }
+        }
+        let check_target = |&(name, auto_create): &(&str, AutoCreate)| {
+            check_requirement(name, auto_create, &results[positions[name]])
+        };
+        targets.iter().map(check_target).collect()
+    }
+
+    /// Creates the missing names that may be created. With confirmed reads, all results come from one catalog state.
+    async fn fetch_names(&self, requests: &[&NameRequest<'_>]) -> Vec<Result<WriteTarget>> {
+        let fetch = async {
+            let mut lookups: Vec<_> =
+                requests.iter().map(|request| Lookup::WriteTarget(request.name.to_owned())).collect();
+            loop {
+                let resolutions = self.run_lookup_group(lookups.clone()).await?;
+                let (mut results, mut must_create, mut must_wait) = (Vec::new(), false, false);
+                for ((request, lookup), resolution) in requests.iter().zip(&mut lookups).zip(resolutions) {
+                    let result = resolution.and_then(create_write_target).map(|target| WriteTarget {
+                        is_alias: target.metadata.name != request.name,
+                        ..target
+                    });
+                    let error_kind = result.as_ref().err().map(|error| error.kind);
+                    let is_missing = error_kind == Some(ErrorKind::IndexNotFound);
+                    if is_missing || result.as_ref().is_ok_and(|target| target.is_alias) {
+                        self.0.cache.lock().remove_name(request.name);
+                    }
+                    if let Some(creation) = request.choose_creation().filter(|_| is_missing) {
+                        *lookup = Lookup::Creation(request.name.to_owned(), creation, self.1.quota.clone());
+                        must_create = true;
+                    }
+                    // An index of this name is still being deleted.
+                    must_wait |= error_kind == Some(ErrorKind::Unavailable);
+                    results.push(result);
+                }
+                if must_wait {
+                    self.0.environment.sleep(POLL_INTERVAL).await;
+                } else if !must_create {
+                    return Ok(results);
+                }
+            }
+        };
+        self.run_with_timeout(READ_TIMEOUT, fetch)
+            .await
+            .unwrap_or_else(|error| vec![Err(error); requests.len()])
+    }
+
+    /// Whether shard 0 reports within `EXISTENCE_CHECK_TIMEOUT` that `index` was deleted. Corrects the cache.
+    pub async fn is_index_known_deleted(&self, index: &IndexMetadata) -> bool {
+        match self.run_with_timeout(EXISTENCE_CHECK_TIMEOUT, self.fetch_index(&index.name)).await {
+            Ok(current_index) => current_index.uuid != index.uuid,
+            Err(error) => error.kind == ErrorKind::IndexNotFound,
+        }
+    }
+}
