@@ -3,14 +3,7 @@
 Trigger: the client of `DELETE /_security/api_key` disconnects before the response, as after a timeout or
 Ctrl-C. The store answers log requests in 300 ms, and the client's timeout rises until the key is listed as
 invalidated. The control waits for the response.
-
-Cause: `serve_invalidation` (dunlin-api/src/security/keys.rs) stores the invalidated record, and replaces
-the key generation in a second catalog change. Nodes drop a cached key only when the generation changes, so
-without the second change they accept the key without a time limit, although `GET /_security/api_key` lists
-it as invalidated. `serve_update` has the same two steps.
 """
-
-# Expected failure: depends on timing
 
 import os
 import sys

@@ -1,17 +1,11 @@
-"""A key that `GET /_security/api_key` lists as invalidated is accepted without a time limit.
+"""A key that `GET /_security/api_key` lists as invalidated is refused within seconds.
 
 Trigger: the client of `DELETE /_security/api_key` disconnects (a timeout or Ctrl-C) after the key's record
 was written. With --kill, the node that received the request gets SIGKILL instead.
 
-Cause: `serve_invalidation` (dunlin-api/src/security/keys.rs) writes the record and the key generation in
-two catalog mutations, and the handler is dropped between them. `KeyCache::get_key`
-(security/authentication.rs) reloads a key only when the generation changes. `serve_update` has the same
-two steps.
-
 With --control the client waits for the response.
 """
 
-# Expected failure: depends on timing
 # Variants: --kill
 
 import sys

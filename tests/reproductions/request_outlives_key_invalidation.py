@@ -1,16 +1,11 @@
-"""A key reads new data and deletes an index after its invalidation was answered.
+"""A request whose body ends after its key's invalidation was answered gets 401.
 
 Trigger: before the invalidation, the client sends a request's headers and 2 MiB of leading whitespace, and
 withholds the end of the body. Each 64 KiB adds 1 s, so a search can be held for 286 s and a bulk for 27
 minutes.
 
-Cause: `dispatch_request` (dunlin-api/src/transport/dispatch.rs) authenticates before it reads the body,
-and not after. `_delete_by_query` does not check the key between its batches either.
-
 With --control both requests start after the invalidation.
 """
-
-# Expected failure: depends on timing
 
 import http.client
 import time

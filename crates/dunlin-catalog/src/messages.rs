@@ -97,6 +97,7 @@ pub(crate) enum Mutation {
     },
     PutTemplate {
         template: Arc<Template>,
+        required_components: Vec<String>,
         must_be_new: bool,
     },
     DeleteTemplates {
@@ -105,17 +106,15 @@ pub(crate) enum Mutation {
     },
     PutPolicy(Arc<LifecyclePolicy>),
     DeletePolicy(String),
-    PutResource {
-        namespace: String,
-        key: String,
-        value: Bytes,
-        condition: ResourceCondition,
-    },
+    PutResources(Vec<ResourceWrite>),
     DeleteResource {
         namespace: String,
         key: String,
     },
 }
+
+/// The namespace, the key, the new value, and the condition on the stored value.
+pub(crate) type ResourceWrite = (String, String, Bytes, ResourceCondition);
 
 declare_rpc!(201, MutationRequest => ());
 

@@ -103,18 +103,12 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
         }
         Ok(template)
     })?;
-    let catalog = request.get_catalog()?;
-    if !template.composed_of.is_empty() {
-        let components =
-            catalog.list_templates(TemplateKind::Component, &template.composed_of.join(",")).await?;
-        let is_missing = |name: &&String| {
-            !optional_components.contains(name) && components.iter().all(|component| component.name != **name)
-        };
-        if let Some(name) = template.composed_of.iter().find(is_missing) {
-            return Err(format_error!(InvalidArgument, "the component template [{name}] does not exist"));
-        }
-    }
-    catalog.put_template(template, request.read_flag("create")?).await?;
+    let mut required_components = template.composed_of.clone();
+    required_components.retain(|name| !optional_components.contains(name));
+    request
+        .get_catalog()?
+        .put_composed_template(template, required_components, request.read_flag("create")?)
+        .await?;
     Ok(Reply::create_acknowledgement())
 }
 

@@ -1,8 +1,8 @@
 //! Turns an `Authorization` header into a principal.
 //!
 //! Invariant: a cached key is used only if the catalog's key generation, read at most `GENERATION_VALIDITY` ago,
-//! equals one that was read before the key was. A revocation replaces the generation after it changes the key,
-//! so it reaches every node within that time, and a node that cannot reach the catalog accepts no key.
+//! equals one that was read before the key was. A revocation replaces the generation in the transaction that changes
+//! the key, so it reaches every node within that time, and a node that cannot reach the catalog accepts no key.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 
 use super::key_record::*;
 use super::principal::{ClusterPrivilege, Principal};
+use crate::transport::Request;
 use crate::transport::server::create_coordinator_error;
 
 const GENERATION_VALIDITY: Duration = Duration::from_millis(4_500);
@@ -98,11 +99,31 @@ impl Authenticator {
         if !bool::from(secret_hash.ct_eq(&key.record.secret_hash)) {
             return Err(create_credentials_error());
         }
+        key.get_valid_principal(&user)
+    }
+
+    /// The current state of `principal`, for a request that was authenticated earlier. Fails as a new request would.
+    /// `None` if it is no API key.
+    pub async fn revalidate_principal(&self, principal: &Principal) -> Result<Option<Arc<Principal>>> {
+        let (Some(id), Some(keys)) = (&principal.key_id, &self.keys) else { return Ok(None) };
+        keys.get_key(id).await?.get_valid_principal(id).map(Some)
+    }
+}
+
+impl Request<'_> {
+    /// Fails if the request's API key has expired or was invalidated since the request arrived.
+    pub async fn check_key_validity(&self) -> Result<()> {
+        self.api.authenticator.revalidate_principal(self.principal).await.map(drop)
+    }
+}
+
+impl CachedKey {
+    fn get_valid_principal(&self, id: &str) -> Result<Arc<Principal>> {
         let has_passed = |time| i128::from(time) <= jiff::Timestamp::now().as_nanosecond();
-        if key.record.is_invalidated || key.record.expiration_time.is_some_and(has_passed) {
-            return Err(format_error!(Unauthenticated, "API key [{user}] has expired or was invalidated"));
+        if self.record.is_invalidated || self.record.expiration_time.is_some_and(has_passed) {
+            return Err(format_error!(Unauthenticated, "API key [{id}] has expired or was invalidated"));
         }
-        Ok(key.principal.clone())
+        Ok(self.principal.clone())
     }
 }
 

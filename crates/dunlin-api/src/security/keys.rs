@@ -1,14 +1,16 @@
 //! `_security/api_key` and `_security/_authenticate`.
+//!
+//! Invariant: existing keys change only in `replace_keys`, in one catalog transaction with the key generation.
 
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
+use bytes::Bytes;
 use dunlin_catalog::{CatalogClient, ResourceCondition};
-use dunlin_core::{Result, Timestamp, format_error, matches_wildcard};
+use dunlin_core::{ErrorKind, HashSet, Result, Timestamp, format_error, matches_wildcard};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
 use dunlin_dsl::json::{Node, ObjectReader};
 use dunlin_dsl::parse_duration;
 use dunlin_usage::KeyQuota;
-use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use super::Privileges;
@@ -21,6 +23,8 @@ use crate::transport::{Reply, Request};
 
 const MAX_GRANT_COUNT: usize = 256;
 const MAX_KEY_BODY_BYTES: usize = 64 << 10;
+/// A change is repeated when a concurrent request has changed one of its keys.
+const MAX_CHANGE_ATTEMPT_COUNT: usize = 16;
 const INDEX_PRIVILEGES: [(&str, Privileges); 5] = [
     ("read", Privileges::READ),
     ("create_doc", Privileges::CREATE_DOC),
@@ -70,10 +74,38 @@ fn take_attributes(body: &mut ObjectReader, now: Timestamp, mut record: KeyRecor
     Ok(record)
 }
 
-/// Makes every node reload its cached keys within `REVOCATION_DELAY`.
-async fn replace_generation(catalog: &CatalogClient) -> Result<()> {
+struct StoredKey {
+    id: String,
+    record: KeyRecord,
+    /// The encoded `record`, which may have an older format.
+    value: Bytes,
+}
+
+/// Stores the new record of each key, and makes every node reload its cached keys within `REVOCATION_DELAY`.
+/// Fails with `VersionConflict`, changing nothing, if one of the keys was changed after it was read.
+async fn replace_keys(catalog: &CatalogClient, changes: Vec<(&StoredKey, KeyRecord)>) -> Result<()> {
     let ((namespace, key), generation) = (GENERATION_RESOURCE, generate_random_text(KEY_ID_LENGTH)?);
-    catalog.put_resource(namespace, key, generation.into(), ResourceCondition::None).await
+    let mut writes = vec![(namespace.to_owned(), key.to_owned(), generation.into(), ResourceCondition::None)];
+    for (StoredKey { id, value, .. }, record) in changes {
+        let condition = ResourceCondition::Equals(value.clone());
+        writes.push((
+            KEY_NAMESPACE.to_owned(),
+            id.clone(),
+            KEY_FORMAT.encode_record(&record)?.into(),
+            condition,
+        ));
+    }
+    catalog.put_resources(writes).await
+}
+
+async fn retry_on_conflict<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    for _ in 1..MAX_CHANGE_ATTEMPT_COUNT {
+        match attempt().await {
+            Err(error) if error.kind == ErrorKind::VersionConflict => {}
+            result => return result,
+        }
+    }
+    attempt().await
 }
 
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
@@ -110,10 +142,18 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
 /// Privileges cannot change, since a key's scrolls and points in time are authorized only when they are opened.
 pub(crate) async fn serve_update(request: &Request<'_>) -> Result<Reply> {
     check_body_length(request)?;
-    let (catalog, id, now) = (&request.get_catalog()?, request.get_name(), request.get_wall_time());
-    let stored_value = catalog.get_resource(KEY_NAMESPACE, id).await?;
-    let stored_value = stored_value.ok_or_else(|| format_error!(NotFound, "no API key has the id [{id}]"))?;
-    let record = decode_key(&stored_value)?;
+    let is_updated = retry_on_conflict(|| update_key(request)).await?;
+    // Also without a change: the request may repeat one whose change has not reached every node yet.
+    request.api.environment.sleep(REVOCATION_DELAY).await;
+    Ok(Reply::from_json(json!({"updated": is_updated})))
+}
+
+/// Returns whether the stored value has changed.
+async fn update_key(request: &Request<'_>) -> Result<bool> {
+    let (id, now) = (request.get_name(), request.get_wall_time());
+    let key = list_keys(request, &[id.to_owned()], None).await?.pop();
+    let key = key.ok_or_else(|| format_error!(NotFound, "no API key has the id [{id}]"))?;
+    let record = key.record.clone();
     if record.is_invalidated || record.expiration_time.is_some_and(|time| time <= now) {
         return Err(format_error!(InvalidArgument, "API key [{id}] has expired or was invalidated"));
     }
@@ -124,14 +164,9 @@ pub(crate) async fn serve_update(request: &Request<'_>) -> Result<Reply> {
         )),
         _ => take_attributes(body, now, record),
     })?;
-    let value = KEY_FORMAT.encode_record(&record)?;
-    let is_updated = value != stored_value;
-    // The condition prevents overwriting a concurrent invalidation.
-    catalog.put_resource(KEY_NAMESPACE, id, value.into(), ResourceCondition::Equals(stored_value)).await?;
-    // Also without a change: the request may repeat one that failed between the two steps.
-    replace_generation(catalog).await?;
-    request.api.environment.sleep(REVOCATION_DELAY).await;
-    Ok(Reply::from_json(json!({"updated": is_updated})))
+    let is_updated = KEY_FORMAT.encode_record(&record)? != key.value;
+    replace_keys(&request.get_catalog()?, vec![(&key, record)]).await?;
+    Ok(is_updated)
 }
 
 /// Anything that Dunlin cannot enforce, such as a `query` or a finer privilege, is refused.
@@ -193,17 +228,19 @@ async fn list_keys(
     request: &Request<'_>,
     ids: &[String],
     name_pattern: Option<&str>,
-) -> Result<Vec<(String, KeyRecord)>> {
-    let (catalog, mut keys) = (&request.get_catalog()?, Vec::new());
-    for id in ids {
-        keys.extend(fetch_key(catalog, id).await?.map(|record| (id.clone(), record)));
-    }
-    if ids.is_empty() {
-        for (id, bytes) in catalog.list_resources(KEY_NAMESPACE).await? {
-            keys.push((id, decode_key(&bytes)?));
+) -> Result<Vec<StoredKey>> {
+    let catalog = request.get_catalog()?;
+    let values = match ids {
+        [id] => {
+            Vec::from_iter(catalog.get_resource(KEY_NAMESPACE, id).await?.map(|value| (id.clone(), value)))
         }
+        _ => catalog.list_resources(KEY_NAMESPACE).await?,
+    };
+    let (ids, mut keys) = (HashSet::from_iter(ids), Vec::new());
+    for (id, value) in values.into_iter().filter(|(id, _)| ids.is_empty() || ids.contains(id)) {
+        keys.push(StoredKey { id, record: decode_key(&value)?, value });
     }
-    keys.retain(|(_, record)| name_pattern.is_none_or(|pattern| matches_wildcard(pattern, &record.name)));
+    keys.retain(|key| name_pattern.is_none_or(|pattern| matches_wildcard(pattern, &key.record.name)));
     Ok(keys)
 }
 
@@ -211,13 +248,13 @@ async fn list_keys(
 pub(crate) async fn list_visible_keys(request: &Request<'_>) -> Result<Vec<(String, KeyQuota)>> {
     let own_id = request.principal.key_id.clone().filter(|_| !request.principal.is_cluster_admin());
     let mut keys = list_keys(request, own_id.as_slice(), None).await?;
-    keys.sort_by(|left, right| left.1.name.cmp(&right.1.name));
-    Ok(keys.into_iter().map(|(id, record)| (id, record.create_quota())).collect())
+    keys.sort_by(|left, right| left.record.name.cmp(&right.record.name));
+    Ok(keys.into_iter().map(|key| (key.id, key.record.create_quota())).collect())
 }
 
 pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
     let ids = Vec::from_iter(request.find_parameter("id").map(str::to_owned));
-    let describe_key = |(id, record): (String, KeyRecord)| {
+    let describe_key = |StoredKey { id, record, .. }| {
         Ok(json!({
             "id": id,
             "name": record.name,
@@ -233,6 +270,19 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
     Ok(Reply::from_json(json!({"api_keys": keys.into_iter().map(describe_key).collect::<Result<Value>>()?})))
 }
 
+/// Returns the keys that `list_keys` selects, as they were before.
+async fn invalidate_keys(
+    request: &Request<'_>,
+    ids: &[String],
+    name_pattern: Option<&str>,
+) -> Result<Vec<StoredKey>> {
+    let keys = list_keys(request, ids, name_pattern).await?;
+    let valid_keys = keys.iter().filter(|key| !key.record.is_invalidated);
+    let changes = valid_keys.map(|key| (key, KeyRecord { is_invalidated: true, ..key.record.clone() }));
+    replace_keys(&request.get_catalog()?, changes.collect()).await?;
+    Ok(keys)
+}
+
 pub(crate) async fn serve_invalidation(request: &Request<'_>) -> Result<Reply> {
     let (ids, name) = request.read_body_with(|body| {
         let ids =
@@ -242,21 +292,14 @@ pub(crate) async fn serve_invalidation(request: &Request<'_>) -> Result<Reply> {
     if ids.is_empty() && name.is_none() {
         return Err(create_validation_error("one of [ids] and [name] is required"));
     }
-    let catalog = &request.get_catalog()?;
-    let keys = list_keys(request, &ids, name.as_deref()).await?;
-    let invalidations = keys.iter().map(|(id, record)| async move {
-        let value = KEY_FORMAT.encode_record(&KeyRecord { is_invalidated: true, ..record.clone() })?;
-        catalog.put_resource(KEY_NAMESPACE, id, value.into(), ResourceCondition::None).await
-    });
-    try_join_all(invalidations).await?;
-    // Also if every key was invalid before: the request may repeat one that failed between the two steps.
-    replace_generation(catalog).await?;
+    let keys = retry_on_conflict(|| invalidate_keys(request, &ids, name.as_deref())).await?;
+    // Also if every key was invalid before: the request may repeat one whose change has not reached every node yet.
     if !keys.is_empty() {
         request.api.environment.sleep(REVOCATION_DELAY).await;
     }
     let list_ids = |was_invalidated| {
         Vec::from_iter(
-            keys.iter().filter(|(_, record)| record.is_invalidated == was_invalidated).map(|(id, _)| id),
+            keys.iter().filter(|key| key.record.is_invalidated == was_invalidated).map(|key| &key.id),
         )
     };
     let response = json!({

@@ -168,6 +168,8 @@ impl Api {
         if !endpoint.takes_body && !matches!(trim_body(&body.bytes), b"" | b"{}") {
             return Err(create_body_error());
         }
+        // The client decides when the body ends, which may be long after its API key was invalidated or updated.
+        let current_principal = self.authenticator.revalidate_principal(&principal).await?;
         let request = Request {
             api: self,
             connection,
@@ -177,11 +179,15 @@ impl Api {
             parameters: &parameters,
             path_filter,
             body: body.bytes.clone(),
-            principal: &principal,
+            principal: current_principal.as_ref().unwrap_or(&principal),
             privileges: endpoint.access.get_privileges(),
             session,
             start_time,
         };
+        let is_change = request.is_change();
+        connection
+            .is_change_running
+            .store(is_change && request.privileges == Privileges::ADMIN, Ordering::Relaxed);
         let result = loop {
             let attempt_start_time = Instant::now();
             match (endpoint.handler)(&request).await {
@@ -189,9 +195,20 @@ impl Api {
                     if error.kind.is_transient()
                         && is_rsyslog_write(endpoint.access, head)
                         && attempt_start_time.elapsed() >= MIN_REPEATED_ATTEMPT_DURATION
-                        && start_time.elapsed() < RSYSLOG_RETRY_TIMEOUT => {}
+                        && start_time.elapsed() < RSYSLOG_RETRY_TIMEOUT =>
+                {
+                    if let Err(error) = request.check_key_validity().await {
+                        break Err(error);
+                    }
+                }
                 result => break result,
             }
+        };
+        connection.is_change_running.store(false, Ordering::Relaxed);
+        // A read may have waited, and seen later writes. A change that was applied must report that.
+        let result = match result {
+            Ok(reply) if !is_change && !reply.is_part => request.check_key_validity().await.map(|()| reply),
+            result => result,
         };
         let mut reply = match result {
             Ok(reply) if reply.is_part => return Ok(reply),

@@ -62,10 +62,14 @@ impl Request<'_> {
         self.name.unwrap_or("*")
     }
 
+    /// Whether this is a write or an administrative change.
+    pub fn is_change(&self) -> bool {
+        self.privileges.includes(Privileges::CREATE_DOC) && !self.head.method.is_safe()
+    }
+
     /// The reads of a write or an administrative change decide its outcome, so they do not rely on the ownership lease.
     pub fn get_catalog(&self) -> Result<CatalogClient> {
-        let is_change = self.privileges.includes(Privileges::CREATE_DOC) && !self.head.method.is_safe();
-        Ok(self.api.get_clients()?.catalog.with_confirmed_reads(is_change))
+        Ok(self.api.get_clients()?.catalog.with_confirmed_reads(self.is_change()))
     }
 
     /// A client whose changes count against the limits of the caller's API key.

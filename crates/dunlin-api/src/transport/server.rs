@@ -93,6 +93,8 @@ pub(crate) struct Connection {
     pub expiry_time: Instant,
     /// The client may still be sending the body of a refused request.
     pub has_unread_body: AtomicBool,
+    /// Set while the handler of an administrative change runs. It is not cancelled when the client disconnects.
+    pub is_change_running: AtomicBool,
     pub lacks_required_tls: bool,
     /// Passes one part of a streamed response from its handler to its body.
     pub pending_part: Mutex<Option<http::Response<Bytes>>>,
@@ -215,6 +217,7 @@ async fn serve_requests(
         session: Arc::default(),
         expiry_time: Instant::now() + api.environment.apply_jitter(api.config.max_connection_age),
         has_unread_body: AtomicBool::new(false),
+        is_change_running: AtomicBool::new(false),
         lacks_required_tls: !is_encrypted && !api.config.allows_plain_api,
     });
     let service = service_fn(|request| {

@@ -8,6 +8,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -46,7 +47,10 @@ impl ResponseBody {
     ) -> Result<Response<Self>> {
         let mut body = Self { next_bytes: Bytes::new(), handler: Some(handler), connection };
         let response = std::future::poll_fn(|context| body.poll_part(context)).await?;
-        Ok(response.map(|next_bytes| Self { next_bytes, ..body }))
+        Ok(response.map(|next_bytes| {
+            body.next_bytes = next_bytes;
+            body
+        }))
     }
 
     fn poll_part(&mut self, context: &mut Context) -> Poll<Result<Response<Bytes>>> {
@@ -58,6 +62,17 @@ impl ResponseBody {
             _ => {
                 self.connection.pending_part.lock().take().map_or(Poll::Pending, |part| Poll::Ready(Ok(part)))
             }
+        }
+    }
+}
+
+impl Drop for ResponseBody {
+    /// The handler holds its connection's permit, so the limit of connections bounds these tasks.
+    fn drop(&mut self) {
+        if let Some(handler) = self.handler.take()
+            && self.connection.is_change_running.load(Ordering::Relaxed)
+        {
+            tokio::spawn(handler);
         }
     }
 }
@@ -173,6 +188,10 @@ impl<'a> ResponseStream<'a> {
         memory: MemoryReservation,
         is_last: bool,
     ) -> Result<Reply> {
+        // The client decides when the next part is read, which may be long after its API key was invalidated.
+        while let Err(error) = self.request.check_key_validity().await {
+            self.wait_for_retry(error).await?;
+        }
         let create_error = |error| format_error!(Internal, "cannot format the response: {error}");
         let (request, encoding) =
             (self.request, ContentEncoding::select_accepted(&self.request.head.headers));
@@ -206,10 +225,6 @@ impl<'a> ResponseStream<'a> {
         self.failure_time = None;
         // A fast reader would otherwise keep this task ready, and the sockets unpolled.
         tokio::task::yield_now().await;
-        // The client decides when the next part is read, which may be long after its API key was invalidated.
-        while let Err(error) = api.authenticator.authenticate_request(&self.request.head.headers).await {
-            self.wait_for_retry(error).await?;
-        }
         Ok(Vec::from_iter(bracket))
     }
 

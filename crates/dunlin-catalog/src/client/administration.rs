@@ -115,7 +115,22 @@ impl CatalogClient {
 
     /// With `must_be_new`, fails with `InvalidArgument` if the name exists.
     pub async fn put_template(&self, template: Template, must_be_new: bool) -> Result<()> {
-        self.send_mutation(Mutation::PutTemplate { template: Arc::new(template), must_be_new }).await
+        self.put_composed_template(template, Vec::new(), must_be_new).await
+    }
+
+    /// As [`Self::put_template`], and fails with `InvalidArgument` if one of `required_components` does not exist.
+    pub async fn put_composed_template(
+        &self,
+        template: Template,
+        required_components: Vec<String>,
+        must_be_new: bool,
+    ) -> Result<()> {
+        self.send_mutation(Mutation::PutTemplate {
+            template: Arc::new(template),
+            required_components,
+            must_be_new,
+        })
+        .await
     }
 
     /// `pattern` is a comma-separated list of names, wildcards and exclusions. No match gives an empty list.
@@ -149,13 +164,12 @@ impl CatalogClient {
         value: Bytes,
         condition: ResourceCondition,
     ) -> Result<()> {
-        self.send_mutation(Mutation::PutResource {
-            namespace: namespace.to_owned(),
-            key: key.to_owned(),
-            value,
-            condition,
-        })
-        .await
+        self.put_resources(vec![(namespace.to_owned(), key.to_owned(), value, condition)]).await
+    }
+
+    /// Applies all of `writes` or none. Each is a namespace, a key, a value and a condition.
+    pub async fn put_resources(&self, writes: Vec<ResourceWrite>) -> Result<()> {
+        self.send_mutation(Mutation::PutResources(writes)).await
     }
 
     pub async fn get_resource(&self, namespace: &str, key: &str) -> Result<Option<Bytes>> {

@@ -15,7 +15,12 @@ use crate::types::*;
 const MAX_PATTERN_COMPARISON_COUNT: usize = 1 << 20;
 
 impl Transaction<'_> {
-    pub fn put_template(&mut self, template: &Arc<Template>, must_be_new: bool) -> Result<()> {
+    pub fn put_template(
+        &mut self,
+        template: &Arc<Template>,
+        required_components: &[String],
+        must_be_new: bool,
+    ) -> Result<()> {
         let Template { kind, name, .. } = &**template;
         validate_definition_name("template name", name)?;
         encode_definition("template", template)?;
@@ -32,6 +37,12 @@ impl Transaction<'_> {
         template.definition.aliases.keys().try_for_each(|alias| validate_alias_name(alias))?;
         if must_be_new && self.get_state().templates.contains_key(&(*kind, name.clone())) {
             return Err(format_error!(InvalidArgument, "template [{name}] already exists"));
+        }
+        let templates = &self.get_state().templates;
+        let is_missing =
+            |name: &&String| !templates.contains_key(&(TemplateKind::Component, (*name).clone()));
+        if let Some(name) = required_components.iter().find(is_missing) {
+            return Err(format_error!(InvalidArgument, "the component template [{name}] does not exist"));
         }
         template.patterns.iter().try_for_each(|pattern| validate_template_pattern(pattern))?;
         self.check_template_precedence(template)?;

@@ -173,12 +173,16 @@ impl Transaction<'_> {
             }
             Mutation::GrowIndex { index, known_shard_count } => self.grow_index(*index, *known_shard_count),
             Mutation::UpdateAliases { actions, scope } => self.update_aliases(actions, scope.as_deref()),
-            Mutation::PutTemplate { template, must_be_new } => self.put_template(template, *must_be_new),
+            Mutation::PutTemplate { template, required_components, must_be_new } => {
+                self.put_template(template, required_components, *must_be_new)
+            }
             Mutation::DeleteTemplates { kind, pattern } => self.delete_templates(*kind, pattern),
             Mutation::PutPolicy(policy) => self.put_policy(policy),
             Mutation::DeletePolicy(name) => self.delete_policy(name),
-            Mutation::PutResource { namespace, key, value, condition } => {
-                self.put_resource(namespace, key, value, condition)
+            Mutation::PutResources(writes) => {
+                writes.iter().try_for_each(|(namespace, key, value, condition)| {
+                    self.put_resource(namespace, key, value, condition)
+                })
             }
             Mutation::DeleteResource { namespace, key } => {
                 if !self.get_state().resources.contains_key(&(namespace.clone(), key.clone())) {

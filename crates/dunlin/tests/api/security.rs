@@ -6,6 +6,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use dunlin_api::{Access, Privileges};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::client::*;
 
@@ -180,6 +182,10 @@ async fn isolates_and_limits_tenants() {
         limits_rates,
         restricts_create_doc_to_new_documents,
         updates_limits_on_every_node,
+        invalidates_keys_during_their_updates,
+        invalidates_the_calling_key,
+        finishes_invalidation_after_disconnect,
+        refuses_body_that_ends_after_invalidation,
     );
 }
 
@@ -527,4 +533,80 @@ async fn updates_limits_on_every_node(administrator: Client) {
     administrator.assert_error("PUT /_security/api_key/absent", &update, 404, "absent").await;
     administrator.fetch_json("DELETE /_security/api_key", json!({"ids": [key["id"]]})).await;
     administrator.assert_error(&request_line, &update, 400, "invalidated").await;
+}
+
+async fn invalidates_keys_during_their_updates(administrator: Client) {
+    let creations = (0..4).map(|_| create_key(&administrator, create_role("batch", "read"), json!({})));
+    let keys = futures::future::join_all(creations).await;
+    let ids = Vec::from_iter(keys.iter().map(|(_, key)| key["id"].as_str().unwrap()));
+    let updates = ids.iter().map(async |id| {
+        let request_line = format!("PUT /_security/api_key/{id}");
+        administrator.send_request(&request_line, json!({"limits": {"max_indexes": 7}})).await.status
+    });
+    let invalidation = administrator.fetch_json("DELETE /_security/api_key", json!({"ids": ids}));
+    let (statuses, response) = tokio::join!(futures::future::join_all(updates), invalidation);
+    assert_eq!(response["invalidated_api_keys"].as_array().unwrap().len(), 4);
+    for (((tenant, _), id), status) in keys.iter().zip(&ids).zip(statuses) {
+        tenant.assert_error("GET /", "", 401, "invalidated").await;
+        let listing = administrator.fetch_json(&format!("GET /_security/api_key?id={id}"), "").await;
+        let is_updated = listing["api_keys"][0]["limits"]["max_indexes"] == 7;
+        assert_eq!(status, if is_updated { 200 } else { 400 });
+    }
+}
+
+async fn invalidates_the_calling_key(administrator: Client) {
+    let (caller, key) = create_key(&administrator, json!({"cluster": ["admin"]}), json!({})).await;
+    caller.fetch_json("DELETE /_security/api_key", json!({"id": key["id"]})).await;
+    caller.assert_error("GET /", "", 401, "invalidated").await;
+}
+
+/// Returns once the node has authenticated the request and asks for its body.
+async fn send_request_head(
+    client: &Client,
+    request_line: &str,
+    authorization: &str,
+    body_length: usize,
+) -> TcpStream {
+    let mut stream = TcpStream::connect(client.node_urls[1].trim_start_matches("http://")).await.unwrap();
+    let head = format!(
+        "{request_line} HTTP/1.1\r\nhost: localhost\r\nauthorization: {authorization}\r\nconnection: close\r\n\
+         expect: 100-continue\r\ncontent-length: {body_length}\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut response = [0; 25];
+    stream.read_exact(&mut response).await.unwrap();
+    assert_eq!(&response, b"HTTP/1.1 100 Continue\r\n\r\n");
+    stream
+}
+
+async fn finishes_invalidation_after_disconnect(administrator: Client) {
+    let (tenant, key) = create_key(&administrator, create_role("abandoned", "read"), json!({})).await;
+    tenant.fetch_json("GET /", "").await;
+    let (body, authorization) = (json!({"id": key["id"]}).to_string(), format!("Bearer {SECRET}"));
+    let mut stream =
+        send_request_head(&administrator, "DELETE /_security/api_key", &authorization, body.len()).await;
+    stream.write_all(body.as_bytes()).await.unwrap();
+    drop(stream);
+    let refusal = async {
+        while tenant.send_request("GET /", "").await.status != 401 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), refusal).await.unwrap();
+}
+
+async fn refuses_body_that_ends_after_invalidation(administrator: Client) {
+    let (_, key) = create_key(&administrator, create_role("withheld", "write"), json!({})).await;
+    let authorization = format!("ApiKey {}", key["encoded"].as_str().unwrap());
+    // Each 64 KiB that has arrived extends the timeout of the body by 1 s.
+    let padding = vec![b' '; 4 << 20];
+    let mut stream =
+        send_request_head(&administrator, "POST /withheld/_doc", &authorization, padding.len() + 2).await;
+    stream.write_all(&padding).await.unwrap();
+    administrator.fetch_json("DELETE /_security/api_key", json!({"id": key["id"]})).await;
+    stream.write_all(b"{}").await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 401"), "{response}");
+    administrator.assert_error("GET /withheld", "", 404, "no such index").await;
 }
