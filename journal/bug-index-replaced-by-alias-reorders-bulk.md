@@ -11,3 +11,4 @@
 - **Cost**, by design: a bulk with several targets hashes its client ids once. One that uses an id under two cached names adds one round trip to shard 0,
   or 1 s while that is down. A bulk with generated ids or distinct ids adds no look-up.
 - **Test.** `tests/reproductions/index_replaced_by_alias_reorders_bulk.py`, the unit tests of `linked_targets.rs`, and the simulation's `ItemOrder` check.
+  With the 503 removed, 6 of the seeds 0 to 199 failed that check, so a look-up before sending is not enough.
