@@ -1,14 +1,9 @@
-"""One start with another `--store` order loses writes.
+"""One start with another `--store` order loses no write.
 
 Trigger: the only indexer is killed, and started with four of five store URLs in reverse order. It is then
 started with the right order again.
-Cause: dunlin-store/src/s3.rs, `get_endpoint_index`, derives a key's store from its position in the list,
-and no store records its position. The indexer finds the heads, lists an empty log, and commits heads that
-no longer name it.
 Control: the order is unchanged.
 """
-
-# Expected failure: depends on timing
 
 import time
 

@@ -1,18 +1,11 @@
-"""A cluster that is started on a copy of a bucket joins the cluster that the copy came from, which loses
-writes.
+"""A cluster that is started on a copy of a bucket stays apart from the cluster that the copy came from.
 
 Trigger: a cluster is drained and stopped, its bucket is copied to another prefix, and it is started again
 at its old addresses. `dunlin verify` passes on the copy. A coordinator, an indexer and a searcher are then
 started on the copy, on ports of their own and with the same cluster secret (none here), as in a restore
 drill. Nothing is killed, and nothing else touches the source prefix.
-Cause: nothing identifies a cluster. The copied `meta/coordinator` holds the source leader's address
-(dunlin-cluster/src/membership.rs, `discover_leader`), and neither the handshake (rpc/handshake.rs) nor
-`Leader::handle_heartbeat` compares stores. The copy's indexer is given shards of the source cluster, and
-logs their writes in the copy.
 Control: `meta/coordinator` is left out of the copy.
 """
-
-# Expected failure: depends on timing
 
 import time
 

@@ -1,17 +1,10 @@
-"""Nodes join another cluster whose coordinator has the address that their own leader last had, and its writes
-are lost.
+"""Nodes do not join another cluster whose coordinator has the address that their own leader last had.
 
 Trigger: two clusters on different prefixes have the same secret (none here). `staging` is stopped, and the
 coordinator of `production` later gets its leader's address, as with a reused pod IP. `staging` is then
-started again, an indexer first. That indexer is given shards of `production`, and serves them from the
-prefix of `staging`.
-Cause: as in restored_copy_joins_source_cluster.py, nothing identifies a cluster. `discover_leader`
-(dunlin-cluster/src/membership.rs) follows the address in an old leader record, and whoever answers there
-is the leader.
+started again, an indexer first.
 Control: the coordinator of `production` has another address.
 """
-
-# Expected failure: depends on timing
 
 import time
 

@@ -1,19 +1,11 @@
-"""A searcher that keeps running while the bucket is restored answers from the previous bucket.
+"""A searcher that keeps running while the bucket is restored never answers from the previous bucket.
 
 Trigger: the indexer and the coordinator are stopped, the bucket is replaced by an earlier consistent copy,
-and they are started again. The searcher, which writes nothing, keeps running. It then returns documents
-that no longer exist in place of the acknowledged ones.
-With `--empty` the bucket is emptied instead, and a search of a new index returns the documents of another
-index.
-Cause: a segment id is (shard, epoch, number), and the restored cluster issues the same ids again. The
-searcher rejoins (dunlin-cluster/src/membership.rs, `follow_leader`) without noticing that the bucket's
-history changed, and keeps the views, footers, chunks and results that it cached by those ids
-(dunlin-views/src/views.rs, dunlin-cache/src/cache.rs). A chunk's checksum covers the same id, so it
-passes.
+and they are started again. The searcher, which writes nothing, keeps running.
+With `--empty` the bucket is emptied instead, and a new index is searched.
 Control: the searcher is restarted too, with its data directory.
 """
 
-# Expected failure: depends on timing
 # Variants: --empty
 
 import sys

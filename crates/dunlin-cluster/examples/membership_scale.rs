@@ -33,10 +33,15 @@ async fn start_node(backend: MemoryBackend, role: Role) -> Result<(Node, Duratio
         environment.clone(),
         Arc::new(backend.with_latency(environment.clone(), LatencyProfile::CLOUD)),
     );
-    let server =
-        RpcServer::start(&environment, Arc::new(TcpTransport), RpcConfig::new("127.0.0.1:0".into())).await?;
     let node_id = NodeId(environment.generate_random_u64());
-    let config = MembershipConfig { node_id, role, http_address: server.get_address().to_string() };
+    let rpc_config = RpcConfig { node_id: Some(node_id), ..RpcConfig::new("127.0.0.1:0".into()) };
+    let server = RpcServer::start(&environment, Arc::new(TcpTransport), rpc_config).await?;
+    let config = MembershipConfig {
+        node_id,
+        role,
+        http_address: server.get_address().to_string(),
+        lineage: dunlin_cluster::Lineage::default(),
+    };
     let membership = Membership::start(&environment, store.clone(), &server, config);
     let coordinator = (role == Role::Coordinator)
         .then(|| Coordinator::start(&environment, store, &server, membership.clone(), Default::default()));

@@ -5,6 +5,8 @@
 mod assignment;
 mod coordinator;
 mod delay_meter;
+mod leader_record;
+mod lineage;
 mod membership;
 mod messages;
 mod owner_calls;
@@ -14,6 +16,7 @@ mod update_log;
 
 pub use assignment::*;
 pub use coordinator::{Coordinator, CoordinatorConfig};
+pub use lineage::Lineage;
 pub use membership::{Membership, MembershipConfig};
 pub use rpc::*;
 pub use state::*;

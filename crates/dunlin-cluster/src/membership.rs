@@ -1,8 +1,9 @@
 //! A node's copy of the cluster state, and its link to the leader.
 //!
 //! Invariants: the state changes only by a leader's update, so a node keeps its last state while there is no
-//! leader. A node never follows a lower term than it has followed before.
+//! leader. A node never follows a lower term than it has followed before, nor a leader of another bucket or lineage.
 
+mod bucket_proof;
 mod relay;
 
 use std::ops::Range;
@@ -18,11 +19,12 @@ use tokio::sync::Notify;
 
 use self::relay::{RELAY_RETRY_DELAY, RELAY_TIMEOUT, RelayState};
 use crate::delay_meter::DelayMeter;
+use crate::leader_record::{LeaderLocation, LeaderRecord};
 use crate::messages::*;
 use crate::update_log::UpdateLog;
 use crate::{
-    Address, Autoscaling, ClusterState, LoadReport, Member, MemberStatus, ReplicaReport, Role, RpcClient,
-    RpcServer,
+    Address, Autoscaling, ClusterState, Lineage, LoadReport, Member, MemberStatus, ReplicaReport, Role,
+    RpcClient, RpcServer,
 };
 
 /// How long after its hold time a heartbeat may be answered, and leader contact is assumed.
@@ -43,6 +45,7 @@ pub struct MembershipConfig {
     pub node_id: NodeId,
     pub role: Role,
     pub http_address: String,
+    pub lineage: Lineage,
 }
 
 /// Heartbeats until its last clone is dropped.
@@ -57,6 +60,7 @@ struct Link {
     client: RpcClient,
     node_id: NodeId,
     role: Role,
+    lineage: Lineage,
     state: RwLock<Arc<ClusterState>>,
     state_changed: Notify,
     local: Mutex<LocalState>,
@@ -100,7 +104,8 @@ impl Membership {
             core_count: u16::try_from(environment.get_core_count()).unwrap_or(u16::MAX),
             ..Member::new(config.node_id, config.role, server.get_address().clone())
         };
-        let membership = Self::create_membership(environment, server.get_client(), member, false);
+        let membership =
+            Self::create_membership(environment, server.get_client(), member, config.lineage, false);
         let link = membership.link.clone();
         *membership.tasks.lock() = vec![
             environment.spawn_guarded_task(link.clone().discover_leader(store)),
@@ -109,8 +114,8 @@ impl Membership {
             environment.spawn_guarded_task(link.clone().forward_batches()),
         ];
         link.register_relay_handlers(server);
-        server.register_handler(move |AnnounceLeaderRequest(location)| {
-            link.follow_leader(location);
+        server.register_handler(move |AnnounceLeaderRequest(record)| {
+            link.follow_leader(&record);
             std::future::ready(Ok(()))
         });
         membership
@@ -119,13 +124,14 @@ impl Membership {
     /// A membership without a coordinator, whose state a test sets with `replace_state`. It reports leader contact.
     pub fn create_static(environment: &Environment, client: RpcClient, node_id: NodeId) -> Self {
         let member = Member::new(node_id, Role::Searcher, client.get_local_address().clone());
-        Self::create_membership(environment, client, member, true)
+        Self::create_membership(environment, client, member, Lineage::default(), true)
     }
 
     fn create_membership(
         environment: &Environment,
         client: RpcClient,
         member: Member,
+        lineage: Lineage,
         is_static: bool,
     ) -> Self {
         let link = Link {
@@ -133,6 +139,7 @@ impl Membership {
             client,
             node_id: member.id,
             role: member.role,
+            lineage,
             state: RwLock::default(),
             state_changed: Notify::new(),
             local: Mutex::new(LocalState {
@@ -313,8 +320,23 @@ impl Membership {
         response.map_err(|error| format_error!(Unavailable, "no coordinator answers: {error}"))
     }
 
-    pub(crate) fn follow_leader(&self, location: LeaderLocation) {
-        self.link.follow_leader(location);
+    pub fn get_lineage(&self) -> &Lineage {
+        &self.link.lineage
+    }
+
+    /// Returns once the status is no longer `Joining`.
+    pub(crate) async fn wait_for_start(&self) {
+        loop {
+            let heartbeat_outdated = self.link.heartbeat_outdated.notified();
+            if self.link.local.lock().member.status != MemberStatus::Joining {
+                return;
+            }
+            heartbeat_outdated.await;
+        }
+    }
+
+    pub(crate) fn follow_leader(&self, record: &LeaderRecord) {
+        self.link.follow_leader(record);
     }
 
     pub(crate) fn create_snapshot(&self) -> StateUpdate {
@@ -334,10 +356,13 @@ impl Link {
             || local.contact_time.is_some_and(|time| self.environment.get_monotonic_time() < time + timeout)
     }
 
-    fn follow_leader(&self, location: LeaderLocation) {
+    fn follow_leader(&self, record: &LeaderRecord) {
         let mut local = self.local.lock();
-        if local.leader.as_ref().is_none_or(|leader| leader.term < location.term) {
-            local.leader = Some(location);
+        if local.leader.as_ref().is_none_or(|leader| leader.term < record.location.term)
+            && self.lineage.is_compatible(record)
+        {
+            self.lineage.advance_version(record.get_version());
+            local.leader = Some(record.location.clone());
             self.heartbeat_outdated.notify_waiters();
         }
     }
@@ -370,17 +395,34 @@ impl Link {
     }
 
     async fn discover_leader(self: Arc<Self>, store: Store) {
+        let mut last_error = None;
         loop {
             if !self.has_leader_contact() {
-                match LeaderRecord::read_record(&store).await {
-                    Ok(Some((record, _))) => self.follow_leader(record.location),
-                    Ok(None) => {}
-                    Err(error) => tracing::warn!(%error, "cannot find the coordinator"),
+                match self.find_leader(&store).await {
+                    Ok(record) => {
+                        record.iter().for_each(|record| self.follow_leader(record));
+                        last_error = None;
+                    }
+                    Err(error) if last_error.as_ref() == Some(&error) => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot find the coordinator");
+                        last_error = Some(error);
+                    }
                 }
             }
             let member_count = if self.role == Role::Searcher { self.state.read().members.len() } else { 0 };
             let interval = DISCOVERY_INTERVAL + DISCOVERY_INTERVAL_PER_MEMBER * member_count as u32;
             self.environment.sleep(self.environment.apply_jitter(interval)).await;
+        }
+    }
+
+    async fn find_leader(&self, store: &Store) -> Result<Option<LeaderRecord>> {
+        match self.lineage.read_record(store).await? {
+            Some((record, _)) if self.get_leader().is_some() => Ok(Some(record)),
+            Some((record, _)) if !record.is_resigned => {
+                Box::pin(self.prove_shared_bucket(store, &record)).await
+            }
+            _ => Ok(None),
         }
     }
 
@@ -492,11 +534,13 @@ impl Link {
             is_record_fresh,
             is_assignment_current,
             active_shard_count,
+            record_version,
             ..
         } = self.deliver_heartbeat(&leader.address, request).await?
         else {
             return Ok(true);
         };
+        record_version.into_iter().for_each(|version| self.lineage.advance_version(version));
         self.apply_updates(updates)?;
         {
             let mut local = self.local.lock();

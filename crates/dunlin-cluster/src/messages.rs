@@ -1,4 +1,4 @@
-//! What members and the leader exchange, and the leader record in the store.
+//! What members and the leader exchange.
 //!
 //! A heartbeat is a long poll: the leader holds it until the state changes or the role's hold time ends, and
 //! the member then sends the next one. Invariant: a [`StateStamp`] denotes one state, since a term has one leader.
@@ -7,19 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::codec::RecordFormat;
-use dunlin_core::{NodeId, Result, ShardId};
+use dunlin_core::{Epoch, NodeId, ShardId};
 use dunlin_protocol::declare_rpc;
-use dunlin_store::layout::COORDINATOR_KEY;
-use dunlin_store::{ETag, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::assignment::AssignmentDelta;
 use crate::delay_meter::NodeDelays;
+use crate::leader_record::{LeaderRecord, RecordVersion};
 use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, ReplicaReport, Role};
-
-const LEADER_RECORD_FORMAT: RecordFormat =
-    RecordFormat { name: "leader record", magic: *b"DLCO", version: 1 };
 
 /// For how long a heartbeat shows that no successor has acknowledged a write to the sender's shards. It is below
 /// an indexer's silence timeout plus `ACKNOWLEDGEMENT_LEASE`.
@@ -34,36 +29,6 @@ impl Role {
     /// A member whose last heartbeat is older is removed.
     pub(crate) fn get_silence_timeout(self) -> Duration {
         Duration::from_secs(if self == Self::Indexer { 1 } else { 2 })
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LeaderLocation {
-    /// Raised by every election. The first is 1.
-    pub term: u64,
-    pub address: Address,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LeaderRecord {
-    pub location: LeaderLocation,
-    pub leader: NodeId,
-    /// Raised by every write, so that the ETag changes.
-    pub counter: u64,
-    /// No shard is assigned before it is counted here.
-    pub shard_count: u16,
-    pub is_resigned: bool,
-}
-
-impl LeaderRecord {
-    pub async fn read_record(store: &Store) -> Result<Option<(Self, ETag)>> {
-        let Some(object) = store.get_object(COORDINATOR_KEY).await? else { return Ok(None) };
-        let record = LEADER_RECORD_FORMAT.decode_record(&object.bytes);
-        Ok(Some((record.map_err(|error| error.add_context(COORDINATOR_KEY))?, object.etag)))
-    }
-
-    pub fn encode(&self) -> Result<Vec<Bytes>> {
-        Ok(vec![LEADER_RECORD_FORMAT.encode_record(self)?.into()])
     }
 }
 
@@ -85,6 +50,7 @@ pub(crate) struct StateUpdate {
     pub load_percents: Vec<(NodeId, u8)>,
     pub shard_count: u16,
     pub shard_owners: Vec<(ShardId, Option<NodeId>)>,
+    pub shard_epochs: Vec<(ShardId, Epoch)>,
     pub assignment: AssignmentDelta,
 }
 
@@ -118,6 +84,9 @@ impl StateUpdate {
                 update.shard_owners.push((ShardId(index as u16), owner));
             }
         }
+        let new_epochs =
+            new.shard_epochs.iter().filter(|(shard, epoch)| old.shard_epochs.get(shard) != Some(epoch));
+        update.shard_epochs.extend(new_epochs.map(|(shard, epoch)| (*shard, *epoch)));
         update
     }
 
@@ -140,6 +109,7 @@ impl StateUpdate {
             };
         }
         state.leader = self.leader;
+        state.shard_epochs.extend(self.shard_epochs);
         self.assignment.apply_to_table(&mut state.assignment);
         self.removed_members.into_iter().for_each(|id| drop(state.members.remove(&id)));
         self.upserted_members.into_iter().for_each(|member| drop(state.members.insert(member.id, member)));
@@ -184,6 +154,8 @@ pub(crate) enum HeartbeatResponse {
         is_assignment_current: bool,
         /// See [`crate::Membership::get_active_shard_count`]. `None` while a new leader collects load reports.
         active_shard_count: Option<usize>,
+        /// The newest write of the leader record that the responder knows of.
+        record_version: Option<RecordVersion>,
         /// The time between the arrival of the request and this response.
         hold_duration: Duration,
     },
@@ -237,6 +209,18 @@ declare_rpc!(22, RelayBatchRequest => ());
 
 /// From a new leader to every member that it knows, so that thousands of nodes need not poll the store.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct AnnounceLeaderRequest(pub LeaderLocation);
+pub(crate) struct AnnounceLeaderRequest(pub LeaderRecord);
 
 declare_rpc!(4, AnnounceLeaderRequest => ());
+
+/// From a starting node. The leader answers once it has written a record whose counter is above this one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RenewRecordRequest(pub u64);
+
+declare_rpc!(23, RenewRecordRequest => RecordVersion);
+
+/// From a starting node: whether the coordinator's bucket has this key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindObjectRequest(pub String);
+
+declare_rpc!(24, FindObjectRequest => bool);

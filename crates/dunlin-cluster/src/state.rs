@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{NodeId, ShardId, Timestamp};
+use dunlin_core::{Epoch, NodeId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, AssignmentTable};
@@ -90,13 +90,15 @@ impl Member {
 pub struct ClusterState {
     /// Raised by every change that this node sees. It is 0 until the first, and means nothing on another node.
     pub version: u64,
-    /// The last `version` at which anything but `assignment` or a `load_percent` changed.
+    /// The last `version` at which anything but `assignment`, `shard_epochs` or a `load_percent` changed.
     pub topology_version: u64,
     pub leader: Option<NodeId>,
     /// A node that is silent or has left is absent.
     pub members: BTreeMap<NodeId, Arc<Member>>,
     /// By shard number. The assigned owner may not be serving the shard yet.
     pub shard_owners: Vec<Option<NodeId>>,
+    /// The highest epoch that each shard has been served in. A head with a lower one was restored from an older version.
+    pub shard_epochs: BTreeMap<ShardId, Epoch>,
     pub assignment: Arc<AssignmentTable>,
 }
 
@@ -144,6 +146,8 @@ impl ClusterState {
 pub struct LoadReport {
     /// Indexers: the shards that are being served.
     pub shards: Vec<ShardLoad>,
+    /// Indexers: the epochs of `shards`.
+    pub shard_epochs: Vec<(ShardId, Epoch)>,
     /// Indexers: those of `shards` whose committed history is not loaded, so that they cannot be searched.
     pub loading_shards: Vec<ShardId>,
     /// Indexers: no store request has succeeded for about 2 s, although some were sent.

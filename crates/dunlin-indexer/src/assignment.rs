@@ -245,11 +245,12 @@ impl Supervisor {
             self.refused_fraction = refused_count as f32
                 / (refused_count + self.period_start.1 - start_admitted_count).max(1) as f32;
         }
-        let (mut shards, mut loading_shards) = (Vec::new(), Vec::new());
+        let (mut shards, mut shard_epochs, mut loading_shards) = (Vec::new(), Vec::new(), Vec::new());
         for shard in node.list_shards().iter().filter(|shard| shard.is_serving() || shard.is_moving_locally())
         {
             let bytes_per_second = shard.state.lock().write_rate.get_bytes_per_second(now) as u64;
             shards.push(ShardLoad { shard: shard.id, bytes_per_second });
+            shard_epochs.push((shard.id, shard.epoch));
             loading_shards.extend((!shard.has_history()).then_some(shard.id));
         }
         metrics.served_shards.set(shards.len() as i64);
@@ -259,6 +260,7 @@ impl Supervisor {
         metrics.id_hash_bytes.set(node.id_hash_bytes.get_bytes() as i64);
         node.membership.report_load(LoadReport {
             shards,
+            shard_epochs,
             loading_shards,
             is_store_unreachable: now - self.log.get_last_confirmation_time().max(self.start_time)
                 > STORE_OUTAGE_THRESHOLD,

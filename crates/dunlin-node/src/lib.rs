@@ -8,14 +8,14 @@ use std::time::Duration;
 use dunlin_cache::{ByteCache, CacheConfig, CacheDisk};
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::{
-    Coordinator, CoordinatorConfig, MemberStatus, Membership, MembershipConfig, Role, RpcConfig, RpcServer,
-    Transport,
+    Coordinator, CoordinatorConfig, Lineage, MemberStatus, Membership, MembershipConfig, Role, RpcConfig,
+    RpcServer, Transport,
 };
-use dunlin_core::{Environment, NodeId, Result, TaskGuard};
+use dunlin_core::{Environment, Error, NodeId, Result, TaskGuard};
 use dunlin_indexer::{Indexer, IndexerConfig};
 use dunlin_router::Router;
 use dunlin_searcher::{SearchClient, Searcher, SearcherConfig};
-use dunlin_store::{Store, StoreBackend};
+use dunlin_store::{MissingListAction, Store, StoreBackend};
 use dunlin_usage::UsageService;
 pub use metric_totals::MetricTotalsRequest;
 
@@ -74,15 +74,20 @@ impl Node {
         config: NodeConfig,
     ) -> Result<Self> {
         let NodeConfig { role, http_address, .. } = config;
-        let store = Store::new(environment.clone(), resources.store_backend);
-        let server = RpcServer::start(environment, resources.transport, config.rpc).await?;
+        let (node_id, lineage) = (NodeId(environment.generate_random_u64()), Lineage::default());
+        let store_backend = match role {
+            Role::Indexer => lineage.guard_backend(environment, resources.store_backend),
+            Role::Coordinator | Role::Searcher => resources.store_backend,
+        };
+        let store = Store::new(environment.clone(), store_backend);
+        let rpc_config = RpcConfig { node_id: Some(node_id), ..config.rpc };
+        let server = RpcServer::start(environment, resources.transport, rpc_config).await?;
         metric_totals::register_handler(&server, environment.clone());
-        let node_id = NodeId(environment.generate_random_u64());
         let membership = Membership::start(
             environment,
             store.clone(),
             &server,
-            MembershipConfig { node_id, role, http_address },
+            MembershipConfig { node_id, role, http_address, lineage },
         );
         let create_cache = || ByteCache::new(environment.clone(), config.cache, resources.cache_disk);
         let catalog = CatalogClient::new(environment, membership.clone());
@@ -156,11 +161,19 @@ impl Node {
     }
 
     /// Returns once the coordinator lists the node as ready, however long the store or a leader takes to
-    /// appear. An indexer fails if the store does not honour conditional writes.
+    /// appear. It fails if `--store` is not the cluster's list of stores, or on an indexer if a store does not honour
+    /// conditional writes. A coordinator stands for election only after that check.
     pub async fn join_cluster(&self) -> Result<()> {
-        if self.role == Role::Indexer {
-            self.check_store().await?;
-        }
+        let action =
+            if self.role == Role::Searcher { MissingListAction::Fail } else { MissingListAction::Create };
+        let check_writes = async {
+            match self.role {
+                Role::Indexer => self.repeat_check(|| self.store.check_conditional_writes()).await,
+                Role::Coordinator | Role::Searcher => Ok(()),
+            }
+        };
+        futures::future::try_join(check_writes, self.repeat_check(|| self.store.check_store_list(action)))
+            .await?;
         self.membership.set_status(MemberStatus::Ready);
         let node_id = self.membership.get_node_id();
         self.membership
@@ -169,9 +182,15 @@ impl Node {
         Ok(())
     }
 
-    async fn check_store(&self) -> Result<()> {
+    /// Returns the cause once the bucket has been restored, emptied or replaced. The process must then end without
+    /// a drain, since its shards and caches are those of the previous bucket.
+    pub async fn wait_for_bucket_replacement(&self) -> Error {
+        self.membership.get_lineage().wait_for_divergence().await
+    }
+
+    async fn repeat_check<F: Future<Output = Result<()>>>(&self, run_check: impl Fn() -> F) -> Result<()> {
         loop {
-            match self.store.check_conditional_writes().await {
+            match run_check().await {
                 Err(error) if error.kind.is_transient() => tracing::warn!(%error, "waiting for the store"),
                 result => return result,
             }

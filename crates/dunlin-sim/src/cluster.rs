@@ -132,7 +132,8 @@ impl Cluster {
         let Some(state) = self.get_state() else { return Vec::new() };
         let machines: BTreeMap<_, _> =
             (0..self.count_machines()).map(|machine| (format_address(machine), machine)).collect();
-        let find_machine = |shard| machines.get(&state.get_shard_owner(ShardId(shard))?.rpc_address);
+        let find_machine =
+            |shard| machines.get(&state.get_shard_owner(ShardId(shard))?.rpc_address.with_node_id(None));
         (0..state.shard_owners.len() as u16)
             .filter_map(|shard| Some((shard, *find_machine(shard)?)))
             .collect()
@@ -149,7 +150,7 @@ impl Cluster {
     }
 
     pub fn find_shard_owner(&self, shard: ShardId) -> Option<Arc<Process>> {
-        let address = self.get_state()?.get_shard_owner(shard)?.rpc_address.clone();
+        let address = self.get_state()?.get_shard_owner(shard)?.rpc_address.with_node_id(None);
         self.list_nodes(None)
             .into_iter()
             .map(|node| node.process)
@@ -218,6 +219,7 @@ impl Cluster {
         };
         tokio::select! {
             biased;
+            cause = node.wait_for_bucket_replacement() => panic!("no fault replaces the bucket: {cause}"),
             () = drain_requested.notified() => {}
             () = serve => {}
         }

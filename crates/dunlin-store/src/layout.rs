@@ -5,6 +5,8 @@
 //! meta/shards/{shard}/head              shard head; compare-and-swap
 //! meta/claims/{shard}                   claim marker: the shard has had a head; never deleted
 //! meta/clock                            rewritten to read the store's time; constant content
+//! meta/store-id                         in each store of `--store`: its random id; put-if-absent
+//! meta/store-list                       in each store: the ids of all, in order; put-if-absent
 //! meta/checks/{seconds}-{random}        temporary object of a start-up check
 //! usage/ledger                          usage of every index and API key; compare-and-swap
 //! usage/final/{node}                    last usage counts of a stopped node; immutable
@@ -33,6 +35,8 @@ pub const COORDINATOR_KEY: &str = "meta/coordinator";
 pub const HEADS_PREFIX: &str = "meta/shards/";
 pub const CLAIMS_PREFIX: &str = "meta/claims/";
 pub const CLOCK_KEY: &str = "meta/clock";
+pub const STORE_ID_KEY: &str = "meta/store-id";
+pub const STORE_LIST_KEY: &str = "meta/store-list";
 pub const CHECKS_PREFIX: &str = "meta/checks/";
 pub const USAGE_LEDGER_KEY: &str = "usage/ledger";
 pub const FINAL_USAGE_PREFIX: &str = "usage/final/";

@@ -20,6 +20,7 @@ mod s3_checksum;
 mod s3_response;
 mod s3_transport;
 mod store;
+mod store_list;
 
 pub use backend::{
     BackendError, BackendResult, ETag, ListPage, MAX_KEYS_PER_REQUEST, ObjectMetadata, PutCondition,
@@ -29,3 +30,4 @@ pub use budget::ReadPriority;
 pub use memory::{LatencyProfile, MemoryBackend};
 pub use s3::{ACCESS_KEY_ID, S3Backend, is_loopback_url};
 pub use store::{CreateOutcome, ReadOptions, Store, SwapOutcome};
+pub use store_list::MissingListAction;

@@ -1,11 +1,13 @@
 //! `dunlin node`: one node with real sockets, disks and clocks, from start to drained exit.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, ValueEnum};
 use dunlin_api::{ApiConfig, ApiServer, TlsIdentity};
 use dunlin_cache::{CacheConfig, FileDisk};
@@ -167,6 +169,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     tracing::info!(role = ?arguments.role, id = %node.get_membership().get_node_id(), %listen_address, "started");
 
     tokio::select! {
+        cause = node.wait_for_bucket_replacement() => return Err(restart_process(cause)),
         result = node.join_cluster() => result?,
         () = shutdown.wait_for_signal() => {
             node.leave_cluster().await;
@@ -175,7 +178,10 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     }
     api.set_ready(true);
     tracing::info!("ready");
-    shutdown.wait_for_signal().await;
+    tokio::select! {
+        cause = node.wait_for_bucket_replacement() => return Err(restart_process(cause)),
+        () = shutdown.wait_for_signal() => {}
+    }
 
     tracing::info!("draining");
     api.set_ready(false);
@@ -191,6 +197,17 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     }
     node.leave_cluster().await;
     Ok(())
+}
+
+/// Replaces this process with a new one that has the same arguments, and so discards all its state.
+/// It returns only if that fails. Call it on the main thread, whose parent death signal the new process inherits.
+fn restart_process(cause: dunlin_core::Error) -> anyhow::Error {
+    tracing::error!(%cause, "restarting with empty caches");
+    let error = match std::env::current_exe() {
+        Ok(path) => Command::new(path).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    };
+    anyhow!("{cause}, and the node cannot restart itself: {error}")
 }
 
 fn get_file_limit() -> u64 {
@@ -236,6 +253,7 @@ fn create_node_config(
             listen_address: derive_rpc_address(&listen_address.to_string())?,
             advertised_address: Some(derive_rpc_address(&http_address)?),
             cluster_secret: arguments.cluster_secret.clone(),
+            node_id: None,
         },
         http_address,
         cache: CacheConfig {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use clap::Args;
 use dunlin_core::Environment;
-use dunlin_store::Store;
+use dunlin_store::{MissingListAction, Store};
 
 use crate::plain_http::PlainHttpPolicy;
 
@@ -26,6 +26,10 @@ pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
         arguments.plain_http.create_store_backend(&arguments.store, arguments.cluster_secret.as_deref())?;
     let environment = Environment::create_production();
     let store = Store::new(environment.clone(), Arc::new(backend));
+    let list_error = match store.check_store_list(MissingListAction::CheckPlacement).await {
+        Err(error) if !error.kind.is_transient() => return Err(error.into()),
+        result => result.err(),
+    };
     let mut report = dunlin_indexer::verify_store(&store).await?;
     ensure!(report.shard_count > 0, "--store holds no shard; check the bucket and the prefix");
     println!(
@@ -40,7 +44,7 @@ pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
     );
     let (record_count, log_errors) = dunlin_indexer::verify_logs(&environment, &store).await?;
     println!("{record_count} log records await a commit");
-    report.errors.extend(log_errors);
+    report.errors.extend(log_errors.into_iter().chain(list_error));
     report.errors.iter().for_each(|error| eprintln!("{error}"));
     ensure!(report.errors.is_empty(), "missing or corrupt objects: {}", report.errors.len());
     println!("No referenced object is missing or corrupt.");

@@ -10,12 +10,12 @@ use dunlin_core::{MonotonicTime, Result};
 use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{ETag, SwapOutcome};
 use futures::StreamExt;
-use tokio::sync::Notify;
 
 use super::SharedState;
 use super::leader::{Leader, TICK_INTERVAL};
 use crate::Address;
-use crate::messages::{AnnounceLeaderRequest, LeaderLocation, LeaderRecord};
+use crate::leader_record::{LeaderLocation, LeaderRecord};
+use crate::messages::AnnounceLeaderRequest;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
@@ -37,11 +37,13 @@ impl Drop for LeadershipGuard<'_> {
         *self.0.leader.lock() = None;
         self.0.update_metrics();
         self.0.state_published.notify_waiters();
+        self.0.record_renewed.notify_waiters();
     }
 }
 
 impl SharedState {
     pub(super) async fn run_elections(self: Arc<Self>) {
+        self.membership.wait_for_start().await;
         loop {
             let (record, etag) = self.win_election().await;
             let term = record.location.term;
@@ -80,7 +82,7 @@ impl SharedState {
         observation: &mut Option<(ETag, MonotonicTime)>,
     ) -> Result<Option<(LeaderRecord, ETag)>> {
         let start_time = self.environment.get_monotonic_time();
-        let current = LeaderRecord::read_record(&self.store).await?;
+        let current = self.membership.get_lineage().read_record(&self.store).await?;
         let end_time = self.environment.get_monotonic_time();
         let mut claim = LeaderRecord {
             location: LeaderLocation { term: 1, address: self.get_address().clone() },
@@ -88,6 +90,7 @@ impl SharedState {
             counter: 0,
             shard_count: super::placement::compute_shard_count(1, &self.config),
             is_resigned: false,
+            earlier_terms: Vec::new(),
         };
         if let Some((record, etag)) = &current {
             observation
@@ -100,12 +103,12 @@ impl SharedState {
             };
             // A record with this node's address is its own or that of a process that it has replaced.
             if !record.is_resigned
-                && record.location.address != *self.get_address()
+                && record.location.address.as_str() != self.get_address().as_str()
                 && unchanged_duration < timeout
             {
                 return Ok(None);
             }
-            claim.location.term = record.location.term + 1;
+            (claim.location.term, claim.earlier_terms) = (record.location.term + 1, record.list_terms());
             (claim.counter, claim.shard_count) = (record.counter + 1, record.shard_count);
         } else if let Some(last_shard) = self.store.list_claimed_shards().await?.last() {
             // The record was lost, and the bucket is not new.
@@ -117,14 +120,17 @@ impl SharedState {
     /// Returns `None` if another writer changed the record.
     async fn swap_record(&self, expected: Option<ETag>, record: &LeaderRecord) -> Result<Option<ETag>> {
         Ok(match self.store.compare_and_swap(COORDINATOR_KEY, expected, record.encode()?).await? {
-            SwapOutcome::Swapped(etag) => Some(etag),
+            SwapOutcome::Swapped(etag) => {
+                self.membership.get_lineage().advance_version(record.get_version());
+                Some(etag)
+            }
             SwapOutcome::Conflict(_) => None,
         })
     }
 
     /// Best effort: after an error, a standby waits for its timeout.
     pub(super) async fn write_resignation(&self) {
-        while let Ok(Some((record, etag))) = LeaderRecord::read_record(&self.store).await
+        while let Ok(Some((record, etag))) = self.membership.get_lineage().read_record(&self.store).await
             && record.leader == self.membership.get_node_id()
             && !record.is_resigned
         {
@@ -142,20 +148,18 @@ impl SharedState {
         *self.leader.lock() =
             Some(Leader::new(&record, self.config.clone(), self.membership.create_snapshot(), now));
         let _guard = LeadershipGuard(self);
-        let location = record.location.clone();
-        self.membership.follow_leader(location.clone());
-        let shards_needed = Notify::new();
+        self.membership.follow_leader(&record);
         tokio::select! {
             biased;
-            () = self.renew_record(record, etag, &shards_needed) => false,
-            () = self.run_ticks(location, &shards_needed) => true,
+            () = self.renew_record(record.clone(), etag) => false,
+            () = self.run_ticks(&record) => true,
         }
     }
 
     /// Returns once another coordinator has claimed the record.
-    async fn renew_record(&self, mut record: LeaderRecord, mut etag: ETag, shards_needed: &Notify) {
+    async fn renew_record(&self, mut record: LeaderRecord, mut etag: ETag) {
         loop {
-            self.environment.run_with_timeout(RENEWAL_INTERVAL, shards_needed.notified()).await;
+            self.environment.run_with_timeout(RENEWAL_INTERVAL, self.renewal_needed.notified()).await;
             let Ok(shard_count) = self.with_leader(|leader| leader.get_desired_shard_count()) else { return };
             (record.counter, record.shard_count) = (record.counter + 1, shard_count);
             let start_time = loop {
@@ -170,12 +174,13 @@ impl SharedState {
                 }
                 self.environment.sleep(POLL_INTERVAL).await;
             };
-            let _ = self.with_leader(|leader| leader.record_renewal(start_time, shard_count));
+            let _ = self.with_leader(|leader| leader.record_renewal(start_time, &record));
+            self.record_renewed.notify_waiters();
         }
     }
 
     /// Returns once the leader is isolated.
-    async fn run_ticks(&self, location: LeaderLocation, shards_needed: &Notify) {
+    async fn run_ticks(&self, record: &LeaderRecord) {
         let mut announcements = Vec::new();
         let mut probes = futures::stream::FuturesUnordered::new();
         loop {
@@ -191,15 +196,13 @@ impl SharedState {
                 self.successors_changed.notify_waiters();
             }
             if outcome.needs_shards {
-                shards_needed.notify_waiters();
+                self.renewal_needed.notify_waiters();
             }
             if !outcome.announcement_targets.is_empty() {
-                announcements.push(self.announce_leader(&location, outcome.announcement_targets));
+                announcements.push(self.announce_leader(record, outcome.announcement_targets));
             }
             self.update_metrics();
-            probes.extend(
-                outcome.probe_targets.into_iter().map(|member| self.probe_indexer(&location, member)),
-            );
+            probes.extend(outcome.probe_targets.into_iter().map(|member| self.probe_indexer(record, member)));
             let run_probes = async {
                 while probes.next().await.is_some() {}
                 std::future::pending::<()>().await
@@ -209,8 +212,8 @@ impl SharedState {
     }
 
     /// Tells the leader if a connection to `indexer` fails without a timeout.
-    async fn probe_indexer(&self, location: &LeaderLocation, indexer: std::sync::Arc<crate::Member>) {
-        let (client, request) = (self.membership.get_rpc_client(), AnnounceLeaderRequest(location.clone()));
+    async fn probe_indexer(&self, record: &LeaderRecord, indexer: std::sync::Arc<crate::Member>) {
+        let (client, request) = (self.membership.get_rpc_client(), AnnounceLeaderRequest(record.clone()));
         let call = client.call(&indexer.rpc_address, &request, 2 * PROBE_TIMEOUT);
         if let Some(Err(error)) = self.environment.run_with_timeout(PROBE_TIMEOUT, call).await
             && error.kind == dunlin_core::ErrorKind::Unavailable
@@ -221,10 +224,10 @@ impl SharedState {
     }
 
     /// A member that misses the announcement finds the leader in the store.
-    fn announce_leader(&self, location: &LeaderLocation, targets: Vec<Address>) -> dunlin_core::TaskGuard {
-        let (client, location) = (self.membership.get_rpc_client().clone(), location.clone());
+    fn announce_leader(&self, record: &LeaderRecord, targets: Vec<Address>) -> dunlin_core::TaskGuard {
+        let (client, record) = (self.membership.get_rpc_client().clone(), record.clone());
         let announce = move |address: Address| {
-            let (client, request) = (client.clone(), AnnounceLeaderRequest(location.clone()));
+            let (client, request) = (client.clone(), AnnounceLeaderRequest(record.clone()));
             async move {
                 let _ = client.call(&address, &request, ANNOUNCEMENT_TIMEOUT).await;
                 // Otherwise the leader would hold two file descriptors per member.

@@ -22,6 +22,7 @@ use super::replicas::ReplicaPlanner;
 use super::shard_count::ShardCountPolicy;
 use super::silence::IndexerSilence;
 use crate::delay_meter::NodeDelays;
+use crate::leader_record::{LeaderRecord, RecordVersion};
 use crate::messages::*;
 use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, MemberStatus, Role};
 
@@ -133,6 +134,8 @@ pub(super) struct Leader {
     config: CoordinatorConfig,
     node_id: NodeId,
     term: u64,
+    /// This leader's last successful write of the record.
+    pub record_version: RecordVersion,
     /// The next state to publish.
     state: ClusterState,
     history: StateHistory,
@@ -189,6 +192,7 @@ impl Leader {
         let mut leader = Self {
             node_id: record.leader,
             term,
+            record_version: record.get_version(),
             state: ClusterState::default(),
             history: StateHistory::default(),
             has_unpublished_changes: true,
@@ -252,6 +256,11 @@ impl Leader {
         }
         if member.role == Role::Indexer {
             self.indexer_silence.record_heartbeat(member.id, now);
+        }
+        for &(shard, epoch) in &load.shard_epochs {
+            let highest_epoch = self.state.shard_epochs.entry(shard).or_default();
+            self.has_unpublished_changes |= epoch > *highest_epoch;
+            *highest_epoch = epoch.max(*highest_epoch);
         }
         if !self.departure_times.contains_key(&member.id) {
             if self.state.get_member(member.id).is_none_or(|listed| listed.status != member.status) {
@@ -324,6 +333,7 @@ impl Leader {
             is_record_fresh: can_update && self.is_record_fresh(),
             is_assignment_current: can_update && self.is_assignment_current,
             active_shard_count: self.active_shard_count,
+            record_version: Some(self.record_version),
             hold_duration,
         })
     }
@@ -358,8 +368,9 @@ impl Leader {
     }
 
     /// `start_time` is when the successful write was started.
-    pub fn record_renewal(&mut self, start_time: MonotonicTime, shard_count: u16) {
-        (self.renewal_time, self.persisted_shard_count) = (start_time, shard_count);
+    pub fn record_renewal(&mut self, start_time: MonotonicTime, record: &LeaderRecord) {
+        (self.renewal_time, self.persisted_shard_count) = (start_time, record.shard_count);
+        self.record_version = record.get_version();
     }
 
     pub fn get_desired_shard_count(&self) -> u16 {
@@ -533,15 +544,16 @@ impl Leader {
         let mut ids_by_address = HashMap::default();
         let mut join_number = 0;
         for member in self.state.members.values() {
-            ids_by_address.insert(member.rpc_address.clone(), member.id);
+            ids_by_address.insert(member.rpc_address.with_node_id(None), member.id);
             join_number = member.join_number.max(join_number);
         }
         for id in std::mem::take(&mut self.changed_nodes) {
             let Some(reported) = self.trackers.get(&id).map(|tracker| tracker.member.clone()) else {
                 continue;
             };
-            if let Some(old_id) =
-                ids_by_address.insert(reported.rpc_address.clone(), id).filter(|old_id| *old_id != id)
+            if let Some(old_id) = ids_by_address
+                .insert(reported.rpc_address.with_node_id(None), id)
+                .filter(|old_id| *old_id != id)
             {
                 self.remove_member(old_id, "another process took its address");
             }

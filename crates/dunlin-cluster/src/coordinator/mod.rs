@@ -24,7 +24,11 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Notify;
 
 use self::leader::Leader;
-use crate::messages::{AutoscalingRequest, HeartbeatRequest, HeartbeatResponse, LeaveRequest};
+use crate::leader_record::RecordVersion;
+use crate::messages::{
+    AutoscalingRequest, FindObjectRequest, HeartbeatRequest, HeartbeatResponse, LeaveRequest,
+    RenewRecordRequest,
+};
 use crate::{Membership, Role, RpcServer};
 
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -66,6 +70,10 @@ struct SharedState {
     state_published: Notify,
     /// Releases those of indexers.
     successors_changed: Notify,
+    /// Starts the next renewal of the record at once.
+    renewal_needed: Notify,
+    /// Notified after each renewal, and at the end of the leadership.
+    record_renewed: Notify,
     metrics: Metrics,
 }
 
@@ -78,7 +86,8 @@ struct Metrics {
 }
 
 impl Coordinator {
-    /// `membership` is this node's. A process of any role may run a coordinator.
+    /// `membership` is this node's. A process of any role may run a coordinator. It stands for election once the
+    /// node's status is set.
     pub fn start(
         environment: &Environment,
         store: Store,
@@ -107,6 +116,8 @@ impl Coordinator {
             leader: Mutex::new(None),
             state_published: Notify::new(),
             successors_changed: Notify::new(),
+            renewal_needed: Notify::new(),
+            record_renewed: Notify::new(),
             metrics,
         });
         let state = shared.clone();
@@ -127,6 +138,13 @@ impl Coordinator {
         server.register_handler(move |batch| {
             let now = state.environment.get_monotonic_time();
             std::future::ready(state.with_leader(|leader| leader.handle_relay_batch(batch, now)))
+        });
+        let state = shared.clone();
+        server.register_handler(move |RenewRecordRequest(counter)| state.clone().wait_for_renewal(counter));
+        let store = shared.store.clone();
+        server.register_handler(move |FindObjectRequest(key)| {
+            let store = store.clone();
+            async move { Ok(store.get_object(&key).await?.is_some()) }
         });
         Self { task: environment.spawn_guarded_task(shared.clone().run_elections()), shared }
     }
@@ -152,6 +170,19 @@ impl SharedState {
             .as_mut()
             .map(action)
             .ok_or_else(|| format_error!(NotOwner, "this coordinator does not lead"))
+    }
+
+    /// Returns the first version of the record whose counter is above `counter`. Concurrent callers share one write.
+    async fn wait_for_renewal(self: Arc<Self>, counter: u64) -> Result<RecordVersion> {
+        loop {
+            let record_renewed = self.record_renewed.notified();
+            let version = self.with_leader(|leader| leader.record_version)?;
+            if version.counter > counter {
+                return Ok(version);
+            }
+            self.renewal_needed.notify_waiters();
+            record_renewed.await;
+        }
     }
 
     async fn handle_heartbeat(self: Arc<Self>, request: HeartbeatRequest) -> Result<HeartbeatResponse> {

@@ -140,6 +140,7 @@ impl Link {
             is_record_fresh: local.contact_time.is_some(),
             is_assignment_current: local.assignment_period.end > now,
             active_shard_count: Some(local.active_shard_count),
+            record_version: self.lineage.get_known_version(),
             hold_duration: self.environment.get_monotonic_time() - now,
         })
     }

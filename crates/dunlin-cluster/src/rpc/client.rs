@@ -241,11 +241,12 @@ async fn open_stream(
     address: Address,
     cluster_secret: Arc<str>,
 ) -> io::Result<Box<dyn ByteStream>> {
-    let connect = environment.run_with_timeout(CONNECT_TIMEOUT, transport.connect(&address));
+    let socket_address = address.with_node_id(None);
+    let connect = environment.run_with_timeout(CONNECT_TIMEOUT, transport.connect(&socket_address));
     let stream = connect.await.ok_or(io::ErrorKind::TimedOut)??;
     let handshake = async {
         let mut stream = transport.secure_outbound_stream(stream).await?;
-        run_client_handshake(&mut *stream, &cluster_secret).await.map(|()| stream)
+        run_client_handshake(&mut *stream, &cluster_secret, address.get_node_id()).await.map(|()| stream)
     };
     Box::pin(environment.run_with_timeout(HANDSHAKE_TIMEOUT, handshake))
         .await

@@ -2,11 +2,13 @@
 //!
 //! Each side sends `magic (4) | version (u16 LE) | nonce (16)`, the server first. The client then proves that
 //! it knows the cluster secret with an HMAC of both greetings, and only then does the server. The secret never
-//! travels. The frames that follow are not protected: that is the transport's job.
+//! travels. The server then sends its node id (u64 LE), and the client refuses any but the one that it has called.
+//! The frames that follow are not protected: that is the transport's job.
 
 use std::io;
 use std::time::Duration;
 
+use dunlin_core::NodeId;
 use dunlin_protocol::PROTOCOL_VERSION;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
@@ -19,16 +21,31 @@ const MAGIC: [u8; 4] = *b"DLRP";
 type Greeting = [u8; 22];
 type Proof = [u8; 32];
 
-pub(super) async fn run_client_handshake(stream: &mut dyn ByteStream, secret: &str) -> io::Result<()> {
+pub(super) async fn run_client_handshake(
+    stream: &mut dyn ByteStream,
+    secret: &str,
+    expected_id: Option<NodeId>,
+) -> io::Result<()> {
     let server_greeting = read_greeting(stream).await?;
     let client_greeting = create_greeting()?;
     let compute_mac = |side| compute_mac(secret, side, &server_greeting, &client_greeting);
     write_bytes(stream, &[&client_greeting[..], &compute_mac("client")?.finalize().into_bytes()].concat())
         .await?;
-    verify_proof(stream, compute_mac("server")?).await
+    verify_proof(stream, compute_mac("server")?).await?;
+    let actual_id = NodeId(stream.read_u64_le().await?);
+    match expected_id {
+        Some(expected_id) if expected_id != actual_id => {
+            Err(io::Error::other(format!("the peer is node {actual_id}, not node {expected_id}")))
+        }
+        _ => Ok(()),
+    }
 }
 
-pub(super) async fn run_server_handshake(stream: &mut dyn ByteStream, secret: &str) -> io::Result<()> {
+pub(super) async fn run_server_handshake(
+    stream: &mut dyn ByteStream,
+    secret: &str,
+    node_id: NodeId,
+) -> io::Result<()> {
     let server_greeting = create_greeting()?;
     write_bytes(stream, &server_greeting).await?;
     let client_greeting = read_greeting(stream).await?;
@@ -38,7 +55,8 @@ pub(super) async fn run_server_handshake(stream: &mut dyn ByteStream, secret: &s
         write_bytes(stream, &Proof::default()).await?;
         return Err(error);
     }
-    write_bytes(stream, &compute_mac("server")?.finalize().into_bytes()).await
+    let proof = compute_mac("server")?.finalize().into_bytes();
+    write_bytes(stream, &[&proof[..], &node_id.0.to_le_bytes()].concat()).await
 }
 
 /// The nonce must be unpredictable, so it does not come from the `Environment`. No behavior depends on its value.

@@ -51,12 +51,12 @@ impl MemoryNetwork {
 
     /// Holds back what `sender` sends to `receiver`.
     pub fn block_link(&self, sender: &Address, receiver: &Address) {
-        self.0.lock().blocked_links.push((sender.clone(), receiver.clone()));
+        self.0.lock().blocked_links.push((sender.with_node_id(None), receiver.with_node_id(None)));
     }
 
     /// Holds back everything to and from `address`.
     pub fn isolate_address(&self, address: &Address) {
-        self.0.lock().isolated_addresses.push(address.clone());
+        self.0.lock().isolated_addresses.push(address.with_node_id(None));
     }
 
     /// Ends every [`Self::block_link`] and [`Self::isolate_address`].

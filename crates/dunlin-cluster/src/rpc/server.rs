@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{Environment, Error, HashMap, Result, TaskGuard, format_error};
+use dunlin_core::{Environment, Error, HashMap, NodeId, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -39,11 +39,13 @@ pub struct RpcConfig {
     pub advertised_address: Option<Address>,
     /// Peers must have the same one. The caller decides on which addresses `None` is acceptable.
     pub cluster_secret: Option<String>,
+    /// It becomes part of the server's address, so that no later process gets a call that is meant for this one.
+    pub node_id: Option<NodeId>,
 }
 
 impl RpcConfig {
     pub fn new(listen_address: Address) -> Self {
-        Self { listen_address, advertised_address: None, cluster_secret: None }
+        Self { listen_address, advertised_address: None, cluster_secret: None, node_id: None }
     }
 }
 
@@ -99,6 +101,7 @@ struct ServerState {
     transport: Arc<dyn Transport>,
     handlers: Arc<Handlers>,
     cluster_secret: Arc<str>,
+    node_id: NodeId,
     /// The accept loop under key 0, and the connections. `None` once stopped.
     tasks: Mutex<Option<HashMap<u64, TaskGuard>>>,
     connection_count: Gauge,
@@ -121,12 +124,13 @@ impl RpcServer {
             transport: transport.clone(),
             handlers: Arc::default(),
             cluster_secret: config.cluster_secret.unwrap_or_default().into(),
+            node_id: config.node_id.unwrap_or_default(),
             tasks: Mutex::new(Some(HashMap::default())),
             connection_count: environment.register_metric("rpc_inbound_connections", help, Gauge::default()),
             metrics: Arc::new(RpcMetrics::new(environment)),
         });
         state.spawn_task(0, state.clone().accept_connections(listener));
-        let address = config.advertised_address.unwrap_or(bound_address);
+        let address = config.advertised_address.unwrap_or(bound_address).with_node_id(config.node_id);
         let client = RpcClient::new(
             environment,
             transport,
@@ -232,7 +236,7 @@ impl ServerState {
     async fn run_connection_task(self: Arc<Self>, key: u64, stream: Box<dyn ByteStream>) {
         let handshake = async {
             let mut stream = self.transport.secure_inbound_stream(stream).await?;
-            run_server_handshake(&mut *stream, &self.cluster_secret).await.map(|()| stream)
+            run_server_handshake(&mut *stream, &self.cluster_secret, self.node_id).await.map(|()| stream)
         };
         match Box::pin(self.environment.run_with_timeout(HANDSHAKE_TIMEOUT, handshake)).await {
             Some(Ok(stream)) => {

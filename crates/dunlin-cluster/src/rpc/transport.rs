@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use async_trait::async_trait;
+use dunlin_core::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -11,13 +12,25 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 /// Lets thousands of nodes connect at once without a retransmitted SYN. The kernel may cap it.
 const LISTEN_BACKLOG: u32 = 8_192;
 
-/// `host:port`. Cheap to clone.
+/// `host:port`, and the process that must answer there. Cheap to clone.
+///
+/// Any other process may come to listen at that `host:port`, even one of another cluster. A [`Transport`] is given
+/// addresses without a node id.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Address(Arc<str>);
+pub struct Address(Arc<str>, Option<NodeId>);
 
 impl Address {
     pub fn new(text: impl Into<Arc<str>>) -> Self {
-        Self(text.into())
+        Self(text.into(), None)
+    }
+
+    /// With `None`, a call is delivered to whichever process listens.
+    pub fn with_node_id(&self, node_id: Option<NodeId>) -> Self {
+        Self(self.0.clone(), node_id)
+    }
+
+    pub(super) fn get_node_id(&self) -> Option<NodeId> {
+        self.1
     }
 
     pub fn as_str(&self) -> &str {

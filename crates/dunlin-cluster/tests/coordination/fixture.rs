@@ -49,8 +49,15 @@ impl TestCluster {
         let id = NodeId(environment.generate_random_u64());
         let backend = self.backend.with_latency(environment.clone(), LatencyProfile::CLOUD);
         let store = Store::new(environment.clone(), Arc::new(backend));
-        let server = self.network.start_server(&environment, address).await.unwrap();
-        let config = MembershipConfig { node_id: id, role, http_address: address.to_owned() };
+        let rpc_config = RpcConfig { node_id: Some(id), ..RpcConfig::new(address.into()) };
+        let transport = self.network.create_transport(&address.into());
+        let server = RpcServer::start(&environment, transport, rpc_config).await.unwrap();
+        let config = MembershipConfig {
+            node_id: id,
+            role,
+            http_address: address.to_owned(),
+            lineage: Lineage::default(),
+        };
         let membership = Membership::start(&environment, store.clone(), &server, config);
         membership.set_status(MemberStatus::Ready);
         let coordinator = (role == Role::Coordinator).then(|| {

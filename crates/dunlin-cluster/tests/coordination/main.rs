@@ -1,5 +1,6 @@
 //! Elections, failure detection and shard assignment, in virtual time on a store with cloud latency.
 
+mod buckets;
 mod fixture;
 mod relays;
 

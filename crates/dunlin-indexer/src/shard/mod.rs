@@ -50,6 +50,9 @@ use crate::state::ShardState;
 use crate::state::views::Views;
 use crate::warming::warm_shard;
 
+/// A restored bucket issues its epochs again, and segment ids key every cache. So an ownership's numbers start at random.
+const FIRST_SEGMENT_NUMBER_BITS: u32 = 40;
+
 pub(crate) struct Shard {
     pub id: ShardId,
     pub epoch: Epoch,
@@ -110,6 +113,8 @@ impl Shard {
         swap_time: MonotonicTime,
         serving_time: MonotonicTime,
     ) -> Self {
+        let first_segment_number =
+            1 + (node.environment.generate_random_u64() >> (64 - FIRST_SEGMENT_NUMBER_BITS));
         Self {
             id,
             epoch: state.epoch,
@@ -124,7 +129,7 @@ impl Shard {
             serving_time,
             phase: AtomicPhase::default(),
             acknowledgement_time: serving_time,
-            next_segment_number: AtomicU64::new(1),
+            next_segment_number: AtomicU64::new(first_segment_number),
             refreshes: RefreshSignals::default(),
             commits: CommitState::new(swap_time),
             merges: MergeState::default(),

@@ -1,0 +1,88 @@
+//! The leader record: the object through which coordinators elect a leader, and nodes find it.
+
+use std::fmt;
+
+use bytes::Bytes;
+use dunlin_core::codec::RecordFormat;
+use dunlin_core::{NodeId, Result};
+use dunlin_store::layout::COORDINATOR_KEY;
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// Raise the version with that of the shard head. An earlier release then finds no leader, and so changes nothing.
+const LEADER_RECORD_FORMAT: RecordFormat =
+    RecordFormat { name: "leader record", magic: *b"DLCO", version: 2 };
+/// A node that misses more elections cannot confirm its lineage, and restarts.
+const MAX_EARLIER_TERM_COUNT: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LeaderLocation {
+    /// Raised by every election. The first is 1.
+    pub term: u64,
+    pub address: Address,
+}
+
+/// One write of the record. In one history of the bucket, a later write has a greater version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RecordVersion {
+    pub term: u64,
+    pub counter: u64,
+    pub leader: NodeId,
+}
+
+impl fmt::Display for RecordVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "write {} by coordinator {} in term {}", self.counter, self.leader, self.term)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaderRecord {
+    pub location: LeaderLocation,
+    pub leader: NodeId,
+    /// Raised by every write, so that the ETag changes.
+    pub counter: u64,
+    /// No shard is assigned before it is counted here.
+    pub shard_count: u16,
+    pub is_resigned: bool,
+    /// The last write of each earlier term, newest first.
+    pub earlier_terms: Vec<RecordVersion>,
+}
+
+impl LeaderRecord {
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        LEADER_RECORD_FORMAT
+            .decode_record(bytes)
+            .or_else(|error| Self::decode_version_1(bytes).map_err(|_| error.add_context(COORDINATOR_KEY)))
+    }
+
+    /// Version 1 lacks `earlier_terms` and the node id of the address.
+    fn decode_version_1(bytes: &[u8]) -> Result<Self> {
+        let (term, address, leader, counter, shard_count, is_resigned): (_, String, _, _, _, _) =
+            RecordFormat { version: 1, ..LEADER_RECORD_FORMAT }.decode_record(bytes)?;
+        let location = LeaderLocation { term, address: Address::new(address).with_node_id(Some(leader)) };
+        Ok(Self { location, leader, counter, shard_count, is_resigned, earlier_terms: Vec::new() })
+    }
+
+    pub fn encode(&self) -> Result<Vec<Bytes>> {
+        Ok(vec![LEADER_RECORD_FORMAT.encode_record(self)?.into()])
+    }
+
+    pub fn get_version(&self) -> RecordVersion {
+        RecordVersion { term: self.location.term, counter: self.counter, leader: self.leader }
+    }
+
+    /// The `earlier_terms` of the record that claims the next term.
+    pub fn list_terms(&self) -> Vec<RecordVersion> {
+        let terms = std::iter::once(self.get_version()).chain(self.earlier_terms.iter().copied());
+        terms.take(MAX_EARLIER_TERM_COUNT).collect()
+    }
+
+    /// Whether this record is the write `ancestor`, or was derived from it by further writes.
+    pub fn descends_from(&self, ancestor: RecordVersion) -> bool {
+        std::iter::once(&self.get_version()).chain(&self.earlier_terms).any(|last| {
+            (last.term, last.leader) == (ancestor.term, ancestor.leader) && last.counter >= ancestor.counter
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! Detects that the bucket was restored, emptied or replaced under a running node.
+//!
+//! A node remembers the newest write of the leader record that it knows of, and a record lists the last write of each
+//! earlier term. Invariant: once a record in the bucket does not descend from that write, every read of the record
+//! fails. The node's caches and shards then belong to another history of the bucket, so the process must restart.
+
+mod guarded_backend;
+
+use std::sync::Arc;
+
+use dunlin_core::{Error, Result, format_error};
+use dunlin_store::layout::COORDINATOR_KEY;
+use dunlin_store::{ETag, Store, StoredObject};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::leader_record::{LeaderRecord, RecordVersion};
+
+/// Clones share their state. A node has one.
+#[derive(Clone, Debug, Default)]
+pub struct Lineage(Arc<SharedState>);
+
+#[derive(Debug, Default)]
+struct SharedState {
+    /// `None` until the node follows a leader.
+    known_version: Mutex<Option<RecordVersion>>,
+    divergence: Mutex<Option<Error>>,
+    diverged: Notify,
+}
+
+impl Lineage {
+    pub(crate) fn get_known_version(&self) -> Option<RecordVersion> {
+        *self.0.known_version.lock()
+    }
+
+    /// The write that `version` denotes must have taken effect in this node's bucket.
+    pub(crate) fn advance_version(&self, version: RecordVersion) {
+        let mut known_version = self.0.known_version.lock();
+        *known_version = known_version.max(Some(version));
+    }
+
+    /// Whether this node may follow the leader of `record`, which may be older than the known version.
+    pub(crate) fn is_compatible(&self, record: &LeaderRecord) -> bool {
+        self.get_known_version().is_none_or(|known| {
+            record.descends_from(known) || (record.location.term, record.leader) == (known.term, known.leader)
+        })
+    }
+
+    pub(crate) async fn read_record(&self, store: &Store) -> Result<Option<(LeaderRecord, ETag)>> {
+        let known_version = self.get_known_version();
+        self.check_object(known_version, store.get_object(COORDINATOR_KEY).await?)
+    }
+
+    /// `known_version` is from before the read of `object` started, since the read may not reflect a later write.
+    fn check_object(
+        &self,
+        known_version: Option<RecordVersion>,
+        object: Option<StoredObject>,
+    ) -> Result<Option<(LeaderRecord, ETag)>> {
+        let decode_object = |object: StoredObject| Ok((LeaderRecord::decode(&object.bytes)?, object.etag));
+        let current = object.map(decode_object).transpose()?;
+        let Some(known_version) = known_version else { return Ok(current) };
+        let record = current.as_ref().map(|(record, _)| record);
+        let mut divergence = self.0.divergence.lock();
+        match (&*divergence, record) {
+            (Some(error), _) => Err(error.clone()),
+            (None, Some(record)) if record.descends_from(known_version) => {
+                self.advance_version(record.get_version());
+                Ok(current)
+            }
+            (None, _) => {
+                let found = record.map_or("no record".to_owned(), |record| record.get_version().to_string());
+                let error = format_error!(
+                    Unavailable,
+                    "the bucket was restored, emptied or replaced: [{COORDINATOR_KEY}] holds {found}, \
+                     which does not descend from {known_version}"
+                );
+                self.0.diverged.notify_waiters();
+                Err(divergence.insert(error).clone())
+            }
+        }
+    }
+
+    /// Makes every running node diverge, by a record that descends from none. It is for a caller that has found some
+    /// other object to be older than the cluster has seen. Returns the divergence, or a failure of the store.
+    pub async fn restart_history(&self, store: &Store) -> Error {
+        let replace_record = async {
+            let (mut record, etag) = self
+                .read_record(store)
+                .await?
+                .ok_or_else(|| format_error!(Unavailable, "[{COORDINATOR_KEY}] does not exist"))?;
+            (record.location.term, record.counter) = (record.location.term + 1, record.counter + 1);
+            (record.is_resigned, record.earlier_terms) = (true, Vec::new());
+            store.compare_and_swap(COORDINATOR_KEY, Some(etag), record.encode()?).await?;
+            self.read_record(store).await?;
+            Ok(format_error!(Unavailable, "the leader renewed [{COORDINATOR_KEY}] during its replacement"))
+        };
+        replace_record.await.unwrap_or_else(|error| error)
+    }
+
+    fn get_divergence(&self) -> Option<Error> {
+        self.0.divergence.lock().clone()
+    }
+
+    /// Returns the cause once the bucket is known to have another history than this node.
+    pub async fn wait_for_divergence(&self) -> Error {
+        loop {
+            let diverged = self.0.diverged.notified();
+            if let Some(error) = self.get_divergence() {
+                return error;
+            }
+            diverged.await;
+        }
+    }
+}

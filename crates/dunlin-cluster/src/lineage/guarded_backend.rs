@@ -1,0 +1,180 @@
+//! Keeps an indexer from using a bucket that may have been replaced while it was paused or the store was down.
+//!
+//! A log upload succeeds in any bucket, and a restored head may refer to objects that the indexer is about to delete.
+//! Invariant: after such an interruption no request is sent, and no response is delivered, until a later read of the
+//! leader record has confirmed the [`Lineage`]. Without an interruption it adds no request.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use dunlin_core::{Environment, MonotonicTime};
+use dunlin_store::layout::COORDINATOR_KEY;
+use dunlin_store::{BackendError, BackendResult, ETag, ListPage, PutCondition, StoreBackend, StoredObject};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::Lineage;
+
+/// An indexer probes its log every 200 ms, so it was paused if no request has started or ended for this long.
+const MIN_PAUSE_DURATION: Duration = Duration::from_millis(700);
+/// The store was down if it has not responded for this long. It exceeds the latency at which an indexer still serves.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
+/// The same if a connection has failed too, as when the store restarts.
+const MIN_DISCONNECTION_DURATION: Duration = Duration::from_millis(300);
+/// Reads of the record overlap, so that a stalled one delays nothing for long.
+const READ_INTERVAL: Duration = Duration::from_millis(100);
+
+struct GuardedBackend {
+    environment: Environment,
+    backend: Arc<dyn StoreBackend>,
+    lineage: Lineage,
+    state: Mutex<GuardState>,
+    read_ended: Notify,
+}
+
+#[derive(Default)]
+struct GuardState {
+    /// When a request last started, ended or was checked while it waited.
+    activity_time: MonotonicTime,
+    response_time: MonotonicTime,
+    /// When an interruption was detected, until a read that started no earlier confirms the lineage.
+    interruption_time: Option<MonotonicTime>,
+    next_read_time: MonotonicTime,
+    /// The failure of the last read, which the waiting requests share.
+    read_error: Option<BackendError>,
+}
+
+impl GuardState {
+    fn record_activity(&mut self, now: MonotonicTime, min_outage_duration: Duration) {
+        if now - std::mem::replace(&mut self.activity_time, now) > MIN_PAUSE_DURATION {
+            self.interruption_time = Some(now);
+        } else if now - self.response_time > min_outage_duration {
+            self.interruption_time.get_or_insert(now);
+        }
+    }
+}
+
+impl Lineage {
+    /// Wraps the backend of an indexer. Any other role is idle too often, and acknowledges no write.
+    pub fn guard_backend(
+        &self,
+        environment: &Environment,
+        backend: Arc<dyn StoreBackend>,
+    ) -> Arc<dyn StoreBackend> {
+        Arc::new(GuardedBackend {
+            environment: environment.clone(),
+            backend,
+            lineage: self.clone(),
+            state: Mutex::default(),
+            read_ended: Notify::new(),
+        })
+    }
+}
+
+impl GuardedBackend {
+    async fn run_request<T>(&self, request: impl Future<Output = BackendResult<T>>) -> BackendResult<T> {
+        self.wait_for_confirmation().await?;
+        let result = request.await;
+        let is_response =
+            matches!(result, Ok(_) | Err(BackendError::NotFound | BackendError::PreconditionFailed));
+        {
+            let (mut state, now) = (self.state.lock(), self.environment.get_monotonic_time());
+            let is_disconnected = matches!(result, Err(BackendError::Unreachable(_)));
+            state.record_activity(
+                now,
+                if is_disconnected { MIN_DISCONNECTION_DURATION } else { MIN_OUTAGE_DURATION },
+            );
+            if is_response {
+                state.response_time = now;
+            }
+        }
+        while is_response && self.wait_for_confirmation().await.is_err() {}
+        result
+    }
+
+    /// Fails if a read of the record does.
+    async fn wait_for_confirmation(&self) -> BackendResult<()> {
+        loop {
+            let read_ended = self.read_ended.notified();
+            let now = self.environment.get_monotonic_time();
+            let is_read_due = {
+                let mut state = self.state.lock();
+                state.record_activity(now, MIN_OUTAGE_DURATION);
+                if self.lineage.get_known_version().is_none() {
+                    (state.interruption_time, state.response_time) = (None, now);
+                } else if self.lineage.get_divergence().is_some() {
+                    state.interruption_time = Some(now);
+                }
+                if state.interruption_time.is_none() {
+                    return Ok(());
+                }
+                let is_read_due = now >= state.next_read_time;
+                if is_read_due {
+                    state.next_read_time = now + READ_INTERVAL;
+                }
+                is_read_due
+            };
+            let has_read_ended = if is_read_due {
+                tokio::select! {
+                    biased;
+                    () = read_ended => {}
+                    () = Box::pin(self.confirm_lineage(now)) => {}
+                }
+                true
+            } else {
+                self.environment.run_with_timeout(READ_INTERVAL, read_ended).await.is_some()
+            };
+            if has_read_ended && let Some(error) = self.state.lock().read_error.clone() {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn confirm_lineage(&self, start_time: MonotonicTime) {
+        let known_version = self.lineage.get_known_version();
+        let object = match self.backend.get_object(COORDINATOR_KEY, None).await {
+            Err(BackendError::NotFound) => Ok(None),
+            result => result.map(Some),
+        };
+        let result = object.and_then(|object| {
+            let result = self.lineage.check_object(known_version, object);
+            result.map_err(|error| BackendError::Unreachable(error.message))
+        });
+        let (mut state, now) = (self.state.lock(), self.environment.get_monotonic_time());
+        state.record_activity(now, MIN_OUTAGE_DURATION);
+        state.read_error = result.err();
+        if state.read_error.is_none() {
+            state.interruption_time.take_if(|time| *time <= start_time);
+            state.response_time = now;
+        }
+        self.read_ended.notify_waiters();
+    }
+}
+
+#[async_trait]
+impl StoreBackend for GuardedBackend {
+    async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
+        let request = self.backend.get_object(key, range);
+        if key == COORDINATOR_KEY { request.await } else { self.run_request(request).await }
+    }
+
+    async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
+        self.run_request(self.backend.put_object(key, body, condition)).await
+    }
+
+    async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
+        self.run_request(self.backend.list_page(prefix, start_after)).await
+    }
+
+    async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
+        self.run_request(self.backend.delete_objects(keys)).await
+    }
+
+    /// Only the start-up checks use them.
+    fn list_endpoints(&self) -> Vec<Arc<dyn StoreBackend>> {
+        self.backend.list_endpoints()
+    }
+}
