@@ -1,15 +1,7 @@
-"""Every bulk of winston-elasticsearch gets a 400, so a Node.js service that uses it stores no line.
+"""A bulk of winston-elasticsearch is stored.
 
-Trigger: the action line `{"index":{"_index":"app"},"attempts":0}`, which that transport always sends
-(0.19, with its defaults and with `dataStream`). Elasticsearch 8, whose API Dunlin reports, ignores members
-after the action, with a deprecation warning.
-
-Cause: `Action::read_any_line` (crates/dunlin-api/src/write/action.rs) calls `take_only_member`.
-
-`--control` omits `attempts`.
+Trigger: its action lines have a second member, `attempts`. `--control` omits it.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -1,18 +1,7 @@
-"""If a bulk's document line is empty, the next action line is stored as that document.
+"""An empty document line in a bulk fails its own item, and the next action line is not stored as a document.
 
-Trigger: an `index` action with an empty document, as `elasticsearch.helpers.bulk(client, open(path))`
-sends for each blank line of a file. After two such actions, or one before a `delete`, the bulk returns 200
-with `"errors": false` and fewer items than actions. Here the stored document 1 is overwritten with the
-text of the `delete` action, and document 2 is not deleted. After one such action before an `index`, the
-whole bulk gets a 400. In Elasticsearch only the empty item fails.
-
-Cause: `parse_bulk` (crates/dunlin-api/src/write/bulk.rs) removes blank lines before it pairs actions with
-documents.
-
-`--control` sends an invalid document in place of the empty one.
+Trigger: an `index` action with an empty document before a `delete`. `--control` sends an invalid document.
 """
-
-# Expected failure: always
 
 from typing import Any
 

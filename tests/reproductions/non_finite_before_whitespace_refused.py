@@ -1,12 +1,4 @@
-"""A bare `nan`, `inf` or `Inf`, signed or not, is stored in quotes.
-
-Trigger: whitespace follows the word, as in `{ "ratio": inf }`. The document gets a 400. The control has
-none.
-
-Cause: crates/dunlin-api/src/write/non_finite.rs, PREFILTER_PATTERNS, lists whitespace only after `NaN`.
-"""
-
-# Expected failure: depends on timing
+"""A bare `inf`, `nan` or `+Inf` is quoted also if whitespace follows it. The control has no whitespace."""
 
 from typing import Any
 

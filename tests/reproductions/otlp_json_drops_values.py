@@ -1,15 +1,7 @@
-"""Values of nonconforming OTLP JSON records are dropped with a 200 and no `partialSuccess`.
+"""No value of a nonconforming OTLP JSON record is dropped.
 
-as a string). Each case has a marker that must be somewhere in the stored document. `--control` sends the
-standard forms.
-
-Causes, in crates/dunlin-api/src/write/otlp/json.rs: `read_tagged_value` discards the other members once
-one is named like a member of AnyValue, and keeps only the last such member; `KeyValueList::read_member`,
-`ArrayValue::read_member` and `KeyValue::read_member` skip unknown members; `LogRecord::read_member` drops
-a nonconforming `severityNumber` if there is a `severityText`.
+Each case has a marker that must be somewhere in the stored document. `--control` sends the standard forms.
 """
-
-# Expected failure: always
 
 import json
 from typing import Any

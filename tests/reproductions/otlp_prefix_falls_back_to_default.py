@@ -1,13 +1,7 @@
-"""An `X-Dunlin-Index-Prefix` with a non-ASCII letter is ignored, and the records go to `logs-*` with a 200.
+"""An `X-Dunlin-Index-Prefix` with a non-ASCII letter is applied or refused.
 
-Trigger: the UTF-8 prefix `équipe-`, which is valid in an index name. The records get another index's
-retention and readers. Either applying or refusing the prefix passes. `--control` sends an ASCII prefix.
-
-Cause: crates/dunlin-api/src/write/otlp/mod.rs `serve_logs` turns the error of `HeaderValue::to_str` into
-the default prefix.
+Trigger: the UTF-8 prefix `équipe-`. `--control` sends an ASCII prefix.
 """
-
-# Expected failure: always
 
 import http.client
 import json

@@ -1,15 +1,8 @@
-"""One OTLP record of NUL bytes fails its whole request with 413, which exporters do not retry, so the valid
-records are lost.
+"""One OTLP record past the document limit does not fail the other records of its request.
 
-Trigger: a protobuf request of 18 MiB with two short records and one of NUL bytes, as a file has after
-`copytruncate`. Each NUL takes 6 bytes in JSON. `--control` fills the large record with letters, which is
-refused alone.
-
-Cause: crates/dunlin-api/src/write/otlp/mod.rs `plan_logs` adds a document to `total_bytes` even if it
-exceeds the document limit.
+Trigger: two short records and one of 18 MiB of NUL bytes, each of which takes 6 bytes in JSON. `--control`
+fills the large record with letters.
 """
-
-# Expected failure: always
 
 import http.client
 from typing import Any

@@ -7,8 +7,6 @@ Environment: RSYSLOG_BINARY, RSYSLOG_MODULE_DIRECTORY, and DUNLIN_CLIENTS_MANUAL
 `--control` sends the same lines without the outage.
 """
 
-# Expected failure: depends on timing
-
 import os
 import subprocess
 import time

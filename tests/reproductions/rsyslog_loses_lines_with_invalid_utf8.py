@@ -1,17 +1,8 @@
-"""With the documented configuration and no fault, rsyslog loses lines.
+"""With the documented configuration, rsyslog loses no line with invalid UTF-8.
 
-Trigger: a line with one Latin-1 byte, or a valid UTF-8 line of over 8,096 bytes, which rsyslog truncates
-inside a character. Dunlin refuses the item, and rsyslog neither retries nor logs an item error. OTLP and
-`dunlin ingest` store such lines with U+FFFD.
-
-Cause: document validation refuses invalid UTF-8 ("document has invalid UTF-8 at byte N"), and the
-configuration in docs/clients.md has none of `mmutf8fix`, `errorFile` and `maxMessageSize`.
-
-Environment: RSYSLOG_BINARY, RSYSLOG_MODULE_DIRECTORY, and DUNLIN_CLIENTS_MANUAL, the path of
-docs/clients.md. `--control` sends ASCII lines of the same lengths.
+Trigger: a line with one Latin-1 byte, and a UTF-8 line of over 8,096 bytes, which rsyslog by default
+truncates inside a character. `--control` sends ASCII lines of the same lengths.
 """
-
-# Expected failure: depends on timing
 
 import os
 import subprocess

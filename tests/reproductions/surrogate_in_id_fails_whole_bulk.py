@@ -1,15 +1,7 @@
-"""One `_id` with half of a surrogate pair makes a whole bulk fail with 400, so its valid items are not
-written.
+"""An `_id` with half of a surrogate pair does not fail the other items of its bulk.
 
-Trigger: JavaScript or Java truncates a string inside an emoji and uses it as an id; the action line is
-valid JSON, and a document with the same string is accepted. OpenSearch stores all three items. An error on
-that item alone also passes. `--control` sends the whole emoji.
-
-Cause: crates/dunlin-api/src/write/action.rs `read_any_line` returns the error of `Json::parse` for the
-request, although the kind of the action is known.
+Trigger: JavaScript or Java truncates a string inside an emoji. `--control` sends the whole emoji.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -1,13 +1,8 @@
 """Each line that a shipper sends to another product's ingest path is stored or refused.
 
-Trigger: three lines go to `/logs/http/TOKEN`, with `PUT` or with `POST` and a URL parameter that Dunlin
-knows. Each gets a 2xx and replaces the previous one. The control uses `POST` without a parameter, which
-gets 409.
-
-Cause: `serve_typed_index` (dunlin-api/src/write/document.rs) creates only for a `POST` without parameters.
+Trigger: three lines go to `/logs/http/TOKEN`, with `PUT`, or with `POST` and a URL parameter. The control uses
+`POST` without a parameter.
 """
-
-# Expected failure: always
 
 from typing import Any
 

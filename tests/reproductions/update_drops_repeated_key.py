@@ -1,14 +1,8 @@
-"""Valid JSON is stored as it is, and an update changes only the fields that it names.
+"""An update changes only the fields that it names.
 
-Trigger: a stored document repeats a key, as zap and logback write when a field is added twice. Both values
-are returned and searchable. An update of another field removes the first value. The control has no
-repeated key.
-
-Cause: crates/dunlin-indexer/src/state/update.rs, DocumentNode::parse_members, collects an object's members
-in an IndexMap, which keeps one value per key.
+Trigger: a stored document repeats a key, as zap and logback write when a field is added twice. The control
+has no repeated key.
 """
-
-# Expected failure: always
 
 from typing import Any
 

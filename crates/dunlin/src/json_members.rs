@@ -1,33 +1,14 @@
 //! Splits a JSON object into its members, keeping their order and the spelling of their values.
 
-use serde::Deserializer;
-use serde::de::{MapAccess, Visitor};
-use serde_json::value::RawValue;
-
-struct MemberVisitor;
-
-impl<'a> Visitor<'a> for MemberVisitor {
-    type Value = Vec<(String, &'a str)>;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("a JSON object")
-    }
-
-    fn visit_map<Map: MapAccess<'a>>(self, mut map: Map) -> Result<Self::Value, Map::Error> {
-        let mut members = Vec::new();
-        while let Some((key, value)) = map.next_entry::<String, &RawValue>()? {
-            members.push((key, value.get()));
-        }
-        Ok(members)
-    }
-}
+use dunlin_segment::{decode_raw_key, list_raw_members};
 
 /// Each key with the slice of `json` that is its value. Empty if `json` is no object.
 pub fn list_members(json: &str) -> Vec<(String, &str)> {
     if !json.trim_start().starts_with('{') {
         return Vec::new();
     }
-    serde_json::Deserializer::from_str(json).deserialize_map(MemberVisitor).unwrap_or_default()
+    let members = list_raw_members(json.as_bytes()).unwrap_or_default();
+    members.into_iter().map(|(key, value)| (decode_raw_key(key), value.get())).collect()
 }
 
 /// As [`list_members`], with the members of inner objects under dotted paths. `json` is a stored document, whose

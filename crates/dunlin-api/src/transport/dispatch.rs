@@ -274,9 +274,12 @@ pub(crate) fn compute_refusal_delay(error: &Error, body_length: u64) -> Duration
 /// known log shipper that sends these two headers and no `User-Agent`. Any libcurl client can send them too, so only the
 /// endpoints that store new documents qualify.
 fn is_rsyslog_write(access: Access, head: &Parts) -> bool {
+    access == Access::Index(Privileges::CREATE_DOC) && has_rsyslog_headers(head)
+}
+
+pub(crate) fn has_rsyslog_headers(head: &Parts) -> bool {
     let has_header = |name, expected: &str| head.headers.get(name).is_some_and(|value| value == expected);
     head.method == Method::POST
-        && access == Access::Index(Privileges::CREATE_DOC)
         && !head.headers.contains_key(USER_AGENT)
         && has_header(ACCEPT, "*/*")
         && has_header(CONTENT_TYPE, "application/json; charset=utf-8")

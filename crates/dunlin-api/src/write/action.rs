@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_core::{Epoch, Error, Result, SequenceNumber, format_error};
 use dunlin_dsl::SourceFilter;
-use dunlin_dsl::json::{Json, Node, ObjectReader, borrow_string};
+use dunlin_dsl::json::{Json, Node, ObjectReader, borrow_string, trim_body};
 use dunlin_protocol::WriteCondition;
 use dunlin_router::ItemAction;
+use dunlin_segment::{decode_raw_key, list_raw_members};
 use jiter::{Jiter, Peek};
 use serde_json::value::RawValue;
 
@@ -124,8 +125,28 @@ impl<'a> Action<'a> {
     }
 
     fn read_any_line(&mut self, line: &[u8]) -> Result<()> {
-        let json = Json::parse(line)?;
-        let (name, node) = Node::from_root(&json).read_object()?.take_only_member("action")?;
+        let json = match Json::parse(line) {
+            Ok(json) => json,
+            Err(error) => {
+                // Such as half of a surrogate pair in `_id`. The lines that follow can still be paired.
+                let members = list_raw_members(trim_body(line)).unwrap_or_default();
+                let [(key, _)] = members[..] else { return Err(error) };
+                let Some(kind) = ActionKind::find(decode_raw_key(key).as_bytes()) else { return Err(error) };
+                (self.kind, self.error) = (kind, Some(Box::new(error)));
+                return Ok(());
+            }
+        };
+        let root = Node::from_root(&json);
+        let (name, node) = match root.read_members()?[..] {
+            // Elasticsearch 8 ignores members after the action, and winston-elasticsearch sends one.
+            [first, ref others @ ..]
+                if first.1.is_object()
+                    && others.iter().all(|(key, _)| ActionKind::find(key.as_bytes()).is_none()) =>
+            {
+                first
+            }
+            _ => root.read_object()?.take_only_member("action")?,
+        };
         self.kind = ActionKind::find(name.as_bytes()).ok_or_else(|| {
             format_error!(
                 InvalidArgument,
@@ -188,8 +209,14 @@ impl<'a> Action<'a> {
 
     fn read_update(&mut self, body: &Bytes) -> Result<(ItemAction, Bytes)> {
         // The documents stay raw, so that they keep their bytes and have a document's limits, not a query's.
-        let mut members: BTreeMap<String, &RawValue> = serde_json::from_slice(body)
-            .map_err(|error| format_error!(Parsing, "the update is not a JSON object: {error}"))?;
+        let mut members = BTreeMap::new();
+        for (key, value) in list_raw_members(body)
+            .map_err(|error| format_error!(Parsing, "the update is not a JSON object: {error}"))?
+        {
+            if members.insert(decode_raw_key(key), value).is_some() {
+                return Err(format_error!(Parsing, "the key {:.100} is repeated in the update", key.get()));
+            }
+        }
         let mut take_document = |key| {
             members
                 .remove(key)

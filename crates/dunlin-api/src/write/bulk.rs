@@ -6,6 +6,8 @@
 use bytes::Bytes;
 use dunlin_core::{Error, Result, Timestamp};
 use dunlin_dsl::json::{JsonWriter, trim_body};
+use dunlin_segment::list_raw_members;
+use serde_json::value::RawValue;
 
 use super::action::{Action, ActionKind};
 use super::plan::{CompletedWrite, WritePlan, reserve_write_memory};
@@ -61,12 +63,20 @@ fn write_response(
     Ok(body)
 }
 
+/// An action with invalid options is one too, but a document such as `{"index":"web"}` is not.
+fn is_action_line(line: &[u8]) -> bool {
+    let has_object =
+        |members: Vec<(_, &RawValue)>| members.first().is_some_and(|(_, value)| value.get().starts_with('{'));
+    Action::default().read_line(line).is_ok() && list_raw_members(trim_body(line)).is_ok_and(has_object)
+}
+
 /// Skips blank lines, and accepts CRLF, a byte order mark and a missing final newline.
 pub(crate) fn parse_bulk(body: &Bytes, defaults: &Action, now: Timestamp) -> Result<WritePlan> {
     let mut line_start = 0;
     let split_line = |line_end: usize| &body[std::mem::replace(&mut line_start, line_end + 1)..line_end];
     let line_ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
-    let mut lines = line_ends.map(split_line).zip(1_usize..).filter(|(line, _)| !trim_body(line).is_empty());
+    let mut lines =
+        line_ends.map(split_line).zip(1_usize..).filter(|(line, _)| !trim_body(line).is_empty()).peekable();
     let mut plan = WritePlan::new(now);
     let defaults = Action { index: defaults.index.as_deref().map(Into::into), ..defaults.clone() };
     // Shippers repeat one action line for every document. A line with an id is rarely repeated.
@@ -85,7 +95,10 @@ pub(crate) fn parse_bulk(body: &Bytes, defaults: &Action, now: Timestamp) -> Res
         }
         let source = match action.kind {
             ActionKind::Delete => None,
-            _ => lines.next().map(|(line, _)| body.slice_ref(line.strip_suffix(b"\r").unwrap_or(line))),
+            // If an action follows a blank line, that line was the document, and the item fails.
+            _ => lines
+                .next_if(|&(line, number)| number == line_number + 1 || !is_action_line(line))
+                .map(|(line, _)| body.slice_ref(line.strip_suffix(b"\r").unwrap_or(line))),
         };
         plan.add_action(action, source.unwrap_or_default())?;
     }

@@ -2,7 +2,6 @@
 
 use dunlin_core::{ErrorKind, Result, format_error};
 use dunlin_dsl::json::{JsonWriter, trim_body};
-use http::Method;
 
 use super::action::{Action, ActionKind};
 use super::plan::WritePlan;
@@ -13,7 +12,7 @@ pub(crate) async fn serve_index(request: &Request<'_>) -> Result<Reply> {
     serve_write(request, ActionKind::Index).await
 }
 
-/// A path of Elasticsearch 6 may be the ingest path of an unknown product, which posts every line to one URL. Such a
+/// A path of Elasticsearch 6 may be the ingest path of an unknown product, which sends every line to one URL. Such a
 /// request must not overwrite a document, or create an index for a body that cannot be stored.
 pub(crate) async fn serve_typed_index(request: &Request<'_>) -> Result<Reply> {
     let path = request.head.uri.path();
@@ -23,16 +22,16 @@ pub(crate) async fn serve_typed_index(request: &Request<'_>) -> Result<Reply> {
             "[{path}] is read as /{{index}}/{{type}}, but the body is not a JSON object"
         ));
     }
-    let is_elasticsearch_request = request.head.method == Method::PUT
-        || !request.parameters.is_empty()
-        || matches!(path.rsplit('/').nth(1), Some("doc" | "events"));
+    let has_condition =
+        ["if_seq_no", "op_type", "version"].iter().any(|name| request.find_parameter(name).is_some());
+    let is_elasticsearch_request = has_condition || matches!(path.rsplit('/').nth(1), Some("doc" | "events"));
     if request.name.is_none() || is_elasticsearch_request {
         return serve_index(request).await;
     }
     serve_create(request).await.map_err(|mut error| {
         if error.kind == ErrorKind::VersionConflict {
             error.message +=
-                "; POST /{index}/{type}/{id} does not overwrite a document: use PUT or the type [_doc]";
+                "; /{index}/{type}/{id} does not overwrite a document: use the type [_doc] or [op_type=index]";
         }
         error
     })

@@ -4,6 +4,7 @@ pub(crate) mod action;
 pub(crate) mod bulk;
 pub(crate) mod delete_by_query;
 pub(crate) mod document;
+mod invalid_lines;
 mod metering;
 pub(crate) mod non_finite;
 pub(crate) mod otlp;

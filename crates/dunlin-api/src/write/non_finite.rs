@@ -12,14 +12,14 @@ use dunlin_segment::scan_string;
 const WORDS: [&str; 5] = ["NaN", "Infinity", "nan", "inf", "Inf"];
 /// Only a source that contains one of these is scanned. The delimiters exclude `info` and `tenant`.
 /// A pattern below 4 bytes would shorten the fingerprint of every pattern.
-const PREFILTER_PATTERNS: [&str; 17] = [
-    "NaN,", "NaN}", "NaN]", "NaN ", "NaN\n", "NaN\r", "NaN\t", "Infinity", "nan,", "nan}", "nan]", "inf,",
-    "inf}", "inf]", "Inf,", "Inf}", "Inf]",
-];
+fn list_prefilter_patterns() -> impl Iterator<Item = String> {
+    let add_delimiters = |word| ",}] \n\r\t".chars().map(move |delimiter| format!("{word}{delimiter}"));
+    WORDS.into_iter().flat_map(add_delimiters)
+}
 
 pub fn quote_non_finite_numbers(source: Bytes) -> Bytes {
     // `None` on a CPU without the SIMD instructions.
-    static PREFILTER: LazyLock<Option<Searcher>> = LazyLock::new(|| Searcher::new(PREFILTER_PATTERNS));
+    static PREFILTER: LazyLock<Option<Searcher>> = LazyLock::new(|| Searcher::new(list_prefilter_patterns()));
     if PREFILTER.as_ref().is_some_and(|prefilter| prefilter.find(&source).is_none()) {
         return source;
     }
@@ -57,6 +57,8 @@ mod tests {
             (r#"{"NaN":"x\":NaN\\","b":NaN}"#, r#"{"NaN":"x\":NaN\\","b":"NaN"}"#),
             (r#"{"a":-nan}"#, r#"{"a":"-nan"}"#),
             (r#"{"a":[inf,+Inf],"b":"inf,"}"#, r#"{"a":["inf","+Inf"],"b":"inf,"}"#),
+            (r#"{"a": inf }"#, r#"{"a": "inf" }"#),
+            ("[nan\n]", "[\"nan\"\n]"),
             (r#"{"a":"NaN"}"#, r#"{"a":"NaN"}"#),
             (r#"{"a":"NaN"#, r#"{"a":"NaN"#),
             (r#"{"NaN":-"#, r#"{"NaN":-"#),

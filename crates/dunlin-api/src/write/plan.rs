@@ -13,6 +13,7 @@ use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
+use super::invalid_lines::{is_ignoring_item_errors, replace_invalid_utf8, store_invalid_lines};
 use super::metering::run_metered_write;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
@@ -186,8 +187,15 @@ impl WritePlan {
         }
         self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
+        let stores_invalid_lines = is_ignoring_item_errors(request);
+        if stores_invalid_lines {
+            replace_invalid_utf8(&mut self.write);
+        }
         let write = Arc::new(self.write);
-        let outcome = run_metered_write(request, &write).await?;
+        let mut outcome = run_metered_write(request, &write).await?;
+        if stores_invalid_lines {
+            Box::pin(store_invalid_lines(request, &write, &mut outcome)).await?;
+        }
         request.session.record_write(&outcome.session);
         let mut completed = CompletedWrite {
             actions: self.actions,

@@ -12,10 +12,9 @@ use bytes::Bytes;
 use dunlin_core::limits::MAX_BODY_BYTES;
 use dunlin_core::{Error, HashMap, MemoryReservation, Result, SequenceNumber, Timestamp, format_error};
 use dunlin_date::DateFormat;
-use dunlin_segment::validate_document_with_format;
+use dunlin_segment::{decode_raw_key, list_raw_members, validate_document_with_format};
 use indexmap::IndexMap;
-use serde::{Serialize, Serializer};
-use serde_json::value::RawValue;
+use smallvec::SmallVec;
 
 const MAX_INLINE_BYTES: usize = 256 << 10;
 /// For one run without the lock. An object is parsed again at each level that the partial document descends.
@@ -178,7 +177,9 @@ fn merge_updates(
         let has_changes =
             updates.iter().map(|update| root.merge_object(&update.partial, parsed_bytes, max_bytes));
         let has_changes = has_changes.collect::<Result<Vec<_>, _>>()?;
-        Ok((root.is_changed.then(|| serde_json::to_vec(&root)).transpose()?, has_changes))
+        let mut source = root.is_changed.then(|| Vec::with_capacity(stored.len()));
+        source.iter_mut().for_each(|source| root.write_json(source));
+        Ok((source, has_changes))
     };
     let (source, has_changes) = match merge_all() {
         _ if *parsed_bytes > max_bytes => return None,
@@ -202,9 +203,15 @@ fn merge_updates(
 /// A JSON value that is parsed only as far as partial documents descend into it.
 struct DocumentNode<'a> {
     text: &'a [u8],
-    members: Option<IndexMap<String, DocumentNode<'a>>>,
+    members: Option<IndexMap<String, Member<'a>>>,
     /// Whether `members` differ from `text`.
     is_changed: bool,
+}
+
+/// A key with all its values. Loggers repeat a key when a field is added twice, and every value is searchable.
+struct Member<'a> {
+    quoted_key: &'a str,
+    values: SmallVec<[DocumentNode<'a>; 1]>,
 }
 
 impl<'a> DocumentNode<'a> {
@@ -212,9 +219,34 @@ impl<'a> DocumentNode<'a> {
         Self { text, members: None, is_changed: false }
     }
 
-    fn parse_members(text: &'a [u8]) -> serde_json::Result<impl Iterator<Item = (String, Self)>> {
-        let members: IndexMap<String, &RawValue> = serde_json::from_slice(text)?;
-        Ok(members.into_iter().map(|(key, value)| (key, Self::new(value.get().as_bytes()))))
+    fn is_object(&self) -> bool {
+        self.text.starts_with(b"{")
+    }
+
+    fn parse_members(text: &'a [u8]) -> serde_json::Result<IndexMap<String, Member<'a>>> {
+        let mut members = IndexMap::new();
+        for (key, value) in list_raw_members(text)? {
+            let create_member = || Member { quoted_key: key.get(), values: SmallVec::new() };
+            let member = members.entry(decode_raw_key(key)).or_insert_with(create_member);
+            member.values.push(Self::new(value.get().as_bytes()));
+        }
+        Ok(members)
+    }
+
+    fn write_json(&self, output: &mut Vec<u8>) {
+        let Some(members) = self.members.as_ref().filter(|_| self.is_changed) else {
+            return output.extend_from_slice(self.text);
+        };
+        let mut separator = b'{';
+        for Member { quoted_key, values } in members.values() {
+            for value in values {
+                output.push(std::mem::replace(&mut separator, b','));
+                output.extend_from_slice(quoted_key.as_bytes());
+                output.push(b':');
+                value.write_json(output);
+            }
+        }
+        output.push(b'}');
     }
 
     /// Returns whether `partial` changes anything, and stops once `parsed_bytes` exceeds `max_bytes`. Both values must be
@@ -231,23 +263,38 @@ impl<'a> DocumentNode<'a> {
         }
         let members = match &mut self.members {
             Some(members) => members,
-            None => self.members.insert(Self::parse_members(self.text)?.collect()),
+            None => self.members.insert(Self::parse_members(self.text)?),
         };
         let mut has_changes = false;
-        for (key, value) in Self::parse_members(partial)? {
+        for (key, update) in Self::parse_members(partial)? {
             let is_replaced = match members.get_mut(&key) {
-                Some(member) if member.text.starts_with(b"{") && value.text.starts_with(b"{") => {
-                    has_changes |= member.merge_object(value.text, parsed_bytes, max_bytes)?;
+                Some(Member { values, .. })
+                    if values.iter().any(Self::is_object) && update.values.iter().all(Self::is_object) =>
+                {
+                    has_changes |= !values.iter().all(Self::is_object);
+                    values.retain(|value| value.is_object());
+                    for value in values {
+                        for object in &update.values {
+                            has_changes |= value.merge_object(object.text, parsed_bytes, max_bytes)?;
+                            if *parsed_bytes > max_bytes {
+                                return Ok(false);
+                            }
+                        }
+                    }
                     false
                 }
-                Some(member) => {
-                    *parsed_bytes += member.text.len();
-                    !is_same_value(member.text, value.text)
+                Some(Member { values, .. }) => {
+                    *parsed_bytes += values.iter().map(|value| value.text.len()).sum::<usize>();
+                    values.len() != update.values.len()
+                        || !values
+                            .iter()
+                            .zip(&update.values)
+                            .all(|(old, new)| is_same_value(old.text, new.text))
                 }
                 None => true,
             };
             if is_replaced {
-                members.insert(key, value);
+                members.insert(key, update);
                 has_changes = true;
             }
         }
@@ -256,26 +303,12 @@ impl<'a> DocumentNode<'a> {
     }
 }
 
-impl Serialize for DocumentNode<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.members {
-            Some(members) if self.is_changed => members.serialize(serializer),
-            _ => serde_json::from_slice::<&RawValue>(self.text)
-                .map_err(serde::ser::Error::custom)?
-                .serialize(serializer),
-        }
-    }
-}
-
-/// Ignores white space. Digits are compared too, since parsing rounds long numbers.
+/// Ignores white space. Digits and signs are compared too, since parsing rounds long numbers and equates -0.0 with 0.0.
 fn is_same_value(left: &[u8], right: &[u8]) -> bool {
     let parse_value = |text| serde_json::from_slice::<serde_json::Value>(text).ok();
+    let is_numeric = |byte: &&u8| byte.is_ascii_digit() || **byte == b'-';
     left == right
-        || (left
-            .iter()
-            .copied()
-            .filter(u8::is_ascii_digit)
-            .eq(right.iter().copied().filter(u8::is_ascii_digit))
+        || (left.iter().filter(is_numeric).eq(right.iter().filter(is_numeric))
             && parse_value(left).is_some_and(|left| Some(left) == parse_value(right)))
 }
 
@@ -329,6 +362,18 @@ mod tests {
         let merged =
             merge_texts(r#"{"a":{"b":1,"c":[1]},"d":1.50,"e":{}}"#, r#"{"a":{"c":[2]},"e":null,"f":1}"#);
         assert_eq!(merged.unwrap(), r#"{"a":{"b":1,"c":[2]},"d":1.50,"e":null,"f":1}"#);
+    }
+
+    #[test]
+    fn keeps_repeated_and_unusual_keys() {
+        for (stored, partial, expected) in [
+            (r#"{"a":1,"a":2,"\ud83d":3}"#, r#"{"b":1,"b":2}"#, r#"{"a":1,"a":2,"\ud83d":3,"b":1,"b":2}"#),
+            (r#"{"a":1,"a":2}"#, r#"{"\u0061":2}"#, r#"{"\u0061":2}"#),
+            (r#"{"a":{"x":1,"y":1},"a":{"x":2}}"#, r#"{"a":{"x":3}}"#, r#"{"a":{"x":3,"y":1},"a":{"x":3}}"#),
+            (r#"{"a":-0.0}"#, r#"{"a":0.0}"#, r#"{"a":0.0}"#),
+        ] {
+            assert_eq!(merge_texts(stored, partial).as_deref(), Some(expected));
+        }
     }
 
     #[test]

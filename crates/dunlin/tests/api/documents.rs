@@ -13,6 +13,8 @@ async fn serves_document_endpoints() {
         refuses_only_the_bad_items,
         refuses_a_malformed_bulk_before_writing,
         reads_ndjson_as_people_save_it,
+        pairs_actions_around_blank_and_unusual_lines,
+        stores_the_invalid_lines_of_syslog_daemons,
         reads_the_timestamps_of_common_loggers,
         reads_timestamps_in_the_declared_format,
         filters_bulk_responses,
@@ -89,6 +91,40 @@ async fn refuses_a_malformed_bulk_before_writing(client: Client) {
     client.assert_error("POST /malformed/_bulk", "\n", 400, "no requests").await;
     client.assert_error("POST /malformed/_bulk", valid.repeat(1_000_001), 413, "1000000 actions").await;
     client.assert_error("HEAD /malformed", "", 404, "").await;
+}
+
+async fn pairs_actions_around_blank_and_unusual_lines(client: Client) {
+    let lines = [
+        [r#"{"index":{}}"#, ""],
+        [r#"{"index":{"pipeline":"a"}}"#, " "],
+        [r#"{"index":{},"attempts":0}"#, r#"{"index":{}}"#],
+        [r#"{"index":{}}"#, "\n{\"index\":\"web\"}"],
+        [r#"{"create":{"_id":"\ud83d"}}"#, "{}"],
+        [r#"{"update":{"_id":"1"}}"#, r#"{"doc":{"a":1},"doc":{"b":1},"doc_as_upsert":true}"#],
+        [r#"{"create":{}}"#, "{}"],
+    ];
+    let response = client.fetch_json("POST /paired/_bulk", lines.as_flattened().join("\n")).await;
+    assert_eq!(list_item_statuses(&response), json!([400, 400, 201, 201, 400, 400, 201]));
+    client
+        .assert_error("POST /paired/_bulk", "{\"index\":{},\"delete\":{}}\n{}", 400, "exactly one action")
+        .await;
+}
+
+async fn stores_the_invalid_lines_of_syslog_daemons(client: Client) {
+    let lines = [
+        &b"{\"message\":\"Ren\xe9\"}"[..],
+        br#"{"message":"a "quote""}"#,
+        br#"{"@timestamp":"Jan  8 12:00"}"#,
+    ];
+    let body = lines.map(|line| [b"{\"index\":{}}\n", line, b"\n"].concat()).concat();
+    let response = client.send_bytes("POST /syslog/_bulk", body.clone()).await;
+    assert_eq!(list_item_statuses(&response.json), json!([400, 400, 400]));
+    let daemon = client.with_header("user-agent", "syslog-ng 3.38.1/libcurl 7.88.1");
+    let response = daemon.send_bytes("POST /syslog/_bulk?refresh", body).await;
+    assert_eq!(list_item_statuses(&response.json), json!([201, 201, 201]));
+    let hits = client.fetch_json("GET /syslog/_search?sort=message.keyword", "").await["hits"]["hits"].take();
+    let expected = json!(["Ren\u{fffd}", r#"{"@timestamp":"Jan  8 12:00"}"#, r#"{"message":"a "quote""}"#]);
+    assert_eq!(collect_values(&hits, "/_source/message"), expected);
 }
 
 async fn reads_ndjson_as_people_save_it(client: Client) {
@@ -248,9 +284,11 @@ async fn refuses_the_ingest_paths_of_other_products(client: Client) {
         client.assert_error(&format!("GET /{index}"), "", 404, "no such index").await;
     }
     client.fetch_json("POST /typed/logs/push", "{}").await;
-    client.assert_error("POST /typed/logs/push", "{}", 409, "use PUT").await;
+    for request_line in ["POST /typed/logs/push", "PUT /typed/logs/push", "POST /typed/logs/push?refresh"] {
+        client.assert_error(request_line, "{}", 409, "[_doc]").await;
+    }
     for request_line in
-        ["PUT /typed/logs/push", "POST /typed/doc/push", "POST /typed/logs/push?op_type=index"]
+        ["PUT /typed/_doc/push", "POST /typed/doc/push", "POST /typed/logs/push?op_type=index"]
     {
         assert_eq!(client.fetch_json(request_line, "{}").await["result"], "updated");
     }

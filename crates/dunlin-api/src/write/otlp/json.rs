@@ -150,7 +150,13 @@ fn read_attributes(cursor: &mut DocumentCursor, depth: usize) -> Result<Vec<KeyV
     if cursor.peek_byte() == b'{' {
         read_members(cursor, |key, cursor| append_attribute(&mut attributes, key, cursor, depth))?;
     } else {
-        append_messages(&mut attributes, cursor, depth)?;
+        let mut members: Vec<Attribute> = Vec::new();
+        append_messages(&mut members, cursor, depth)?;
+        let create_attribute = |Attribute { key, value, other_members }| KeyValue {
+            key,
+            value: value.unwrap_or_else(|| other_members.into_value()),
+        };
+        attributes.extend(members.into_iter().map(create_attribute));
     }
     Ok(attributes)
 }
@@ -161,7 +167,10 @@ fn append_attribute(
     cursor: &mut DocumentCursor,
     depth: usize,
 ) -> Result<()> {
-    attributes.push(KeyValue { key: key.to_owned().into(), value: read_any_value(cursor, depth)? });
+    // In a plain object, `{}` is an object, not an empty `AnyValue`.
+    let empty_value = (cursor.peek_byte() == b'{').then(|| Value::Object(KeyValueList::default()));
+    let value = AnyValue { value: read_any_value(cursor, depth)?.value.or(empty_value) };
+    attributes.push(KeyValue { key: key.to_owned().into(), value });
     Ok(())
 }
 
@@ -186,7 +195,9 @@ fn read_any_value(cursor: &mut DocumentCursor, parent_depth: usize) -> Result<An
     }
     let depth = parent_depth + 1;
     let value = match cursor.peek_byte() {
-        b'{' if depth <= MAX_VALUE_DEPTH => return read_tagged_value(cursor, depth),
+        b'{' if depth <= MAX_VALUE_DEPTH => {
+            return read_message(cursor, depth).map(ValueMembers::into_value);
+        }
         b'[' if depth <= MAX_VALUE_DEPTH => read_array(cursor, depth)?,
         b'{' | b'[' | b'"' => Value::String(read_bytes(cursor)),
         b't' | b'f' => Value::Boolean(cursor.read_raw_value() == "true"),
@@ -202,11 +213,48 @@ fn read_array(cursor: &mut DocumentCursor, depth: usize) -> Result<Value> {
     }))
 }
 
-/// An object with none of `AnyValue`'s members is a plain JSON object.
-fn read_tagged_value(cursor: &mut DocumentCursor, depth: usize) -> Result<AnyValue> {
-    let (mut value, mut object) = (None, KeyValueList::default());
-    read_members(cursor, |key, cursor| {
-        value = Some(match key {
+/// An element of a list of attributes. Some senders put the members of its `AnyValue` beside `key`.
+#[derive(Default)]
+struct Attribute {
+    key: Bytes,
+    value: Option<AnyValue>,
+    other_members: ValueMembers,
+}
+
+/// The members of an object in the place of an `AnyValue`.
+#[derive(Default)]
+struct ValueMembers {
+    values: Vec<KeyValue>,
+    /// Whether a member is none of `AnyValue`'s.
+    is_plain: bool,
+}
+
+impl ValueMembers {
+    /// Only an object with one effective member of `AnyValue` stands for that member. Any other is kept whole.
+    fn into_value(mut self) -> AnyValue {
+        // A serializer that omits nothing writes the other members with their defaults.
+        let is_set = |member: &KeyValue| match &member.value.value {
+            Some(Value::String(bytes) | Value::Binary(bytes)) => !bytes.is_empty(),
+            Some(Value::Boolean(value)) => *value,
+            Some(Value::Integer(value)) => *value != 0,
+            Some(Value::Double(value)) => *value != 0.0,
+            Some(Value::Array(array)) => !array.values.is_empty(),
+            Some(Value::Object(object)) => !object.values.is_empty(),
+            None => false,
+        };
+        if !self.is_plain && self.values.iter().filter(|member| is_set(member)).count() == 1 {
+            self.values.retain(is_set);
+        }
+        match self.is_plain || self.values.len() > 1 {
+            true => AnyValue { value: Some(Value::Object(KeyValueList { values: self.values })) },
+            false => self.values.pop().map(|member| member.value).unwrap_or_default(),
+        }
+    }
+}
+
+impl JsonMessage for ValueMembers {
+    fn read_member(&mut self, key: &str, cursor: &mut DocumentCursor, depth: usize) -> Result<()> {
+        let value = match key {
             "stringValue" | "string_value" => Value::String(read_bytes(cursor)),
             "boolValue" | "bool_value" => read_scalar(cursor, |text| text.parse().ok().map(Value::Boolean)),
             "intValue" | "int_value" => read_scalar(cursor, parse_number),
@@ -217,12 +265,18 @@ fn read_tagged_value(cursor: &mut DocumentCursor, depth: usize) -> Result<AnyVal
                 read_scalar(cursor, |text| Some(Value::Binary(super::decode_base64(text.as_bytes())?.into())))
             }
             "arrayValue" | "array_value" => read_array(cursor, depth)?,
-            "kvlistValue" | "kvlist_value" => Value::Object(read_message(cursor, depth)?),
-            _ => return append_attribute(&mut object.values, key, cursor, depth),
-        });
+            "kvlistValue" | "kvlist_value" => Value::Object(match cursor.peek_byte() {
+                b'{' => read_message(cursor, depth)?,
+                _ => KeyValueList { values: read_attributes(cursor, depth)? },
+            }),
+            _ => {
+                self.is_plain = true;
+                return append_attribute(&mut self.values, key, cursor, depth);
+            }
+        };
+        self.values.push(KeyValue { key: key.to_owned().into(), value: AnyValue { value: Some(value) } });
         Ok(())
-    })?;
-    Ok(AnyValue { value: value.or((!object.values.is_empty()).then_some(Value::Object(object))) })
+    }
 }
 
 impl JsonMessage for ResourceLogs {
@@ -262,10 +316,20 @@ impl JsonMessage for Scope {
         match key {
             "name" => self.name = read_bytes(cursor),
             "version" => self.version = read_bytes(cursor),
-            "attributes" => self.attributes = read_attributes(cursor, depth)?,
+            "attributes" => self.attributes.extend(read_attributes(cursor, depth)?),
             _ => _ = cursor.read_raw_value(),
         }
         Ok(())
+    }
+}
+
+impl LogRecord {
+    /// Stores a `severityNumber` that is neither a number nor a known name, and cannot be the severity text.
+    fn keep_severity_number(&mut self, text: Bytes) {
+        if !text.is_empty() {
+            let value = AnyValue { value: Some(Value::String(text)) };
+            self.attributes.push(KeyValue { key: "severity_number".into(), value });
+        }
     }
 }
 
@@ -281,15 +345,18 @@ impl JsonMessage for LogRecord {
                 match parse_severity_number(&text) {
                     Some(number) => self.severity_number = number,
                     None if self.severity_text.is_empty() => self.severity_text = text.into_owned().into(),
-                    None => {}
+                    None => self.keep_severity_number(text.into_owned().into()),
                 }
             }
-            "severityText" | "severity_text" => self.severity_text = read_bytes(cursor),
+            "severityText" | "severity_text" => {
+                let number_text = std::mem::replace(&mut self.severity_text, read_bytes(cursor));
+                self.keep_severity_number(number_text);
+            }
             "eventName" | "event_name" => self.event_name = read_bytes(cursor),
             "traceId" | "trace_id" => self.trace_id = read_bytes(cursor),
             "spanId" | "span_id" => self.span_id = read_bytes(cursor),
             "body" => self.body = read_any_value(cursor, depth)?,
-            "attributes" => self.attributes = read_attributes(cursor, depth)?,
+            "attributes" => self.attributes.extend(read_attributes(cursor, depth)?),
             _ => _ = cursor.read_raw_value(),
         }
         Ok(())
@@ -299,19 +366,26 @@ impl JsonMessage for LogRecord {
 impl JsonMessage for KeyValueList {
     fn read_member(&mut self, key: &str, cursor: &mut DocumentCursor, depth: usize) -> Result<()> {
         match key {
-            "values" | "attributes" => self.values = read_attributes(cursor, depth)?,
-            _ => _ = cursor.read_raw_value(),
+            "values" | "attributes" => self.values.extend(read_attributes(cursor, depth)?),
+            // The other members of a `Resource`.
+            "droppedAttributesCount" | "dropped_attributes_count" | "entityRefs" | "entity_refs"
+                if depth == 0 =>
+            {
+                cursor.read_raw_value();
+            }
+            _ => append_attribute(&mut self.values, key, cursor, depth)?,
         }
         Ok(())
     }
 }
 
-impl JsonMessage for KeyValue {
+impl JsonMessage for Attribute {
     fn read_member(&mut self, key: &str, cursor: &mut DocumentCursor, depth: usize) -> Result<()> {
         match key {
             "key" => self.key = read_bytes(cursor),
-            "value" => self.value = read_any_value(cursor, depth)?,
-            _ => _ = cursor.read_raw_value(),
+            "value" => self.value = Some(read_any_value(cursor, depth)?),
+            _ if depth < MAX_VALUE_DEPTH => self.other_members.read_member(key, cursor, depth + 1)?,
+            _ => self.value = Some(AnyValue { value: Some(Value::String(read_bytes(cursor))) }),
         }
         Ok(())
     }
@@ -319,9 +393,12 @@ impl JsonMessage for KeyValue {
 
 impl JsonMessage for ArrayValue {
     fn read_member(&mut self, key: &str, cursor: &mut DocumentCursor, depth: usize) -> Result<()> {
-        match key {
-            "values" => self.values = read_elements(cursor, |cursor| read_any_value(cursor, depth))?,
-            _ => _ = cursor.read_raw_value(),
+        if key == "values" {
+            self.values.extend(read_elements(cursor, |cursor| read_any_value(cursor, depth))?);
+        } else {
+            let mut object = KeyValueList::default();
+            append_attribute(&mut object.values, key, cursor, depth)?;
+            self.values.push(AnyValue { value: Some(Value::Object(object)) });
         }
         Ok(())
     }

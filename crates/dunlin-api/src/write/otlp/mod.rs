@@ -8,11 +8,11 @@ mod tests;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use dunlin_core::limits::{MAX_BODY_BYTES, MAX_INDEX_NAME_BYTES};
+use dunlin_core::limits::{MAX_BODY_BYTES, MAX_DOCUMENT_BYTES, MAX_INDEX_NAME_BYTES};
 use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_dsl::json::{DocumentCursor, JsonWriter};
-use http::HeaderMap;
 use http::header::CONTENT_TYPE;
+use http::{HeaderMap, HeaderValue};
 use prost::Message;
 use serde_json::json;
 
@@ -39,8 +39,12 @@ fn has_json_body(headers: &HeaderMap) -> bool {
 
 pub(crate) async fn serve_logs(request: &Request<'_>) -> Result<Reply> {
     let is_json = has_json_body(&request.head.headers);
-    let prefix = request.head.headers.get(PREFIX_HEADER).and_then(|value| value.to_str().ok());
-    let partial_success = store_logs(request, is_json, prefix.unwrap_or(DEFAULT_PREFIX).to_owned()).await?;
+    let prefix =
+        request.head.headers.get(PREFIX_HEADER).map_or(DEFAULT_PREFIX.as_bytes(), HeaderValue::as_bytes);
+    let prefix = str::from_utf8(prefix).map_err(|error| {
+        format_error!(InvalidArgument, "the header [{PREFIX_HEADER}] is not UTF-8: {error}")
+    })?;
+    let partial_success = store_logs(request, is_json, prefix.to_owned()).await?;
     Ok(match partial_success {
         _ if !is_json => Reply::from_bytes(PROTOBUF, ExportResponse { partial_success }.encode_to_vec()),
         None => Reply::from_json(json!({})),
@@ -110,13 +114,30 @@ pub(crate) fn plan_logs(body: Bytes, is_json: bool, prefix: &str, now: Timestamp
         let resource = convert_resource(resource, is_json, prefix);
         for scope_logs in if scope_logs.is_empty() { instrumentation_library_logs } else { scope_logs } {
             let scope_member = convert_scope(scope_logs.scope, is_json);
-            let convert_record = |record| -> Result<(&str, Vec<u8>)> {
+            let mut convert_record = |record| -> Result<(&str, Vec<u8>)> {
                 let (index_name, resource_member) = resource.as_ref().map_err(Error::clone)?;
                 let scope_member = scope_member.as_ref().map_err(Error::clone)?;
-                let mut document = Vec::with_capacity(resource_member.len() + scope_member.len() + 512);
+                let mut document = Vec::with_capacity(512);
                 let json = &mut JsonWriter { output: &mut document };
                 write_record(json, &decode_nested_message(record, is_json, "record")?, is_json);
-                json.write_separator().write_raw(scope_member).write_raw(resource_member).write_raw("}");
+                // Every record repeats its resource, and JSON takes up to 6 bytes for a byte of text.
+                let byte_count =
+                    json.write_separator().output.len() + scope_member.len() + resource_member.len() + 1;
+                if byte_count > MAX_DOCUMENT_BYTES {
+                    return Err(format_error!(
+                        InvalidDocument,
+                        "a record's document has {byte_count} bytes, and the limit is {MAX_DOCUMENT_BYTES}"
+                    ));
+                }
+                if total_bytes + byte_count > MAX_BODY_BYTES {
+                    return Err(format_error!(
+                        InvalidDocument,
+                        "the OTLP request's documents exceed the limit of {MAX_BODY_BYTES} bytes; send smaller batches"
+                    ));
+                }
+                total_bytes += byte_count;
+                json.output.reserve_exact(byte_count - json.output.len());
+                json.write_raw(scope_member).write_raw(resource_member).write_raw("}");
                 Ok((index_name, document))
             };
             for record in scope_logs.log_records {
@@ -131,13 +152,6 @@ pub(crate) fn plan_logs(body: Bytes, is_json: bool, prefix: &str, now: Timestamp
                         Vec::new()
                     }
                 };
-                total_bytes += document.len();
-                if total_bytes > MAX_BODY_BYTES {
-                    return Err(format_error!(
-                        BodyTooLarge,
-                        "the OTLP request's documents exceed the limit of {MAX_BODY_BYTES} bytes"
-                    ));
-                }
                 plan.add_action(action, document.into())?;
             }
         }

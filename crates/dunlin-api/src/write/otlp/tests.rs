@@ -92,6 +92,20 @@ fn stores_nonconforming_json_records() {
         (br#"{"span_id":"AAECAwQFBgc="}"#, json!({"span_id": "0001020304050607"})),
         (br#"{"severityNumber":"SEVERITY_NUMBER_WARN2","flags":-1}"#, json!({"severity_number": 14})),
         (br#"{"severityNumber":"notice"}"#, json!({"severity_text": "notice"})),
+        (br#"{"body":{"a":{},"int_value":5}}"#, wrap_body(json!({"a": {}, "int_value": 5}))),
+        (br#"{"body":{"boolValue":false,"intValue":3,"stringValue":""}}"#, wrap_body(json!(3))),
+        (
+            br#"{"body":{"intValue":3,"stringValue":"a"}}"#,
+            wrap_body(json!({"intValue": 3, "stringValue": "a"})),
+        ),
+        (br#"{"body":{"intValue":0}}"#, wrap_body(json!(0))),
+        (br#"{"body":{"kvlistValue":{"a":1}}}"#, wrap_body(json!({"a": 1}))),
+        (br#"{"body":{"kvlistValue":[{"key":"a","intValue":1}]}}"#, wrap_body(json!({"a": 1}))),
+        (br#"{"body":{"arrayValue":{"a":1}}}"#, wrap_body(json!([{"a": 1}]))),
+        (
+            br#"{"severityText":"W","severityNumber":"notice","attributes":{"a":1}}"#,
+            json!({"severity_text": "W", "attributes": {"severity_number": "notice", "a": 1}}),
+        ),
         (br#"{"timeUnixNano":1e18}"#, json!({"@timestamp": "2001-09-09T01:46:40Z"})),
     ] {
         let (documents, rejected_count) = convert_logs(create_json_request(record), true);
@@ -100,6 +114,22 @@ fn stores_nonconforming_json_records() {
     }
     let nested_record = format!(r#"{{"body":{}{}}}"#, "[".repeat(100_000), "]".repeat(100_000));
     assert_eq!(convert_logs(create_json_request(nested_record.as_bytes()), true).0.len(), 3);
+}
+
+#[test]
+fn bounds_the_depth_of_attributes_without_a_value_member() {
+    let opening = r#"[{"key":"k","kvlistValue":"#.repeat(100_000);
+    let record = format!(r#"{{"attributes":{opening}[]{}}}"#, "}]".repeat(100_000));
+    assert_eq!(convert_logs(create_json_request(record.as_bytes()), true).0.len(), 3);
+}
+
+#[test]
+fn rejects_only_the_records_past_the_total_size() {
+    let resource = encode_fields(&[1, 1, 2, 1], &vec![b'a'; 15 << 20]);
+    let scope_logs = encode_fields(&[2], &encode_fields(&[2], b"").repeat(1_000));
+    let plan =
+        plan_logs(encode_fields(&[1], &[resource, scope_logs].concat()).into(), false, "logs-", 0).unwrap();
+    assert_eq!((plan.list_sources().count(), plan.get_action_count()), (6, 1_000));
 }
 
 #[test]
