@@ -4,7 +4,7 @@ Found by an independent model's test of the known bugs.
 
 - **Symptom:** with a rollover at 4 s, a cold phase at 90 days and a delete phase at `0ms`, a line was gone within 40 s.
 - **Cause:** only the delete phase's `min_age` was read, and 0 selected the rollover's `max_age`. Elasticsearch runs the phases in order.
-- **Fix:** the retention is the greatest `min_age` of all phases, rounded up to a second (`dunlin-dsl/src/lifecycle.rs`). Each takeover of the catalog
+- **Fix:** the retention is at least the greatest `min_age` of all phases, rounded up to a second (`dunlin-dsl/src/lifecycle.rs`). Each takeover of the catalog
   reads the stored policies again, and lengthens, but never shortens, them and their indexes.
 - **Rejected:** adding the rollover's `max_age` to `min_age`. Elasticsearch keeps an index's first line that long only if no size condition
   rolls it over earlier, so its users can rely on `min_age` alone, and the sum would change every documented retention.

@@ -88,19 +88,20 @@ fn find_member<'a>(node: Node<'a>, path: &[&str]) -> Option<Node<'a>> {
     path.iter().try_fold(node, |node, key| node.read_object().ok()?.take_node(key))
 }
 
-/// Phases run in order, and count their `min_age` from the rollover, so the greatest one is the least time for which
-/// a line is kept. If all are 0, a line is kept for up to the rollover's age.
+/// Phases run in order, and count their `min_age` from the rollover, which its own `min_age` delays. Without a
+/// `min_age` in the delete phase, the rollover's `max_age` is what keeps lines.
 fn read_policy_retention(policy: Node) -> Option<u64> {
     let actions = find_member(policy, &["phases", "delete", "actions"])?;
     if find_member(actions, &["delete"]).is_none() || find_member(actions, &["wait_for_snapshot"]).is_some() {
         return None;
     }
-    let read_age = |path: &[&str]| read_duration(find_member(policy, path)?).ok();
-    let phase_ages = PHASES.map(|(name, _)| read_age(&["phases", name, "min_age"]));
-    let rollover_ages =
+    let read_age =
+        |path: &[&str]| find_member(policy, path).and_then(|age| read_duration(age).ok()).unwrap_or_default();
+    let phase_ages @ [.., delete_age] = PHASES.map(|(name, _)| read_age(&["phases", name, "min_age"]));
+    let [max_age, min_age] =
         ["max_age", "min_age"].map(|key| read_age(&["phases", "hot", "actions", "rollover", key]));
-    let phase_age = phase_ages.into_iter().flatten().max().filter(|age| !age.is_zero());
-    Some(phase_age.or(rollover_ages.into_iter().flatten().max()).map_or(0, round_up_to_seconds))
+    let age = min_age + phase_ages.into_iter().max().unwrap_or_default();
+    Some(round_up_to_seconds(if delete_age.is_zero() { age.max(max_age) } else { age }))
 }
 
 /// The retention of the policy `source` in seconds, or `None` if it never deletes. It also reads stored policies
@@ -139,6 +140,14 @@ mod tests {
                 Some(90 * DAY_SECONDS),
             ),
             (format!(r#""warm":{{"min_age":"9d"}},{}"#, create_deletion("2d")), Some(9 * DAY_SECONDS)),
+            (
+                format!(r#"{rollover},"warm":{{"min_age":"1h"}},{}"#, create_deletion("0ms")),
+                Some(DAY_SECONDS),
+            ),
+            (
+                format!(r#""hot":{{"actions":{{"rollover":{{"min_age":"3d"}}}}}},{}"#, create_deletion("2d")),
+                Some(5 * DAY_SECONDS),
+            ),
             (create_deletion("1500ms"), Some(2)),
         ] {
             assert_eq!(parse_phases(&phases).unwrap(), expected, "{phases}");

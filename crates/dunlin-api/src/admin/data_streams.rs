@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use dunlin_catalog::{IndexDescription, IndexSettings};
+use dunlin_catalog::{IndexDescription, IndexSettings, Retention};
 use dunlin_core::{Result, format_error};
 use serde_json::{Value, json};
 
@@ -75,17 +75,25 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_lifecycle_update(request: &Request<'_>) -> Result<Reply> {
-    let settings = IndexSettings {
-        retention: Some(request.read_body_with(take_lifecycle)?),
-        ..IndexSettings::default()
-    };
+    let retention = request.read_body_with(take_lifecycle)?;
+    let expression = request.authorize_path_expression()?;
+    let names: BTreeSet<_> = expression.text.split(',').map(str::to_owned).collect();
     // Elasticsearch's built-in template makes such a name a data stream, unless another template applies.
     let has_lifecycle = |index: &IndexDescription| {
         index.is_data_stream
             || index.template_name.is_none()
                 && dunlin_core::matches_wildcard("logs-*-*", &index.metadata.name)
     };
-    let streams = describe_data_streams(request, request.authorize_path_expression()?, has_lifecycle).await?;
+    let mut streams = describe_data_streams(request, expression, has_lifecycle).await?;
+    // No listing of data streams shows such an index, so a wildcard may only lengthen its retention.
+    streams.retain(|index| {
+        let is_longer = match retention {
+            Retention::Seconds(seconds) => index.metadata.retention_seconds.is_some_and(|old| seconds > old),
+            Retention::Forever => true,
+        };
+        index.is_data_stream || is_longer || names.contains(&index.metadata.name)
+    });
+    let settings = IndexSettings { retention: Some(retention), ..IndexSettings::default() };
     request.get_catalog_with_quota()?.update_settings(list_uuids(&streams), settings).await?;
     Ok(Reply::create_acknowledgement())
 }

@@ -1,6 +1,6 @@
 //! Index templates, component templates and legacy templates.
 
-use dunlin_catalog::{DATA_RETENTION_KEY, IndexDefinition, Retention, Template, TemplateKind};
+use dunlin_catalog::{IndexDefinition, Retention, Template, TemplateKind};
 use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::{Node, ObjectReader};
 use serde_json::{Value, json};
@@ -33,12 +33,7 @@ fn read_inner_template(node: Node) -> Result<IndexDefinition> {
         if let Ok(node) = object.require_nullable_node("lifecycle") {
             let retention =
                 if node.is_null() { Retention::Forever } else { node.read_object_with(take_lifecycle)? };
-            let text = if let Retention::Seconds(seconds) = retention {
-                seconds.to_string()
-            } else {
-                "-1".to_owned()
-            };
-            definition.settings.other.insert(DATA_RETENTION_KEY.to_owned(), text);
+            definition.settings.set_data_retention(retention);
         }
         Ok(definition)
     })

@@ -65,9 +65,7 @@ impl Groups {
     }
 
     fn evict_member(&mut self, group: Group) -> Option<()> {
-        // An anonymous client could keep its own connections busy, so that a new one would be evicted.
-        let candidate_count = if group == Group::Anonymous { 1 } else { EVICTION_CANDIDATE_COUNT };
-        let candidates = self.members.get(&group)?.iter().take(candidate_count);
+        let candidates = self.members.get(&group)?.iter().take(EVICTION_CANDIDATE_COUNT);
         let (&number, _) = candidates.min_by_key(|(_, state)| state.is_busy.load(Ordering::Relaxed))?;
         self.remove_member(group, number).map(|state| state.abort_handle.abort())
     }
@@ -203,10 +201,10 @@ mod tests {
     #[test]
     fn a_probe_outlasts_every_older_anonymous_connection() {
         let table = ConnectionTable::new(12);
-        let add_busy = || Some(table.add_connection().0).inspect(|permit| permit.set_busy(true));
-        let _earlier_permits: Vec<_> = std::iter::from_fn(add_busy).take(15).collect();
-        let probe_permits = [table.add_connection().0];
-        let _later_permits: Vec<_> = std::iter::from_fn(add_busy).take(14).collect();
+        let add_connections = |count| Vec::from_iter((0..count).map(|_| table.add_connection().0));
+        let _earlier_permits = add_connections(15);
+        let probe_permits = add_connections(1);
+        let _later_permits = add_connections(14);
         assert!(list_evicted_indexes(&probe_permits).is_empty());
     }
 }

@@ -55,7 +55,6 @@ impl Api {
         connection: &Connection,
     ) -> Result<http::Response<Bytes>> {
         let (head, mut body) = request.into_parts();
-        connection.permit.set_busy(true);
         let result = match connection.lacks_required_tls && !PLAIN_HTTP_PATHS.contains(&head.uri.path()) {
             true if self.config.tls_identity.is_none() => Err(create_coordinator_error()),
             true => Err(format_error!(InvalidArgument, "this node requires TLS: use https:// in the URL")),
@@ -120,7 +119,12 @@ impl Api {
         check_origin(&self.config, head, endpoint.access)?;
         let principal = match endpoint.access {
             Access::Public => self.authenticator.get_anonymous_principal(),
-            _ => self.authenticator.authenticate_request(&head.headers).await?,
+            // Only a request with credentials protects its connection from eviction.
+            _ => {
+                connection.permit.set_busy(true);
+                let principal = self.authenticator.authenticate_request(&head.headers).await;
+                principal.inspect_err(|_| connection.permit.set_busy(false))?
+            }
         };
         principal.check_access(endpoint.access)?;
         if !matches!(endpoint.access, Access::Public) && head.uri.path() != HEALTH_PATH {
@@ -238,6 +242,10 @@ impl Api {
         let is_read = reply.memory.is_some()
             || head.method == Method::GET && reply.body.len() > MAX_UNREFUSED_RESPONSE_BYTES;
         let memory = reply.memory.take().map_or_else(|| request.reserve_memory(0), Ok)?;
+        // Otherwise a client without credentials could hold the budget by leaving its responses unread.
+        let is_charged = endpoint.access != Access::Public;
+        let attach_memory =
+            move |reply: Reply, memory| if is_charged { reply.with_memory(memory) } else { reply };
         let path_filter = request.path_filter.filter(|_| !reply.is_error);
         let copy_count =
             usize::from(path_filter.is_some() || encoding.is_some()).max(2 * usize::from(is_pretty));
@@ -245,7 +253,7 @@ impl Api {
             memory.grow_to(reply.body.len() * (1 + copy_count))?;
         }
         if copy_count == 0 {
-            return Ok(reply.with_memory(memory));
+            return Ok(attach_memory(reply, memory));
         }
         // Each costs several times as much per byte as parsing a bulk.
         self.run_sized_job(principal.get_tenant(), reply.body.len() * 4, move || {
@@ -253,7 +261,7 @@ impl Api {
             if is_read {
                 memory.grow_to(reply.body.len())?;
             }
-            Ok(reply.with_memory(memory))
+            Ok(attach_memory(reply, memory))
         })
         .await
     }

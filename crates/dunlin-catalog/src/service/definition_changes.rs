@@ -53,11 +53,14 @@ impl Transaction<'_> {
     /// Refuses a template that would leave it to the order of names which retention a new index gets.
     fn check_template_precedence(&self, template: &Template) -> Result<()> {
         let Template { kind, name, patterns, priority, definition, .. } = template;
-        let get_retention =
-            |settings: &IndexSettings| (settings.retention, settings.lifecycle_policy.clone());
+        let get_retention = |settings: &IndexSettings| {
+            (settings.retention, settings.lifecycle_policy.clone(), settings.other.contains_key("retention"))
+        };
         let templates = &self.get_state().templates;
         // A shipper puts its template again at each start, and an earlier release may have accepted an overlap.
-        if templates.get(&(*kind, name.clone())).is_some_and(|stored| **stored == *template) {
+        if templates.get(&(*kind, name.clone())).is_some_and(|stored| {
+            stored.patterns == *patterns && (&stored.source, stored.priority) == (&template.source, *priority)
+        }) {
             return Ok(());
         }
         let is_conflict = |other: &&Arc<Template>| {
@@ -65,7 +68,7 @@ impl Transaction<'_> {
                 [definition, &other.definition].map(|definition| get_retention(&definition.settings));
             // Legacy templates all apply, so they conflict only in what both set.
             let has_conflicting_effect = *kind == TemplateKind::Composable
-                || retentions[0] != retentions[1] && !retentions.contains(&(None, None));
+                || retentions[0] != retentions[1] && !retentions.contains(&(None, None, false));
             (other.kind, other.priority) == (*kind, *priority)
                 && other.name != *name
                 && has_conflicting_effect

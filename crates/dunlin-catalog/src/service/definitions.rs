@@ -35,7 +35,14 @@ impl IndexSettings {
     }
 
     pub(super) fn merge_settings(&mut self, overrides: &Self) {
-        if ["retention", DATA_RETENTION_KEY].iter().any(|name| overrides.other.contains_key(*name)) {
+        // A later template's `data_retention` replaces `index.retention` only by a longer one.
+        let is_lengthened = match (self.retention, overrides.get_data_retention_seconds()) {
+            (Some(Retention::Seconds(seconds)), Some(data_seconds)) => {
+                data_seconds.is_none_or(|data| data > seconds)
+            }
+            _ => false,
+        };
+        if is_lengthened || overrides.other.contains_key("retention") {
             self.retention = None;
         }
         self.home_shard_count = overrides.home_shard_count.or(self.home_shard_count);

@@ -18,11 +18,40 @@ fn get_length(retention_seconds: Option<u64>) -> u64 {
     retention_seconds.unwrap_or(u64::MAX)
 }
 
+impl IndexSettings {
+    /// Stores a template's `data_retention`.
+    pub fn set_data_retention(&mut self, retention: Retention) {
+        let text =
+            if let Retention::Seconds(seconds) = retention { seconds.to_string() } else { "-1".to_owned() };
+        self.other.insert(DATA_RETENTION_KEY.to_owned(), text);
+    }
+
+    /// `Some(None)` keeps lines forever.
+    pub(super) fn get_data_retention_seconds(&self) -> Option<Option<u64>> {
+        self.other.get(DATA_RETENTION_KEY).map(|text| text.parse().ok())
+    }
+}
+
+/// Releases up to 0.3.0 stored a template's `data_retention` as its `index.retention`, which overrides a longer policy.
+fn separate_data_retention(template: &Template) -> Option<Template> {
+    let settings = &template.definition.settings;
+    let retention = settings.retention.filter(|_| settings.get_data_retention_seconds().is_none())?;
+    let source: serde_json::Value = serde_json::from_slice(&template.source).ok()?;
+    let has_setting = |name| source.pointer(&format!("/template/settings/{name}")).is_some();
+    let is_setting = ["retention", "index.retention", "index/retention"].into_iter().any(has_setting);
+    (source.pointer("/template/lifecycle").is_some() && !is_setting).then(|| {
+        let mut template = template.clone();
+        template.definition.settings.retention = None;
+        template.definition.settings.set_data_retention(retention);
+        template
+    })
+}
+
 impl CatalogState {
     /// `None` keeps lines forever.
     pub fn compute_retention_seconds(&self, settings: &IndexSettings) -> Option<u64> {
         let has_value = |name, value| settings.other.get(name).is_some_and(|stored| stored == value);
-        let data_seconds = settings.other.get(DATA_RETENTION_KEY).map(|text| text.parse().ok());
+        let data_seconds = settings.get_data_retention_seconds();
         let policy_seconds = settings.lifecycle_policy.as_ref().map(|name| {
             self.policies.get(name).filter(|_| !has_value("lifecycle.skip", "true"))?.delete_after_seconds
         });
@@ -42,7 +71,7 @@ impl CatalogState {
 }
 
 impl Transaction<'_> {
-    /// Gives policies and indexes that releases up to 0.3.0 stored their present retention, wherever that is longer.
+    /// Gives policies, templates and indexes that releases up to 0.3.0 stored their present retention, wherever that is longer.
     pub fn lengthen_retentions(&mut self) {
         for policy in Vec::from_iter(self.get_state().policies.values().cloned()) {
             if let Ok(delete_after_seconds) = dunlin_dsl::parse_policy_retention(&policy.source)
@@ -51,6 +80,11 @@ impl Transaction<'_> {
                 let policy = LifecyclePolicy { delete_after_seconds, ..LifecyclePolicy::clone(&policy) };
                 self.set_entry(EntryKey::Policy(policy.name.clone()), Some(Entry::Policy(Arc::new(policy))));
             }
+        }
+        let templates = self.get_state().templates.values();
+        for template in Vec::from_iter(templates.filter_map(|template| separate_data_retention(template))) {
+            let key = EntryKey::Template(template.kind, template.name.clone());
+            self.set_entry(key, Some(Entry::Template(Arc::new(template))));
         }
         let state = self.get_state();
         let lengthen_retention = |record: &Arc<IndexRecord>| {
@@ -65,5 +99,38 @@ impl Transaction<'_> {
         for record in Vec::from_iter(records.filter_map(lengthen_retention)) {
             self.put_record(record);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn separates_the_data_retention_of_a_stored_template() {
+        let settings = IndexSettings { retention: Some(Retention::Seconds(7)), ..IndexSettings::default() };
+        let separate = |source: &'static str| {
+            let template = Template {
+                kind: TemplateKind::Component,
+                name: "stored".to_owned(),
+                patterns: Vec::new(),
+                priority: 0,
+                composed_of: Vec::new(),
+                is_data_stream: false,
+                definition: IndexDefinition { settings: settings.clone(), ..IndexDefinition::default() },
+                source: source.into(),
+            };
+            let settings = separate_data_retention(&template)?.definition.settings;
+            Some((settings.retention, settings.get_data_retention_seconds()))
+        };
+        assert_eq!(
+            separate(r#"{"template":{"lifecycle":{"data_retention":"7s"}}}"#),
+            Some((None, Some(Some(7))))
+        );
+        assert_eq!(
+            separate(r#"{"template":{"lifecycle":{},"settings":{"index":{"retention":"7s"}}}}"#),
+            None
+        );
+        assert_eq!(separate(r#"{"template":{"settings":{"index.retention":"7s"}}}"#), None);
     }
 }
