@@ -36,7 +36,10 @@ def check_behaviour() -> tuple[bool, str, Any]:
         port = cluster.get_port("searcher")
         key_id, key = cluster.create_key("acme", "acme-*", ["admin"])
         require_success(port, key, "PUT", "/acme-logs")
-        requests = [("POST", "/acme-logs/_search?filter_path=hits.hits._source"), ("DELETE", "/acme-logs")]
+        requests = [
+            ("POST", "/acme-logs/_search?filter_path=hits.hits._source"),
+            ("POST", "/acme-logs/_delete_by_query?q=*"),
+        ]
         connections = [] if IS_CONTROL else [start_request(port, key, *request) for request in requests]
         require_success(port, ADMINISTRATOR, "DELETE", "/_security/api_key", {"ids": [key_id]})
         time.sleep(0 if IS_CONTROL else 40)

@@ -1,15 +1,8 @@
-"""A key that has `read` and `write` on an index through two patterns cannot use `_delete_by_query` on it.
-
-By name it gets 403. With a wildcard it gets 200 and deletes nothing, if any other pattern has both
-privileges.
-
-Cause: `Principal::list_patterns` (dunlin-api/src/security/principal.rs) requires one grant to hold all
-privileges.
+"""A key that has `read` and `write` on an index through two patterns can use `_delete_by_query` on it,
+by name and by wildcard.
 
 With --control one pattern has both privileges.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

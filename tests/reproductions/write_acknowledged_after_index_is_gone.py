@@ -1,17 +1,9 @@
-"""A write that starts after an index was reported as deleted is acknowledged, and is then lost.
+"""A write that is acknowledged after an index was reported as deleted is not lost.
 
 Trigger: the catalog's owner cannot connect to the owner of the index's shard. `DELETE /logs` times out
-with 503, and its retry gets 404 `index_not_found_exception`, as does `HEAD /logs`. A write then goes
-through a node that has the old entry cached. The control has no network fault. Needs root and nft, in a
-network namespace that has only loopback.
-
-Cause: `CatalogState::expand_pattern` and `find_index` (dunlin-catalog/src/service/resolve.rs, state.rs)
-hide an index as soon as `is_deleting` is durable, before its shards have logged the deletion. So
-`serve_deletion` (dunlin-api/src/admin/indexes.rs) answers a retry with 404 instead of waiting for that,
-while the shard still takes writes.
+with 503, and is retried. A write then goes through a node that has the old entry cached. The control has
+no network fault. Needs root and nft, in a network namespace that has only loopback.
 """
-
-# Expected failure: depends on timing
 
 import sys
 import time

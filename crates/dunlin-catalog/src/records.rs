@@ -138,7 +138,7 @@ pub(crate) struct IndexRecord {
     pub current: IndexVersion,
     /// A later version, which becomes current once all its shards have logged it.
     pub pending: Option<Box<IndexVersion>>,
-    /// The name no longer resolves. The record is removed once all its shards have logged the deletion.
+    /// The record is removed once all its shards have logged the deletion. Until then its name still resolves.
     pub is_deleting: bool,
     pub template_name: Option<Box<str>>,
     pub settings: IndexSettings,

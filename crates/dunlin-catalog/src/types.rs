@@ -143,13 +143,18 @@ pub enum AliasChange {
 pub struct NameScope {
     /// The indexes and aliases that the request may select or change.
     pub granted_patterns: Vec<String>,
+    /// For a request that needs two privileges which different patterns grant: a selected name must also match one
+    /// of these.
+    pub required_patterns: Option<Vec<String>>,
     /// The aliases that the request may exclude. Excluding any other would reveal that it exists.
     pub visible_patterns: Vec<String>,
 }
 
 impl NameScope {
     pub(crate) fn is_granted(&self, name: &str) -> bool {
-        self.granted_patterns.iter().any(|pattern| matches_wildcard(pattern, name))
+        let has_match =
+            |patterns: &Vec<String>| patterns.iter().any(|pattern| matches_wildcard(pattern, name));
+        has_match(&self.granted_patterns) && self.required_patterns.as_ref().is_none_or(has_match)
     }
 }
 
@@ -216,6 +221,8 @@ pub struct IndexQuota {
     /// Selects the indexes that count, hidden ones included.
     pub expression: String,
     pub max_index_count: u32,
+    /// Exempts the key from `MAX_KEY_DEFINITION_BYTES`, which would otherwise limit the whole cluster.
+    pub is_cluster_admin: bool,
 }
 
 /// What a write to an unknown name may create, and what it requires of an existing one.

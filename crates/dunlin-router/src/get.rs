@@ -133,6 +133,18 @@ impl Router {
                 }
             }
         }
+        // The catalog still has these indexes, so their deletion has not reached all their shards.
+        let deleting_indexes: BTreeMap<_, _> = (failures.iter())
+            .filter(|(_, error)| is_catalog_refreshed && error.kind == ErrorKind::StaleCatalog)
+            .filter_map(|(position, _)| results[*position].as_ref().ok())
+            .map(|result| (result.index.uuid, result.index.clone()))
+            .collect();
+        if !deleting_indexes.is_empty() {
+            let indexes = Vec::from_iter(deleting_indexes.into_values());
+            // After a failure or at the deadline, the items keep their transient error.
+            let _ = Box::pin(self.environment.run_until(deadline, self.catalog.wait_for_deletions(&indexes)))
+                .await;
+        }
         for (position, error) in failures {
             if let (ErrorKind::StaleCatalog, Ok(result)) = (error.kind, &results[position]) {
                 self.catalog.invalidate_index(&result.index);

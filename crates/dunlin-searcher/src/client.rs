@@ -98,11 +98,13 @@ impl SearchClient {
         let mut indexes = self.resolve_target(&target).await?;
         let mut session = std::mem::take(&mut options.session);
         let (mut stale, mut pending_versions) = (self.list_known_stale_indexes(&indexes), HashMap::default());
+        let mut omitted_indexes = Vec::new();
         for _ in 0..MAX_RESOLUTION_COUNT {
             if !stale.is_empty() {
                 let outdated =
                     Box::pin(self.take_pending_versions(&indexes, stale, &mut pending_versions)).await?;
-                Box::pin(self.refresh_indexes(&target, &mut indexes, &outdated)).await?;
+                Box::pin(self.refresh_indexes(&target, &mut indexes, &outdated, &mut omitted_indexes))
+                    .await?;
             }
             // A connection's token may name every shard of the cluster.
             for shard in indexes.iter().flat_map(|index| &index.metadata.shards) {
@@ -110,6 +112,9 @@ impl SearchClient {
             }
             match self.search_indexes(&indexes, &pending_versions, &request, &options, start_time).await? {
                 Resolved::Current(response) => {
+                    if !omitted_indexes.is_empty() {
+                        Box::pin(self.catalog.wait_for_deletions(&omitted_indexes)).await?;
+                    }
                     session.merge_token(&response.session);
                     return Ok(SearchResponse { session, ..response });
                 }
@@ -177,13 +182,17 @@ impl SearchClient {
     }
 
     /// Brings the `stale` ones of `indexes` up to date, or resolves `target` again if one was deleted.
+    ///
+    /// An index whose deletion is incomplete is moved to `omitted_indexes`, and the caller must wait for their deletion
+    /// before it returns a result. Waiting here instead would let a series of deletions starve a wildcard.
     async fn refresh_indexes(
         &self,
         target: &SearchTarget,
         indexes: &mut Vec<SearchIndex>,
         stale: &[StaleIndex],
+        omitted_indexes: &mut Vec<Arc<IndexMetadata>>,
     ) -> Result<()> {
-        let mut deleted_name = None;
+        let mut deleted_indexes = Vec::new();
         for StaleIndex { index, current_version } in stale {
             let Some(SearchIndex { metadata, .. }) = indexes.get_mut(*index as usize) else { continue };
             let refreshed = match current_version {
@@ -196,18 +205,26 @@ impl SearchClient {
                 Err(error) if error.kind != ErrorKind::StaleCatalog => return Err(error),
                 _ => {
                     self.catalog.invalidate_index(metadata);
-                    deleted_name = Some((metadata.uuid, metadata.name.clone()));
+                    deleted_indexes.push(metadata.clone());
                 }
             }
         }
-        let Some((uuid, name)) = deleted_name else { return Ok(()) };
-        if let SearchTarget::Indexes(_) = target {
-            return Err(format_error!(IndexNotFound, "no such index [{name}]"));
-        }
+        let Some(deleted_index) = deleted_indexes.first() else { return Ok(()) };
+        let SearchTarget::Expression(IndexExpression { text, options, .. }) = target else {
+            return Err(format_error!(IndexNotFound, "no such index [{}]", deleted_index.name));
+        };
         *indexes = self.resolve_target(target).await?;
-        if indexes.iter().any(|index| index.metadata.uuid == uuid) {
-            // The shards log a deletion before the catalog does.
-            self.peers.environment.sleep(RETRY_DELAY * 4).await;
+        // The shards log a deletion before the catalog does.
+        let uuids: HashSet<_> =
+            deleted_indexes.iter().chain(&*omitted_indexes).map(|index| index.uuid).collect();
+        let deleting_indexes = indexes.extract_if(.., |index| uuids.contains(&index.metadata.uuid));
+        *omitted_indexes = deleting_indexes.map(|index| index.metadata).collect();
+        // In these cases the completed deletion may turn the result into an error.
+        let terms: HashSet<_> = text.split(',').collect();
+        let is_named = omitted_indexes.iter().any(|index| terms.contains(index.name.as_str()));
+        if !omitted_indexes.is_empty() && (is_named || indexes.is_empty() || !options.allow_no_indices) {
+            self.catalog.wait_for_deletions(&std::mem::take(omitted_indexes)).await?;
+            *indexes = self.resolve_target(target).await?;
         }
         Ok(())
     }
@@ -419,6 +436,7 @@ impl SearchClient {
         validate_keep_alive(keep_alive)?;
         let number = self.peers.environment.generate_random_u64();
         let mut indexes = self.resolve_target(&target).await?;
+        let mut omitted_indexes = Vec::new();
         for _ in 0..MAX_RESOLUTION_COUNT {
             let (filter, session) = (combine_filters(&indexes), options.session.clone());
             let request = OpenPointInTimeRequest {
@@ -437,6 +455,7 @@ impl SearchClient {
             };
             match self.retry_until_answered(attempt).await? {
                 Resolved::Current(opened) => {
+                    Box::pin(self.catalog.wait_for_deletions(&omitted_indexes)).await?;
                     return Ok(PointInTime {
                         id: opened.id.encode()?,
                         shard_count: opened.shard_count,
@@ -444,7 +463,8 @@ impl SearchClient {
                     });
                 }
                 Resolved::Stale(stale) => {
-                    Box::pin(self.refresh_indexes(&target, &mut indexes, &stale)).await?
+                    Box::pin(self.refresh_indexes(&target, &mut indexes, &stale, &mut omitted_indexes))
+                        .await?
                 }
             }
         }

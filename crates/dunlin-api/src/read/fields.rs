@@ -98,7 +98,9 @@ async fn list_index(
         run_search(RequestKind::ListFields).await.map(Some)
     };
     match list_stored_fields.await {
-        Err(error) if error.kind == ErrorKind::IndexNotFound => Ok(None),
+        Err(error) if error.kind == ErrorKind::IndexNotFound => {
+            Box::pin(request.get_catalog()?.wait_for_deletions(&[description.metadata])).await.map(|()| None)
+        }
         result => result?
             .map(|response| {
                 let is_current =

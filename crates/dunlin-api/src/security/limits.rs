@@ -8,7 +8,7 @@ use dunlin_core::{Result, format_error};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Principal, Privileges};
+use super::Principal;
 use crate::transport::Request;
 use crate::transport::body::KeyBodyBudget;
 use crate::transport::overload::RefusalPacer;
@@ -120,13 +120,14 @@ impl RecentWriters {
 }
 
 impl Principal {
-    /// `max_indexes`, which counts the indexes that the key can write. `None` for a cluster administrator.
+    /// `max_indexes`, which counts the indexes that the key can write. `None` without an API key.
     pub fn create_index_quota(&self) -> Option<Arc<IndexQuota>> {
-        (!self.is_cluster_admin()).then(|| {
+        self.quota.as_ref().map(|quota| {
             Arc::new(IndexQuota {
                 key_name: self.name.clone(),
-                expression: self.list_patterns(Privileges::CREATE_DOC).collect::<Vec<_>>().join(","),
+                expression: quota.expression.clone(),
                 max_index_count: self.limits.max_indexes,
+                is_cluster_admin: self.is_cluster_admin(),
             })
         })
     }

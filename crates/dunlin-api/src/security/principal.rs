@@ -30,6 +30,11 @@ impl Privileges {
         (self.0 | implied_bits) & other.0 == other.0
     }
 
+    /// The two sets that a name needs, which different grants may give. They are equal if one grant must give all.
+    pub(super) fn split_requirements(self) -> [Self; 2] {
+        if self == Self::READ_WRITE { [Self::WRITE, Self::READ] } else { [self; 2] }
+    }
+
     pub(super) fn join(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -129,7 +134,7 @@ impl Principal {
         let (is_allowed, requirement) = match access {
             Access::Public | Access::Authenticated => return Ok(()),
             _ if self.is_cluster_admin() => return Ok(()),
-            Access::Index(privileges) if self.list_patterns(privileges).next().is_none() => {
+            Access::Index(privileges) if !self.has_matching_grants(privileges, |_| true) => {
                 return Err(self.create_index_refusal(privileges, "any index"));
             }
             Access::Index(_) => return Ok(()),
@@ -155,7 +160,14 @@ impl Principal {
     /// `name` is one index, alias or data stream.
     pub fn has_privileges(&self, name: &str, privileges: Privileges) -> bool {
         self.is_cluster_admin()
-            || self.list_patterns(privileges).any(|pattern| matches_wildcard(pattern, name))
+            || self.has_matching_grants(privileges, |pattern| matches_wildcard(pattern, name))
+    }
+
+    /// Whether the grants whose pattern satisfies `is_match` together include `privileges`.
+    fn has_matching_grants(&self, privileges: Privileges, is_match: impl Fn(&str) -> bool) -> bool {
+        let [first, second] = privileges.split_requirements();
+        let is_granted = |privileges| self.list_patterns(privileges).any(&is_match);
+        is_granted(first) && (first == second || is_granted(second))
     }
 
     pub fn check_privileges(&self, name: &str, privileges: Privileges) -> Result<()> {

@@ -62,8 +62,12 @@ impl Request<'_> {
         let list_patterns =
             |privileges| self.principal.list_patterns(privileges).map(str::to_owned).collect();
         (!self.principal.is_cluster_admin()).then(|| {
+            let [first, second] = self.privileges.split_requirements();
+            let is_combined =
+                !self.principal.list_patterns(first).eq(self.principal.list_patterns(self.privileges));
             Arc::new(NameScope {
-                granted_patterns: list_patterns(self.privileges),
+                granted_patterns: list_patterns(first),
+                required_patterns: is_combined.then(|| list_patterns(second)),
                 // So that a deletion honours the exclusion of an alias that the caller can list but not change.
                 visible_patterns: list_patterns(Privileges::ANY),
             })

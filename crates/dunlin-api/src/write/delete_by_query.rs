@@ -241,6 +241,7 @@ fn is_refusal(error: &Error) -> bool {
 }
 
 /// Repeats `attempt` for up to `REFUSAL_TIMEOUT`. Also returns the number of repetitions.
+/// Each attempt needs the API key to be still valid.
 async fn retry_while_overloaded<T, F: Future<Output = Result<T>>>(
     request: &Request<'_>,
     attempt: impl Fn() -> F,
@@ -248,7 +249,11 @@ async fn retry_while_overloaded<T, F: Future<Output = Result<T>>>(
     let (environment, mut retry_count) = (&request.api.environment, 0);
     let deadline = environment.get_monotonic_time() + REFUSAL_TIMEOUT;
     loop {
-        match attempt().await {
+        let result = match request.check_key_validity().await {
+            Ok(()) => attempt().await,
+            Err(error) => Err(error),
+        };
+        match result {
             Err(error)
                 if error.kind == ErrorKind::Overloaded && environment.get_monotonic_time() < deadline =>
             {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{IndexUuid, Mapping, Result, ShardId, format_error};
+use dunlin_core::{ErrorKind, IndexUuid, Mapping, Result, ShardId, format_error};
 use dunlin_protocol::IndexMetadata;
 
 use super::{CatalogClient, READ_TIMEOUT};
@@ -87,6 +87,20 @@ impl CatalogClient {
     /// Returns once every placed shard has logged the deletion. Skips an index that is already gone.
     pub async fn delete_indexes(&self, indexes: Vec<IndexUuid>) -> Result<()> {
         self.send_index_mutation(&indexes, Mutation::DeleteIndexes(indexes.clone())).await
+    }
+
+    /// Returns once the catalog no longer has any of `indexes`. One shard's report of a deletion must not be passed
+    /// on earlier, because the index's other shards may still accept writes.
+    pub async fn wait_for_deletions(&self, indexes: &[Arc<IndexMetadata>]) -> Result<()> {
+        let waits =
+            indexes.iter().map(|index| async move {
+                match self.refresh_index(index, u64::MAX).await {
+                    Err(error) if error.kind != ErrorKind::StaleCatalog => Err(error
+                        .add_context(format_args!("cannot confirm the deletion of index [{}]", index.name))),
+                    _ => Ok(()),
+                }
+            });
+        futures::future::try_join_all(waits).await.map(drop)
     }
 
     /// Adds fields. Fails with `InvalidArgument`, changing nothing, if a declared field would change.

@@ -10,12 +10,14 @@ use std::time::Duration;
 use dunlin_cluster::{Member, Role};
 use dunlin_core::{ErrorKind, HashMap, Result};
 use futures::FutureExt;
-use futures::future::{join_all, select_ok};
+use futures::future::{select_ok, try_join_all};
 
 use super::cache::Resolution;
 use super::lookups::Lane;
 use super::{CatalogClient, READ_TIMEOUT};
-use crate::messages::{FoundIndex, LookupRequest, LookupResponse, LookupResult, RelayedLookupRequest};
+use crate::messages::{
+    FoundIndex, Lookup, LookupRequest, LookupResponse, LookupResult, RelayedLookupRequest,
+};
 use crate::records::{SchemaKey, split_metadata};
 
 /// Up to this many searchers call shard 0 directly, which saves a hop and the wait for a batch.
@@ -72,15 +74,24 @@ impl CatalogClient {
         LookupRequest(lookups): LookupRequest,
     ) -> Result<LookupResponse> {
         let (lookups, known_tags): (Vec<_>, Vec<_>) = lookups.into_iter().unzip();
-        let resolutions =
-            join_all(lookups.into_iter().map(|lookup| self.run_lookup_in_lane(Lane::Relay, lookup))).await;
+        let run_lookup = |lookup: Lookup| async move {
+            // A write to an index that is being deleted is `Unavailable` by itself, and its caller repeats it.
+            let is_write = matches!(lookup, Lookup::WriteTarget(_));
+            match self.run_lookup_in_lane(Lane::Relay, lookup).await {
+                Err(error)
+                    if error.kind == ErrorKind::Overloaded
+                        || error.kind == ErrorKind::Unavailable && !is_write =>
+                {
+                    Err(error)
+                }
+                resolution => Ok(resolution),
+            }
+        };
+        let resolutions = try_join_all(lookups.into_iter().map(run_lookup)).await?;
         let (mut response, mut schema_keys) = (LookupResponse::default(), HashMap::default());
         for (resolution, known_tag) in resolutions.into_iter().zip(known_tags) {
             let Resolution { tag, indexes, data_stream_flags } = match resolution {
                 Ok(resolution) => resolution,
-                Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Overloaded) => {
-                    return Err(error);
-                }
                 Err(error) => {
                     response.results.push(Err(error));
                     continue;

@@ -84,7 +84,9 @@ pub(super) fn check_definition_bytes(
         _ => MAX_TOTAL_LARGE_DEFINITION_BYTES,
     };
     check_limit("the cluster", state.definition_bytes, limit)?;
-    let Some(quota) = quota.filter(|_| state.definition_bytes > MAX_KEY_DEFINITION_BYTES) else {
+    let Some(quota) =
+        quota.filter(|quota| !quota.is_cluster_admin && state.definition_bytes > MAX_KEY_DEFINITION_BYTES)
+    else {
         return Ok(());
     };
     let indexes = list_quota_indexes(state, quota)?;

@@ -2,7 +2,8 @@
 //!
 //! Invariants: only an index's current version is ever returned, never a pending one. An expression is expanded and
 //! restricted to the caller's scope in one pass over one state. Only the names that start as a pattern of that scope
-//! does are scanned, so other tenants' indexes change neither the cost nor the errors.
+//! does are scanned, so other tenants' indexes change neither the cost nor the errors. An index resolves, with its
+//! aliases, until all its shards have logged its deletion.
 
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{Error, Result, format_error, matches_wildcard};
+use dunlin_core::{Error, HashSet, Result, format_error, matches_wildcard};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::state::CatalogState;
@@ -91,13 +92,26 @@ impl<'a> NameScan<'a> {
     }
 }
 
+/// The keys of `map` that one of `scans` matches, and also one of `required_scans` if there are such.
+fn select_entries<'m, V>(
+    map: &'m BTreeMap<String, V>,
+    scans: &[NameScan],
+    required_scans: Option<&[NameScan]>,
+) -> impl Iterator<Item = (&'m String, &'m V)> {
+    let required_names: Option<HashSet<_>> = required_scans
+        .map(|scans| scans.iter().flat_map(|scan| scan.list_matches(map)).map(|(name, _)| name).collect());
+    let entries = scans.iter().flat_map(|scan| scan.list_matches(map));
+    entries.filter(move |(name, _)| required_names.as_ref().is_none_or(|names| names.contains(name)))
+}
+
 impl CatalogState {
-    /// The indexes of the aliases that `scans` match, each with the alias's filter.
+    /// The indexes of the aliases that `select_entries` selects, each with the alias's filter.
     fn expand_aliases(
         &self,
         scans: &[NameScan],
+        required_scans: Option<&[NameScan]>,
     ) -> impl Iterator<Item = (&Arc<IndexRecord>, Option<&Bytes>)> {
-        scans.iter().flat_map(|scan| scan.list_matches(&self.aliases)).flat_map(|(alias, _)| {
+        select_entries(&self.aliases, scans, required_scans).flat_map(|(alias, _)| {
             self.list_alias_indexes(alias).map(move |record| {
                 (record, record.aliases.get(alias).and_then(|alias| alias.filter.as_ref()))
             })
@@ -109,6 +123,7 @@ impl CatalogState {
         &self,
         pattern: &str,
         scans: &[NameScan],
+        required_scans: Option<&[NameScan]>,
         options: ResolveOptions,
     ) -> Vec<(&Arc<IndexRecord>, Option<&Bytes>)> {
         let is_wildcard = pattern.contains('*');
@@ -116,13 +131,10 @@ impl CatalogState {
             return Vec::new();
         }
         let includes_hidden = !is_wildcard || options.expand_hidden || pattern.starts_with('.');
-        let is_visible = |record: &IndexRecord| {
-            !record.is_deleting && (includes_hidden || record.settings.is_hidden != Some(true))
-        };
-        let records = scans.iter().flat_map(|scan| scan.list_matches(&self.indexes));
-        records
+        let is_visible = |record: &IndexRecord| includes_hidden || record.settings.is_hidden != Some(true);
+        select_entries(&self.indexes, scans, required_scans)
             .map(|(_, record)| (record, None))
-            .chain(self.expand_aliases(if options.allow_aliases { scans } else { &[] }))
+            .chain(self.expand_aliases(if options.allow_aliases { scans } else { &[] }, required_scans))
             .filter(|(record, _)| is_visible(record))
             .collect()
     }
@@ -145,8 +157,18 @@ impl CatalogState {
                 false => &*scope.granted_patterns,
             });
             let (scans, is_wildcard) = (NameScan::list_scans(pattern, scope_patterns), pattern.contains('*'));
+            let required_patterns =
+                scope.and_then(|scope| scope.required_patterns.as_deref()).filter(|_| !is_exclusion);
+            let required_scans =
+                required_patterns.map(|patterns| NameScan::list_scans(pattern, Some(patterns)));
+            let required_scans = required_scans.as_deref();
             if is_wildcard {
-                wildcard_count += scans.iter().filter(|scan| scan.find_exact_name().is_none()).count().max(1);
+                wildcard_count += scans
+                    .iter()
+                    .chain(required_scans.unwrap_or_default())
+                    .filter(|scan| scan.find_exact_name().is_none())
+                    .count()
+                    .max(1);
             }
             if wildcard_count > MAX_WILDCARD_COUNT {
                 return Err(format_error!(
@@ -163,23 +185,27 @@ impl CatalogState {
                 let mut names: Vec<_> =
                     NameScan([pattern, "*"]).list_matches(&selected).map(|(name, _)| *name).collect();
                 if options.allow_aliases {
-                    names
-                        .extend(self.expand_aliases(&scans).map(|(record, _)| record.identity.name.as_str()));
+                    names.extend(
+                        self.expand_aliases(&scans, required_scans)
+                            .map(|(record, _)| record.identity.name.as_str()),
+                    );
                 }
                 names.into_iter().for_each(|name| drop(selected.remove(name)));
                 continue;
             }
-            let matches = self.expand_pattern(pattern, &scans, options);
+            let matches = self.expand_pattern(pattern, &scans, required_scans, options);
             let may_be_empty =
                 if is_wildcard { options.allow_no_indices } else { options.ignore_unavailable };
             if matches.is_empty() && !may_be_empty {
-                return Err(match !is_wildcard && self.expand_aliases(&scans).next().is_some() {
-                    true => format_error!(
-                        InvalidArgument,
-                        "The provided expression [{term}] matches an alias, specify the corresponding concrete indices instead."
-                    ),
-                    false => create_not_found_error(pattern),
-                });
+                return Err(
+                    match !is_wildcard && self.expand_aliases(&scans, required_scans).next().is_some() {
+                        true => format_error!(
+                            InvalidArgument,
+                            "The provided expression [{term}] matches an alias, specify the corresponding concrete indices instead."
+                        ),
+                        false => create_not_found_error(pattern),
+                    },
+                );
             }
             for (record, filter) in matches {
                 let (_, filters) = selected
@@ -233,7 +259,12 @@ impl CatalogState {
                 vec![(self.find_index(name).ok_or_else(|| create_not_found_error(name))?, Vec::new())]
             }
             Lookup::WriteTarget(name) | Lookup::Creation(name, ..) => {
-                vec![(self.resolve_write_target(name)?, Vec::new())]
+                let record = self.resolve_write_target(name)?;
+                // The client repeats the look-up, so that the write goes to the index's successor.
+                if record.is_deleting {
+                    return Err(format_error!(Unavailable, "index [{name}] is still being deleted"));
+                }
+                vec![(record, Vec::new())]
             }
             Lookup::Expression(expression, options, scope) => {
                 self.resolve_expression(expression, *options, scope.as_deref())?

@@ -159,12 +159,11 @@ impl CatalogState {
         }
     }
 
-    /// `None` for an index that is being deleted.
+    /// An index that is being deleted still exists, because some of its shards may accept writes.
     pub fn find_index(&self, name: &str) -> Option<&Arc<IndexRecord>> {
-        self.indexes.get(name).filter(|record| !record.is_deleting)
+        self.indexes.get(name)
     }
 
-    /// Also finds an index that is being deleted.
     pub fn find_record(&self, uuid: IndexUuid) -> Option<&Arc<IndexRecord>> {
         self.records_by_uuid.get(&uuid)
     }

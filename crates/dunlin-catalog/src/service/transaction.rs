@@ -120,12 +120,10 @@ impl Transaction<'_> {
         }
     }
 
-    /// A copy to change and put back. `None` if the index is gone or being deleted.
+    /// A copy to change and put back. `None` if the index is gone. A change of an index that is being deleted is
+    /// ordered before the deletion.
     fn copy_record(&self, uuid: IndexUuid) -> Option<IndexRecord> {
-        self.get_state()
-            .find_record(uuid)
-            .filter(|record| !record.is_deleting)
-            .map(|record| IndexRecord::clone(record))
+        self.get_state().find_record(uuid).map(|record| IndexRecord::clone(record))
     }
 
     pub fn copy_existing_record(&self, uuid: IndexUuid) -> Result<IndexRecord> {
@@ -161,7 +159,7 @@ impl Transaction<'_> {
             }
             Mutation::DeleteIndexes(indexes) => {
                 for record in indexes.iter().filter_map(|uuid| self.copy_record(*uuid)).collect::<Vec<_>>() {
-                    self.put_record(IndexRecord { is_deleting: true, aliases: BTreeMap::new(), ..record });
+                    self.put_record(IndexRecord { is_deleting: true, ..record });
                 }
                 Ok(())
             }
@@ -170,6 +168,12 @@ impl Transaction<'_> {
             }
             Mutation::UpdateSettings { indexes, settings } => {
                 indexes.iter().try_for_each(|uuid| self.update_settings(*uuid, settings))
+            }
+            // A deletion in delivery would not reach the added shards.
+            Mutation::GrowIndex { index, .. }
+                if self.get_state().find_record(*index).is_some_and(|record| record.is_deleting) =>
+            {
+                Ok(())
             }
             Mutation::GrowIndex { index, known_shard_count } => self.grow_index(*index, *known_shard_count),
             Mutation::UpdateAliases { actions, scope } => self.update_aliases(actions, scope.as_deref()),

@@ -1,5 +1,6 @@
 //! The catalog through its client, in virtual time.
 
+mod atomicity;
 mod fixture;
 mod write_targets;
 
@@ -117,7 +118,12 @@ async fn concurrent_creations_share_writes_uuids_and_one_stored_mapping() {
 async fn quota_is_exact_under_concurrent_creations_and_after_deletions() {
     let fixture = Fixture::start().await;
     fixture.create_indexes(&["other-1", "other-2"]).await;
-    let quota = Arc::new(IndexQuota { key_name: "key".into(), expression: "a-*".into(), max_index_count: 5 });
+    let quota = Arc::new(IndexQuota {
+        key_name: "key".into(),
+        expression: "a-*".into(),
+        max_index_count: 5,
+        is_cluster_admin: false,
+    });
     let create_index = async |number: usize| {
         let (client, name) = (fixture.create_client().with_quota(Some(quota.clone())), format!("a-{number}"));
         let result = match number % 2 {
@@ -269,7 +275,11 @@ async fn alias_changes_are_atomic_and_redirect_writes_at_once() {
 
 fn create_scope(granted_patterns: &[&str]) -> Option<Arc<NameScope>> {
     let granted_patterns: Vec<_> = granted_patterns.iter().map(|&pattern| pattern.to_owned()).collect();
-    Some(Arc::new(NameScope { visible_patterns: granted_patterns.clone(), granted_patterns }))
+    Some(Arc::new(NameScope {
+        visible_patterns: granted_patterns.clone(),
+        granted_patterns,
+        required_patterns: None,
+    }))
 }
 
 #[tokio::test(start_paused = true)]
@@ -444,7 +454,7 @@ async fn deletion_resumes_after_failover_and_blocks_recreation_until_logged() {
     };
     let recreation = async {
         fixture.advance_time(2 * LOG_ROUND).await;
-        assert_eq!(fixture.format_resolution("l*", Default::default()).await, "");
+        assert_eq!(fixture.format_resolution("l*", Default::default()).await, "logs");
         let target = fixture.create_client().resolve_write_target("logs", AutoCreate::Index).await.unwrap();
         assert_eq!((list_deleted_shards(), target.metadata.uuid == index.uuid), (3, false));
     };
@@ -726,7 +736,12 @@ async fn relayed_lookups_reflect_every_acknowledged_change() {
 async fn limits_the_memory_of_the_distinct_mappings_of_one_key() {
     let fixture = Fixture::start().await;
     let create_client = |expression: &str| {
-        let quota = IndexQuota { key_name: "key".into(), expression: expression.into(), max_index_count: 99 };
+        let quota = IndexQuota {
+            key_name: "key".into(),
+            expression: expression.into(),
+            max_index_count: 99,
+            is_cluster_admin: false,
+        };
         fixture.create_client().with_quota(Some(Arc::new(quota)))
     };
     let create_definition = |prefix: &str| {

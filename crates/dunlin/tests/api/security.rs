@@ -186,6 +186,8 @@ async fn isolates_and_limits_tenants() {
         invalidates_the_calling_key,
         finishes_invalidation_after_disconnect,
         refuses_body_that_ends_after_invalidation,
+        combines_privileges_of_separate_grants,
+        limits_indexes_of_cluster_administrator,
     );
 }
 
@@ -609,4 +611,75 @@ async fn refuses_body_that_ends_after_invalidation(administrator: Client) {
     stream.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 401"), "{response}");
     administrator.assert_error("GET /withheld", "", 404, "no such index").await;
+}
+
+async fn combines_privileges_of_separate_grants(administrator: Client) {
+    let role = json!({"indices": [
+        {"names": ["split-r*"], "privileges": ["read"]},
+        {"names": ["split-*w"], "privileges": ["write"]},
+    ]});
+    let tenant = create_key(&administrator, role, json!({})).await.0;
+    administrator.fetch_json("PUT /split-r", json!({"aliases": {"split-alias-w": {}}})).await;
+    administrator.fetch_json("PUT /split-w", json!({"aliases": {"split-r-alias": {}}})).await;
+    administrator.fetch_json("PUT /split-other", json!({"aliases": {"split-r-alias-w": {}}})).await;
+    for (expression, expected_count) in [("split-rw", 1), ("*", 2), ("split-*,-split-other", 1)] {
+        for index in ["split-r", "split-w", "split-rw", "split-other"] {
+            administrator.fetch_json(&format!("PUT /{index}/_doc/1?refresh"), "{}").await;
+        }
+        let response =
+            tenant.fetch_json(&format!("POST /{expression}/_delete_by_query?q=*&refresh"), "").await;
+        assert_eq!(response["deleted"], expected_count, "{expression}");
+        assert_eq!(administrator.count_documents("split-r,split-w").await, 2, "{expression}");
+    }
+    for name in ["split-r", "split-w", "split-alias-w", "split-r-alias"] {
+        tenant.assert_error(&format!("POST /{name}/_delete_by_query?q=*"), "", 403, name).await;
+    }
+}
+
+async fn limits_indexes_of_cluster_administrator(administrator: Client) {
+    let caller = create_key(&administrator, json!({"cluster": ["admin"]}), json!({"max_indexes": 1})).await.0;
+    for request_line in ["PUT /excess", "POST /excess/_doc"] {
+        caller.assert_error(request_line, "{}", 400, "max_indexes").await;
+    }
+}
+
+#[tokio::test]
+async fn searches_and_gets_succeed_during_deletions() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    let names = Vec::from_iter((0..40).map(|number| format!("series-{number}")));
+    let writes =
+        names.iter().map(String::as_str).chain(["series-kept"]).map(|name| client.write_numbers(name, 0..1));
+    futures::future::join_all(writes).await;
+    let is_finished = std::cell::Cell::new(false);
+    let deletions = async {
+        let deletions = names.chunks(10).map(async |names| {
+            for name in names {
+                let (deletion, get) = (format!("DELETE /{name}"), format!("GET /{name}/_doc/0"));
+                let gets = async {
+                    loop {
+                        match client.send_request(&get, "").await {
+                            Response { status: 200, .. } => {}
+                            response => break response.assert_contains(404, "no such index"),
+                        }
+                    }
+                    client.assert_error(&format!("GET /{name}/_settings"), "", 404, "no such index").await;
+                };
+                tokio::join!(client.fetch_json(&deletion, ""), gets);
+            }
+        });
+        futures::future::join_all(deletions).await;
+        is_finished.set(true);
+    };
+    let searches = async {
+        while !is_finished.get() {
+            let count = client.count_documents("series-*").await;
+            let settings = client.fetch_json("GET /series-*/_settings", "").await;
+            assert!(
+                list_keys(&settings).len() as u64 <= count,
+                "a search omitted an index that still exists"
+            );
+        }
+    };
+    tokio::join!(deletions, searches);
+    assert_eq!(client.count_documents("series-*").await, 1);
 }

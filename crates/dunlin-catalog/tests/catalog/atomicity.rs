@@ -1,0 +1,75 @@
+//! No change is visible half done.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn index_exists_until_every_shard_has_logged_its_deletion() {
+    let fixture = Fixture::start().await;
+    let (client, options) = (&fixture.client, ResolveOptions::default());
+    let index = client.create_index("logs", create_sharded_definition(3)).await.unwrap();
+    fixture.create_indexes(&["other"]).await;
+    client.update_aliases(vec![add_alias(&fixture, "logs", "current", None, None).await]).await.unwrap();
+    fixture.storage.lock().unavailable_shard = Some(index.shards[2]);
+    for _ in 0..2 {
+        assert_eq!(list_uuids(&fixture, "logs").await, [index.uuid]);
+        assert!(client.delete_indexes(vec![index.uuid]).await.unwrap_err().kind.is_transient());
+    }
+    for expression in ["logs", "l*", "current"] {
+        assert_eq!(fixture.format_resolution(expression, options).await, "logs");
+    }
+    assert_eq!(
+        client.with_scope(create_scope(&["o*"])).fetch_expression("*", options).await.unwrap().len(),
+        1
+    );
+    let indexes = [index.clone()];
+    let errors = [
+        client.wait_for_deletions(&indexes).await.err(),
+        client.resolve_write_target("logs", AutoCreate::Never).await.err(),
+        client.resolve_write_target("current", AutoCreate::Index).await.err(),
+        client.update_settings(vec![index.uuid], IndexSettings::default()).await.err(),
+    ];
+    assert!(
+        errors.iter().all(|error| error.as_ref().is_some_and(|error| error.kind.is_transient())),
+        "{errors:?}"
+    );
+
+    fixture.storage.lock().unavailable_shard = None;
+    client.wait_for_deletions(&indexes).await.unwrap();
+    assert_eq!(fixture.format_resolution("*", options).await, "other");
+    assert_eq!(fixture.format_resolution("current", options).await, "no such index [current]");
+}
+
+#[tokio::test(start_paused = true)]
+async fn resources_are_written_together_or_not_at_all() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let create_writes = |keys: [&str; 2]| {
+        keys.map(|key| ("keys".to_owned(), key.to_owned(), Bytes::new(), ResourceCondition::Absent)).to_vec()
+    };
+    let write_count = fixture.storage.lock().write_count;
+    client.put_resources(create_writes(["a", "b"])).await.unwrap();
+    assert_eq!(fixture.storage.lock().write_count, write_count + 1);
+    let result = client.put_resources(create_writes(["c", "b"])).await;
+    assert_eq!(get_error_kind(result), Some(ErrorKind::VersionConflict));
+    assert_eq!(client.list_resources("keys").await.unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn template_and_deletion_of_its_component_exclude_each_other() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    client.put_template(create_template(TemplateKind::Component, "base", 0, &[]), false).await.unwrap();
+    let components = vec!["base".to_owned()];
+    let template = Template {
+        composed_of: components.clone(),
+        ..create_template(TemplateKind::Composable, "logs", 0, &[])
+    };
+    let creation = async {
+        // The deletion is decided, but not durable.
+        fixture.advance_time(LOG_ROUND / 4).await;
+        client.put_composed_template(template, components, false).await
+    };
+    let (deletion, creation) =
+        tokio::join!(client.delete_templates(TemplateKind::Component, "base"), creation);
+    assert_eq!([deletion, creation].map(get_error_kind), [None, Some(ErrorKind::InvalidArgument)]);
+}
