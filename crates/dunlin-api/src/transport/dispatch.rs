@@ -60,6 +60,7 @@ impl Api {
             true => Err(format_error!(InvalidArgument, "this node requires TLS: use https:// in the URL")),
             false => self.dispatch_request(&head, &mut body, connection).await,
         };
+        connection.is_change_running.store(false, Ordering::Relaxed);
         let reply = result.or_else(|error| self.report_failure(&head, error))?;
         let is_failure = reply.status.is_client_error() || reply.status.is_server_error();
         let is_body_unread = is_failure && !Box::pin(discard_short_body(&mut body)).await;
@@ -130,6 +131,10 @@ impl Api {
         if !matches!(endpoint.access, Access::Public) && head.uri.path() != HEALTH_PATH {
             connection.permit.assign_tenant(principal.get_tenant())?;
         }
+        // The client may disconnect right after the end of the body, before that is read here.
+        let is_administration =
+            endpoint.access.get_privileges() == Privileges::ADMIN && !head.method.is_safe();
+        connection.is_change_running.store(is_administration, Ordering::Relaxed);
         let query = head.uri.query().unwrap_or_default().as_bytes();
         let parameters: Vec<_> = url::form_urlencoded::parse(query).into_owned().collect();
         check_parameters(&parameters, endpoint.parameters)?;
@@ -188,10 +193,6 @@ impl Api {
             session,
             start_time,
         };
-        let is_change = request.is_change();
-        connection
-            .is_change_running
-            .store(is_change && request.privileges == Privileges::ADMIN, Ordering::Relaxed);
         let result = loop {
             let attempt_start_time = Instant::now();
             match (endpoint.handler)(&request).await {
@@ -208,10 +209,11 @@ impl Api {
                 result => break result,
             }
         };
-        connection.is_change_running.store(false, Ordering::Relaxed);
         // A read may have waited, and seen later writes. A change that was applied must report that.
         let result = match result {
-            Ok(reply) if !is_change && !reply.is_part => request.check_key_validity().await.map(|()| reply),
+            Ok(reply) if !request.is_change() && !reply.is_part => {
+                request.check_key_validity().await.map(|()| reply)
+            }
             result => result,
         };
         let mut reply = match result {

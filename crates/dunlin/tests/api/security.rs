@@ -110,9 +110,7 @@ async fn checks_every_endpoint_against_every_kind_of_key() {
         }
         // With an id and without `op_type=create`, these replace a document.
         let access = match (method, pattern.as_str()) {
-            ("POST" | "PUT", "/{index}/_doc/{name}") | ("PUT", "/{index}/{type}/{id}") => {
-                Access::Index(Privileges::WRITE)
-            }
+            ("POST" | "PUT", "/{index}/_doc/{name}") => Access::Index(Privileges::WRITE),
             _ => access,
         };
         for (tenant, privileges) in &tenants {
