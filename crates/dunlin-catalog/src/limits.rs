@@ -7,7 +7,7 @@ pub const MAX_DEFINITION_BYTES: usize = 8 << 20;
 pub const MAX_NAME_BYTES: usize = 255;
 pub const MAX_NAMESPACE_BYTES: usize = 128;
 /// Patterns with a wildcard in one index expression. Each may scan every name. With a [`crate::NameScope`], a pattern
-/// counts once for each wildcard of the scope that it may overlap.
+/// counts once for each wildcard of the scope that it overlaps, or once if one of them covers it.
 pub const MAX_WILDCARD_COUNT: usize = 1_024;
 /// One pattern for the names of indexes or aliases. It allows a `*` on both sides of each byte of the longest name.
 pub const MAX_PATTERN_BYTES: usize = 2 * dunlin_core::limits::MAX_INDEX_NAME_BYTES + 1;

@@ -12,7 +12,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{Error, HashSet, Result, format_error, matches_wildcard};
+use dunlin_core::{Error, HashSet, Result, format_error, has_common_match, matches_wildcard};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::state::CatalogState;
@@ -55,21 +55,19 @@ fn get_literal_prefix(pattern: &str) -> &str {
 struct NameScan<'a>([&'a str; 2]);
 
 impl<'a> NameScan<'a> {
-    /// One scan for each of `scope_patterns` that may overlap `pattern`. `None` allows every name.
+    /// One scan for each of `scope_patterns` that overlaps `pattern`, or a single one if one of them covers it.
+    /// `None` allows every name.
     fn list_scans(pattern: &'a str, scope_patterns: Option<&'a [String]>) -> Vec<Self> {
         if pattern.len() > MAX_PATTERN_BYTES {
             return Vec::new();
         }
         let Some(scope_patterns) = scope_patterns else { return vec![Self([pattern, "*"])] };
-        let may_overlap = |scan: &Self| {
-            let [left, right] = scan.0.map(get_literal_prefix);
-            left.starts_with(right) || right.starts_with(left)
-        };
-        scope_patterns
-            .iter()
-            .map(|scope_pattern| Self([pattern, scope_pattern]))
-            .filter(may_overlap)
-            .collect()
+        // Only a `*` of a scope pattern matches a `*` of `pattern`, so it then matches every name that `pattern` does.
+        if scope_patterns.iter().any(|scope_pattern| matches_wildcard(scope_pattern, pattern)) {
+            return vec![Self([pattern, "*"])];
+        }
+        let overlaps = scope_patterns.iter().filter(|scope_pattern| has_common_match(pattern, scope_pattern));
+        overlaps.map(|scope_pattern| Self([pattern, scope_pattern])).collect()
     }
 
     fn find_exact_name(&self) -> Option<&'a str> {
@@ -290,5 +288,76 @@ impl CatalogState {
             });
         }
         Ok(LookupResult { tag, indexes: Some(indexes) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use dunlin_core::ErrorKind;
+
+    use super::*;
+
+    /// Every text of 1 to `max_length` characters of `alphabet`.
+    fn list_texts(alphabet: &str, max_length: usize) -> Vec<String> {
+        let mut texts = Vec::from_iter(alphabet.chars().map(String::from));
+        if max_length > 1 {
+            for text in list_texts(alphabet, max_length - 1) {
+                texts.extend(alphabet.chars().map(|character| format!("{text}{character}")));
+            }
+        }
+        texts
+    }
+
+    #[test]
+    fn scans_select_exactly_the_names_that_the_term_and_the_scope_match() {
+        let names = BTreeMap::from_iter(list_texts("ab", 6).into_iter().map(|name| (name, ())));
+        let patterns = list_texts("ab*", 4);
+        for (term, granted) in
+            patterns.iter().flat_map(|term| patterns.iter().map(move |granted| (term, granted)))
+        {
+            for scope in [vec![granted.clone()], vec!["bb*ab".to_owned(), granted.clone()]] {
+                let scans = NameScan::list_scans(term, Some(&scope));
+                let is_expected = |name: &&String| {
+                    matches_wildcard(term, name)
+                        && scope.iter().any(|pattern| matches_wildcard(pattern, name))
+                };
+                assert_eq!(
+                    BTreeSet::from_iter(select_entries(&names, &scans, None).map(|(name, _)| name)),
+                    BTreeSet::from_iter(names.keys().filter(is_expected)),
+                    "{term} {scope:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn limits_scans_pattern_bytes_and_terms() {
+        let patterns = Vec::from_iter((0..256).map(|number| format!("*-team{number}")));
+        let scope = NameScope {
+            granted_patterns: patterns.clone(),
+            required_patterns: None,
+            visible_patterns: patterns,
+        };
+        let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
+        let find_error_kind = |terms: Vec<&str>, scope| {
+            CatalogState::default()
+                .resolve_expression(&terms.join(","), options, scope)
+                .err()
+                .map(|error| error.kind)
+        };
+        for (term, scope, max_term_count) in [
+            ("app*", None, MAX_WILDCARD_COUNT),
+            ("app*", Some(&scope), MAX_WILDCARD_COUNT / 256),
+            ("app*-team0", Some(&scope), MAX_WILDCARD_COUNT),
+            ("app*m0", Some(&scope), MAX_WILDCARD_COUNT),
+            ("app", Some(&scope), MAX_SCOPE_COMPARISON_COUNT / 256),
+        ] {
+            let kinds = [0, 1].map(|excess| find_error_kind(vec![term; max_term_count + excess], scope));
+            assert_eq!(kinds, [None, Some(ErrorKind::LimitExceeded)], "{term}");
+        }
+        let kinds = [0, 1].map(|excess| find_error_kind(vec![&"*".repeat(MAX_PATTERN_BYTES + excess)], None));
+        assert_eq!(kinds, [None, Some(ErrorKind::LimitExceeded)]);
     }
 }
