@@ -16,6 +16,8 @@ use crate::{AutoCreate, WriteTarget};
 
 /// A write to cached indexes waits at most this long for shard 0.
 const EXISTENCE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The names of one group are created in request order, so the first ones get what remains of a key's `max_indexes`.
+const MAX_GROUP_NAME_COUNT: usize = 256;
 
 /// A distinct name of a write, with the `AutoCreate` of each of its targets.
 struct NameRequest<'a> {
@@ -77,8 +79,8 @@ impl CatalogClient {
             });
             requests[position].requirements.push(auto_create);
         }
-        let fetch_name = |request| async move { self.fetch_names(&[request]).await.remove(0) };
-        let mut results = join_all(requests.iter().map(fetch_name)).await;
+        let groups = Vec::from_iter(requests.chunks(MAX_GROUP_NAME_COUNT).map(Vec::from_iter));
+        let mut results = join_all(groups.iter().map(|group| self.fetch_names(group))).await.concat();
         // This also lets a target find an alias that the creation of another name has added.
         if !self.1.confirms_reads || requests.len() > 1 {
             let pairs = requests.iter().zip(&mut results);
