@@ -203,6 +203,16 @@ def test_nodes_refuse_another_store_list(cluster: Cluster, has_recorded_list: bo
     assert search_ids(cluster, cluster.start_nodes(*ROLES)[2]) == ["first"]
 
 
+def test_indexer_with_a_copy_of_one_store_does_not_join(cluster: Cluster) -> None:
+    select_prefix(cluster, "a", "b")
+    nodes = cluster.start_nodes(*ROLES)
+    prefixes = [prefix if list_keys(cluster, f"{prefix}/meta/coordinator") else "copy" for prefix in "ab"]
+    copy_objects(cluster, "ab"[prefixes.index("copy")], "copy")
+    select_prefix(cluster, *prefixes)
+    wait_for_log([cluster.spawn_node("indexer")], "uses another bucket")
+    assert len(cluster.create_client(nodes[2]).fetch_json("GET /_cat/nodes?format=json")) == len(nodes)
+
+
 def test_store_list_may_name_one_store_twice(cluster: Cluster) -> None:
     select_prefix(cluster, "a", "b", "a")
     nodes = cluster.start_nodes(*ROLES)

@@ -219,7 +219,7 @@ pub(crate) struct RenewRecordRequest(pub u64);
 
 declare_rpc!(23, RenewRecordRequest => RecordVersion);
 
-/// From a starting node: whether the coordinator's bucket has this key.
+/// From a starting node: whether each of the coordinator's stores has this key.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindObjectRequest(pub String);
 

@@ -98,13 +98,23 @@ async fn has_object(backend: &dyn StoreBackend, key: &str) -> Result<bool> {
 }
 
 impl Store {
+    /// A backend for each store of `--store`, in order.
+    pub fn list_store_backends(&self) -> Vec<Arc<dyn StoreBackend>> {
+        let endpoints = self.get_backend().list_endpoints();
+        if endpoints.is_empty() { vec![self.get_backend().clone()] } else { endpoints }
+    }
+
+    /// Whether every store of `--store` has `key`. It makes one attempt, without a timeout.
+    pub async fn is_in_every_store(&self, key: &str) -> Result<bool> {
+        let endpoints = self.list_store_backends();
+        let results = try_join_all(endpoints.iter().map(|endpoint| has_object(&**endpoint, key))).await?;
+        Ok(!results.contains(&false))
+    }
+
     /// Fails with `InvalidArgument` if the stores are not those that the cluster first used, in that order, and with
     /// `Unavailable` if that cannot be decided yet.
     pub async fn check_store_list(&self, action: MissingListAction) -> Result<()> {
-        let mut endpoints = self.get_backend().list_endpoints();
-        if endpoints.is_empty() {
-            endpoints.push(self.get_backend().clone());
-        }
+        let endpoints = self.list_store_backends();
         let (environment, mut attempt_count) = (self.get_environment(), 0);
         loop {
             attempt_count += 1;

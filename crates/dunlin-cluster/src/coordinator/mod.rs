@@ -144,7 +144,7 @@ impl Coordinator {
         let store = shared.store.clone();
         server.register_handler(move |FindObjectRequest(key)| {
             let store = store.clone();
-            async move { Ok(store.get_object(&key).await?.is_some()) }
+            async move { store.is_in_every_store(&key).await }
         });
         Self { task: environment.spawn_guarded_task(shared.clone().run_elections()), shared }
     }

@@ -2,7 +2,8 @@
 //!
 //! A copy of a bucket has every stored id, and its record names the leader of the original. So only a new write proves
 //! anything: the node must read a record that the leader wrote after the node's first read. A replica that is updated
-//! within a round trip could pass that, so the leader must also read a new object of any node that writes.
+//! within a round trip could pass that, and so could a list with a copy of any store but the record's. So a node that
+//! writes also puts a new object in each store, which the leader must find.
 //!
 //! Invariant: a node calls no other method before the proof. Later leaders need none, since the [`crate::Lineage`]
 //! links their records to this one, and every other address comes from a leader and names one process.
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use dunlin_core::{Result, format_error};
 use dunlin_store::layout::{COORDINATOR_KEY, format_check_key};
 use dunlin_store::{PutCondition, Store};
+use futures::future::try_join_all;
 
 use super::{DISCOVERY_INTERVAL, Link};
 use crate::leader_record::LeaderRecord;
@@ -67,21 +69,28 @@ impl Link {
         }
     }
 
-    /// Whether the coordinator at `address` finds an object that this node writes.
+    /// Whether the coordinator at `address` finds an object that this node writes to each store.
     async fn is_write_visible(&self, store: &Store, address: &Address) -> Result<bool> {
         let unix_seconds = self.environment.get_wall_time().max(0) as u64 / 1_000_000_000;
         let key = format_check_key(unix_seconds, self.environment.generate_random_u64());
-        // It is a single attempt, since a hedge could recreate the object after its deletion.
-        let upload =
-            store.get_backend().put_object(&key, vec![Bytes::from_static(&[0])], PutCondition::IfAbsent);
+        let backends = store.list_store_backends();
+        // They are single attempts, since a hedge could recreate an object after its deletion.
+        let body = vec![Bytes::from_static(&[0])];
+        let uploads =
+            backends.iter().map(|backend| backend.put_object(&key, body.clone(), PutCondition::None));
+        let upload = try_join_all(uploads.collect::<Vec<_>>());
         let result = match self.environment.run_with_timeout(STEP_TIMEOUT, upload).await {
             Some(Ok(_)) => self.client.call(address, &FindObjectRequest(key.clone()), STEP_TIMEOUT).await,
             Some(Err(error)) => Err(format_error!(Unavailable, "cannot write [{key}]: {error}")),
             None => Err(format_error!(Unavailable, "cannot write [{key}] within {STEP_TIMEOUT:?}")),
         };
         // If this fails, the start-up check of a later indexer deletes the object.
-        let store = store.clone();
-        self.environment.spawn_task(async move { drop(store.delete_objects(&[key]).await) });
+        for backend in backends {
+            let (environment, keys) = (self.environment.clone(), [key.clone()]);
+            self.environment.spawn_task(async move {
+                environment.run_with_timeout(STEP_TIMEOUT, backend.delete_objects(&keys)).await;
+            });
+        }
         result
     }
 }
