@@ -1,12 +1,7 @@
-"""`GET /_cat/templates` panics if a cell has over 65,535 characters, and the client gets no response.
-
-Cause: `align_rows` (dunlin-api/src/status/table.rs) passes the column's width to `format!`, whose limit is
-`u16::MAX`.
+"""`GET /_cat/templates` answers if a cell has over 65,535 characters.
 
 With --control the template has 25 patterns.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -1,18 +1,11 @@
-"""A session sees a shard go backward, because 404 and 409 responses have no `X-Dunlin-Session` token.
+"""404 and 409 responses have an `X-Dunlin-Session` token, so a session sees no shard go backward.
 
 Trigger: one client deletes or creates a document. A second client, which echoes every token, observes that
 write: `GET /_source/{id}` gives 404, or `_create`, a conditional write or a get with `version` gives 409.
-Its next search, on another connection, shows the state before that write.
+Its next search, on another connection, must not show the state before that write.
 
-Cause: `Api::dispatch_request` in dunlin-api/src/transport/dispatch.rs sets `reply.session` only for an
-`Ok` reply. These handlers return `Err`, so the sequence number that they recorded in the session is
-dropped.
-
-With `--control` the second client uses `GET /_doc/{id}` and `_bulk`, whose 404 and 409 outcomes have a
-token.
+With `--control` the second client uses `GET /_doc/{id}` and `_bulk`.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -1,17 +1,10 @@
-"""A client whose cookie jar is from an earlier cluster does not see its own write.
+"""A client whose cookie jar is from an earlier cluster sees its own write.
 
 Trigger: the client's first request to the new cluster is a write. It echoes the cookie of that response in
 a search.
 
-Cause: a write merges its sequence number into the foreign token by `max`, and returns that unchecked. The
-search then finds the token foreign, and `Session::discard_foreign_cookie` in
-dunlin-api/src/transport/session.rs replaces it with an empty one, which drops the dependency on the write,
-instead of with one that waits for writes.
-
 With `--control` the client starts without a cookie.
 """
-
-# Expected failure: always
 
 import http.client
 import json

@@ -5,8 +5,6 @@ over plain HTTP is then accepted. Needs `openssl`.
 Control: the index is named `logs`.
 """
 
-# Expected failure: always
-
 import signal
 import subprocess
 

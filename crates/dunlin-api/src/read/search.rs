@@ -91,6 +91,7 @@ impl Request<'_> {
             };
             if is_foreign {
                 call.options.session = self.session.get_requirement();
+                call.options.wait_for_writes |= self.session.waits_for_writes();
                 result = Box::pin(client.search(*call)).await;
             }
         }

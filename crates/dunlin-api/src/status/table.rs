@@ -122,13 +122,17 @@ fn render_rows<const N: usize>(
     }
 }
 
+/// A wider cell is printed whole, but the other rows are not padded to it.
+const MAX_PADDED_WIDTH: usize = 1_024;
+
 fn align_rows(rows: &[Vec<Option<String>>], column_count: usize) -> String {
     fn get_text(cell: &Option<String>) -> &str {
         cell.as_deref().unwrap_or("-")
     }
     let measure_column =
         |column: usize| rows.iter().map(|row| get_text(&row[column]).chars().count()).max().unwrap_or(0);
-    let widths: Vec<usize> = (0..column_count).map(measure_column).collect();
+    let widths: Vec<usize> =
+        (0..column_count).map(|column| measure_column(column).min(MAX_PADDED_WIDTH)).collect();
     let align_row = |row: &Vec<Option<String>>| {
         let line: String =
             row.iter().zip(&widths).map(|(cell, width)| format!("{:width$} ", get_text(cell))).collect();

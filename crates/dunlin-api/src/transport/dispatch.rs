@@ -55,7 +55,10 @@ impl Api {
         connection: &Connection,
     ) -> Result<http::Response<Bytes>> {
         let (head, mut body) = request.into_parts();
-        let result = match connection.lacks_required_tls && !PLAIN_HTTP_PATHS.contains(&head.uri.path()) {
+        // With another method, `/metrics` is the path of an index.
+        let is_probe =
+            matches!(head.method, Method::GET | Method::HEAD) && PLAIN_HTTP_PATHS.contains(&head.uri.path());
+        let result = match connection.lacks_required_tls && !is_probe {
             true if self.config.tls_identity.is_none() => Err(create_coordinator_error()),
             true => Err(format_error!(InvalidArgument, "this node requires TLS: use https:// in the URL")),
             false => self.dispatch_request(&head, &mut body, connection).await,
@@ -221,6 +224,8 @@ impl Api {
             Ok(reply) => reply,
             Err(error) if is_pretty && !error.kind.is_transient() => Reply::from_error(&error),
             Err(error) => {
+                // A 404 or a 409 reveals a state too.
+                let session = request.session.encode_token()?;
                 drop((request, body));
                 if error.kind == ErrorKind::Overloaded && endpoint.access.get_privileges() == Privileges::READ
                 {
@@ -234,7 +239,13 @@ impl Api {
                 } else {
                     Box::pin(delay_refusal(&error)).await;
                 }
-                return Err(error);
+                // rsyslog's connection is closed by the caller, which counts the refusal.
+                if error.kind.is_transient() && is_rsyslog_write(endpoint.access, head) {
+                    return Err(error);
+                }
+                let mut reply = self.report_failure(head, error)?;
+                reply.session = session;
+                return Ok(reply);
             }
         };
         reply.session = request.session.encode_token()?;

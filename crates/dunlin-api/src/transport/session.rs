@@ -98,7 +98,11 @@ impl Session {
     pub fn discard_foreign_cookie(&self, error: &Error) -> bool {
         let is_foreign = self.is_from_cookie && error.message.contains(dunlin_core::FOREIGN_TOKEN_MESSAGE);
         if is_foreign {
-            *self.token.lock() = Some(ClientToken::default());
+            // The token may also stand for writes to this cluster, whose sequence numbers the foreign ones hid.
+            let mut token = self.token.lock();
+            let has_writes = token.take().is_some_and(|token| token.dependency != Dependency::Searches);
+            let dependency = if has_writes { Dependency::UnlistedWrites } else { Dependency::Searches };
+            *token = Some(ClientToken { dependency, ..ClientToken::default() });
         }
         is_foreign
     }
