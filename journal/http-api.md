@@ -61,13 +61,13 @@ For a search with no hits, the API's functions were 6.5% of the node's CPU in th
 | Position in the receiving node's memory | no | skips a page | works | 0 |
 | Position in the id | yes | same page | **loops for ever on page 2** | 0 |
 | Position in the catalog | yes | skips a page | works | 1 |
-| Chosen: in the id, but in the catalog for the first id | yes | same page, after the second | works | 0, or 1 for such a client |
+| Until 0.3.0: in the id, but in the catalog for the first id | yes | skips page 2 | works | 0, or 1 for page 2 |
+| Chosen: in the id, and the holders count uses of the first id | yes | same page | 400 after 10 repeats | 0 |
 
 Elasticsearch's manual says to send the newest id, but its id does not change in practice, so scripts that keep the first one work there.
-A position only in the id would give them duplicates without an error. If the catalog write for the first id fails, the scroll is closed: its position is
-unknown, and a retry could skip a page.
+Their request for page 3 equals a retry for page 2, so no server can serve both. See `bug-first-scroll-id-skips-page.md`.
 
-The catalog record also makes the per-key limit and `_all` work across nodes. It costs one write to open and one to close.
+A catalog record makes the per-key limit and `_all` work across nodes. It costs one write to open and one to close.
 
 ## What is accepted without effect
 

@@ -1,16 +1,9 @@
-"""A key with `max_open_scrolls: 5` holds 2,000 points in time, and every other tenant's scroll gets 429.
+"""A key with `max_open_scrolls: 5` holds at most 5 points in time, and another tenant can still scroll.
 
 Trigger: the client of `POST /{index}/_pit` or of a scroll disconnects after 0.25 s, before the response.
 
-Cause: `SearchContext::open` (dunlin-api/src/read/contexts.rs) opens the point in time first, and closes it
-only if `register` returns an error. A disconnect drops the handler in between, so the limit is never
-applied and the point in time stays for its keep-alive. Searchers have one limit for all keys
-(`MAX_POINT_IN_TIME_COUNT`).
-
 With --control the client waits for each response.
 """
-
-# Expected failure: depends on timing
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -1,18 +1,12 @@
-"""An elasticdump export omits its second page and exits with 0 after SIGKILL of every indexer.
+"""An elasticdump export is complete after SIGKILL of every indexer.
 
 Trigger: the indexers, which serve the export through a TCP load balancer, are killed about 0.2 s after the
 request for the second page. elasticdump always sends the newest `_scroll_id`, with the settings of
-docs/clients.md. If the retry races with the first attempt's write, the scroll is closed and the export
-fails with a 404 instead.
-
-Cause: the newest id for the second page is the first id, so `serve_next_page`
-(crates/dunlin-api/src/read/scroll.rs) advances the position in the catalog before it responds.
+docs/clients.md.
 
 Environment: ELASTICDUMP_BINARY. `--control` kills the indexers about 10 ms after the request for the third
-page, which needs no write and so is answered sooner.
+page.
 """
-
-# Expected failure: depends on timing
 
 import contextlib
 import json

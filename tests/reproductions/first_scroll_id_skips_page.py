@@ -2,12 +2,7 @@
 
 Trigger: the response to the request for page 2 is lost, and the client repeats it. The newest id is then
 the first one, so this holds for every client. The control loses the response for page 3.
-
-Cause: `serve_next_page` (dunlin-api/src/read/scroll.rs) stores the new position for an id with `is_first`
-before the client has the page.
 """
-
-# Expected failure: always
 
 from typing import Any
 

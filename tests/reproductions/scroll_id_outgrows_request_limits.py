@@ -1,16 +1,11 @@
-"""A valid scroll cannot get its second page, because its `_scroll_id` exceeds the server's own limits.
+"""A `_scroll_id` fits into a URL and a body, whatever the size of the query.
 
 Trigger 1: the query is a `terms` of 500 trace ids, and the client uses `GET /_search/scroll/{id}`.
 Trigger 2: the query is a `terms` of 65,000 values of 200 bytes, within every limit, and the id is sent in
 the body.
 
-Cause: `ScrollId` in dunlin-api/src/read/scroll.rs holds the whole search, uncompressed and in base64,
-while a URL may have 16 KiB and a body 16 MiB. Elasticsearch's id does not depend on the query.
-
 With `--control` both queries have 10 values.
 """
-
-# Expected failure: always
 
 from typing import Any
 

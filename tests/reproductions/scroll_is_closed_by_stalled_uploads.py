@@ -2,13 +2,7 @@
 
 Trigger: uploads to the store stall for 35 s while the client asks for the second page, with the newest
 `_scroll_id`. No node has a fault. The control has no stall.
-
-Cause: the second page of every scroll uses the first id, so `serve_next_page`
-(dunlin-api/src/read/scroll.rs) writes the position to the catalog. When that write times out after 30 s,
-it closes the point in time and answers 404.
 """
-
-# Expected failure: depends on timing
 
 import sys
 import threading

@@ -1,14 +1,10 @@
-"""The catalog keeps a field value of a deleted index in the bucket, in the record of an expired scroll.
+"""The record of an expired scroll keeps no field value of a deleted index in the bucket.
 
 Trigger: a scroll that is sorted by a field reads two pages and expires, as most scrolls end. The index is
 deleted. It fills its objects, so it must leave the bucket within 6 minutes. The run takes 7 minutes.
-Cause: dunlin-api/src/read/scroll.rs stores the last hit of the second page, with its sort values, in the
-scroll's catalog record. read/contexts.rs removes that record only when the same key reaches
-`max_open_scrolls` or lists its scrolls. Nothing expires it, and neither does the deletion of the index.
 Control: the client clears the scroll.
 """
 
-# Expected failure: depends on timing
 # Duration: 420 s
 
 from typing import Any

@@ -1,18 +1,12 @@
-"""Scrolls of read-only keys fill the catalog until no indexer can load it, also after restarts.
+"""Scrolls of read-only keys store no sort values in the catalog, so they cannot exhaust an indexer.
 
 Trigger: three keys each open 99 scrolls (within `max_open_scrolls`) that are sorted by a field with a 7 MB
 value, and fetch the second page of each with its first id. A long `missing` value in the sort does the
 same without such a document.
 
-Cause: `serve_next_page` (dunlin-api/src/read/scroll.rs) stores the last hit with its sort values in the
-catalog. `Transaction::put_resource` (dunlin-catalog/src/service/definition_changes.rs) limits one resource
-to 8 MiB, and nothing limits their total. A record is removed only by a request of its own key, which needs
-the catalog.
-
 With --control the value has 7 KB.
 """
 
-# Expected failure: depends on timing
 # Duration: 220 s
 
 import time

@@ -12,6 +12,7 @@ mod types;
 
 pub use client::CatalogClient;
 pub use names::{matches_name_patterns, validate_index_name};
+pub use records::is_obsolete_entry;
 pub use service::retention::DATA_RETENTION_KEY;
 pub use service::{CatalogService, CatalogShard};
 pub use types::*;

@@ -148,6 +148,12 @@ pub(crate) struct ReadResourcesRequest {
 
 declare_rpc!(205, ReadResourcesRequest => Vec<(String, Bytes)>);
 
+/// Lists the namespaces that start with this prefix and have a resource.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListNamespacesRequest(pub String);
+
+declare_rpc!(215, ListNamespacesRequest => Vec<String>);
+
 /// Asks a searcher for the index of this exact name, and whether it is a data stream. The answer may be stale.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CachedIndexRequest(pub String);

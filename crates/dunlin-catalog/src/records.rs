@@ -48,6 +48,13 @@ impl fmt::Display for EntryKey {
     }
 }
 
+/// Whether `key` names the record of a scroll or point in time of a release up to 0.3.0. Its snapshot did not survive
+/// the upgrade, and its value may hold megabytes of a document. The value is never read, and the entry is deleted.
+pub fn is_obsolete_entry(key: &str) -> bool {
+    let length_and_namespace = key.strip_prefix("resource/").and_then(|rest| rest.split_once('/'));
+    length_and_namespace.is_some_and(|(_, namespace)| namespace.starts_with("search_contexts/"))
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Index(Arc<IndexRecord>),

@@ -247,4 +247,9 @@ pub enum ResourceCondition {
     Absent,
     /// Fails with `VersionConflict` unless the key holds this value.
     Equals(Bytes),
+    /// Fails with `VersionConflict` if the namespace has `limit` keys or more, apart from `ignored_keys`.
+    CountBelow {
+        limit: usize,
+        ignored_keys: Vec<String>,
+    },
 }

@@ -46,7 +46,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Sends searches to searchers. Clones share their state.
 #[derive(Clone)]
 pub struct SearchClient {
-    peers: Arc<Peers>,
+    pub(crate) peers: Arc<Peers>,
     catalog: CatalogClient,
     /// The highest version that shards have reported for each recently changed index.
     logged_versions: Arc<BoundedCache<IndexUuid, u64>>,
@@ -333,7 +333,7 @@ impl SearchClient {
     }
 
     /// Repeats `attempt` while no searcher answers, as when all are restarting, for up to `VIEW_TIMEOUT`.
-    async fn retry_until_answered<T, F: Future<Output = Result<T, AttemptError>>>(
+    pub(crate) async fn retry_until_answered<T, F: Future<Output = Result<T, AttemptError>>>(
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
@@ -361,13 +361,13 @@ impl SearchClient {
         self.list_members(&id.holders).into_iter().chain(successors).collect()
     }
 
-    fn list_members(&self, nodes: &[NodeId]) -> Vec<Arc<Member>> {
+    pub(crate) fn list_members(&self, nodes: &[NodeId]) -> Vec<Arc<Member>> {
         let state = self.peers.membership.get_state();
         nodes.iter().filter_map(|node| state.get_member(*node).cloned()).collect()
     }
 
     /// Asks for the current holders of `id`. Fails with `NotFound` only if every possible one answers.
-    async fn locate_holders(&self, id: &PointInTimeId) -> Result<Vec<Arc<Member>>, AttemptError> {
+    pub(crate) async fn locate_holders(&self, id: &PointInTimeId) -> Result<Vec<Arc<Member>>, AttemptError> {
         let request = ChangePointInTimeRequest::Extend { number: id.number, keep_alive: Duration::ZERO };
         let mut members = self.list_possible_holders(id);
         let answers =

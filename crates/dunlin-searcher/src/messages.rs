@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use dunlin_cluster::UnitKey;
 use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, declare_rpc};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::fill::SegmentSource;
 use crate::peers::Reply;
 use crate::pinned::{PinnedSnapshot, PointInTimeId};
+use crate::scroll_state::{ScrollState, ScrollValueKey};
 use crate::units::SegmentPlacement;
 use crate::{HitContent, HitRow, SearchOptions, SearchResponse};
 
@@ -162,6 +164,7 @@ pub(crate) enum ChangePointInTimeRequest {
         snapshot: Arc<PinnedSnapshot>,
         holders: Vec<NodeId>,
         keep_alive: Duration,
+        scroll_state: ScrollState,
     },
     Extend {
         number: u64,
@@ -175,3 +178,25 @@ pub(crate) enum ChangePointInTimeRequest {
 
 // The numbers of the points in time that were changed.
 declare_rpc!(308, ChangePointInTimeRequest => Reply<Vec<u64>>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScrollStateRequest {
+    pub number: u64,
+    pub operation: ScrollOperation,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ScrollOperation {
+    Read(ScrollValueKey),
+    Write { tenant: Option<String>, key: ScrollValueKey, value: Bytes },
+    AddFirstIdUses(u32),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScrollStateResponse {
+    pub value: Option<Bytes>,
+    pub first_id_use_count: u32,
+}
+
+// The inner `Result` separates a holder's refusal from its silence.
+declare_rpc!(309, ScrollStateRequest => Reply<dunlin_core::Result<ScrollStateResponse>>);

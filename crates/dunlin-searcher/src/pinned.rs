@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::filters::add_filter;
+use crate::scroll_state::ScrollState;
 
 const ID_FORMAT: RecordFormat = RecordFormat { name: "point in time id", magic: *b"DLPT", version: 1 };
 
@@ -56,6 +57,7 @@ pub(crate) struct HeldPointInTime {
     pub pinned: Arc<PinnedSnapshot>,
     pub holders: Vec<NodeId>,
     pub expiry_time: MonotonicTime,
+    pub scroll_state: ScrollState,
     pub _renewal: TaskGuard,
 }
 

@@ -15,6 +15,7 @@ use dunlin_views::{Resolved, SnapshotRequest};
 use crate::messages::{ChangePointInTimeRequest, OpenPointInTimeRequest, OpenPointInTimeResponse};
 use crate::node::SearcherNode;
 use crate::pinned::{HeldPointInTime, PinnedSnapshot, PointInTimeId};
+use crate::scroll_state::ScrollState;
 use crate::topology::Topology;
 use crate::units::mix_hashes;
 
@@ -102,6 +103,7 @@ impl SearcherNode {
             snapshot: Arc::new(pinned),
             holders: holders.clone(),
             keep_alive,
+            scroll_state: ScrollState::default(),
         };
         self.change_points_in_time(&change)?;
         if let Some(replica) = replica {
@@ -149,8 +151,11 @@ impl SearcherNode {
         let now = self.environment.get_monotonic_time();
         let mut held = self.points_in_time.lock();
         Ok(match change {
-            ChangePointInTimeRequest::Store { number, snapshot, holders, keep_alive } => {
-                held.remove(number);
+            ChangePointInTimeRequest::Store { number, snapshot, holders, keep_alive, scroll_state } => {
+                let mut scroll_state = scroll_state.clone();
+                if let Some(previous) = held.remove(number) {
+                    scroll_state.merge_state(previous.scroll_state);
+                }
                 let segment_count: usize = held.values().map(|held| held.pinned.count_segments()).sum();
                 if held.len() >= MAX_POINT_IN_TIME_COUNT
                     || segment_count + snapshot.count_segments() > MAX_PINNED_SEGMENT_COUNT
@@ -171,6 +176,7 @@ impl SearcherNode {
                         pinned: snapshot.clone(),
                         holders: holders.clone(),
                         expiry_time: now + *keep_alive,
+                        scroll_state,
                         _renewal,
                     },
                 );
@@ -204,6 +210,7 @@ impl SearcherNode {
                     snapshot,
                     holders,
                     keep_alive: held.expiry_time - now,
+                    scroll_state: held.scroll_state.clone(),
                 },
             )
         };

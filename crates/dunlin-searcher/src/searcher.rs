@@ -97,6 +97,9 @@ impl SearcherNode {
         self.register_handler(server, |node, request: ChangePointInTimeRequest| async move {
             node.change_points_in_time(&request)
         });
+        self.register_handler(server, |node, request: crate::messages::ScrollStateRequest| async move {
+            Ok(node.serve_scroll_state(request))
+        });
     }
 
     fn get_status(&self) -> SearcherStatus {

@@ -1,26 +1,30 @@
 //! The open scrolls and points in time of each API key.
 //!
-//! Searchers hold the snapshots. The catalog holds one record for each, so that any node can count, list and
-//! close a key's contexts. A record outlives an expired snapshot until the key reaches its limit or lists them.
+//! Searchers hold the snapshots. The catalog holds one small, immutable record for each, so that any node can count,
+//! list and close a key's contexts. `context_sweep` deletes the records of expired snapshots.
 
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use dunlin_catalog::ResourceCondition;
 use dunlin_core::codec::RecordFormat;
-use dunlin_core::{Environment, ErrorKind, Result, Timestamp, format_error};
+use dunlin_core::{Environment, Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_node::NodeClients;
-use dunlin_query::{Hit, Query, SearchRequest, TrackTotalHits};
-use dunlin_searcher::{SearchCall, SearchTarget};
+use dunlin_searcher::{PointInTime, PointInTimeStatus, SearchTarget};
 use futures::future::{BoxFuture, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::transport::Request;
-use crate::transport::response::create_missing_context_error;
 
 /// The snapshot must outlast the write of its record, which precedes its first use.
 const MIN_INITIAL_KEEP_ALIVE: Duration = Duration::from_secs(5);
-const RECORD_FORMAT: RecordFormat = RecordFormat { name: "search context", magic: *b"DLSC", version: 1 };
+const RECORD_FORMAT: RecordFormat = RecordFormat { name: "search context", magic: *b"DLSC", version: 2 };
+/// Records of version 1 have another prefix. See `dunlin_catalog::is_obsolete_entry`.
+pub(super) const NAMESPACE_PREFIX: &str = "open_contexts/";
+const CONCURRENT_CHECK_COUNT: usize = 64;
 
 /// Variants are stored by position.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,20 +43,82 @@ pub(crate) struct SearchContext {
     pub creation_time: Timestamp,
     pub keep_alive: Duration,
     pub shard_count: u32,
-    /// The last hit that a scroll returned for its first id, once that id was used.
-    pub last_hit: Option<Hit>,
+}
+
+/// For each namespace, a token that is cloned by each of this node's openings until it is recorded or closed.
+#[derive(Default)]
+pub(crate) struct PendingOpenings(Mutex<HashMap<String, Weak<()>>>);
+
+impl PendingOpenings {
+    /// Returns `None` if `limit` openings are in progress.
+    fn admit_opening(&self, namespace: &str, limit: usize) -> Option<Arc<()>> {
+        let mut tokens = self.0.lock();
+        tokens.retain(|_, token| token.strong_count() > 0);
+        let token = tokens.get(namespace).and_then(Weak::upgrade).unwrap_or_default();
+        tokens.insert(namespace.to_owned(), Arc::downgrade(&token));
+        (Arc::strong_count(&token) <= limit).then_some(token)
+    }
 }
 
 fn format_namespace(request: &Request) -> String {
-    format!("search_contexts/{}", request.principal.key_id.as_deref().unwrap_or_default())
+    format!("{NAMESPACE_PREFIX}{}", request.principal.key_id.as_deref().unwrap_or_default())
+}
+
+fn create_limit_error(request: &Request) -> Error {
+    format_error!(
+        Overloaded,
+        "[{}] has its [max_open_scrolls] of {} scrolls and points in time; close some",
+        request.principal.name,
+        request.principal.limits.max_open_scrolls
+    )
+}
+
+/// Changes neither records nor snapshots.
+pub(super) async fn list_records(
+    clients: &NodeClients,
+    namespace: &str,
+) -> Result<Vec<(SearchContext, PointInTimeStatus)>> {
+    let records = clients.catalog.list_resources(namespace).await?;
+    let checks = records.into_iter().map(|(id, bytes)| async move {
+        Ok((RECORD_FORMAT.decode_record(&bytes)?, clients.search.fetch_point_in_time_status(&id).await?))
+    });
+    stream::iter(checks).buffered(CONCURRENT_CHECK_COUNT).try_collect().await
+}
+
+pub(super) async fn delete_records(clients: &NodeClients, namespace: &str, ids: &[String]) -> Result<()> {
+    let deletions = ids.iter().map(|id| async move {
+        match clients.catalog.delete_resource(namespace, id).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    });
+    try_join_all(deletions).await.map(drop)
 }
 
 async fn close_context(clients: &NodeClients, namespace: &str, point_in_time_id: &str) -> Result<bool> {
     let was_open = clients.search.close_point_in_time(point_in_time_id).await?;
-    match clients.catalog.delete_resource(namespace, point_in_time_id).await {
-        Err(error) if error.kind != ErrorKind::NotFound => Err(error),
-        _ => Ok(was_open),
+    delete_records(clients, namespace, &[point_in_time_id.to_owned()]).await?;
+    Ok(was_open)
+}
+
+/// Fails if the key is at its limit. Otherwise returns the condition under which the catalog accepts another record.
+async fn check_limit(request: &Request<'_>, namespace: &str) -> Result<ResourceCondition> {
+    let (clients, limit) = (request.api.get_clients()?, request.principal.limits.max_open_scrolls as usize);
+    let (mut open_count, mut closed_ids, mut ignored_keys) = (0, Vec::new(), Vec::new());
+    if clients.catalog.list_resources(namespace).await?.len() >= limit {
+        for (context, status) in list_records(clients, namespace).await? {
+            match status {
+                PointInTimeStatus::Open => open_count += 1,
+                PointInTimeStatus::Closed => closed_ids.push(context.point_in_time_id),
+                PointInTimeStatus::Unreachable => ignored_keys.push(context.point_in_time_id),
+            }
+        }
     }
+    if open_count >= limit {
+        return Err(create_limit_error(request));
+    }
+    delete_records(clients, namespace, &closed_ids).await?;
+    Ok(ResourceCondition::CountBelow { limit, ignored_keys })
 }
 
 /// Closes a context in the background when it is dropped, as it is when the client disconnects.
@@ -62,12 +128,15 @@ pub(crate) struct ContextGuard {
 }
 
 impl ContextGuard {
-    fn new(request: &Request<'_>, point_in_time_id: &str) -> Result<Self> {
-        let (clients, namespace) = (request.api.get_clients()?.clone(), format_namespace(request));
-        let id = point_in_time_id.to_owned();
+    fn new(environment: Environment, clients: NodeClients, namespace: String, id: String) -> Self {
         // After a failure, the context expires.
         let closing = async move { drop(close_context(&clients, &namespace, &id).await) };
-        Ok(Self { environment: request.api.environment.clone(), closing: Some(Box::pin(closing)) })
+        Self { environment, closing: Some(Box::pin(closing)) }
+    }
+
+    /// Lets the context outlive the request.
+    pub fn keep_context_open(mut self) {
+        self.closing = None;
     }
 
     pub async fn close_context(mut self) {
@@ -89,8 +158,8 @@ impl Drop for ContextGuard {
 impl SearchContext {
     /// Opens a snapshot of the request's indexes, which outlives the request.
     pub async fn open(request: &Request<'_>, kind: ContextKind, keep_alive: Duration) -> Result<Self> {
-        let (context, mut guard) = Self::open_guarded(request, kind, keep_alive).await?;
-        guard.closing = None;
+        let (context, guard) = Self::open_guarded(request, kind, keep_alive).await?;
+        guard.keep_context_open();
         Ok(context)
     }
 
@@ -102,86 +171,52 @@ impl SearchContext {
     ) -> Result<(Self, ContextGuard)> {
         request.admit_search()?;
         let target = request.create_search_target(request.get_expression(), request.parameters).await?;
-        let client = &request.api.get_clients()?.search;
-        let open = || {
-            client.open_point_in_time(
-                target.clone(),
-                request.create_search_options(),
-                keep_alive.max(MIN_INITIAL_KEEP_ALIVE),
-            )
+        let open = async || {
+            let condition = check_limit(request, &format_namespace(request)).await?;
+            Self::open_and_record(request, target.clone(), kind, keep_alive, condition).await
         };
-        let opened = match open().await {
-            Err(error) if request.session.discard_foreign_cookie(&error) => open().await?,
-            result => result?,
-        };
-        let guard = ContextGuard::new(request, &opened.id)?;
-        let context = Self {
-            kind,
-            point_in_time_id: opened.id,
-            creation_time: request.get_wall_time(),
-            keep_alive,
-            shard_count: opened.shard_count,
-            last_hit: None,
-        };
-        if let Err(error) = context.register(request).await {
-            guard.close_context().await;
-            return Err(error);
-        }
-        Ok((context, guard))
-    }
-
-    /// Counting after the write makes the limit hold for concurrent requests too.
-    async fn register(&self, request: &Request<'_>) -> Result<()> {
-        self.store(request, ResourceCondition::None).await?;
-        let limit = request.principal.limits.max_open_scrolls as usize;
-        let record_count = request.get_catalog()?.list_resources(&format_namespace(request)).await?.len();
-        if record_count > limit && Self::list_open(request).await?.len() > limit {
-            return Err(format_error!(
-                Overloaded,
-                "[{}] has its [max_open_scrolls] of {limit} scrolls and points in time; close some",
-                request.principal.name
-            ));
-        }
-        Ok(())
-    }
-
-    pub async fn store(&self, request: &Request<'_>, condition: ResourceCondition) -> Result<()> {
-        let value = RECORD_FORMAT.encode_record(self)?.into();
-        request
-            .get_catalog()?
-            .put_resource(&format_namespace(request), &self.point_in_time_id, value, condition)
-            .await
-    }
-
-    /// Also returns the stored bytes, for a conditional `store`.
-    pub async fn fetch(request: &Request<'_>, point_in_time_id: &str) -> Result<(Self, Bytes)> {
-        let bytes = request.get_catalog()?.get_resource(&format_namespace(request), point_in_time_id).await?;
-        let bytes = bytes.ok_or_else(|| create_missing_context_error("it has expired or was closed"))?;
-        Ok((RECORD_FORMAT.decode_record(&bytes)?, bytes))
-    }
-
-    /// Removes the records of expired snapshots, and returns the others.
-    pub async fn list_open(request: &Request<'_>) -> Result<Vec<Self>> {
-        let records = request.get_catalog()?.list_resources(&format_namespace(request)).await?;
-        let checks = records.into_iter().map(|(id, bytes)| async move {
-            let call = SearchCall {
-                target: SearchTarget::PointInTime { id: id.clone(), keep_alive: None },
-                request: SearchRequest {
-                    query: Query::MatchNone,
-                    size: 0,
-                    track_total_hits: TrackTotalHits::Disabled,
-                    ..SearchRequest::default()
-                },
-                options: Default::default(),
-            };
-            match request.api.get_clients()?.search.search(call).await {
-                Err(error) if error.kind == ErrorKind::NotFound => {
-                    Self::close(request, &id).await.map(|_| None)
-                }
-                _ => RECORD_FORMAT.decode_record(&bytes).map(Some),
+        // After a conflict, concurrent openings have reached the limit, possibly with records of expired snapshots.
+        let is_conflict = |error: &Error| error.kind == ErrorKind::VersionConflict;
+        let result = match open().await {
+            Err(error) if is_conflict(&error) || request.session.discard_foreign_cookie(&error) => {
+                open().await
             }
+            result => result,
+        };
+        result.map_err(|error| if is_conflict(&error) { create_limit_error(request) } else { error })
+    }
+
+    /// Runs in a task that a disconnect does not cancel, since a cancelled call could leave a snapshot that no record
+    /// counts. The task's unread output drops the guard.
+    async fn open_and_record(
+        request: &Request<'_>,
+        target: SearchTarget,
+        kind: ContextKind,
+        keep_alive: Duration,
+        condition: ResourceCondition,
+    ) -> Result<(Self, ContextGuard)> {
+        let namespace = format_namespace(request);
+        let limit = request.principal.limits.max_open_scrolls as usize;
+        let token = request.api.pending_openings.admit_opening(&namespace, limit);
+        let token = token.ok_or_else(|| create_limit_error(request))?;
+        let (environment, clients) = (request.api.environment.clone(), request.api.get_clients()?.clone());
+        let options = request.create_search_options();
+        let task = tokio::spawn(async move {
+            let _token = token;
+            let initial_keep_alive = keep_alive.max(MIN_INITIAL_KEEP_ALIVE);
+            let PointInTime { id, shard_count, .. } =
+                clients.search.open_point_in_time(target, options, initial_keep_alive).await?;
+            let creation_time = environment.get_wall_time();
+            let guard = ContextGuard::new(environment, clients.clone(), namespace.clone(), id.clone());
+            let context = Self { kind, point_in_time_id: id.clone(), creation_time, keep_alive, shard_count };
+            let record = RECORD_FORMAT.encode_record(&context)?.into();
+            let Err(error) = clients.catalog.put_resource(&namespace, &id, record, condition).await else {
+                return Ok((context, guard));
+            };
+            guard.close_context().await;
+            Err(error)
         });
-        Ok(try_join_all(checks).await?.into_iter().flatten().collect())
+        task.await.map_err(|error| format_error!(Internal, "cannot open the search context: {error}"))?
     }
 
     /// Returns whether the snapshot was open.
@@ -190,7 +225,9 @@ impl SearchContext {
     }
 
     pub async fn list_open_of_kind(request: &Request<'_>, kind: ContextKind) -> Result<Vec<Self>> {
-        Ok(Self::list_open(request).await?.into_iter().filter(|context| context.kind == kind).collect())
+        let records = list_records(request.api.get_clients()?, &format_namespace(request)).await?;
+        let open_records = records.into_iter().filter(|(_, status)| *status == PointInTimeStatus::Open);
+        Ok(open_records.map(|(context, _)| context).filter(|context| context.kind == kind).collect())
     }
 
     /// Returns whether each was open.

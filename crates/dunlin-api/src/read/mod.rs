@@ -1,6 +1,7 @@
 //! Endpoints that read documents.
 
 pub(crate) mod analyze;
+pub(crate) mod context_sweep;
 pub(crate) mod contexts;
 pub(crate) mod fields;
 pub(crate) mod get;

@@ -1,18 +1,20 @@
 //! Scrolls, over a point in time.
 //!
-//! A scroll id holds the search, so any node can continue it. Every id but the first also holds its position:
-//! following it writes nothing, and a retry returns the same page. Elasticsearch's id happens never to change,
-//! and some clients send the first for every page, so the position of the first id is kept in the catalog.
+//! A scroll id holds the search and the position, so any node can continue it, and an id always gives the same page.
+//! If either is large, the holders of the point in time keep it instead. No page writes to the catalog.
+//!
+//! Elasticsearch's id happens never to change, and some scripts send the first for every page. Such a request cannot be
+//! told from a retry of the second page, so it repeats that page, and fails after `MAX_FIRST_ID_USE_COUNT` responses.
 
 use std::time::Duration;
 
-use dunlin_catalog::ResourceCondition;
-use dunlin_core::codec::RecordFormat;
-use dunlin_core::{Result, Timestamp};
+use bytes::Bytes;
+use dunlin_core::codec::{RecordFormat, decode_message, encode_message};
+use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_dsl::json::{Json, JsonWriter, Node};
 use dunlin_dsl::{Parameters, ParsedSearch, parse_duration, split_list};
 use dunlin_query::{Hit, TotalHits, TrackTotalHits};
-use dunlin_searcher::SearchTarget;
+use dunlin_searcher::{ScrollValueKey, SearchTarget};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -22,19 +24,67 @@ use super::search::QUERY_PARSING_WEIGHT;
 use crate::transport::response::{create_missing_context_error, create_validation_error};
 use crate::transport::{Reply, Request};
 
-const ID_FORMAT: RecordFormat = RecordFormat { name: "scroll id", magic: *b"DLSI", version: 1 };
+const ID_FORMAT: RecordFormat = RecordFormat { name: "scroll id", magic: *b"DLSI", version: 2 };
+/// For each of the search and the position. It keeps an id within the 8 KiB that proxies allow for a URL.
+const MAX_INLINE_BYTES: usize = 2 << 10;
+/// A larger position stays in the id, where it takes no memory of the holders. Elasticsearch's terms end at 32 KiB.
+const MAX_HELD_POSITION_BYTES: usize = 128 << 10;
+/// The second page and 10 repeats of it.
+const MAX_FIRST_ID_USE_COUNT: u32 = 11;
 
 #[derive(Serialize, Deserialize)]
 struct ScrollId {
     point_in_time_id: String,
-    /// The search without its aggregations, which only the first page has.
-    body: Vec<u8>,
+    /// An encoded [`ScrollSearch`].
+    search: ScrollValue,
+    total: Option<TotalHits>,
+    /// The encoded last [`Hit`] that was returned, if any.
+    position: Option<ScrollValue>,
+    /// The number of pages with hits before the position.
+    page_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ScrollSearch {
+    /// Without the aggregations, which only the first page has.
+    body: Bytes,
     parameters: Vec<(String, String)>,
     /// The value of `now` in the search.
     now: Timestamp,
-    total: Option<TotalHits>,
-    last_hit: Option<Hit>,
-    is_first: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum ScrollValue {
+    Inline(Bytes),
+    Held(ScrollValueKey),
+}
+
+fn convert_holder_error(error: Error) -> Error {
+    if error.kind == ErrorKind::NotFound { create_missing_context_error(error) } else { error }
+}
+
+impl ScrollValue {
+    async fn store_value(request: &Request<'_>, id: &str, key: ScrollValueKey, value: Bytes) -> Result<Self> {
+        let is_large_position = key != ScrollValueKey::Search && value.len() > MAX_HELD_POSITION_BYTES;
+        if value.len() <= MAX_INLINE_BYTES || is_large_position {
+            return Ok(Self::Inline(value));
+        }
+        let (client, tenant) = (&request.api.get_clients()?.search, request.principal.key_id.clone());
+        client.write_scroll_value(id, tenant, key, value).await.map_err(convert_holder_error)?;
+        Ok(Self::Held(key))
+    }
+
+    async fn load_value(&self, request: &Request<'_>, id: &str) -> Result<Bytes> {
+        let value = match self {
+            Self::Inline(value) => return Ok(value.clone()),
+            Self::Held(key) => request.api.get_clients()?.search.read_scroll_value(id, *key).await,
+        };
+        value.map_err(convert_holder_error)?.ok_or_else(|| {
+            create_missing_context_error(
+                "the [scroll_id] is not the newest, or its state was lost with a searcher",
+            )
+        })
+    }
 }
 
 pub(super) async fn start_scroll(request: &Request<'_>, keep_alive: Duration) -> Result<Reply> {
@@ -46,21 +96,24 @@ pub(super) async fn start_scroll(request: &Request<'_>, keep_alive: Duration) ->
         }
         let mut body = Vec::new();
         JsonWriter { output: &mut body }.write_tree(&tree);
-        Ok((search, body, now))
+        let scroll_search = ScrollSearch { body: body.into(), parameters: parameters.to_vec(), now };
+        Ok((search, encode_message(&scroll_search)?))
     };
-    let (search, body, now) = request.parse_body(parse).await?;
-    let SearchContext { point_in_time_id, .. } =
-        SearchContext::open(request, ContextKind::Scroll, keep_alive).await?;
-    let parameters = request.parameters.to_vec();
-    let mut id =
-        ScrollId { point_in_time_id, body, parameters, now, total: None, last_hit: None, is_first: true };
-    match id.fetch_page(request, &search, Some(keep_alive)).await {
-        Ok(page) => id.write_page(request, search, page).await,
-        Err(error) => {
-            let _ = SearchContext::close(request, &id.point_in_time_id).await;
-            Err(error)
-        }
+    let (search, encoded_search) = request.parse_body(parse).await?;
+    let (SearchContext { point_in_time_id, .. }, guard) =
+        SearchContext::open_guarded(request, ContextKind::Scroll, keep_alive).await?;
+    let send_first_page = async {
+        let (key, value) = (ScrollValueKey::Search, encoded_search.into());
+        let value = ScrollValue::store_value(request, &point_in_time_id, key, value).await?;
+        let id = ScrollId { point_in_time_id, search: value, total: None, position: None, page_count: 0 };
+        id.send_page(request, search, Some(keep_alive)).await
+    };
+    let result = send_first_page.await;
+    match result {
+        Ok(_) => guard.keep_context_open(),
+        Err(_) => guard.close_context().await,
     }
+    result
 }
 
 pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
@@ -74,37 +127,40 @@ pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
     })?;
     let text = text.as_deref().or(request.name).or(request.find_parameter("scroll_id"));
     let id = ScrollId::decode(request, text.ok_or_else(|| create_validation_error("scrollId is missing"))?)?;
-    let cost = id.body.len() * QUERY_PARSING_WEIGHT;
-    let parse = move || Ok((dunlin_dsl::parse_search(&id.body, &id.parameters, id.now)?, id));
-    let (mut search, mut id) = request.run_sized_job(cost, parse).await?;
+    let (client, point_in_time_id) = (&request.api.get_clients()?.search, id.point_in_time_id.clone());
+    let encoded_search = id.search.load_value(request, &point_in_time_id).await?;
+    // A held search is not covered by the reservation for the request's body.
+    let _search_memory = request.reserve_memory(encoded_search.len())?;
+    let cost = encoded_search.len() * QUERY_PARSING_WEIGHT;
+    let parse = move || {
+        let ScrollSearch { body, parameters, now } = decode_message(&encoded_search)?;
+        dunlin_dsl::parse_search(&body, &parameters, now)
+    };
+    let mut search = request.run_sized_job(cost, parse).await?;
     search.writes_total_as_integer = request.read_flag("rest_total_hits_as_int")?;
     search.request.track_total_hits = TrackTotalHits::Disabled;
-    let stored_context = match std::mem::take(&mut id.is_first) {
-        true => Some(SearchContext::fetch(request, &id.point_in_time_id).await?),
-        false => None,
-    };
-    id.last_hit = stored_context.as_ref().and_then(|(context, _)| context.last_hit.clone()).or(id.last_hit);
-    search.request.scroll_after = id.last_hit.clone();
-    let page = id.fetch_page(request, &search, keep_alive).await?;
-    let Some((context, stored_bytes)) = stored_context.filter(|_| !page.response.result.hits.is_empty())
-    else {
-        return id.write_page(request, search, page).await;
-    };
-    let context = SearchContext { last_hit: id.last_hit.clone(), ..context };
-    let send_page = async {
-        context.store(request, ResourceCondition::Equals(stored_bytes)).await?;
-        id.write_page(request, search, page).await
-    };
-    let result = send_page.await;
-    if result.is_err() {
-        // The position may have moved, so a retry could skip this page.
-        let _ = request.api.get_clients()?.search.close_point_in_time(&id.point_in_time_id).await;
+    if let Some(position) = &id.position {
+        let encoded_hit = position.load_value(request, &point_in_time_id).await?;
+        search.request.scroll_after = Some(decode_message::<Hit>(&encoded_hit)?);
     }
-    result.map_err(|error| {
-        create_missing_context_error(format_args!(
-            "the scroll's position could not be saved, or its page not sent: {error}"
-        ))
-    })
+    // An empty second page ends every client's loop.
+    if id.page_count != 1
+        || id.total.is_some_and(|total| !total.is_lower_bound && total.value <= search.request.size as u64)
+    {
+        return id.send_page(request, search, keep_alive).await;
+    }
+    let use_count = client.add_first_id_uses(&point_in_time_id, 0).await.map_err(convert_holder_error)?;
+    if use_count >= MAX_FIRST_ID_USE_COUNT {
+        return Err(format_error!(
+            InvalidArgument,
+            "the first [scroll_id] has returned the second page {use_count} times; send the [_scroll_id] of the \
+             newest response to get the next page"
+        ));
+    }
+    let reply = id.send_page(request, search, keep_alive).await?;
+    // Only a complete response counts, and it is valid even if the holders cannot count it.
+    let _ = client.add_first_id_uses(&point_in_time_id, 1).await;
+    Ok(reply)
 }
 
 pub(crate) async fn serve_clearing(request: &Request<'_>) -> Result<Reply> {
@@ -134,29 +190,25 @@ impl ScrollId {
         request.api.token_signer.decode_token(ID_FORMAT, request.principal, text)
     }
 
-    /// Moves `self` past the page. A page is never partial, since the next one would skip what it lacks.
-    async fn fetch_page(
-        &mut self,
-        request: &Request<'_>,
-        search: &ParsedSearch,
-        keep_alive: Option<Duration>,
-    ) -> Result<SearchPage> {
-        let target = SearchTarget::PointInTime { id: self.point_in_time_id.clone(), keep_alive };
-        let mut page = SearchPage::run_search(request, target, search, &[]).await?;
-        let response = &mut page.response;
-        self.total = self.total.or(response.result.total);
-        response.result.total = self.total;
-        self.last_hit = response.result.hits.last().cloned().or(self.last_hit.take());
-        Ok(page)
-    }
-
-    async fn write_page(
-        &self,
+    /// Sends the page with the id that follows it. A page is never partial, since the next one would skip what it lacks.
+    async fn send_page(
+        mut self,
         request: &Request<'_>,
         search: ParsedSearch,
-        page: SearchPage,
+        keep_alive: Option<Duration>,
     ) -> Result<Reply> {
-        let text = request.api.token_signer.encode_token(ID_FORMAT, request.principal, self)?;
+        let target = SearchTarget::PointInTime { id: self.point_in_time_id.clone(), keep_alive };
+        let mut page = SearchPage::run_search(request, target, &search, &[]).await?;
+        let result = &mut page.response.result;
+        self.total = self.total.or(result.total);
+        result.total = self.total;
+        if let Some(last_hit) = result.hits.last() {
+            self.page_count += 1;
+            let (key, value) = (ScrollValueKey::Position(self.page_count), encode_message(last_hit)?.into());
+            self.position =
+                Some(ScrollValue::store_value(request, &self.point_in_time_id, key, value).await?);
+        }
+        let text = request.api.token_signer.encode_token(ID_FORMAT, request.principal, &self)?;
         page.send_response(request, search, Some(text)).await
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dunlin_cluster::{ByteStream, Membership, Role};
-use dunlin_core::{CpuPriority, Environment, Result, format_error};
+use dunlin_core::{CpuPriority, Environment, Result, TaskGuard, format_error};
 use dunlin_node::{Node, NodeClients};
 use futures::future::Abortable;
 use hyper::server::conn::http1;
@@ -26,6 +26,8 @@ use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
 use super::streaming::ResponseBody;
 use super::tls::TlsIdentity;
+use crate::read::context_sweep::run_context_sweeps;
+use crate::read::contexts::PendingOpenings;
 use crate::read::fields::MappingCache;
 use crate::security::{Authenticator, RecentWriters, TokenSigner};
 use crate::status::ApiMetrics;
@@ -80,6 +82,7 @@ pub(crate) struct Api {
     pub mapping_cache: MappingCache,
     pub recent_writers: RecentWriters,
     pub token_signer: TokenSigner,
+    pub pending_openings: PendingOpenings,
     pub(super) body_reader: BodyReader,
     clients: Option<NodeClients>,
     large_job_priority: CpuPriority,
@@ -104,6 +107,7 @@ pub struct ApiServer {
     api: Arc<Api>,
     stop_sender: oneshot::Sender<()>,
     task: JoinHandle<()>,
+    _sweep_task: Option<TaskGuard>,
 }
 
 impl ApiServer {
@@ -123,6 +127,7 @@ impl ApiServer {
             mapping_cache: MappingCache::default(),
             recent_writers: RecentWriters::default(),
             token_signer: TokenSigner::new(secret),
+            pending_openings: PendingOpenings::default(),
             clients: node.get_clients().cloned(),
             body_reader: BodyReader::new(environment, large_job_priority),
             large_job_priority,
@@ -131,6 +136,9 @@ impl ApiServer {
         let (stop_sender, stop_receiver) = oneshot::channel();
         Self {
             task: tokio::spawn(accept_connections(api.clone(), listener, stop_receiver)),
+            _sweep_task: api.clients.clone().map(|clients| {
+                environment.spawn_guarded_task(run_context_sweeps(api.membership.clone(), clients))
+            }),
             api,
             stop_sender,
         }

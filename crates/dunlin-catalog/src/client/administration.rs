@@ -196,6 +196,11 @@ impl CatalogClient {
         self.read_catalog(ReadResourcesRequest { namespace: namespace.to_owned(), key: None }).await
     }
 
+    /// The namespaces that start with `prefix` and have a resource, in ascending order.
+    pub async fn list_resource_namespaces(&self, prefix: &str) -> Result<Vec<String>> {
+        self.read_catalog(ListNamespacesRequest(prefix.to_owned())).await
+    }
+
     /// Fails with `NotFound`.
     pub async fn delete_resource(&self, namespace: &str, key: &str) -> Result<()> {
         self.send_mutation(Mutation::DeleteResource { namespace: namespace.to_owned(), key: key.to_owned() })

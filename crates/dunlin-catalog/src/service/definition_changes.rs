@@ -167,6 +167,11 @@ impl Transaction<'_> {
             ResourceCondition::Equals(expected) if stored != Some(expected) => {
                 Err(format_error!(VersionConflict, "[{key}] in [{namespace}] was changed or deleted"))
             }
+            ResourceCondition::CountBelow { limit, ignored_keys }
+                if self.get_state().count_resources(namespace, ignored_keys) >= *limit =>
+            {
+                Err(format_error!(VersionConflict, "[{namespace}] has its limit of {limit} keys"))
+            }
             _ => {
                 self.set_entry(
                     EntryKey::Resource(namespace.to_owned(), key.to_owned()),

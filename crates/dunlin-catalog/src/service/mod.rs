@@ -26,7 +26,10 @@ use self::ownership::{Ownership, RETRY_DELAY};
 use self::state::CatalogState;
 use crate::messages::*;
 use crate::names::matches_pattern_list;
-use crate::{LifecyclePolicy, Template};
+use crate::{LifecyclePolicy, Template, is_obsolete_entry};
+
+/// Of obsolete entries, in one write.
+const MAX_DELETION_COUNT: usize = 50_000;
 
 /// One ownership of shard 0, as a durable map. Once the ownership ends, every call fails.
 #[async_trait]
@@ -97,6 +100,9 @@ impl CatalogService {
                 stored.0 == namespace && key.as_ref().is_none_or(|key| stored.1 == *key)
             });
             Ok(resources.map(|((_, key), value)| (key.clone(), value.clone())).collect())
+        });
+        service.register_reader(server, |state, ListNamespacesRequest(prefix)| {
+            Ok(state.list_namespaces(&prefix))
         });
         service
     }
@@ -177,7 +183,15 @@ impl CatalogService {
 async fn load_state(environment: &Environment, shard: &dyn CatalogShard) -> CatalogState {
     loop {
         let load = async {
-            let entries = shard.load_entries().await?;
+            let mut entries = shard.load_entries().await?;
+            let obsolete_entries = entries.extract_if(.., |(key, _)| is_obsolete_entry(key));
+            let deletions: Vec<_> = obsolete_entries.map(|(key, _)| (key, None)).collect();
+            for batch in deletions.chunks(MAX_DELETION_COUNT) {
+                while let Err(error) = shard.write_entries(batch.to_vec()).await {
+                    tracing::warn!(%error, "cannot delete obsolete entries of the catalog");
+                    environment.sleep(RETRY_DELAY).await;
+                }
+            }
             environment
                 .run_on_cpu_pool(CpuPriority::Foreground, move || CatalogState::decode_entries(&entries))
                 .await?

@@ -172,6 +172,18 @@ impl CatalogState {
         self.aliases.get(alias).into_iter().flatten().filter_map(|name| self.find_index(name))
     }
 
+    pub fn count_resources(&self, namespace: &str, ignored_keys: &[String]) -> usize {
+        let ignored_keys: HashSet<_> = ignored_keys.iter().collect();
+        let keys = self.resources.range((namespace.to_owned(), String::new())..).map(|(key, _)| key);
+        keys.take_while(|key| key.0 == namespace).filter(|key| !ignored_keys.contains(&key.1)).count()
+    }
+
+    pub fn list_namespaces(&self, prefix: &str) -> Vec<String> {
+        let namespaces = self.resources.range((prefix.to_owned(), String::new())..).map(|(key, _)| &key.0);
+        let namespaces: BTreeSet<_> = namespaces.take_while(|name| name.starts_with(prefix)).collect();
+        namespaces.into_iter().cloned().collect()
+    }
+
     pub fn count_write_indexes(&self, alias: &str) -> usize {
         self.write_aliases
             .range((alias.to_owned(), IndexUuid(0))..=(alias.to_owned(), IndexUuid(u64::MAX)))

@@ -2,6 +2,7 @@
 
 mod atomicity;
 mod fixture;
+mod resources;
 mod write_targets;
 
 use std::collections::BTreeMap;

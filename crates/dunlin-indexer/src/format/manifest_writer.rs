@@ -13,7 +13,7 @@ use dunlin_protocol::ObjectId;
 
 use super::entry::{Change, Key, Segment, Value};
 use super::manifest::Manifest;
-use super::page::{Entries, Page, find_page};
+use super::page::{Entries, Page, find_page, is_obsolete_key};
 
 #[derive(Default)]
 pub(crate) struct ManifestWriter {
@@ -145,6 +145,12 @@ impl ManifestWriter {
         page_bytes: usize,
         mut allocate_object: impl FnMut() -> ObjectId,
     ) -> Result<()> {
+        // A deletion that only overrides its page would leave a document's value in the bucket.
+        while let Some((key, _)) =
+            self.recent_changes.iter().find(|(key, (value, _))| value.is_none() && is_obsolete_key(key))
+        {
+            self.rewrite_page(find_page(&self.pages, key), page_bytes, &mut allocate_object)?;
+        }
         while self.recent_changes.values().map(|(_, byte_count)| byte_count).sum::<usize>() > page_bytes / 2 {
             let mut changed_bytes = BTreeMap::<usize, usize>::new();
             for (key, (_, byte_count)) in &self.recent_changes {
@@ -313,6 +319,20 @@ mod tests {
                 writer.manifest = ManifestWriter::new(ShardId(0), reloaded).unwrap();
             }
         }
+    }
+
+    #[test]
+    fn drops_the_values_and_pages_of_obsolete_entries() {
+        let key = Key::Catalog("resource/16/search_contexts//id".into());
+        let mut writer = Writer::new();
+        let value = Value::Catalog(vec![7; 2 * PAGE_BYTES].into());
+        writer.manifest.apply_change((key.clone(), Some(value))).unwrap();
+        let manifest = Manifest::decode(&writer.commit_changes().0, &writer.pages).unwrap();
+        assert_eq!((writer.pages.len(), &manifest.entries[&key]), (1, &Value::Catalog(Bytes::new())));
+        writer.manifest = ManifestWriter::new(ShardId(0), manifest).unwrap();
+        writer.manifest.apply_change((key, None)).unwrap();
+        let (head, _) = writer.commit_changes();
+        assert_eq!((writer.pages.len(), head.recent_changes.len()), (0, 0));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! A manifest page: adjacent entries of a shard's manifest, as one immutable LZ4-compressed object.
 
 use bytes::Bytes;
+use dunlin_catalog::is_obsolete_entry;
 use dunlin_core::codec::{RecordFormat, decode_message, encode_message};
 use dunlin_core::{HashMap, Result, ShardId, Timestamp, format_error};
 use dunlin_protocol::ObjectId;
@@ -13,6 +14,10 @@ use super::head::Head;
 
 const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 1 };
 const CONCURRENT_READ_COUNT: usize = 128;
+/// One of the catalog's pages may have 8 MiB.
+const CONCURRENT_CATALOG_READ_COUNT: usize = 32;
+/// A page is larger only if one of its entries is larger than the target size of a page.
+const LARGE_PAGE_BYTES: usize = 512 << 10;
 
 /// Encoded pages by name. Pages are immutable, so they stay valid across the attempts of one takeover.
 pub(crate) type PageCache = HashMap<ObjectId, Bytes>;
@@ -36,13 +41,29 @@ pub(crate) async fn fetch_pages(store: &Store, head: &Head, cache: &mut PageCach
     let read_page = |object: ObjectId| async move {
         let key = format_object_key(head.shard, object);
         let stored = store.get_object(&key).await?;
-        Ok((object, stored.ok_or_else(|| format_error!(Corrupt, "manifest page {key} is missing"))?.bytes))
+        let bytes = stored.ok_or_else(|| format_error!(Corrupt, "manifest page {key} is missing"))?.bytes;
+        if head.shard != ShardId::CATALOG || bytes.len() < LARGE_PAGE_BYTES {
+            return Ok((object, bytes));
+        }
+        // The values of obsolete entries are dropped page by page, since together they may exceed the memory.
+        let (_, entries) = Page::decode(head.shard, object, &bytes)?;
+        let has_obsolete_entry = entries.iter().any(|(key, _)| is_obsolete_key(key));
+        Ok((
+            object,
+            if has_obsolete_entry { Page::encode(head.shard, object, &entries)?.bytes } else { bytes },
+        ))
     };
     let reads: Vec<_> =
         head.pages.iter().copied().filter(|page| !cache.contains_key(page)).map(read_page).collect();
-    let pages: Result<Vec<_>> = stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await;
+    let read_count =
+        if head.shard == ShardId::CATALOG { CONCURRENT_CATALOG_READ_COUNT } else { CONCURRENT_READ_COUNT };
+    let pages: Result<Vec<_>> = stream::iter(reads).buffered(read_count).try_collect().await;
     cache.extend(pages?);
     Ok(())
+}
+
+pub(super) fn is_obsolete_key(key: &Key) -> bool {
+    matches!(key, Key::Catalog(name) if is_obsolete_entry(name))
 }
 
 /// The position of the page that covers `key`, or 0 if there is no page.
@@ -75,12 +96,16 @@ impl Page {
             .ok_or_else(|| format_error!(Internal, "a manifest page of shard {shard} has no entry"))
     }
 
+    /// An obsolete catalog entry is returned with an empty value.
     pub fn decode(shard: ShardId, object: ObjectId, bytes: &[u8]) -> Result<(Self, Entries)> {
         let decode_page = || {
             let (name, compressed): ((ShardId, ObjectId), Bytes) = PAGE_FORMAT.decode_record(bytes)?;
             let content = lz4_flex::decompress_size_prepended(&compressed)
                 .map_err(|error| format_error!(Corrupt, "cannot decompress the manifest page: {error}"))?;
-            let entries: Entries = decode_message(&content)?;
+            let mut entries: Entries = decode_message(&content)?;
+            for (_, value) in entries.iter_mut().filter(|(key, _)| is_obsolete_key(key)) {
+                *value = Value::Catalog(Bytes::new());
+            }
             let page = Self::new(object, bytes, content.len(), &entries).filter(|_| name == (shard, object));
             page.map(|page| (page, entries))
                 .ok_or_else(|| format_error!(Corrupt, "the object is empty or holds another manifest page"))

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dunlin_catalog::is_obsolete_entry;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
     Epoch, HashMap, HashSet, IndexUuid, MemoryBudget, MemoryReservation, MonotonicTime, NodeId, SegmentId,
@@ -314,6 +315,7 @@ impl ShardState {
         for (key, value) in record.catalog_changes {
             self.changed_keys.insert(Key::Catalog(key.as_str().into()));
             match value {
+                Some(_) if is_obsolete_entry(&key) => self.catalog.insert(key.into(), Bytes::new()),
                 Some(value) => self.catalog.insert(key.into(), value),
                 None => self.catalog.remove(key.as_str()),
             };

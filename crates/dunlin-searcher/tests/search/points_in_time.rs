@@ -116,3 +116,72 @@ async fn lists_the_output_of_a_merge_that_followed_an_earlier_point_in_time() {
     let response = cluster.client.search(create_pinned_call(&id)).await.unwrap();
     assert_eq!(read_answer(&response), cluster.compute_answer(&[&index]));
 }
+
+async fn open_points_in_time(cluster: &mut TestCluster, count: usize) -> Vec<String> {
+    let index = create_index(1, &[1]);
+    cluster.add_segment(&index, 1, 70, Residence::StoreOnly).await;
+    let mut ids = Vec::new();
+    for _ in 0..count {
+        let target = create_call(&[&index]).target;
+        let opening = cluster.client.open_point_in_time(target, SearchOptions::default(), KEEP_ALIVE);
+        ids.push(opening.await.unwrap().id);
+    }
+    ids
+}
+
+#[tokio::test(start_paused = true)]
+async fn hands_over_the_search_and_the_two_newest_positions_of_a_scroll() {
+    use dunlin_searcher::ScrollValueKey::{Position, Search};
+    let mut cluster = TestCluster::start(3, SearcherConfig::default()).await;
+    let id = &open_points_in_time(&mut cluster, 1).await[0];
+    // The last write is that of a delayed request for an earlier page.
+    for key in [Search, Position(1), Position(2), Position(3), Position(1)] {
+        cluster.client.write_scroll_value(id, None, key, format!("{key:?}").into()).await.unwrap();
+    }
+    for searcher_index in 0..6 {
+        cluster.get_searcher_node(searcher_index).member.status = MemberStatus::Draining;
+        cluster.publish_state(NodeId(0));
+        cluster.searchers[searcher_index].drain().await;
+        cluster.add_searchers(1).await;
+        assert_eq!(cluster.client.add_first_id_uses(id, 1).await.unwrap(), searcher_index as u32 + 1);
+        cluster.get_searcher_node(searcher_index).server.stop();
+    }
+    for key in [Search, Position(2), Position(3)] {
+        assert_eq!(cluster.client.read_scroll_value(id, key).await.unwrap().unwrap(), format!("{key:?}"));
+    }
+    assert_eq!(cluster.client.read_scroll_value(id, Position(1)).await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_the_scroll_state_of_each_tenant() {
+    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    let ids = open_points_in_time(&mut cluster, 6).await;
+    let write_search = |index: usize, tenant: &str| {
+        let (key, value) = (dunlin_searcher::ScrollValueKey::Search, vec![0; 16 << 20].into());
+        cluster.client.write_scroll_value(&ids[index], Some(tenant.to_owned()), key, value)
+    };
+    for index in 0..4 {
+        write_search(index, "first").await.unwrap();
+    }
+    assert_eq!(write_search(4, "first").await.unwrap_err().kind, ErrorKind::Overloaded);
+    write_search(5, "second").await.unwrap();
+    cluster.client.close_point_in_time(&ids[0]).await.unwrap();
+    write_search(4, "first").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn distinguishes_a_closed_point_in_time_from_one_whose_holders_left() {
+    use dunlin_searcher::PointInTimeStatus::{Closed, Open, Unreachable};
+    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    let ids = open_points_in_time(&mut cluster, 2).await;
+    cluster.client.close_point_in_time(&ids[1]).await.unwrap();
+    assert_eq!(cluster.client.fetch_point_in_time_status(&ids[1]).await.unwrap(), Closed);
+    let holders = cluster.nodes.split_off(2);
+    cluster.publish_state(NodeId(0));
+    cluster.sleep_millis(100).await;
+    assert_eq!(cluster.client.fetch_point_in_time_status(&ids[0]).await.unwrap(), Unreachable);
+    cluster.nodes.extend(holders);
+    cluster.publish_state(NodeId(0));
+    cluster.sleep_millis(100).await;
+    assert_eq!(cluster.client.fetch_point_in_time_status(&ids[0]).await.unwrap(), Open);
+}

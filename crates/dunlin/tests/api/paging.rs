@@ -11,7 +11,8 @@ async fn pages_through_snapshots() {
     run_cases!(
         client,
         scrolls_on_any_node,
-        scrolls_with_the_first_id_only,
+        refuses_a_client_that_keeps_the_first_id,
+        keeps_ids_short_for_large_searches_and_positions,
         pages_a_point_in_time,
         expires_a_scroll
     );
@@ -39,10 +40,8 @@ async fn scrolls_on_any_node(client: Client) {
         let request = json!({"scroll_id": page["_scroll_id"], "scroll": "5m"});
         page = client.with_node(numbers.len()).fetch_json("POST /_search/scroll", &request).await;
         assert_eq!((&page["hits"]["total"]["value"], page.get("aggregations")), (&json!(100), None));
-        if numbers.len() > 7 {
-            let repeated_page = client.fetch_json("POST /_search/scroll", &request).await;
-            assert_eq!(list_numbers(&repeated_page), list_numbers(&page));
-        }
+        let repeated_page = client.fetch_json("POST /_search/scroll", &request).await;
+        assert_eq!(list_numbers(&repeated_page), list_numbers(&page));
     }
     numbers.sort_unstable();
     assert_eq!(numbers, Vec::from_iter(0..100));
@@ -52,16 +51,43 @@ async fn scrolls_on_any_node(client: Client) {
     client.assert_error("GET /_search/scroll/abc", "", 400, "Cannot parse scroll id").await;
 }
 
-async fn scrolls_with_the_first_id_only(client: Client) {
+fn format_scroll_request(page: &Value) -> String {
+    format!("GET /_search/scroll/{}", page["_scroll_id"].as_str().unwrap())
+}
+
+async fn refuses_a_client_that_keeps_the_first_id(client: Client) {
     client.write_numbers("first-id", 0..5).await;
-    let first_page = client.fetch_json("POST /first-id/_search?scroll=5m&size=2&sort=number:desc", "").await;
-    let request_line = format!("GET /_search/scroll/{}", first_page["_scroll_id"].as_str().unwrap());
-    for (node_number, expected) in [&[2, 1][..], &[0], &[], &[]].into_iter().enumerate() {
-        assert_eq!(
-            list_numbers(&client.with_node(node_number).fetch_json(&request_line, "").await),
-            expected
-        );
+    let mut page = client.fetch_json("POST /first-id/_search?scroll=5m&size=2&sort=number:desc", "").await;
+    let request_line = format_scroll_request(&page);
+    for node_number in 0..11 {
+        page = client.with_node(node_number).fetch_json(&request_line, "").await;
+        assert_eq!(list_numbers(&page), [2, 1]);
     }
+    client.assert_error(&request_line, "", 400, "send the [_scroll_id] of the newest response").await;
+    assert_eq!(list_numbers(&client.fetch_json(&format_scroll_request(&page), "").await), [0]);
+}
+
+async fn keeps_ids_short_for_large_searches_and_positions(client: Client) {
+    let mappings = json!({"mappings": {"properties": {"text": {"type": "keyword"}}}});
+    client.fetch_json("PUT /long-values", mappings).await;
+    for number in 0..5 {
+        let document = json!({"number": number, "text": format!("{}{number}", "x".repeat(30_000))});
+        client.fetch_json("POST /long-values/_doc", document).await;
+    }
+    let query = json!({"bool": {"must_not": {"terms": {"number": Vec::from_iter(4..10_000)}}}});
+    let search = json!({"size": 1, "sort": "text", "query": query});
+    let mut page = client.fetch_json("POST /long-values/_search?scroll=5m", search).await;
+    for (node_number, expected) in [&[1][..], &[2], &[3], &[], &[]].into_iter().enumerate() {
+        let request_line = format_scroll_request(&page);
+        assert!(request_line.len() < 1_000);
+        for repeat_number in 0..2 {
+            page = client.with_node(node_number + repeat_number).fetch_json(&request_line, "").await;
+            assert_eq!(list_numbers(&page), expected);
+        }
+    }
+    let request_line = format_scroll_request(&page);
+    client.fetch_json(&request_line.replacen("GET", "DELETE", 1), "").await;
+    client.assert_error(&request_line, "", 404, "search_context_missing_exception").await;
 }
 
 async fn pages_a_point_in_time(client: Client) {
