@@ -1,18 +1,10 @@
-"""`search_after` misreads the sort value of a date that has a sort `format`.
+"""`search_after` reads the sort value of a date in the sort's `format`.
 
 Trigger: a sort with `format` on an undeclared date field (any format that is not ISO 8601), or with
-`epoch_millis` on a `date_nanos` field. Depending on the order, the second page is empty, or every page
-repeats the first.
-
-Cause: `Conversion::convert_literal` (dunlin-query/src/conversion.rs) ignores `Literal::time_range`, which
-holds the value as parsed with the format. For `RawWithDates` it falls through to `convert_string` and
-yields a string, which sorts after every date. For `has_nanoseconds` it reads any integer text as
-nanoseconds, even if it is a string.
+`epoch_millis` on a `date_nanos` field.
 
 The control uses the format `strict_date_optional_time`.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,16 +1,9 @@
-"""Hits of a point in time that is sorted by `_score` have no `sort` values, so they cannot be paged.
+"""Hits of a point in time that is sorted by `_score` have `sort` values that end with `_shard_doc`.
 
-docs/search.md: "A point in time adds `_shard_doc` as the last sort key." With `"sort": ["_score"]` it does
-not. A client that falls back to `search_after: [_score]` gets a 200 that skips every other hit with the
-same score.
-
-Cause: `take_sort` in dunlin-dsl drops a lone descending `_score` before `read_search` adds the tiebreaker,
-which it adds only to a sort that is not empty.
+Trigger: `"sort": ["_score"]`, where every hit has the same score.
 
 With `--control` the sort is `["_score", "number"]`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

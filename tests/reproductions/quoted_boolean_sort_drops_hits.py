@@ -1,17 +1,10 @@
-"""A sort by a mixed boolean field drops the hits with quoted booleans.
+"""A sort by a mixed boolean field returns the hits with quoted booleans.
 
 Trigger: a dynamic template maps strings to `keyword` with `ignore_above`, as the ECS templates do. One
-index has quoted booleans in `failed` and another has plain ones. A descending sort then omits the rows
-with `"true"`.
-
-Cause: `HitReader::prefilter_rows` (dunlin-query/src/execute/hits.rs) disables itself for
-`Conversion::Mixed` strings, but not for `Conversion::Adjusted(Mixed)`. It then compares `Value::Boolean`
-with a bound that is `Value::Integer`.
+index has quoted booleans in `failed` and another has plain ones. The sort is descending.
 
 The control omits `ignore_above`.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,18 +1,11 @@
-"""Paging by `@timestamp` loses and repeats hits if only some indexes declare it as `date_nanos`.
+"""Paging by `@timestamp` returns each hit once if only some indexes declare it as `date_nanos`.
 
 Trigger: `logs-*` covers an index whose `@timestamp` is `date_nanos` and one where it is undeclared or
 `date`. The client sorts by `@timestamp` and `_doc`, and passes each page's last sort values to
 `search_after` unchanged.
 
-Cause: hits are merged by their true time, but `write_value` (dunlin-dsl/src/response/hits.rs) writes
-nanoseconds for one index and milliseconds for the other, and `Conversion::convert_literal`
-(dunlin-query/src/conversion.rs) reads the cursor in the unit of each index. The other index therefore sees
-a cursor in 1970, or one after the year 9999.
-
 The control declares `date_nanos` in both indexes.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,17 +1,9 @@
-"""`search_after` does not take back the sort values of a date that is sorted with `"format": "epoch_millis"`.
+"""`search_after` takes back the sort values of a date that is sorted with `"format": "epoch_millis"`.
 
 Trigger: the field is `date_nanos`, or is undeclared. The client passes each page's last sort values back.
-Depending on the order, paging ends after one page or repeats the first page forever. Every response is a
-200.
-
-Cause: `Conversion::convert_literal` in dunlin-query/src/conversion.rs ignores the literal's format in two
-arms. For `date_nanos` it reads any integer as nanoseconds, and for an undeclared field it reads the
-formatted date as a string.
 
 With `--control` the format is `strict_date_optional_time_nanos`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

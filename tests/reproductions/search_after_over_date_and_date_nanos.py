@@ -1,17 +1,10 @@
-"""`search_after` skips and repeats documents when `@timestamp` is `date_nanos` in only some searched indexes.
+"""`search_after` keeps the order of time when `@timestamp` is `date_nanos` in only some searched indexes.
 
 Trigger: `logs-*` covers an index with the default `@timestamp` and one that declares it as `date_nanos`. A
-client sorts by `@timestamp` and passes each page's last sort values back. Every response is a 200.
-
-Cause: hits are ordered by their true time, but each hit's sort value is in its own index's unit. Each
-index then reads the cursor in its own unit (`Conversion::convert_literal` in
-dunlin-query/src/conversion.rs, called from `compile_request_hits`), so milliseconds are taken for
-nanoseconds of 1970, and nanoseconds for the far future.
+client sorts by `@timestamp` and passes each page's last sort values back.
 
 With `--control` both indexes have the default `@timestamp`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

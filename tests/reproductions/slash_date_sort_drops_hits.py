@@ -1,18 +1,11 @@
-"""A sort by an undeclared `yyyy/MM/dd` date field drops hits.
+"""A sort by an undeclared `yyyy/MM/dd` date field returns every hit.
 
 Trigger: an undeclared field holds dates such as `2026/01/02 03:04:05` (the format of Go's log package and
-of nginx error logs). In descending order the second `search_after` page is empty. In ascending order the
-first page is wrong if the row group also holds one value that is not a date, such as `-`.
-
-Cause: `StringColumn::may_have_dates` (dunlin-segment/src/column/strings.rs) looks only for `-` as the
-fifth byte, while `starts_like_date` also accepts `/`. `select_stored` (dunlin-query/src/execute/leaf.rs)
-therefore compares the entries as strings with the numeric bound of `HitReader::prefilter_rows`, and every
-entry exceeds an upper bound.
+of nginx error logs). The client pages in descending order, or sorts in ascending order a row group that
+also holds one value that is not a date, such as `-`.
 
 The control writes the same dates with dashes.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

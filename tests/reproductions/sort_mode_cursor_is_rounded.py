@@ -1,16 +1,9 @@
-"""`search_after` repeats a page forever in a sort with `mode` `avg`, `sum` or `median`.
+"""`search_after` returns each hit once in a sort with `mode` `avg`, `sum` or `median`.
 
 Trigger: such a sort on a multi-valued field that is declared as `float` or `date`.
 
-Cause: `combine_values` (dunlin-query/src/execute/hits.rs) returns a 64-bit float, but
-`Conversion::convert_literal` (dunlin-query/src/conversion.rs) rounds the cursor to a 32-bit float or to
-whole milliseconds. If it rounds towards the earlier hits, the last hit follows its own cursor; otherwise
-the hits that tie with it are skipped.
-
 The control uses the mode `max`.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

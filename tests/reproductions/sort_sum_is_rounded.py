@@ -1,11 +1,7 @@
 """A sort of a `long` field with `mode` `sum`, `avg` or `median` has exact values and the right order.
 
-Trigger: values above 2^53. docs/search.md lists no such difference. The control uses small values.
-
-Cause: `combine_values` (dunlin-query/src/execute/hits.rs) adds 64-bit floats.
+Trigger: values above 2^53. The control uses small values.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -26,6 +26,8 @@ pub(crate) struct HitOptions {
     pub sort_formats: Vec<Option<DateFormat>>,
     /// The key of each sort value.
     pub sort_keys: Vec<SortKey>,
+    /// The sort values are those of the search, and can be passed to `search_after`.
+    pub has_cursors: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,6 +8,7 @@
 //! - An unfiltered `_source` is written byte for byte.
 
 mod aggregation;
+mod cursor;
 mod hit_options;
 pub mod json;
 mod lifecycle;

@@ -51,11 +51,6 @@ impl DateOptions {
         Ok(self.build_literal(node.read_text()?, node.is_string()))
     }
 
-    /// `null` is `None`.
-    pub fn read_nullable_literal(&self, node: Node) -> Result<Option<Literal>> {
-        (!node.is_null()).then(|| self.read_literal(node)).transpose()
-    }
-
     pub fn build_literal(&self, text: &str, is_string: bool) -> Literal {
         // Formats other than the default may start with any character.
         let may_be_date = self.format.is_some()

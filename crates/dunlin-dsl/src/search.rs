@@ -7,6 +7,7 @@ use dunlin_core::{Result, Timestamp, format_error, matches_wildcard};
 use dunlin_query::{BoolQuery, HitContent, Query, SearchRequest, SortField, SortKey, TrackTotalHits};
 
 use crate::aggregation::{AggregationFormat, take_aggregations};
+use crate::cursor::{is_exact_element, read_exact_values};
 use crate::hit_options::{FieldOrigin, FieldRequest, HitOptions};
 use crate::json::{Json, Node, ObjectReader};
 use crate::literal::read_duration;
@@ -136,19 +137,23 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
             Query::Bool(BoolQuery { must: vec![request.query], filter: vec![slice], ..BoolQuery::default() });
     }
     let search_after = object.take_node("search_after").filter(|node| node.iterate_elements().len() > 0);
-    let (sort, sort_formats) = take_sort(&parser, object, search_after.is_some())?;
+    let (sort, sort_formats) = take_sort(&parser, object, search_after.is_some() || point_in_time.is_some())?;
     request.sort = sort;
-    // As in Elasticsearch, a point in time adds a tiebreaker, so that `search_after` skips no hit.
+    let mut cursor: Vec<_> = search_after.iter().flat_map(|node| node.iterate_elements()).collect();
+    let has_extra_values = cursor.len() > request.sort.len();
+    let exact_element = cursor.pop_if(|node| has_extra_values && is_exact_element(*node));
+    // As in Elasticsearch, a point in time adds a tiebreaker, so that `search_after` skips no hit. A collapse key is unique.
     if point_in_time.is_some()
         && let Some(order) = request.sort.first().map(|field| field.order)
         && request.sort.iter().all(|field| field.key != SortKey::Doc)
-        && search_after.is_none_or(|node| node.iterate_elements().len() > request.sort.len())
+        && !is_sorted_by_collapse_field(&request)
+        && (search_after.is_none() || cursor.len() > request.sort.len())
     {
         request.sort.push(SortField::new(SortKey::Doc, order));
         assign_fraction_orders(&mut request.sort);
     }
     if let Some(node) = search_after {
-        let (value_count, key_count) = (node.iterate_elements().len(), request.sort.len());
+        let (value_count, key_count) = (cursor.len(), request.sort.len());
         if value_count != key_count {
             return Err(node.create_invalid_error(format_args!(
                 "search_after has {value_count} value(s) but sort has {key_count}"
@@ -157,10 +162,13 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
         let read_value = |(index, value)| {
             let mut dates = parser.dates.clone();
             dates.format = sort_formats.get(index).cloned().flatten();
-            dates.read_nullable_literal(value)
+            dates.read_cursor_literal(value)
         };
-        request.search_after =
-            Some(node.iterate_elements().enumerate().map(read_value).collect::<Result<_>>()?);
+        let literals: Vec<_> = cursor.into_iter().enumerate().map(read_value).collect::<Result<_>>()?;
+        if let Some(node) = exact_element {
+            request.exact_search_after = read_exact_values(node, &literals)?;
+        }
+        request.search_after = Some(literals);
     }
     check_paging(&request, is_scroll, point_in_time.is_some())?;
     let mut hit_options = HitOptions::take_from(&parser, object, SourceFilter::from_parameters(parameters))?;
@@ -174,6 +182,7 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
             .push(FieldRequest { format: ValueFormat::new(field), origin: FieldOrigin::DocValueFields });
     }
     hit_options.sort_formats = sort_formats;
+    hit_options.has_cursors = !is_scroll;
     hit_options.sort_keys = request.sort.iter().map(|field| field.key.clone()).collect();
     let aggregations;
     (request.aggregations, aggregations) = take_aggregations(&parser, object, 0)?;
@@ -210,12 +219,17 @@ pub(crate) fn take_window(object: &mut ObjectReader, default_size: u32, limit: u
     Ok((from, size))
 }
 
+fn is_sorted_by_collapse_field(request: &SearchRequest) -> bool {
+    matches!(&request.sort[..], [SortField { key: SortKey::Field(name), .. }] if Some(name) == request.collapse_field.as_ref())
+}
+
 fn check_paging(request: &SearchRequest, is_scroll: bool, has_point_in_time: bool) -> Result<()> {
-    let is_only_sort_key = |name: &String| matches!(&request.sort[..], [SortField { key: SortKey::Field(key), .. }] if key == name);
     let conflicts = [
         (is_scroll && request.collapse_field.is_some(), "cannot use `collapse` in a scroll context"),
         (
-            request.search_after.is_some() && !request.collapse_field.as_ref().is_none_or(is_only_sort_key),
+            request.search_after.is_some()
+                && request.collapse_field.is_some()
+                && !is_sorted_by_collapse_field(request),
             "collapse field and sort field must be the same when use `collapse` in conjunction with `search_after`",
         ),
         (is_scroll && request.size == 0, "[size] cannot be [0] in a scroll context"),

@@ -79,7 +79,7 @@ fn read_sort_field(
             field.missing = match node.read_text()? {
                 "_first" => SortMissing::First,
                 "_last" => SortMissing::Last,
-                _ => SortMissing::Value(dates.read_literal(node)?),
+                _ => SortMissing::Value(dates.read_key_literal(node)?),
             };
         }
         let modes = [

@@ -199,6 +199,7 @@ fn list_requests(start_time: Timestamp, trace_id: &str) -> Vec<(&'static str, Se
                 sources: sources.to_vec(),
                 size: 100,
                 after: None,
+                exact_after: Vec::new(),
             })),
         ),
         (

@@ -10,6 +10,7 @@ use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
 use dunlin_segment::{Number, ValueType, parse_timestamp, starts_like_date};
 use multiversion::multiversion;
 
+use crate::cursor::create_date_or_integer;
 use crate::{Literal, Value};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -73,7 +74,7 @@ fn convert_raw_number(number: Number) -> Value {
 }
 
 #[inline]
-fn round_to_f32(float: f64) -> f64 {
+pub(crate) fn round_to_f32(float: f64) -> f64 {
     (float as f32).clamp(f32::MIN, f32::MAX).into()
 }
 
@@ -191,6 +192,16 @@ impl Conversion {
 
     pub fn is_date(&self) -> bool {
         matches!(self, Self::IsoDates | Self::Timestamp { .. } | Self::Date { .. })
+    }
+
+    /// Whether a stored value of `value_type` can become a boolean.
+    pub fn may_yield_booleans(&self, value_type: ValueType) -> bool {
+        match self {
+            Self::Adjusted(inner, _) => inner.may_yield_booleans(value_type),
+            Self::Boolean => true,
+            Self::Mixed(_) if value_type == ValueType::String => true,
+            _ => value_type == ValueType::Boolean,
+        }
     }
 
     /// Returns `Missing` if `number` does not fit.
@@ -319,18 +330,25 @@ impl Conversion {
         let text = literal.text.as_str();
         let mut value = Value::Missing;
         match self {
+            Self::RawWithDates { has_nanoseconds }
+                if let Some(timestamp) = literal.get_formatted_time().filter(|_| literal.is_string) =>
+            {
+                value = Value::from_timestamp(timestamp, *has_nanoseconds)
+            }
             Self::Raw | Self::RawWithDates { .. } if !literal.is_string => {
                 value = match (self, text.parse(), text.parse()) {
                     (_, Ok(boolean), _) => Value::Boolean(boolean),
                     (Self::RawWithDates { has_nanoseconds: true }, _, Ok(nanoseconds)) => {
-                        Value::DateNanos(convert_from_nanoseconds(nanoseconds))
+                        create_date_or_integer(nanoseconds, true)
                     }
                     _ => Value::parse_number(text).unwrap_or(value),
                 }
             }
             Self::Timestamp { has_nanoseconds } | Self::Date { has_nanoseconds, .. } => {
                 let timestamp = match (text.parse(), text.parse()) {
-                    (Ok(nanoseconds), _) if *has_nanoseconds => convert_from_nanoseconds(nanoseconds),
+                    (Ok(nanoseconds), _) if *has_nanoseconds && literal.get_formatted_time().is_none() => {
+                        convert_from_nanoseconds(nanoseconds)
+                    }
                     // Sort values are epoch milliseconds whatever the field's format.
                     (_, Ok(milliseconds)) if !literal.is_string && literal.default_format_zone.is_some() => {
                         convert_from_milliseconds(milliseconds)
@@ -340,7 +358,12 @@ impl Conversion {
                 value = Value::from_timestamp(timestamp, *has_nanoseconds);
             }
             Self::Mixed(inner) => match Value::parse_scalar(text) {
-                Some(scalar) if literal.is_string => value = scalar,
+                Some(scalar)
+                    if literal.is_string
+                        && (**inner == Self::Raw || literal.get_formatted_time().is_none()) =>
+                {
+                    value = scalar
+                }
                 _ => return inner.convert_literal(literal),
             },
             Self::Adjusted(_, options) if options.has_text_dates && parse_iso_date(text).is_some() => {

@@ -7,6 +7,7 @@
 //! groups. So each value's meaning depends only on itself and the mapping, not on its neighbours' types.
 
 mod conversion;
+mod cursor;
 mod execute;
 mod finalize;
 mod highlight;
@@ -18,9 +19,11 @@ mod plan;
 mod request;
 mod response;
 mod result;
+mod sort_mode;
 mod substrings;
 mod value;
 
+pub use cursor::{CursorKey, TypeConflict};
 pub use execute::{HitMode, ReadStrategy, SegmentContext};
 pub use finalize::MAX_RESULT_VALUES;
 pub use highlight::Highlighter;

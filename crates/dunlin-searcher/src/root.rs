@@ -90,6 +90,9 @@ impl SearcherNode {
                 (&pinned.indexes, &pinned_request, Some(&pinned.snapshot))
             }
         };
+        let mappings: Vec<_> = indexes.iter().map(|index| &*index.mapping).collect();
+        let unified_request = request.unify_key_types(&mappings).map(Arc::new);
+        let request = unified_request.as_ref().unwrap_or(request);
         let (options, start_time) = (&call.options, ticket.arrival_time);
         self.metrics.searches.inc();
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);

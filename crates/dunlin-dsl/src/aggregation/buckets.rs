@@ -9,6 +9,7 @@ use dunlin_query::{
 };
 
 use super::{AggregationReader, Layout, ParsedAggregation};
+use crate::cursor::{EXACT_MEMBER, read_exact_values};
 use crate::json::Node;
 use crate::literal::{DateOptions, parse_duration, read_duration};
 use crate::sort::read_order;
@@ -235,8 +236,7 @@ impl AggregationReader<'_, '_> {
                 let mut reader = AggregationReader::new(self.parser, object, name, self.depth);
                 sources.push(reader.read_composite_source(type_name)?);
                 if let Some(after) = &mut after {
-                    after_values
-                        .push(reader.dates.read_nullable_literal(after.require_nullable_node(name)?)?);
+                    after_values.push(reader.dates.read_cursor_literal(after.require_nullable_node(name)?)?);
                 }
                 formats.push((name.to_owned(), reader.value_format));
                 Ok(())
@@ -245,12 +245,16 @@ impl AggregationReader<'_, '_> {
         if sources.is_empty() {
             return Err(node.create_invalid_error("Composite [sources] cannot be null or empty"));
         }
+        let exact_element = after.as_mut().and_then(|after| after.take_node(EXACT_MEMBER));
+        let exact_after = exact_element.map(|node| read_exact_values(node, &after_values)).transpose()?;
+        let layout = Layout::Composite { sources: formats, definitions: sources.clone() };
         let composite = CompositeAggregation {
             sources,
+            exact_after: exact_after.unwrap_or_default(),
             size: self.object.take_value("size", Node::read_positive_integer)?.unwrap_or(10),
             after: after.map(|after| after.refuse_remaining().map(|()| after_values)).transpose()?,
         };
-        Ok((AggregationKind::Composite(composite), Layout::Composite { sources: formats }))
+        Ok((AggregationKind::Composite(composite), layout))
     }
 
     fn read_composite_source(&mut self, type_name: &str) -> Result<CompositeSource> {

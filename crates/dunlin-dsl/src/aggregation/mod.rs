@@ -55,6 +55,8 @@ pub(crate) enum Layout {
         names: Vec<String>,
     },
     Composite {
+        /// Parallel to `sources`.
+        definitions: Vec<dunlin_query::CompositeSource>,
         sources: Vec<(String, ValueFormat)>,
     },
     ExtendedStats {

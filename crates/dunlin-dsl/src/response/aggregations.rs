@@ -2,11 +2,12 @@
 
 use dunlin_core::{FieldType, Result, convert_to_milliseconds};
 use dunlin_date::DateFormat;
-use dunlin_query::{AggregationResult, Bucket, BucketKey, Value};
+use dunlin_query::{AggregationResult, Bucket, BucketKey, CompositeSource, CursorKey, Value};
 
 use super::hits::write_value;
 use super::{ResponseWriter, check_response_size, create_mismatch_error};
 use crate::aggregation::{AggregationFormat, Layout};
+use crate::cursor::{CursorKeyWriter, EXACT_MEMBER, create_exact_element};
 use crate::json::format_double;
 use crate::value_format::ValueFormat;
 
@@ -76,9 +77,10 @@ impl ResponseWriter<'_> {
                 self.json.write_key("sum_other_doc_count").write_integer(other_doc_count);
                 false
             }
-            Layout::Composite { sources } => {
+            Layout::Composite { sources, definitions } => {
                 if let Some(Bucket { key: BucketKey::Composite(values), .. }) = buckets.last() {
-                    self.write_composite_key("after_key", sources, values);
+                    let exact_element = self.create_exact_after(sources, definitions, values);
+                    self.write_composite_key("after_key", sources, values, exact_element);
                 }
                 false
             }
@@ -95,8 +97,8 @@ impl ResponseWriter<'_> {
                 self.json.write_separator().write_raw("{");
             }
             match (&format.layout, &bucket.key) {
-                (Layout::Composite { sources }, BucketKey::Composite(values)) => {
-                    self.write_composite_key("key", sources, values)
+                (Layout::Composite { sources, .. }, BucketKey::Composite(values)) => {
+                    self.write_composite_key("key", sources, values, None)
                 }
                 (Layout::MultiTerms { sources, .. }, BucketKey::Composite(values)) => {
                     self.write_multi_terms_key(sources, values)
@@ -162,7 +164,29 @@ impl ResponseWriter<'_> {
         sources.iter().zip(values).map(format_part).collect::<Vec<_>>().join("|")
     }
 
-    fn write_composite_key(&mut self, key: &str, sources: &[(String, ValueFormat)], values: &[Value]) {
+    fn create_exact_after(
+        &self,
+        sources: &[(String, ValueFormat)],
+        definitions: &[CompositeSource],
+        values: &[Value],
+    ) -> Option<String> {
+        let mappings = self.list_mappings();
+        let create_writer = |((_, format), definition): (&(String, ValueFormat), _)| {
+            let key = CursorKey::from_composite_source(definition, &mappings);
+            CursorKeyWriter::new(key, format.date_format.clone(), format.zone.clone())
+        };
+        let writers: Vec<_> = sources.iter().zip(definitions).map(create_writer).collect();
+        create_exact_element(&writers, values)
+            .filter(|_| sources.iter().all(|(name, _)| name != EXACT_MEMBER))
+    }
+
+    fn write_composite_key(
+        &mut self,
+        key: &str,
+        sources: &[(String, ValueFormat)],
+        values: &[Value],
+        exact_element: Option<String>,
+    ) {
         self.json.write_key(key).write_raw("{");
         for ((name, format), value) in sources.iter().zip(values) {
             self.json.write_key(name);
@@ -172,6 +196,9 @@ impl ResponseWriter<'_> {
                 }
                 _ => self.write_key_value(value, format.date_format.as_ref(), format),
             }
+        }
+        if let Some(text) = exact_element {
+            self.json.write_key(EXACT_MEMBER).write_string(&text);
         }
         self.json.write_raw("}");
     }

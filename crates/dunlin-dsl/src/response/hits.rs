@@ -8,11 +8,12 @@ use dunlin_core::{
 };
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
-use dunlin_query::{Hit, HitRow, SearchResponse, SortKey, TotalHits, Value};
+use dunlin_query::{CursorKey, Hit, HitRow, SearchResponse, SortKey, TotalHits, Value};
 
 use super::fields::FieldWriter;
 use super::highlight::{HighlightWriter, compile_highlights};
 use super::{ResponseWriter, check_response_size, create_mismatch_error};
+use crate::cursor::{CursorKeyWriter, create_exact_element};
 use crate::hit_options::HitOptions;
 use crate::json::JsonWriter;
 use crate::value_format::format_date;
@@ -55,7 +56,23 @@ impl ResponseWriter<'_> {
         json.write_key("max_score").write_score(list.max_score).write_raw(r#","hits":["#);
     }
 
+    pub(super) fn list_mappings(&self) -> Vec<&Mapping> {
+        self.response.indexes.iter().map(|index| &*index.mapping).collect()
+    }
+
+    /// One for each sort key of the search.
+    fn create_cursor_writers(&self, options: &HitOptions) -> Vec<CursorKeyWriter> {
+        let mappings = self.list_mappings();
+        let create_writer = |(index, field)| {
+            let format = options.sort_formats.get(index).cloned().flatten();
+            CursorKeyWriter::new(CursorKey::from_sort_field(field, &mappings), format, TimeZone::UTC)
+        };
+        self.search.request.sort.iter().enumerate().map(create_writer).collect()
+    }
+
     pub(super) fn write_hit_elements(&mut self, list: &HitList, options: &HitOptions) -> Result<()> {
+        let cursor_writers =
+            if options.has_cursors { self.create_cursor_writers(options) } else { Vec::new() };
         let json = &mut self.json;
         // The writers in `states` borrow the compiled queries of their index.
         let compiled_highlights =
@@ -115,13 +132,20 @@ impl ResponseWriter<'_> {
                 json.write_raw(r#","sort":["#);
                 for (key_index, value) in hit.sort_values.iter().enumerate() {
                     let format = options.sort_formats.get(key_index).and_then(Option::as_ref);
+                    let has_type_conflict =
+                        cursor_writers.get(key_index).is_some_and(|writer| writer.key.has_type_conflict());
                     json.write_separator();
                     match (value, options.sort_keys.get(key_index)) {
-                        (Value::Float(float), Some(key)) if is_32_bit_float(key, *float, &index.mapping) => {
+                        (Value::Float(float), Some(key))
+                            if !has_type_conflict && is_32_bit_float(key, *float, &index.mapping) =>
+                        {
                             _ = json.write_score(Some(*float as f32))
                         }
                         _ => write_value(json, value, format, &TimeZone::UTC),
                     }
+                }
+                if let Some(text) = create_exact_element(&cursor_writers, &hit.sort_values) {
+                    json.write_separator().write_string(&text);
                 }
                 json.write_raw("]");
             }

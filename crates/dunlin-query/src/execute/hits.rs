@@ -16,9 +16,10 @@ use super::leaf::match_stored;
 use super::rows::Rows;
 use crate::conversion::Conversion;
 use crate::partial::TopHits;
-use crate::partial::hit_order::{collapse_hits, compute_doc_value};
+use crate::partial::hit_order::{collapse_hits, compare_in_unit, compute_doc_value};
 use crate::plan::aggregation::{HitPlan, SortColumn, convert_to_sort_value};
 use crate::plan::node::{Leaf, ValueRanges};
+use crate::sort_mode::combine_values;
 use crate::{Hit, SortKey, SortMode, SortOrder, Value};
 
 #[derive(Clone, Copy)]
@@ -279,28 +280,11 @@ fn read_sort_value(
     if value_count > 1 {
         values.push(output.clone());
         values.retain(|value| !value.is_missing());
-        values.sort_unstable();
-        *output = combine_values(values, column.mode);
+        values.sort_unstable_by(|left, right| compare_in_unit(left, right, column.uses_nanoseconds));
+        *output = combine_values(values, column.mode, column.field.get_conversion());
     }
     if value_count == 0 || output.is_missing() {
         output.clone_from(&column.missing);
-    }
-}
-
-/// Sums, averages and medians need numbers; with any other value the least one is used.
-fn combine_values(mut sorted_values: Vec<Value>, mode: SortMode) -> Value {
-    let count = sorted_values.len();
-    let operands = match mode {
-        _ if count == 0 => return Value::Missing,
-        SortMode::Min => return sorted_values.swap_remove(0),
-        SortMode::Max => return sorted_values.swap_remove(count - 1),
-        SortMode::Median => &sorted_values[(count - 1) / 2..=count / 2],
-        SortMode::Sum | SortMode::Avg => &sorted_values[..],
-    };
-    match operands.iter().map(Value::to_f64).sum::<Option<f64>>() {
-        Some(sum) if mode == SortMode::Sum => Value::from_float(sum),
-        Some(sum) => Value::from_float(sum / operands.len() as f64),
-        None => sorted_values.swap_remove(0),
     }
 }
 
@@ -375,18 +359,25 @@ impl<'a> HitReader<'a> {
                     stored.get_value_index().is_none_or(ValueIndex::is_dense)
                         && stored.conversion.accepts_all(stored.get_value_type())
                 };
+                // A scan compares a date with a number in milliseconds.
+                let yields_no_numbers = |stored: &ValueColumn| match stored.conversion {
+                    Conversion::RawWithDates { .. } => stored.get_value_type() == ValueType::String,
+                    conversion => conversion.is_date(),
+                };
+                let compares_dates_with_numbers = column.uses_nanoseconds
+                    && !(stored.iter().all(yields_no_numbers)
+                        && cursor
+                            .iter()
+                            .chain(&worst)
+                            .all(|bound| bound.is_date() || bound.to_f64().is_none()));
                 let accepts_missing = cursor
                     .is_none_or(|cursor| field.compare_values(&column.missing, &cursor).is_ge())
                     && worst.is_none_or(|worst| field.compare_values(&column.missing, &worst).is_le());
                 if !matches!(column.mode, SortMode::Min | SortMode::Max)
-                    || stored.iter().any(|stored| {
-                        stored.get_value_type() == ValueType::Boolean
-                            || *stored.conversion == Conversion::Boolean
-                            || matches!(
-                                (stored.conversion, stored.get_value_type()),
-                                (Conversion::Mixed(_), ValueType::String)
-                            )
-                    })
+                    || stored
+                        .iter()
+                        .any(|stored| stored.conversion.may_yield_booleans(stored.get_value_type()))
+                    || compares_dates_with_numbers
                     || (accepts_missing && !stored.iter().any(is_complete))
                 {
                     return None;

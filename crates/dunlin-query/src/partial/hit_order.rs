@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use dunlin_core::{convert_to_milliseconds, find_millisecond_start};
+use dunlin_core::{convert_to_milliseconds, convert_to_nanoseconds, find_millisecond_start};
 
 use crate::{Hit, SortField, SortKey, SortMissing, SortOrder, TIMESTAMP_FIELD, Value};
 
@@ -30,6 +30,9 @@ impl SortField {
             && let (Some(left), Some(right)) = (read_doc_key(left), read_doc_key(right))
         {
             return self.compare_doc_keys(left, right);
+        }
+        if self.uses_nanoseconds() && !left.is_missing() && !right.is_missing() {
+            return self.order.apply_to(compare_in_unit(left, right, true));
         }
         compare_with_missing(left, right, self.order, self.missing == SortMissing::First)
     }
@@ -73,6 +76,17 @@ fn read_doc_key(value: &Value) -> Option<DocKey> {
         Value::Integer(doc) => Some((0, *doc)),
         Value::String(text) => parse_doc_key(text),
         _ => None,
+    }
+}
+
+/// A date compares with a number as the number that a response shows for it.
+#[inline]
+pub(crate) fn compare_in_unit(left: &Value, right: &Value, uses_nanoseconds: bool) -> Ordering {
+    let count_nanoseconds = |timestamp| Value::from_integer(convert_to_nanoseconds(timestamp));
+    match (left, right) {
+        _ if !uses_nanoseconds || left.is_date() == right.is_date() => left.cmp(right),
+        (Value::Date(timestamp) | Value::DateNanos(timestamp), _) => count_nanoseconds(*timestamp).cmp(right),
+        _ => compare_in_unit(right, left, true).reverse(),
     }
 }
 

@@ -11,6 +11,7 @@ use super::field::{Usage, ValueField};
 use super::node::{BoolNode, FieldSelector, Leaf, Node, SelectedFields};
 use super::predicate::read_range;
 use crate::conversion::Conversion;
+use crate::cursor::read_cursor_value;
 use crate::matcher::TermMatcher;
 use crate::partial::hit_order::HitOrder;
 use crate::*;
@@ -179,6 +180,7 @@ pub(crate) struct SortColumn {
     pub field: ValueField,
     pub missing: Value,
     pub mode: SortMode,
+    pub uses_nanoseconds: bool,
 }
 
 impl HitPlan {
@@ -194,14 +196,12 @@ pub(crate) fn convert_to_sort_value(value: &mut Value) {
     }
 }
 
-fn has_parent_hashes(plans: &[AggregationPlan]) -> bool {
-    plans.iter().any(|plan| plan.parent_hashes.is_some() || has_parent_hashes(&plan.children))
+fn create_metric_key(name: &str) -> SortField {
+    SortField::new(SortKey::Field(name.to_owned()), SortOrder::Ascending)
 }
 
-fn read_sort_literal(conversion: &Conversion, literal: &Literal) -> Result<Value> {
-    let mut value = conversion.convert_literal(literal)?;
-    convert_to_sort_value(&mut value);
-    Ok(value)
+fn has_parent_hashes(plans: &[AggregationPlan]) -> bool {
+    plans.iter().any(|plan| plan.parent_hashes.is_some() || has_parent_hashes(&plan.children))
 }
 
 impl Compiler<'_> {
@@ -251,16 +251,13 @@ impl Compiler<'_> {
     pub fn compile_hits(
         &mut self,
         sort: &[SortField],
-        metric_fields: &[String],
+        metric_keys: &[SortField],
         limit: usize,
     ) -> Result<HitPlan> {
         let sort = HitOrder::new(sort).fields.to_vec();
-        let create_metric_key =
-            |name: &String| SortField::new(SortKey::Field(name.clone()), SortOrder::Ascending);
-        let metric_keys: Vec<SortField> = metric_fields.iter().map(create_metric_key).collect();
         let mut is_derived = metric_keys.is_empty();
         let mut columns = Vec::new();
-        for key in sort.iter().chain(&metric_keys) {
+        for key in sort.iter().chain(metric_keys) {
             let SortKey::Field(name) = &key.key else {
                 columns.push(None);
                 continue;
@@ -273,12 +270,15 @@ impl Compiler<'_> {
             let missing = match &key.missing {
                 SortMissing::Value(literal) => {
                     self.inspect_literal(&field, Some(literal));
-                    read_sort_literal(field.get_conversion(), literal)?
+                    let mut value = field.get_conversion().convert_literal(literal)?;
+                    convert_to_sort_value(&mut value);
+                    value
                 }
                 _ => Value::Missing,
             };
             let default_mode = if key.order == SortOrder::Ascending { SortMode::Min } else { SortMode::Max };
-            columns.push(Some(SortColumn { field, missing, mode: key.mode.unwrap_or(default_mode) }));
+            let mode = key.mode.unwrap_or(default_mode);
+            columns.push(Some(SortColumn { field, missing, mode, uses_nanoseconds: key.uses_nanoseconds() }));
         }
         let is_ordered_by_ties =
             self.constant_score.is_some() && sort.iter().all(|field| field.key == SortKey::Score);
@@ -295,32 +295,68 @@ impl Compiler<'_> {
         })
     }
 
+    /// Reads the value of a cursor for `field`, whose name in the request is `name`.
+    fn read_field_cursor(
+        &mut self,
+        name: &str,
+        field: &ValueField,
+        conversion: &Conversion,
+        literal: &Literal,
+    ) -> Result<Value> {
+        let conflict = self.type_conflicts.iter().find(|(other, _)| other == name);
+        let conflict = conflict.map_or(TypeConflict::None, |(_, conflict)| *conflict);
+        if conflict != TypeConflict::WithKeywords {
+            self.inspect_literal(field, Some(literal));
+        }
+        read_cursor_value(conversion, conflict, literal)
+    }
+
+    fn read_sort_cursor(
+        &mut self,
+        key: &SortField,
+        column: &Option<SortColumn>,
+        literal: &Literal,
+    ) -> Result<Value> {
+        let conversion = match (&key.key, column) {
+            (SortKey::Field(name), Some(SortColumn { field, .. })) => {
+                let conversion = match field.get_conversion() {
+                    // A sum or an average of booleans is any number.
+                    Conversion::Boolean if !literal.is_string => &Conversion::Raw,
+                    conversion => conversion,
+                };
+                let mut value = self.read_field_cursor(name, field, conversion, literal)?;
+                convert_to_sort_value(&mut value);
+                return Ok(value);
+            }
+            (SortKey::Score, _) => Conversion::Float,
+            _ if key.accepts_doc_text(&literal.text) => Conversion::Strings,
+            _ => Conversion::Long,
+        };
+        read_cursor_value(&conversion, TypeConflict::None, literal)
+    }
+
     pub fn compile_request_hits(&mut self, request: &SearchRequest) -> Result<HitPlan> {
-        let mut plan =
-            self.compile_hits(&request.sort, request.collapse_field.as_slice(), request.get_hit_limit())?;
+        let collapse_key = request.collapse_field.as_deref().map(create_metric_key).map(|key| {
+            match &request.sort[..] {
+                // A cursor can skip a group only if all its rows have one sort value.
+                [field] if field.key == key.key => SortField { missing: SortMissing::Last, ..field.clone() },
+                _ => key,
+            }
+        });
+        let mut plan = self.compile_hits(&request.sort, collapse_key.as_slice(), request.get_hit_limit())?;
         plan.is_collapsed = request.collapse_field.is_some();
-        let read_value = |((literal, key), column): ((&Option<Literal>, &SortField), &Option<SortColumn>)| {
-            let conversion = match (column, &key.key) {
-                (Some(column), _) => column.field.get_conversion(),
-                (None, SortKey::Score) => &Conversion::Float,
-                (None, _) if literal.as_ref().is_some_and(|literal| key.accepts_doc_text(&literal.text)) => {
-                    &Conversion::Strings
-                }
-                (None, _) => &Conversion::Long,
-            };
-            literal.as_ref().map_or(Ok(Value::Missing), |literal| read_sort_literal(conversion, literal))
-        };
-        let read_values = |literals: &Vec<_>| {
-            literals.iter().zip(&plan.sort).zip(&plan.columns).map(read_value).collect::<Result<_>>()
-        };
-        plan.search_after = request
-            .search_after
-            .as_ref()
-            .map(read_values)
-            .transpose()
-            .map_err(|error| error.add_context("search_after"))?;
-        for (column, literal) in plan.columns.iter().zip(request.search_after.iter().flatten()) {
-            column.iter().for_each(|column| self.inspect_literal(&column.field, literal.as_ref()));
+        if let Some(literals) = &request.search_after {
+            let mut values = Vec::new();
+            for (index, (literal, key)) in literals.iter().zip(&plan.sort).enumerate() {
+                values.push(match (request.exact_search_after.get(index), literal) {
+                    (Some(Some(value)), _) => value.clone(),
+                    (_, None) => Value::Missing,
+                    (_, Some(literal)) => self
+                        .read_sort_cursor(key, &plan.columns[index], literal)
+                        .map_err(|error| error.add_context("search_after"))?,
+                });
+            }
+            plan.search_after = Some(values);
         }
         plan.scroll_after = request.scroll_after.clone();
         plan.has_scores |= request.track_scores;
@@ -421,7 +457,8 @@ impl Compiler<'_> {
                 compile_metric(source, MetricKind::Quantiles)?
             }
             AggregationKind::TopHits { sort, from, size, metric_fields } => {
-                Operation::TopHits(self.compile_hits(sort, metric_fields, *from as usize + *size as usize)?)
+                let metric_keys: Vec<_> = metric_fields.iter().map(|name| create_metric_key(name)).collect();
+                Operation::TopHits(self.compile_hits(sort, &metric_keys, *from as usize + *size as usize)?)
             }
             AggregationKind::Terms(terms) => self.compile_terms(terms)?,
             AggregationKind::DateHistogram(histogram) => {
@@ -524,14 +561,17 @@ impl Compiler<'_> {
                 ),
             };
             let field = self.resolve_values(&source.field, usage)?;
-            let conversion = match usage {
-                Usage::Numbers => &Conversion::Double,
-                Usage::Dates => &Conversion::Date { format: None, has_nanoseconds: false },
-                _ => field.get_conversion(),
-            };
             let literal = request.after.as_ref().and_then(|after| after.get(index)?.as_ref());
-            self.inspect_literal(&field, literal);
-            after.push(literal.map_or(Ok(Value::Missing), |literal| conversion.convert_literal(literal))?);
+            after.push(match (request.exact_after.get(index), literal, source.kind.get_key_conversion()) {
+                (Some(Some(value)), ..) => value.clone(),
+                (_, None, _) => Value::Missing,
+                (_, Some(literal), Some(conversion)) => {
+                    read_cursor_value(&conversion, TypeConflict::None, literal)?
+                }
+                (_, Some(literal), None) => {
+                    self.read_field_cursor(&source.field, &field, field.get_conversion(), literal)?
+                }
+            });
             sources.push(KeySource {
                 field,
                 missing: source.has_missing_bucket.then_some(Value::Missing),

@@ -210,6 +210,8 @@ pub struct CompositeAggregation {
     pub size: u32,
     /// One value for each source; `None` is the missing bucket.
     pub after: Option<Vec<Option<Literal>>>,
+    /// Empty, or for each source the value that replaces the one in `after`.
+    pub exact_after: Vec<Option<crate::Value>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

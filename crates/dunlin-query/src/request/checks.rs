@@ -433,7 +433,7 @@ impl Validator {
             AggregationKind::Filters { filters, .. } => {
                 filters.iter().try_for_each(|query| self.check_query(query, depth))
             }
-            AggregationKind::Composite(CompositeAggregation { sources, size, after }) => {
+            AggregationKind::Composite(CompositeAggregation { sources, size, after, .. }) => {
                 require!(
                     !parent.is_some_and(AggregationKind::has_many_buckets),
                     InvalidArgument,

@@ -14,7 +14,7 @@ pub use clause_list::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{ScoringStatistics, ValueKinds};
+use crate::{ScoringStatistics, TypeConflict, Value, ValueKinds};
 
 pub use dunlin_core::TIMESTAMP_FIELD;
 
@@ -31,6 +31,10 @@ pub struct SearchRequest {
     pub size: u32,
     /// One value for each sort key; `None` is JSON's `null`.
     pub search_after: Option<Vec<Option<Literal>>>,
+    /// Empty, or for each sort key the value that replaces the one in `search_after`.
+    pub exact_search_after: Vec<Option<Value>>,
+    /// The fields of sorts and composite sources whose types differ between indexes. See [`Self::unify_key_types`].
+    pub type_conflicts: Vec<(String, TypeConflict)>,
     /// For a scroll: only hits that follow this one, the last of the previous page, ties included.
     pub scroll_after: Option<crate::Hit>,
     /// Only the best hit for each value of this field is kept. In a partial result, that value is a hit's last sort value.
@@ -113,7 +117,7 @@ pub struct SortField {
     pub missing: SortMissing,
     /// Which value of a multi-valued row counts: by default the least if ascending, else the greatest.
     pub mode: Option<SortMode>,
-    /// True for `numeric_type: date_nanos`, and false for `date`. Otherwise the field's declared type decides.
+    /// True for `numeric_type: date_nanos`, and false for `date`. The root also sets it if any index declares `date_nanos`.
     pub nanosecond_override: Option<bool>,
     /// For `_doc` after a `@timestamp` key in milliseconds: that key's order. Rows are then compared by the nanoseconds
     /// within their millisecond first. Unless those are 0, the sort value is the string `nanoseconds:doc`.
@@ -173,6 +177,8 @@ impl Default for SearchRequest {
             from: 0,
             size: 10,
             search_after: None,
+            exact_search_after: Vec::new(),
+            type_conflicts: Vec::new(),
             scroll_after: None,
             collapse_field: None,
             track_total_hits: TrackTotalHits::UpTo(10_000),

@@ -1,6 +1,6 @@
 //! The query tree. It is independent of mappings: names and literals are as the user wrote them.
 
-use dunlin_core::TimeRange;
+use dunlin_core::{TimeRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{ClauseList, TimeZoneId};
@@ -25,6 +25,12 @@ impl Literal {
     /// A string that is not read as a date.
     pub fn from_text(text: impl Into<String>) -> Self {
         Self { text: text.into(), is_string: true, time_range: None, default_format_zone: None }
+    }
+
+    /// The date that `text` is in the request's `format`, if the request has one.
+    pub(crate) fn get_formatted_time(&self) -> Option<Timestamp> {
+        let has_format = self.default_format_zone.is_none() && !self.text.starts_with("now");
+        self.time_range.filter(|_| has_format).map(|range| range.start)
     }
 }
 

@@ -145,6 +145,7 @@ impl RequestGenerator<'_> {
                     sources,
                     size: self.pick(&[1, 4, 50]),
                     after: None,
+                    exact_after: Vec::new(),
                 })
             }
         }

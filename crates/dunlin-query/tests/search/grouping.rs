@@ -125,6 +125,7 @@ fn multi_terms_lists_the_largest_composite_buckets() {
             sources: sources.into(),
             size: 10_000,
             after: None,
+            exact_after: Vec::new(),
         }),
         &segments,
     );

@@ -14,7 +14,7 @@ use crate::analyzer::{convert_to_str, has_escape};
 use crate::interner::has_prefix;
 use crate::packed::{StringTable, find_partition_point, find_partition_point_near};
 use crate::section::{Section, report_malformed};
-use crate::{Bitmap, PackedArray, Selection, TokenMatcher, ValueIndex};
+use crate::{Bitmap, PackedArray, Selection, TokenMatcher, ValueIndex, starts_like_date};
 
 pub(super) const PLAIN: u64 = 0;
 pub(super) const HEX: u64 = 1;
@@ -283,7 +283,7 @@ impl<'a> StringColumn<'a> {
         self.select_entries(postings, Bitmap::from_range(start..end, self.entry_count))
     }
 
-    /// False if no entry starts with a digit and has a dash as its fifth byte, as an ISO 8601 date does.
+    /// False if no entry passes [`starts_like_date`].
     pub fn may_have_dates(&self) -> bool {
         let buffer = &mut Vec::new();
         let mut ordinals = match &self.entries {
@@ -291,7 +291,7 @@ impl<'a> StringColumn<'a> {
             Entries::Hex(_) => 0..1,
             _ => self.find_prefix_range(b"0").start..self.find_prefix_range(b"9").end,
         };
-        ordinals.any(|ordinal| self.get_entry_bytes(ordinal, buffer).get(4) == Some(&b'-'))
+        ordinals.any(|ordinal| starts_like_date(self.get_entry_bytes(ordinal, buffer)))
     }
 
     /// `entries` is a bitmap of length `get_entry_count()`.

@@ -9,6 +9,7 @@ mod harness;
 
 mod administration;
 mod catalog_changes;
+mod cursors;
 mod dates;
 mod deletions;
 mod documents;

@@ -1,0 +1,263 @@
+//! Reads the values of `search_after` and of a composite aggregation's `after`.
+//!
+//! Invariant: every index of a search reads a returned value as the same [`Value`], whatever its own mapping. So the root
+//! chooses one unit for each key, and records the fields whose types differ between the indexes.
+
+use std::mem::discriminant;
+
+use dunlin_core::{
+    FieldType, Mapping, Result, convert_from_milliseconds, convert_from_nanoseconds, convert_to_milliseconds,
+    convert_to_nanoseconds,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::conversion::Conversion;
+use crate::plan::field::{FieldResolver, KEYWORD, Usage};
+use crate::*;
+
+/// How the types of one field differ between the indexes of a search.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TypeConflict {
+    #[default]
+    None,
+    /// A JSON number or boolean in a cursor is that exact value.
+    WithoutKeywords,
+    /// A string in a cursor is also that exact string, unless it is a date in the request's `format`.
+    WithKeywords,
+}
+
+/// A date if `count` nanoseconds or milliseconds since the epoch is one, and otherwise the integer.
+pub(crate) fn create_date_or_integer(count: i128, has_nanoseconds: bool) -> Value {
+    let date = if has_nanoseconds {
+        Value::DateNanos(convert_from_nanoseconds(count))
+    } else {
+        Value::Date(convert_from_milliseconds(count as i64))
+    };
+    if get_displayed_integer(&date) == Some(count) { date } else { Value::from_integer(count) }
+}
+
+/// The integer that a response shows for `value` without a `format`.
+pub(crate) fn get_displayed_integer(value: &Value) -> Option<i128> {
+    match *value {
+        Value::Integer(integer) => Some(integer.into()),
+        Value::Unsigned(integer) => Some(integer.into()),
+        Value::Date(timestamp) => Some(convert_to_milliseconds(timestamp).into()),
+        Value::DateNanos(timestamp) => Some(convert_to_nanoseconds(timestamp)),
+        _ => None,
+    }
+}
+
+impl Conversion {
+    pub(crate) fn has_nanoseconds(&self) -> bool {
+        match self {
+            Self::Mixed(inner) | Self::Adjusted(inner, _) => inner.has_nanoseconds(),
+            Self::RawWithDates { has_nanoseconds }
+            | Self::Timestamp { has_nanoseconds }
+            | Self::Date { has_nanoseconds, .. } => *has_nanoseconds,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn has_32_bit_floats(&self) -> bool {
+        matches!(self, Self::Float | Self::Rounded(FieldType::HalfFloat))
+    }
+
+    /// Whether both conversions read the values that either of them returns alike.
+    fn has_same_type(&self, other: &Self) -> bool {
+        match (self.has_32_bit_floats(), other.has_32_bit_floats()) {
+            (false, false) => self.is_date() && other.is_date() || discriminant(self) == discriminant(other),
+            (left, right) => left && right,
+        }
+    }
+}
+
+/// Reads one value of a cursor in an index that reads the field with `conversion`.
+pub(crate) fn read_cursor_value(
+    conversion: &Conversion,
+    conflict: TypeConflict,
+    literal: &Literal,
+) -> Result<Value> {
+    let text = literal.text.as_str();
+    if literal.is_string {
+        return match (conflict, literal.get_formatted_time()) {
+            (TypeConflict::None, _) | (TypeConflict::WithoutKeywords, None) => {
+                conversion.convert_literal(literal)
+            }
+            (_, Some(timestamp)) => Ok(Value::DateNanos(timestamp)),
+            (TypeConflict::WithKeywords, None) => KEYWORD.convert_literal(literal),
+        };
+    }
+    let has_conflict = conflict != TypeConflict::None;
+    let value = match text.parse() {
+        _ if conversion.is_date() && literal.get_formatted_time().is_some() => None,
+        Ok(count) if conversion.is_date() || conversion.has_nanoseconds() => {
+            Some(create_date_or_integer(count, conversion.has_nanoseconds()))
+        }
+        Ok(integer) if has_conflict => Some(Value::from_integer(integer)),
+        // The shortest digits of a float identify it, but are not its decimal value.
+        _ if has_conflict || conversion.is_date() => {
+            let float = text.parse().ok().filter(|float: &f64| float.is_finite());
+            float
+                .map(Value::from_float)
+                .or_else(|| text.parse().ok().filter(|_| has_conflict).map(Value::Boolean))
+        }
+        _ if conversion.has_32_bit_floats() => {
+            text.parse().ok().filter(|float: &f32| float.is_finite()).map(|float| Value::Float(float.into()))
+        }
+        _ => None,
+    };
+    value.map_or_else(|| conversion.convert_literal(literal), Ok)
+}
+
+/// How all indexes of a search read one key of a cursor.
+pub struct CursorKey {
+    /// Distinct, and empty for `_score` and `_doc`.
+    conversions: Vec<Conversion>,
+    conflict: TypeConflict,
+}
+
+impl CursorKey {
+    fn new(conversions: Vec<Conversion>) -> Self {
+        let conflict = if conversions.iter().all(|conversion| conversion.has_same_type(&conversions[0])) {
+            TypeConflict::None
+        } else if conversions.iter().any(|conversion| matches!(conversion, Conversion::Keyword { .. })) {
+            TypeConflict::WithKeywords
+        } else {
+            TypeConflict::WithoutKeywords
+        };
+        Self { conversions, conflict }
+    }
+
+    /// Skips a mapping that refuses `name`, which fails the search when it is compiled.
+    fn from_field(name: &str, usage: Usage, mappings: &[&Mapping]) -> Self {
+        let mut conversions = Vec::new();
+        for equal_mappings in mappings.chunk_by(|left, right| std::ptr::eq(*left, *right)) {
+            if let Ok(field) = FieldResolver::new(equal_mappings[0]).resolve_values(name, usage)
+                && !conversions.contains(field.get_conversion())
+            {
+                conversions.push(field.get_conversion().clone());
+            }
+        }
+        Self::new(conversions)
+    }
+
+    /// The key is in nanoseconds if `numeric_type` says so, or if it is absent and any index declares `date_nanos`.
+    pub fn from_sort_field(field: &SortField, mappings: &[&Mapping]) -> Self {
+        let SortKey::Field(name) = &field.key else { return Self::new(Vec::new()) };
+        let mut key =
+            Self::from_field(name, Usage::Sort { has_nanoseconds: field.nanosecond_override }, mappings);
+        if key.has_nanoseconds() {
+            key.conversions.iter_mut().for_each(|conversion| *conversion = conversion.with_precision(true));
+        }
+        key
+    }
+
+    pub fn from_composite_source(source: &CompositeSource, mappings: &[&Mapping]) -> Self {
+        match source.kind.get_key_conversion() {
+            Some(conversion) => Self::new(vec![conversion]),
+            None => Self::from_field(&source.field, Usage::Keys, mappings),
+        }
+    }
+
+    fn has_nanoseconds(&self) -> bool {
+        self.conversions.iter().any(Conversion::has_nanoseconds)
+    }
+
+    pub fn has_type_conflict(&self) -> bool {
+        self.conflict != TypeConflict::None
+    }
+
+    /// Whether every index reads `value` back if it is written without a `format`. It spares most calls of
+    /// [`Self::restores_value`].
+    pub fn has_exact_type(&self, value: &Value) -> bool {
+        let reads_strings =
+            |conversion: &Conversion| matches!(conversion, Conversion::Keyword { .. } | Conversion::Ip);
+        match value {
+            Value::Missing => true,
+            Value::String(_) => {
+                self.conversions.iter().all(|conversion| matches!(conversion, Conversion::Keyword { .. }))
+            }
+            Value::Ip(_) => false,
+            _ => self.has_type_conflict() || !self.conversions.iter().any(reads_strings),
+        }
+    }
+
+    /// Whether every index reads `literal` as `value`.
+    pub fn restores_value(&self, literal: &Literal, value: &Value) -> bool {
+        // If the field is mixed, its indexes read a quoted number as a number.
+        if self.conflict == TypeConflict::WithoutKeywords
+            && matches!(value, Value::String(text) if Value::parse_scalar(text).is_some())
+        {
+            return false;
+        }
+        self.conversions.iter().all(|conversion| {
+            // A number in a sort in nanoseconds is a number of nanoseconds.
+            read_cursor_value(conversion, self.conflict, literal).is_ok_and(|restored| {
+                match [&restored, value].map(|value| matches!(value, Value::DateNanos(_))) {
+                    [true, false] | [false, true] if self.has_nanoseconds() => {
+                        get_displayed_integer(&restored) == get_displayed_integer(value)
+                    }
+                    _ => restored == *value,
+                }
+            })
+        })
+    }
+}
+
+impl CompositeSourceKind {
+    /// Reads the keys of a histogram. The keys of `terms` have the field's type.
+    pub(crate) fn get_key_conversion(&self) -> Option<Conversion> {
+        match self {
+            Self::Terms => None,
+            Self::Histogram { .. } => Some(Conversion::Double),
+            Self::DateHistogram(_) => Some(Conversion::Date { format: None, has_nanoseconds: false }),
+        }
+    }
+}
+
+type TypeConflicts = Vec<(String, TypeConflict)>;
+
+fn unify_sort(sort: &mut [SortField], mappings: &[&Mapping], conflicts: &mut TypeConflicts) {
+    for field in sort {
+        let key = CursorKey::from_sort_field(field, mappings);
+        if key.has_nanoseconds() {
+            field.nanosecond_override = Some(true);
+        }
+        if let (SortKey::Field(name), true) = (&field.key, key.has_type_conflict()) {
+            conflicts.push((name.clone(), key.conflict));
+        }
+    }
+}
+
+fn unify_aggregations(
+    aggregations: &mut [Aggregation],
+    mappings: &[&Mapping],
+    conflicts: &mut TypeConflicts,
+) {
+    for aggregation in aggregations {
+        match &mut aggregation.kind {
+            AggregationKind::TopHits { sort, .. } => unify_sort(sort, mappings, conflicts),
+            AggregationKind::Composite(composite) => {
+                for source in &composite.sources {
+                    let key = CursorKey::from_composite_source(source, mappings);
+                    conflicts.extend(key.has_type_conflict().then(|| (source.field.clone(), key.conflict)));
+                }
+            }
+            _ => {}
+        }
+        unify_aggregations(&mut aggregation.children, mappings, conflicts);
+    }
+}
+
+impl SearchRequest {
+    /// Gives each sort key one unit for the indexes with `mappings`, and fills `type_conflicts`. `None` if that changes
+    /// nothing.
+    pub fn unify_key_types(&self, mappings: &[&Mapping]) -> Option<Self> {
+        let (mut sort, mut aggregations) = (self.sort.clone(), self.aggregations.clone());
+        let mut type_conflicts = Vec::new();
+        unify_sort(&mut sort, mappings, &mut type_conflicts);
+        unify_aggregations(&mut aggregations, mappings, &mut type_conflicts);
+        (sort != self.sort || aggregations != self.aggregations || type_conflicts != self.type_conflicts)
+            .then(|| Self { sort, aggregations, type_conflicts, ..self.clone() })
+    }
+}
