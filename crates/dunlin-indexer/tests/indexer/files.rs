@@ -83,7 +83,12 @@ async fn owner_that_wakes_mid_commit_or_deletion_damages_nothing() {
 #[tokio::test(start_paused = true)]
 async fn sweeps_upload_whose_commit_never_landed() {
     let (cluster, index) = (Cluster::start(2, 1, create_short_config()).await, create_index(1, 1));
-    cluster.get_node(0).backend.set_rule(|_, key| key.ends_with("/head").then_some(Fault::Lose));
+    // A commit that precedes the first segment uploads nothing, so losing its head would leave no garbage to sweep.
+    let mut has_uploaded = false;
+    cluster.get_node(0).backend.set_rule(move |method, key| {
+        has_uploaded |= method == Method::Put && key.starts_with("data-");
+        (has_uploaded && key.ends_with("/head")).then_some(Fault::Lose)
+    });
     write_segments(&cluster, &index, 0..30).await;
     assert_ne!(cluster.verify_bucket().await.unreferenced_keys, Vec::<String>::new());
     cluster.restart_all_nodes().await;
