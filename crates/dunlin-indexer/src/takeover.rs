@@ -171,8 +171,8 @@ async fn read_head(node: &Node, shard: ShardId, is_duplicated: bool) -> Result<O
     let stored = read_head_object(&node.store, shard, options).await?;
     let head = Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?;
     // The nodes have cached views and catalog entries that this head's history lacks.
-    if stored.is_some() && head.epoch < served_epoch {
-        tracing::error!(%shard, epoch = %head.epoch, %served_epoch, "a head was restored from an older version");
+    if head.epoch < served_epoch {
+        tracing::error!(%shard, epoch = %head.epoch, %served_epoch, "a head was restored from an older version, or given up");
         return Err(node.membership.get_lineage().restart_history(&node.store).await);
     }
     Ok(ObtainedHead { head, etag: stored.map(|stored| stored.etag), committed_state: None })
