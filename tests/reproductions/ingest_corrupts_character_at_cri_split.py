@@ -1,15 +1,9 @@
-"""`dunlin ingest` corrupts a multibyte character that a container runtime split between two CRI parts.
+"""`dunlin ingest` keeps a multibyte character that a container runtime split between two CRI parts.
 
-Trigger: a valid UTF-8 line of over 16 KiB, which containerd splits at a byte offset. The character becomes
-several U+FFFD, and the command exits with 1 and blames the file's encoding.
-
-Cause: `send_lines` (crates/dunlin/src/ingest/input.rs) decodes each part before
-`RecordReader::add_message` joins them.
+Trigger: a valid UTF-8 line of over 16 KiB, which containerd splits at a byte offset.
 
 `--control` splits at a character boundary.
 """
-
-# Expected failure: always
 
 from typing import Any
 

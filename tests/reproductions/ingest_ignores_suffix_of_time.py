@@ -1,17 +1,10 @@
-"""`dunlin ingest` ignores `PM`, `AM`, a year or a zone after a time, and stores a wrong time with no note.
+"""`dunlin ingest` reads `PM`, `AM`, a year or a zone after a time.
 
-Trigger: a 12-hour clock, as `date` prints it in the en_US locale (`Mon Jan 5 03:04:05 PM UTC 2026`) or as
-`%Y-%m-%d %I:%M:%S %p` does; PHP's error log, which names its zone; `GMT+8`; a syslog time that its year
-follows. The line is off by hours or years, and the command exits with 0.
-
-Cause: `TimeParser::parse_with_format` (crates/dunlin/src/ingest/line_time.rs) accepts a prefix and ignores
-the rest. For `CTIME_FORMAT` it skips `PM` and the zone as uppercase letters. `read_zone` reads `GMT+8` as
-`GMT`.
+Trigger: a 12-hour clock, as `date` prints it in the en_US locale; PHP's error log, which names its zone;
+`GMT+8`; a syslog time that its year follows.
 
 `--control` writes the same instants in 24-hour ISO 8601.
 """
-
-# Expected failure: always
 
 from typing import Any
 

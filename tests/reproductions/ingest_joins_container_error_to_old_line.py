@@ -1,16 +1,10 @@
-"""`dunlin ingest` stores a container's error under the time of an unrelated line from days earlier.
+"""`dunlin ingest` stores a container's error under its own time.
 
-Trigger: a Docker or CRI log in which a Node.js `Error: ...` or a Python `Traceback` follows an older line
-of the same stream. Each line has its own time, but the error is appended to the older record, so a search
-of the time of the incident finds nothing. The command exits with 0.
-
-Cause: `RecordReader::add_message` (crates/dunlin/src/ingest/records.rs) checks `line.time` only for
-`Stream::Plain`, and keeps a container stream's record open for any length of log time.
+Trigger: a Docker or CRI log in which a Node.js `Error: ...` or a Python `Traceback` follows a line of the
+same stream that is two days older.
 
 `--control` omits the older stderr line.
 """
-
-# Expected failure: always
 
 from typing import Any
 

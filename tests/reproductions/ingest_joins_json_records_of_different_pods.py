@@ -1,18 +1,10 @@
-"""`dunlin ingest` merges JSON records of different pods, and discards every other member of the merged ones.
+"""`dunlin ingest` stores JSON records of different pods as separate documents.
 
 Trigger: NDJSON with the members `time`, `stream` and `log`, as Fluent Bit and Fluentd archive Kubernetes
-logs. A record whose `log` is indented or names an exception is appended to the previous record, whatever
-its pod is. A `log` of 16 KiB or more without a final LF also absorbs the next record, even with
-`--no-multiline`. The command exits with 0.
-
-Cause: `RecordReader::add_json` (crates/dunlin/src/ingest/records.rs) treats any such object as one
-container's Docker line, and `add_message` keeps only `line.message`, without comparing `json_prefix` and
-`json_suffix`.
+logs. A `log` is indented, names an exception, or has over 16 KiB without a final LF.
 
 `--control` names the member `message` instead of `log`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -1,14 +1,9 @@
-"""A logfmt line with a valid `ts` gets the previous line's time if it also has a pair such as `time=12ms`.
+"""A logfmt line gets the time of its first valid time key.
 
-The manual says "the first valid one of" the time keys, for JSON and logfmt. The command prints no note.
-
-Cause: `find_logfmt_value` (crates/dunlin/src/ingest/line_time.rs) returns only the best-ranked key, and
-`find_text_time` tries no other after that value fails to parse.
+Trigger: a line with a valid `ts` and a pair such as `time=12ms`.
 
 `--control` names the duration `took`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

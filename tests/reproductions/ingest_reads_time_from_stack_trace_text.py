@@ -1,17 +1,10 @@
-"""A date inside a stack trace or an indented line splits the record, and the rest is stored under that date.
+"""A date inside a stack trace or an indented line neither splits nor dates the record.
 
 Trigger: `Caused by: ...: [01/Jan/2019:00:00:00 +0000]`, or an indented SQL value `("2019-03-01 10:00:00",
-2)`. The remaining lines, and later lines without a time, are stored in 2019. The command exits with 0 and
-prints no note.
-
-Cause: `TimeParser::find_text_time` (crates/dunlin/src/ingest/line_time.rs) reads an access log's time
-anywhere in the first 256 bytes, and a leading time after indentation and quotes.
-`RecordReader::add_message` (records.rs) then refuses to join the line.
+2)`.
 
 `--control` replaces the dates with words.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -1,15 +1,9 @@
-r"""`dunlin ingest -` refuses a whole pipe as "CR alone" if its first read has a CR and no LF yet.
+r"""`dunlin ingest -` accepts a pipe whose first read has a CR and no LF yet.
 
-Trigger: a job whose first output is a progress bar, such as `\rloading 10%`. The same bytes in a file are
-stored. The command exits with 1, stores nothing, and the job gets SIGPIPE.
-
-Cause: `decode_lines` (crates/dunlin/src/ingest/input.rs) gives `has_only_carriage_returns` the result of
-one `fill_buf`, which for a pipe is only what has arrived so far.
+Trigger: a job whose first output is a progress bar, such as `\rloading 10%`.
 
 `--control` writes all bytes at once.
 """
-
-# Expected failure: depends on timing
 
 import subprocess
 import time

@@ -1,17 +1,10 @@
-"""`dunlin ingest` does not keep the order of lines with equal times.
+"""`dunlin ingest` keeps the order of lines with equal times on 4 shards.
 
-Triggers and causes, in crates/dunlin/src/ingest/records.rs:
-- `interleaved`: text in which one late line separates lines of the same second, as in any threaded
-  server's log. `RecordReader::assign_time` restarts the nanoseconds after the late line, so the two runs
-  are shuffled together.
-- `timestamp-member` and `undated-json`: JSON with equal `@timestamp` values, or with no time. `add_json`
-  sends it unchanged, so the order is that of shards and of the arrival of concurrent bulks. With 4 shards
-  every run shows it; with 1 shard it shows at some bulk boundaries.
+Trigger: text in which one late line separates lines of the same second; JSON with equal `@timestamp`
+values; JSON with no time.
 
 `--control` omits the late line, and gives the JSON lines the member `time`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

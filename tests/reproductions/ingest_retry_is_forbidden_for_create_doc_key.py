@@ -1,16 +1,10 @@
-"""With a `create_doc` key, `dunlin ingest --retry-seconds 600` fails with a 403 after an outage of 200 s.
+"""With a `create_doc` key, `dunlin ingest --retry-seconds 600` stores its line after a long outage.
 
-Trigger: the key that docs/api.md recommends for shippers, and 503 responses for 205 s, here from a proxy.
-The command ends with "cannot write to --index", and the lines that it has read from a pipe are lost. It
-takes about 210 s.
-
-Cause: after `CREATE_RETRY_PERIOD`, `format_bulk` (crates/dunlin/src/ingest/mod.rs) sends versioned `index`
-actions, which `is_append` (crates/dunlin-api/src/write/plan.rs) refuses for such a key.
+Trigger: 503 responses for 205 s, here from a proxy.
 
 `--control` gives the key `write`.
 """
 
-# Expected failure: depends on timing
 # Duration: 210 s
 
 import http.client

@@ -1,16 +1,11 @@
-"""Over a 3 Mbit/s uplink, `dunlin ingest` with its defaults fails after 2 minutes and stores nothing.
+"""Over a 3 Mbit/s uplink, `dunlin ingest` with its defaults stores every line.
 
-Trigger: a 36 MB file and a link of 375 KB/s, which could carry it in about 100 s. The 8 concurrent bulks
-of 4 MiB share the link, so each needs about 90 s. Each is aborted at the client's timeout of 60 s and sent
-again from its start. It takes about 125 s.
-
-Cause: `REQUEST_TIMEOUT` (crates/dunlin/src/client.rs) includes the upload, and `run_ingest`
-(crates/dunlin/src/ingest/mod.rs) reduces neither the concurrency nor the bulk size after a timeout.
+Trigger: a 36 MB file and a link of 375 KB/s, on which 8 concurrent bulks of 4 MiB would each need about
+90 s.
 
 `--control` passes `--concurrency 1`.
 """
 
-# Expected failure: depends on timing
 # Duration: 120 s
 
 import contextlib

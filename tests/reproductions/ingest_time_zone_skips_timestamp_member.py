@@ -1,16 +1,10 @@
-"""`--time-zone`, "the zone of times without an offset", is not applied to a JSON line's `@timestamp`.
+"""`--time-zone` applies to a JSON line's `@timestamp`.
 
-Trigger: `dunlin ingest --time-zone Asia/Tokyo` on a line whose `@timestamp` has no offset. The line is
-stored as UTC, 9 hours late, with no note. The next line without a time inherits the time in Tokyo, so it
-sorts 9 hours before the line that it follows.
-
-Cause: `RecordReader::add_json` (crates/dunlin/src/ingest/records.rs) sends a line with `@timestamp`
-unchanged.
+Trigger: `dunlin ingest --time-zone Asia/Tokyo` on a line whose `@timestamp` has no offset, followed by a
+line without a time.
 
 `--control` names the member `timestamp`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -1,16 +1,9 @@
-"""`dunlin ingest -` never sends a container's last stderr line while its stdout has a line every 500 ms.
+"""`dunlin ingest -` sends a container's last stderr line while its stdout is busy.
 
-Trigger: a pipe of CRI or Docker lines, as from `tail -F 0.log | dunlin ingest -`. The stderr line stays in
-the command's memory until the next stderr line, a pause of 500 ms or the end of the input. SIGTERM or
-Ctrl-C loses it, although every later stdout line was stored.
-
-Cause: `RecordReader::read_record` (crates/dunlin/src/ingest/records.rs) has one `idle_start` for all three
-open records, and `add_line` resets it for a line of any stream.
+Trigger: a pipe of CRI lines with one stderr line, and then a stdout line every 100 ms.
 
 `--control` writes the error line to stdout.
 """
-
-# Expected failure: depends on timing
 
 import datetime
 import subprocess

@@ -1,15 +1,9 @@
-"""With `--year`, one syslog line from a clock that was not yet set moves every later line a year ahead.
+"""With `--year`, a syslog line from a clock that was not yet set does not change the year of later lines.
 
-Trigger: `Jan 1 00:00:05`, as a device without a real-time clock logs at boot, between lines of August to
-November. The command exits with 0 and prints no note.
-
-Cause: `TimeParser::resolve_fields` (crates/dunlin/src/ingest/line_time.rs) adds a year when the month
-falls by over 6, and takes it back only for a following December 31.
+Trigger: `Jan 1 00:00:05`, as a device without a real-time clock logs at boot, between lines of September.
 
 `--control` omits the boot line.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -15,6 +15,8 @@ use crate::plain_http::PlainHttpPolicy;
 use crate::terminal::escape_text;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// Extends `REQUEST_TIMEOUT` for a larger body. A server refuses a slower upload.
+const MIN_UPLOAD_BYTES_PER_SECOND: usize = 64 << 10;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -73,6 +75,32 @@ pub struct ClusterClient {
     has_responded: AtomicBool,
 }
 
+pub struct FailedAttempt {
+    error: anyhow::Error,
+    is_temporary: bool,
+}
+
+/// The exponential backoff of one request.
+pub struct RetrySchedule {
+    deadline: Instant,
+    delay: Duration,
+}
+
+impl RetrySchedule {
+    /// Returns the error of `attempt` if it is permanent or `--retry-seconds` has passed.
+    pub async fn wait_for_retry(&mut self, attempt: FailedAttempt) -> Result<()> {
+        if !attempt.is_temporary || Instant::now() >= self.deadline {
+            return Err(attempt.error);
+        }
+        if self.delay == MAX_RETRY_DELAY {
+            tracing::warn!("retrying: {:#}", attempt.error);
+        }
+        tokio::time::sleep(self.delay.mul_f64(0.5 + fastrand::f64())).await;
+        self.delay = MAX_RETRY_DELAY.min(self.delay * 2);
+        Ok(())
+    }
+}
+
 impl ClusterClient {
     pub fn new(arguments: &ClusterArguments) -> Result<Self> {
         if !matches!(arguments.url.scheme(), "http" | "https") {
@@ -116,23 +144,17 @@ impl ClusterClient {
         query: &str,
         body: String,
     ) -> Result<T> {
-        self.post_json_with(path_segments, query, || body.clone()).await
+        let text =
+            self.send_with_retries(|| self.create_post_request(path_segments, query, body.clone())).await?;
+        serde_json::from_str(&text).context("the cluster's response is invalid")
     }
 
-    /// Calls `create_body` before each attempt.
-    pub async fn post_json_with<T: DeserializeOwned>(
-        &self,
-        path_segments: &[&str],
-        query: &str,
-        create_body: impl Fn() -> String,
-    ) -> Result<T> {
-        let create_attempt = || {
-            self.create_request(Method::POST, path_segments, query)
-                .header(CONTENT_TYPE, "application/json")
-                .body(create_body())
-        };
-        let text = self.send_with_retries(create_attempt).await?;
-        serde_json::from_str(&text).context("the cluster's response is invalid")
+    pub fn create_post_request(&self, path_segments: &[&str], query: &str, body: String) -> RequestBuilder {
+        let upload_timeout = Duration::from_secs((body.len() / MIN_UPLOAD_BYTES_PER_SECOND) as u64);
+        self.create_request(Method::POST, path_segments, query)
+            .timeout(REQUEST_TIMEOUT.max(upload_timeout))
+            .header(CONTENT_TYPE, "application/json")
+            .body(body)
     }
 
     pub async fn send_json_once(
@@ -147,28 +169,33 @@ impl ClusterClient {
         serde_json::from_str(&text).context("the cluster's response is invalid")
     }
 
+    pub fn create_retry_schedule(&self) -> RetrySchedule {
+        RetrySchedule { deadline: Instant::now() + self.retry_timeout, delay: MIN_RETRY_DELAY }
+    }
+
     async fn send_with_retries(&self, create_attempt: impl Fn() -> RequestBuilder) -> Result<String> {
-        let (start_time, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
+        let mut schedule = self.create_retry_schedule();
         loop {
-            let attempt = create_attempt();
-            let (error, is_temporary) = match self.send_request(attempt).await {
-                Ok((status, text)) if status.is_success() => return Ok(text),
-                Ok((status, text)) => {
-                    // A quota outlasts any retry timeout.
-                    let is_temporary = matches!(status.as_u16(), 429 | 502 | 503 | 504)
-                        && !text.contains(r#""type":"quota_exceeded_exception""#);
-                    (describe_failure(status, &text), is_temporary)
-                }
-                Err(error) => (error, self.has_responded.load(Ordering::Relaxed)),
-            };
-            if !is_temporary || start_time.elapsed() >= self.retry_timeout {
-                return Err(error);
+            match self.send_attempt(create_attempt()).await {
+                Ok(text) => return Ok(text),
+                Err(attempt) => schedule.wait_for_retry(attempt).await?,
             }
-            if delay == MAX_RETRY_DELAY {
-                tracing::warn!("retrying: {error:#}");
+        }
+    }
+
+    /// Returns the body of a successful response.
+    pub async fn send_attempt(&self, request: RequestBuilder) -> Result<String, FailedAttempt> {
+        match self.send_request(request).await {
+            Ok((status, text)) if status.is_success() => Ok(text),
+            Ok((status, text)) => {
+                // A quota outlasts any retry timeout.
+                let is_temporary = matches!(status.as_u16(), 429 | 502 | 503 | 504)
+                    && !text.contains(r#""type":"quota_exceeded_exception""#);
+                Err(FailedAttempt { error: describe_failure(status, &text), is_temporary })
             }
-            tokio::time::sleep(delay.mul_f64(0.5 + fastrand::f64())).await;
-            delay = MAX_RETRY_DELAY.min(delay * 2);
+            Err(error) => {
+                Err(FailedAttempt { error, is_temporary: self.has_responded.load(Ordering::Relaxed) })
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Decompresses and decodes a file, and splits it into lines of JSON or text.
 
 use std::borrow::Cow;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Chain, Cursor, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
@@ -12,11 +12,13 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::de::IgnoredAny;
 use tokio::sync::mpsc;
 
+use super::container::SplitCharacters;
 use super::file_type::{
     MIN_PADDING_BYTES, WIDE_ENCODING, find_unsupported_type, has_wide_characters, is_binary, is_binary_line,
 };
 
 const CONTROL_SEQUENCE_START: &str = "\x1b[";
+const MAGIC_NUMBER_BYTES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum InputFormat {
@@ -65,13 +67,29 @@ fn check_first_bytes(first_bytes: &[u8], format: InputFormat) -> Result<()> {
     Ok(())
 }
 
+/// Returns `input` with a first buffer that has a LF, `min_byte_count` bytes or the whole input. One read of a pipe
+/// returns only what has arrived so far.
+fn buffer_first_line<R: BufRead>(mut input: R, min_byte_count: usize) -> Result<Chain<Cursor<Vec<u8>>, R>> {
+    let mut first_bytes = Vec::new();
+    loop {
+        let bytes = input.fill_buf()?;
+        first_bytes.extend_from_slice(bytes);
+        let (byte_count, has_line_feed) = (bytes.len(), bytes.contains(&b'\n'));
+        input.consume(byte_count);
+        if byte_count == 0 || has_line_feed || first_bytes.len() >= min_byte_count {
+            return Ok(Cursor::new(first_bytes).chain(input));
+        }
+    }
+}
+
 /// Sends every line that is not blank. Blocks, and returns early if the receiver is dropped.
 pub fn read_lines(
-    mut input: impl BufRead,
+    input: impl BufRead,
     format: InputFormat,
     encoding: Option<&'static Encoding>,
     sender: &mpsc::Sender<InputLine>,
 ) -> Result<()> {
+    let mut input = buffer_first_line(input, MAGIC_NUMBER_BYTES)?;
     let (name, decoder): (_, Box<dyn Read>) = match input.fill_buf()? {
         [0x1f, 0x8b, ..] => ("gzip", Box::new(flate2::bufread::MultiGzDecoder::new(input))),
         // `pzstd` starts with a skippable frame.
@@ -87,11 +105,12 @@ pub fn read_lines(
 /// A byte order mark overrides `encoding`. With neither, invalid UTF-8 is ambiguous: its lines are sent with U+FFFD, and
 /// the result is an error.
 fn decode_lines(
-    mut input: impl BufRead,
+    input: impl BufRead,
     format: InputFormat,
     encoding: Option<&'static Encoding>,
     sender: &mpsc::Sender<InputLine>,
 ) -> Result<()> {
+    let mut input = buffer_first_line(input, MAX_DOCUMENT_BYTES)?;
     let first_bytes = input.fill_buf()?;
     match Encoding::for_bom(first_bytes).map(|(encoding, _)| encoding).or(encoding) {
         // The byte 0x0a can be part of another character, so decoding precedes the split into lines.
@@ -114,16 +133,22 @@ fn send_lines(
     sender: &mpsc::Sender<InputLine>,
 ) -> Result<()> {
     let (mut bytes, mut number, mut first_invalid_line_number) = (Vec::new(), 0, None);
-    let mut is_binary_data = false;
+    let (mut is_binary_data, mut split_characters) = (false, SplitCharacters::default());
     loop {
         bytes.clear();
         skip_nul_bytes(&mut input)?;
         if input.by_ref().take(MAX_DOCUMENT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
-            let Some(line_number) = first_invalid_line_number else { return Ok(()) };
-            bail!(
-                "invalid UTF-8 was stored as U+FFFD, first in line {line_number}; pass the file's encoding, \
-                 as in --encoding latin1, or --encoding utf-8 to accept the replacement"
-            );
+            bytes = match (split_characters.take_remaining_line(), first_invalid_line_number) {
+                (Some(line), _) => line,
+                (None, None) => return Ok(()),
+                (None, Some(line_number)) => bail!(
+                    "invalid UTF-8 was stored as U+FFFD, first in line {line_number}; pass the file's encoding, \
+                     as in --encoding latin1, or --encoding utf-8 to accept the replacement"
+                ),
+            };
+        }
+        if encoding.is_none_or(|encoding| encoding == UTF_8) {
+            split_characters.realign_line(&mut bytes);
         }
         is_binary_data = format == InputFormat::Auto && is_binary_line(&bytes, is_binary_data);
         let text = if bytes.len() > MAX_DOCUMENT_BYTES && !bytes.ends_with(b"\n") {
@@ -376,6 +401,30 @@ mod tests {
         {
             assert!(!is_refused(text, InputFormat::Auto), "{text}");
         }
+    }
+
+    #[test]
+    fn result_is_independent_of_read_sizes() {
+        let compressed = zstd::encode_all(&b"one\n"[..], 1).unwrap();
+        let long_progress_bar = "\r10%".repeat(50_000) + "\n";
+        for input in [b"\r10%\r100%\n", long_progress_bar.as_bytes(), &compressed, b"\xff\xfea\0\n\0"] {
+            let (sender, mut receiver) = mpsc::channel(16);
+            read_lines(BufReader::with_capacity(1, input), InputFormat::Auto, None, &sender).unwrap();
+            let Ok(LineContent::Text(text)) = receiver.try_recv().unwrap().content else {
+                panic!("expected text")
+            };
+            assert_eq!(json!([text]), read_values(input, InputFormat::Auto).unwrap());
+        }
+    }
+
+    #[test]
+    fn moves_a_split_character_to_the_next_part_of_its_stream() {
+        let input =
+            b"T stdout P a\xf0\x9f\nT stderr P \xc3\r\nT stdout P \x98\nT stdout F \x80b\nT stderr F \xa9\n";
+        let expected =
+            json!(["T stdout P a", "T stderr P ", "T stdout P ", "T stdout F \u{1f600}b", "T stderr F é"]);
+        assert_eq!(read_values(input, InputFormat::Auto).unwrap(), expected);
+        assert_refused(b"T stdout P a\xc3\n", "invalid UTF-8");
     }
 
     #[test]

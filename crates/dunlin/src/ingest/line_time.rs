@@ -5,8 +5,11 @@
 use clap::Args;
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
+use jiff::fmt::temporal::Pieces;
 use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
+
+use super::time_suffix::{read_fraction, read_time_suffix};
 
 /// The JSON and logfmt keys of a line's time, by priority.
 pub const TIME_FIELDS: [&str; 19] = [
@@ -30,14 +33,14 @@ pub const TIME_FIELDS: [&str; 19] = [
     "t.$date",
     "t",
 ];
-/// A fraction and a zone may follow each. A space matches any amount of whitespace.
-const TIME_FORMATS: [&str; 14] = [
+/// A fraction, `AM` or `PM`, a zone and a missing year may follow each. A space matches any amount of whitespace.
+const TIME_FORMATS: [&str; 15] = [
     "%Y-%m-%dT%H:%M:%S",
     "%Y-%m-%d %H:%M:%S",
     "%b %d %H:%M:%S",        // Syslog, journalctl
     "%d/%b/%Y:%H:%M:%S",     // Access logs
     "%Y/%m/%d %H:%M:%S",     // nginx's error log, Go
-    CTIME_FORMAT,            // Apache's error log
+    "%a %b %d %H:%M:%S",     // Apache's error log
     "%a %Y-%m-%d %H:%M:%S",  // journalctl -o short-full
     "%b %d %Y %H:%M:%S",     // Syslog with a year
     "%d/%b/%Y %H:%M:%S",     // Django
@@ -45,34 +48,18 @@ const TIME_FORMATS: [&str; 14] = [
     "%d %b %Y %H:%M:%S",     // Redis
     "%Y.%m.%d %H:%M:%S",     // ClickHouse
     "%a, %d %b %Y %H:%M:%S", // RFC 2822
-    "%b %d, %Y %I:%M:%S %p", // java.util.logging
+    "%b %d, %Y %H:%M:%S",    // java.util.logging
+    "%a %d %b %Y %H:%M:%S",  // `date` in some locales
 ];
-/// The year follows the fraction and the zone.
-const CTIME_FORMAT: &str = "%a %b %d %H:%M:%S";
 /// After the level's initial, in Kubernetes' own logs.
 const KLOG_FORMAT: &str = "%m%d %H:%M:%S";
-/// In hours. `CST`, `IST` and `BST` each name several zones, so `--time-zone` decides.
-const ZONE_OFFSETS: [(&str, i8); 14] = [
-    ("Z", 0),
-    ("UTC", 0),
-    ("GMT", 0),
-    ("CET", 1),
-    ("CEST", 2),
-    ("EET", 2),
-    ("EEST", 3),
-    ("JST", 9),
-    ("EST", -5),
-    ("EDT", -4),
-    ("MST", -7),
-    ("MDT", -6),
-    ("PST", -8),
-    ("PDT", -7),
-];
 const LEVEL_NAMES: [&str; 8] = ["trace", "debug", "info", "notice", "warn", "warning", "error", "fatal"];
 /// The years 2001 to 2099. Another number in a field such as `time` is more likely a duration.
 const PLAUSIBLE_EPOCH_SECONDS: std::ops::Range<i64> = 1_000_000_000..4_102_444_800;
 const MAX_PREFIX_WORD_COUNT: usize = 3;
 const MAX_TIME_OFFSET_BYTES: usize = 256;
+/// How much earlier than its predecessor a line of a chronological log can be.
+const MAX_REORDERING: SignedDuration = SignedDuration::from_mins(5);
 
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Time")]
@@ -98,20 +85,54 @@ pub struct TimeParser {
     pub arguments: TimeArguments,
     /// `None` for a pipe.
     modification_time: Option<Timestamp>,
-    /// Of the last time without a year.
-    previous_month: Option<i8>,
+    pub history: TimeHistory,
     /// The index in `TIME_FORMATS` of the last match, which is tried first.
     format_index: usize,
 }
 
+/// The state that parsing a time changes.
+#[derive(Clone, Copy, Default)]
+pub struct TimeHistory {
+    previous_time: Option<Timestamp>,
+    /// With `--year`, the year and month of the last time without a year.
+    previous_month: Option<(i16, i8)>,
+    /// The same for the last such time that cannot be from an unset clock.
+    reliable_month: Option<(i16, i8)>,
+    /// The times with a zone abbreviation that has no known offset and is not that of `--time-zone`.
+    pub unknown_zone_count: u64,
+    /// The unreadable `@timestamp` values, if `--time-zone` is not UTC.
+    pub unconverted_count: u64,
+}
+
+impl TimeHistory {
+    /// The year of the next time without one, given the year of the first.
+    fn infer_year(&mut self, first_year: i16, month: i8, day: i8) -> i16 {
+        // A clock that is not yet set starts on January 1 in UTC.
+        let is_reliable = !matches!((month, day), (1, ..=7) | (12, 31));
+        let (previous_year, previous_month) = self.previous_month.unwrap_or((first_year, month));
+        let year = match (self.reliable_month, month - previous_month) {
+            (Some((year, reliable_month)), _) if is_reliable && month >= reliable_month => year,
+            (_, ..-6) => previous_year.saturating_add(1),
+            // Lines can be slightly out of order at the end of a year.
+            (_, 11) if day == 31 => previous_year.saturating_sub(1),
+            _ => previous_year,
+        };
+        self.previous_month = Some((year, month));
+        if is_reliable {
+            self.reliable_month = self.previous_month;
+        }
+        year
+    }
+}
+
 impl TimeParser {
     pub fn new(arguments: TimeArguments, modification_time: Option<Timestamp>) -> Self {
-        Self { arguments, modification_time, previous_month: None, format_index: 0 }
+        Self { arguments, modification_time, history: TimeHistory::default(), format_index: 0 }
     }
 
     pub fn find_text_time(&mut self, line: &str) -> Option<Timestamp> {
-        if let Some(key) = &self.arguments.time_field {
-            return self.parse_value(find_logfmt_value(line, &[key])?);
+        if let Some(key) = self.arguments.time_field.clone() {
+            return self.find_logfmt_time(line, &[&key]);
         }
         let head = &line[..line.floor_char_boundary(MAX_TIME_OFFSET_BYTES)];
         if self.arguments.time_format.is_some() {
@@ -127,7 +148,54 @@ impl TimeParser {
                     .find(|(offset, _)| head.as_bytes().get(offset + 3) == Some(&b'/'))?;
                 self.parse_prefix(&line[offset + 1..])
             })
-            .or_else(|| self.parse_value(find_logfmt_value(line, &TIME_FIELDS)?))
+            .or_else(|| self.find_logfmt_time(line, &TIME_FIELDS))
+    }
+
+    /// As `find_text_time`, for a line that is indented or looks like part of a stack trace. A date in it is data,
+    /// unless it is unquoted, at the start, and either aligned by one space or in sequence with the previous time.
+    pub fn find_continuation_time(&mut self, line: &str) -> Option<Timestamp> {
+        let history = self.history;
+        let time = if self.arguments.time_field.is_some() || self.arguments.time_format.is_some() {
+            self.find_text_time(line)
+        } else {
+            let prefix = line.split(|character: char| character.is_ascii_digit()).next()?;
+            let leading_time = if prefix.contains(['(', '"']) { None } else { self.find_leading_time(line) };
+            leading_time.or_else(|| self.find_logfmt_time(line, &TIME_FIELDS))
+        }?;
+        let is_aligned = line.strip_prefix(' ').is_some_and(|rest| !rest.starts_with([' ', '\t']));
+        if is_aligned || (follows_time(time, history.previous_time) && Some(time) <= self.get_max_time()) {
+            return Some(time);
+        }
+        self.history = history;
+        None
+    }
+
+    fn find_logfmt_time(&mut self, line: &str, keys: &[&str]) -> Option<Timestamp> {
+        list_logfmt_values(line, keys).into_iter().find_map(|(_, value)| self.parse_value(value))
+    }
+
+    /// Reads the value of `@timestamp`. Returns the instant that a server reads, and the instant in `--time-zone`.
+    pub fn parse_timestamp_value(&mut self, text: &str) -> Option<(Timestamp, Timestamp)> {
+        // An array of one value, or an access log's brackets.
+        let content = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
+        let text = content.unwrap_or(text).trim_matches([' ', '"']);
+        let is_utc = self.arguments.time_zone == TimeZone::UTC;
+        let server_time = dunlin_segment::parse_timestamp(text)
+            .or_else(|| dunlin_date::parse_log_timestamp(text))
+            .and_then(|time| Timestamp::from_nanosecond(dunlin_core::convert_to_nanoseconds(time)).ok());
+        self.history.unconverted_count += u64::from(server_time.is_none() && !is_utc);
+        let server_time = server_time?;
+        let own_time = if is_utc || text.parse::<f64>().is_ok() {
+            server_time
+        } else if let Ok(pieces) = Pieces::parse(text)
+            && pieces.offset().is_none()
+        {
+            self.convert_local_time(Offset::UTC.to_datetime(server_time), &self.arguments.time_zone)?
+        } else {
+            text.parse().ok().or_else(|| self.parse_prefix(text)).unwrap_or(server_time)
+        };
+        self.history.previous_time = Some(own_time);
+        Some((server_time, own_time))
     }
 
     /// Reads a time at the start of `line`, or after a priority, a level, a process id or a bracketed name.
@@ -195,95 +263,91 @@ impl TimeParser {
 
     fn parse_with_format(&mut self, format: &str, text: &str) -> Option<Timestamp> {
         let (mut fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
-        let mut rest = text.get(length..)?;
-        if let Some((digits, tail)) = rest.strip_prefix(['.', ',']).map(split_digits) {
-            let digits = digits.bytes().chain(std::iter::repeat(b'0')).take(9);
-            fields
-                .set_subsec_nanosecond(Some(
-                    digits.fold(0, |value, digit| value * 10 + i32::from(digit - b'0')),
-                ))
-                .ok()?;
-            rest = tail;
-        }
-        // After a time without a year comes the host name.
-        if (fields.year().is_some() || format == CTIME_FORMAT)
-            && let Some((offset, tail)) = read_zone(rest)
-        {
-            fields.set_offset(Some(offset));
-            rest = tail;
-        }
-        if format == CTIME_FORMAT {
-            let (digits, _) =
-                split_digits(rest.trim_start_matches(|letter| matches!(letter, ' ' | 'A'..='Z')));
-            fields.set_year(digits.parse().ok().filter(|_| digits.len() == 4)).ok()?;
-        }
+        let rest = read_fraction(&mut fields, text.get(length..)?)?;
+        // klog's time is followed by a thread id.
+        let abbreviation = if format == KLOG_FORMAT { None } else { read_time_suffix(&mut fields, rest) };
         // `%Y` also reads the ambiguous year of `02/01/26`.
-        fields.year().is_none_or(|year| year >= 1_000).then(|| self.resolve_fields(&fields))?
+        let time = fields.year().is_none_or(|year| year >= 1_000).then(|| self.resolve_fields(&fields))??;
+        let is_unknown_zone = abbreviation
+            .is_some_and(|name| self.arguments.time_zone.to_offset_info(time).abbreviation() != name);
+        self.history.unknown_zone_count += u64::from(is_unknown_zone);
+        Some(time)
     }
 
     /// Supplies a missing year and zone.
     fn resolve_fields(&mut self, fields: &BrokenDownTime) -> Option<Timestamp> {
         let (month, day) = (fields.month()?, fields.day()?);
         let time = if fields.hour().is_some() { fields.to_time().ok()? } else { Time::midnight() };
+        let zone = match (fields.offset(), fields.iana_time_zone()) {
+            (Some(offset), _) => TimeZone::fixed(offset),
+            (None, Some(name)) => dunlin_date::parse_time_zone(name).ok()?,
+            (None, None) => self.arguments.time_zone.clone(),
+        };
+        let year = fields.year().or_else(|| Some(self.history.infer_year(self.arguments.year?, month, day)));
         let convert_in_year = |year| {
-            let local_time = DateTime::from_parts(jiff::civil::Date::new(year, month, day).ok()?, time);
-            match fields.offset() {
-                Some(offset) => offset.to_timestamp(local_time).ok(),
-                None => self.arguments.time_zone.to_timestamp(local_time).ok(),
+            self.convert_local_time(
+                DateTime::from_parts(jiff::civil::Date::new(year, month, day).ok()?, time),
+                &zone,
+            )
+        };
+        let time = match year {
+            Some(year) => convert_in_year(year)?,
+            None => {
+                let max_time = self.get_max_time()?;
+                let max_year = Offset::UTC.to_datetime(max_time).year();
+                (max_year - 8..=max_year).rev().filter_map(convert_in_year).find(|time| *time <= max_time)?
             }
         };
-        if let Some(year) = fields.year() {
-            return convert_in_year(year);
-        }
-        if let Some(year) = &mut self.arguments.year {
-            // Lines can be slightly out of order at the end of a year.
-            *year = year.saturating_add(match month - self.previous_month.replace(month).unwrap_or(month) {
-                ..-6 => 1,
-                11 if day == 31 => -1,
-                _ => 0,
-            });
-            return convert_in_year(*year);
-        }
-        // The margin covers a wrong `--time-zone`.
-        let max_time = self
-            .modification_time
-            .unwrap_or_else(Timestamp::now)
-            .checked_add(SignedDuration::from_hours(24))
-            .ok()?;
-        let max_year = Offset::UTC.to_datetime(max_time).year();
-        (max_year - 8..=max_year).rev().filter_map(convert_in_year).find(|time| *time <= max_time)
+        self.history.previous_time = Some(time);
+        Some(time)
+    }
+
+    /// In the hour that the end of daylight saving repeats, selects the first instant that keeps the lines in order.
+    fn convert_local_time(&self, local_time: DateTime, zone: &TimeZone) -> Option<Timestamp> {
+        let candidates = zone.to_ambiguous_timestamp(local_time);
+        let time = candidates.compatible().ok()?;
+        if follows_time(time, self.history.previous_time) { Some(time) } else { candidates.later().ok() }
+    }
+
+    /// The latest plausible time of a line. The margin covers a wrong `--time-zone`.
+    fn get_max_time(&self) -> Option<Timestamp> {
+        self.modification_time.unwrap_or_else(Timestamp::now).checked_add(SignedDuration::from_hours(24)).ok()
     }
 }
 
-fn split_digits(text: &str) -> (&str, &str) {
-    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
+fn follows_time(time: Timestamp, previous_time: Option<Timestamp>) -> bool {
+    previous_time.is_none_or(|previous_time| previous_time.duration_since(time) <= MAX_REORDERING)
 }
 
-/// Reads an abbreviation or an offset after an optional space, and returns the rest too.
-fn read_zone(text: &str) -> Option<(Offset, &str)> {
-    let trimmed = text.strip_prefix(' ').unwrap_or(text);
-    let (name, rest) = trimmed.split_at(trimmed.bytes().take_while(u8::is_ascii_alphanumeric).count());
-    let read_offset = || {
-        let (digits, tail) = split_digits(rest.strip_prefix(['+', '-'])?);
-        let (hours, (minutes, tail)) = match (digits.len(), tail.strip_prefix(':').map(split_digits)) {
-            (4, _) => (&digits[..2], (&digits[2..], tail)),
-            (2, Some(minutes)) if !minutes.0.is_empty() => (digits, minutes),
-            (2, _) => (digits, ("00", tail)),
-            _ => return None,
-        };
-        let (hours, minutes): (i32, i32) = (hours.parse().ok()?, minutes.parse().ok()?);
-        let seconds =
-            (hours <= 14 && matches!(minutes, 0 | 30 | 45)).then(|| hours * 3_600 + minutes * 60)?;
-        Some((Offset::from_seconds(if rest.starts_with('-') { -seconds } else { seconds }).ok()?, tail))
+/// Whether `line` starts with a right-aligned level, such as ` INFO`, which is no indentation.
+pub fn has_padded_level(line: &str) -> bool {
+    let Some(word) = line.strip_prefix(' ').and_then(|rest| rest.split([' ', ':']).next()) else {
+        return false;
     };
-    matches!(name, "" | "UTC" | "GMT").then(read_offset).flatten().or_else(|| {
-        let (_, hours) = ZONE_OFFSETS.iter().find(|zone| zone.0 == name)?;
-        Some((jiff::tz::offset(*hours), rest))
-    })
+    !word.contains(char::is_lowercase) && LEVEL_NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
 }
 
-/// The value of the first of `keys` among the `key=value` pairs that `line` starts with.
-fn find_logfmt_value<'a>(mut line: &'a str, keys: &[&str]) -> Option<&'a str> {
+/// Writes `time` as JSON that replaces `old_value`, with the epoch unit or the ISO 8601 offset of that value.
+pub fn format_timestamp_value(time: Timestamp, old_value: &str) -> String {
+    let whole_units = old_value.split('.').next().and_then(|digits| digits.parse::<u64>().ok());
+    match whole_units.and_then(u64::checked_ilog10) {
+        Some(18) => time.as_nanosecond().to_string(),
+        Some(exponent @ (9 | 12 | 15)) => {
+            let (width, unit) = (18 - exponent as usize, 10_i128.pow(18 - exponent));
+            format!("{}.{:0width$}", time.as_nanosecond() / unit, time.as_nanosecond() % unit)
+        }
+        _ => match Pieces::parse(old_value.trim_matches('"'))
+            .ok()
+            .and_then(|pieces| pieces.to_numeric_offset())
+        {
+            Some(offset) if !offset.is_zero() => format!("\"{}\"", time.display_with_offset(offset)),
+            _ => format!("\"{time}\""),
+        },
+    }
+}
+
+/// The values of `keys` among the `key=value` pairs that `line` starts with, sorted by the index in `keys`.
+fn list_logfmt_values<'a>(mut line: &'a str, keys: &[&str]) -> Vec<(usize, &'a str)> {
     let pairs = std::iter::from_fn(|| {
         let (key, rest) = line.trim_start().split_once('=').filter(|(key, _)| !key.contains(' '))?;
         let mut is_escaped = false;
@@ -299,7 +363,8 @@ fn find_logfmt_value<'a>(mut line: &'a str, keys: &[&str]) -> Option<&'a str> {
         };
         Some((key, value))
     });
-    let ranked_values =
-        pairs.filter_map(|(key, value)| Some((keys.iter().position(|name| *name == key)?, value)));
-    ranked_values.min_by_key(|(rank, _)| *rank).map(|(_, value)| value)
+    let mut ranked_values: Vec<_> =
+        pairs.filter_map(|(key, value)| Some((keys.iter().position(|name| *name == key)?, value))).collect();
+    ranked_values.sort_by_key(|(rank, _)| *rank);
+    ranked_values
 }

@@ -1,22 +1,27 @@
 //! `dunlin ingest`.
 //!
 //! Invariant: each line is stored exactly once or reported. Its id is the run's random prefix and its line number,
-//! so a repeated `create` gets a 409, which means that an earlier attempt stored it. A large index compares a
-//! `create` only with its id window, so a retry that may be outside that window is a versioned write, which is exact.
+//! so a repeated `create` gets a 409, which means that an earlier attempt stored it. Every document has
+//! `@timestamp`, so this also holds outside an index's id window.
 
+mod container;
 mod file_type;
 mod input;
 mod line_time;
 mod records;
 mod stack_trace;
+mod time_sequence;
+mod time_suffix;
+mod upload_window;
 
+use std::cell::Cell;
 use std::fmt::Write;
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use encoding_rs::Encoding;
 use futures::{StreamExt, stream};
@@ -29,16 +34,17 @@ use tokio::sync::mpsc;
 use self::input::InputFormat;
 use self::line_time::{TimeArguments, TimeParser};
 use self::records::RecordReader;
+use self::upload_window::UploadWindow;
 use crate::client::{ClusterArguments, ClusterClient};
+use crate::signal::ShutdownSignal;
 use crate::terminal::escape_text;
 
 const MAX_BULK_BYTES: usize = 4 << 20;
 const MAX_BULK_LINE_COUNT: usize = 20_000;
 /// A bulk from a slow pipe is sent this long after its first line.
 const FLUSH_DELAY: Duration = Duration::from_millis(250);
-/// How long after a bulk's first attempt a retry may use `create`. The rest of the window is for the retry itself.
-const CREATE_RETRY_PERIOD: Duration =
-    Duration::from_secs(dunlin_core::limits::MIN_ID_WINDOW_SECONDS as u64 * 2 / 3);
+/// How long a pipe is read after SIGINT or SIGTERM, which its writer may have got too.
+const PIPE_DRAIN_DURATION: Duration = Duration::from_millis(500);
 const QUEUED_LINE_COUNT: usize = 256;
 const BULK_QUERY: &str = "filter_path=items.*.status,items.*.error";
 
@@ -72,6 +78,8 @@ struct Bulk {
     documents: Vec<(u64, String)>,
     /// Line numbers and reasons.
     refused_lines: Vec<(u64, String)>,
+    /// Every earlier line is in this bulk or in an earlier one.
+    first_pending_number: u64,
 }
 
 #[derive(Deserialize)]
@@ -81,7 +89,6 @@ struct BulkResponse {
 
 #[derive(Deserialize)]
 struct BulkItem {
-    #[serde(alias = "index")]
     create: ItemResult,
 }
 
@@ -110,6 +117,7 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let (input, modification_time, progress) = open_input(file).with_context(describe_input)?;
     client.fetch_text(&[], "").await?;
 
+    let mut shutdown = ShutdownSignal::install()?;
     let (sender, receiver) = mpsc::channel(QUEUED_LINE_COUNT);
     let (input, format) = (BufReader::with_capacity(1 << 16, progress.wrap_read(input)), *format);
     let reader =
@@ -118,34 +126,57 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let parser = TimeParser::new(arguments.time.clone(), modification_time);
     let mut records =
         RecordReader::new(receiver, parser, !arguments.no_multiline, modification_time.is_none());
-    let bulks = stream::unfold(&mut records, |records| async move {
-        collect_bulk(records).await.map(|bulk| (bulk, records))
-    });
-    let results =
-        bulks.map(|bulk| send_bulk(&client, index, id_prefix, bulk)).buffered(arguments.concurrency.into());
-    let mut results = Box::pin(results);
-    let (mut stored_count, mut refused_count) = (0, 0);
-    while let Some(result) = results.next().await {
-        let (line_count, refused_lines) = result?;
-        stored_count += line_count;
-        refused_count += refused_lines.len();
-        progress.set_message(format!("{stored_count} lines stored"));
-        for (number, reason) in refused_lines {
-            progress.suspend(|| eprintln!("line {number}: {}", escape_text(&reason)));
+    let (stop_notification, is_interrupted) = (records.stop_notification.clone(), Cell::new(false));
+    let wait_for_second_signal = async {
+        shutdown.wait_for_signal().await;
+        is_interrupted.set(true);
+        progress.suspend(|| eprintln!("note: storing the lines that were read; a second signal aborts"));
+        let stop_input = async {
+            if modification_time.is_none() {
+                tokio::time::sleep(PIPE_DRAIN_DURATION).await;
+            }
+            stop_notification.notify_one();
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = shutdown.wait_for_signal() => {}
+            () = stop_input => {}
         }
-    }
-    if stored_count > 0 {
-        client.post_json::<IgnoredAny>(&[index, "_refresh"], "", String::new()).await?;
-    }
+    };
+    let window = UploadWindow::new(MAX_BULK_BYTES);
+    let (mut stored_count, mut refused_count, mut first_pending_number) = (0, 0, 1);
+    let store_records = async {
+        let bulks = stream::unfold(&mut records, |records| async move {
+            collect_bulk(records).await.map(|bulk| (bulk, records))
+        });
+        let results = bulks.map(|bulk| send_bulk(&client, &window, index, id_prefix, bulk));
+        let mut results = Box::pin(results.buffered(arguments.concurrency.into()));
+        while let Some(result) = results.next().await {
+            let (line_count, bulk) = result?;
+            first_pending_number = bulk.first_pending_number;
+            stored_count += line_count;
+            refused_count += bulk.refused_lines.len();
+            progress.set_message(format!("{stored_count} lines stored"));
+            for (number, reason) in bulk.refused_lines {
+                progress.suspend(|| eprintln!("line {number}: {}", escape_text(&reason)));
+            }
+        }
+        if stored_count > 0 {
+            client.post_json::<IgnoredAny>(&[index, "_refresh"], "", String::new()).await?;
+        }
+        Ok(())
+    };
+    let result = tokio::select! {
+        result = store_records => result,
+        () = wait_for_second_signal => Err(anyhow!("aborted by a second signal")),
+    };
+    let describe_pending_lines = || format!("line {first_pending_number} and later lines may not be stored");
+    result.with_context(describe_pending_lines)?;
     progress.finish_and_clear();
     println!("Stored {stored_count} lines in {index}.");
-    drop(results);
-    if records.undated_count > 0 {
-        eprintln!(
-            "note: {} lines have no recognized time, and got the current time; --time-format or --time-field reads other formats",
-            records.undated_count
-        );
-    }
+    records.list_time_notes().iter().for_each(|note| eprintln!("note: {note}"));
+    // The reader may be blocked on a pipe.
+    ensure!(!is_interrupted.get(), "interrupted by a signal; {}", describe_pending_lines());
     reader.await?.with_context(describe_input)?;
     ensure!(refused_count == 0, "refused lines: {refused_count}");
     Ok(())
@@ -189,64 +220,72 @@ async fn collect_bulk(records: &mut RecordReader) -> Option<Bulk> {
     };
     // The only cancellation point is `read_record`, which loses no line.
     let _ = tokio::time::timeout(FLUSH_DELAY, fill_bulk).await;
+    bulk.first_pending_number = records.get_first_pending_number();
     Some(bulk)
 }
 
-/// `elapsed_time` is the time since the first attempt. Both operations get a 409 if the line is stored.
-fn format_bulk(documents: &[(u64, String)], id_prefix: &str, elapsed_time: Duration) -> String {
-    let (operation, condition) = match elapsed_time < CREATE_RETRY_PERIOD {
-        true => ("create", ""),
-        false => ("index", r#","version":1,"version_type":"external""#),
-    };
+fn format_bulk(documents: &[(u64, String)], id_prefix: &str) -> String {
     let mut body = String::new();
     for (number, document) in documents {
-        let _ =
-            writeln!(body, "{{\"{operation}\":{{\"_id\":\"{id_prefix}-{number}\"{condition}}}}}\n{document}");
+        let _ = writeln!(body, "{{\"create\":{{\"_id\":\"{id_prefix}-{number}\"}}}}\n{document}");
     }
     body
 }
 
-/// Returns the number of stored lines, and the refused lines in order.
-async fn send_bulk(
+/// Sends the prefix of `documents` that `window` admits, and returns a result for each document in it.
+async fn send_documents(
     client: &ClusterClient,
+    window: &UploadWindow,
     index: &str,
     id_prefix: &str,
-    bulk: Bulk,
-) -> Result<(usize, Vec<(u64, String)>)> {
-    let Bulk { documents, mut refused_lines } = bulk;
-    let Some((first_number, _)) = documents.first() else { return Ok((0, refused_lines)) };
-    // Unlike `Instant`, the wall clock advances while the machine is suspended.
-    let start_time = SystemTime::now();
-    let create_body = || format_bulk(&documents, id_prefix, start_time.elapsed().unwrap_or(Duration::MAX));
-    let response: BulkResponse = client
-        .post_json_with(&[index, "_bulk"], BULK_QUERY, create_body)
-        .await
-        .with_context(|| format!("line {first_number} and later lines may not be stored"))?;
-    let (item_count, line_count) = (response.items.len(), documents.len());
-    ensure!(item_count == line_count, "a bulk of {line_count} lines got {item_count} results");
-    let mut stored_count = 0;
-    for ((number, _), BulkItem { create }) in documents.into_iter().zip(response.items) {
-        match create.error {
-            Some(error) if create.status == 403 || error.r#type == "invalid_index_name_exception" => {
-                bail!("cannot write to --index: {}", escape_text(&error.reason))
+    documents: &[(u64, String)],
+) -> Result<Vec<BulkItem>> {
+    let mut schedule = None;
+    loop {
+        let permit = window.acquire_permit(documents.iter().map(|(_, document)| document.len())).await;
+        let schedule = schedule.get_or_insert_with(|| client.create_retry_schedule());
+        let line_count = permit.document_count;
+        let body = format_bulk(&documents[..line_count], id_prefix);
+        let result =
+            client.send_attempt(client.create_post_request(&[index, "_bulk"], BULK_QUERY, body)).await;
+        permit.record_outcome(result.is_ok());
+        match result {
+            Ok(text) => {
+                let BulkResponse { items } =
+                    serde_json::from_str(&text).context("the cluster's response is invalid")?;
+                ensure!(
+                    items.len() == line_count,
+                    "a bulk of {line_count} lines got {} results",
+                    items.len()
+                );
+                return Ok(items);
             }
-            Some(error) if create.status != 409 => refused_lines.push((number, error.reason)),
-            _ => stored_count += 1,
+            Err(attempt) => schedule.wait_for_retry(attempt).await?,
         }
     }
-    refused_lines.sort_unstable();
-    Ok((stored_count, refused_lines))
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn retry_outside_the_minimum_id_window_is_a_versioned_write() {
-        let format_attempt = |seconds| format_bulk(&[(7, "{}".into())], "run", Duration::from_secs(seconds));
-        assert_eq!(Vec::from_iter(format_attempt(120).lines()), [r#"{"create":{"_id":"run-7"}}"#, "{}"]);
-        let expected_action = r#"{"index":{"_id":"run-7","version":1,"version_type":"external"}}"#;
-        assert_eq!(Vec::from_iter(format_attempt(240).lines()), [expected_action, "{}"]);
+/// Returns the number of stored lines, and `bulk` without its documents and with all refused lines in order.
+async fn send_bulk(
+    client: &ClusterClient,
+    window: &UploadWindow,
+    index: &str,
+    id_prefix: &str,
+    mut bulk: Bulk,
+) -> Result<(usize, Bulk)> {
+    let mut stored_count = 0;
+    while !bulk.documents.is_empty() {
+        let items = send_documents(client, window, index, id_prefix, &bulk.documents).await?;
+        for ((number, _), BulkItem { create }) in bulk.documents.drain(..items.len()).zip(items) {
+            match create.error {
+                Some(error) if create.status == 403 || error.r#type == "invalid_index_name_exception" => {
+                    bail!("cannot write to --index: {}", escape_text(&error.reason))
+                }
+                Some(error) if create.status != 409 => bulk.refused_lines.push((number, error.reason)),
+                _ => stored_count += 1,
+            }
+        }
     }
+    bulk.refused_lines.sort_unstable();
+    Ok((stored_count, bulk))
 }

@@ -1,48 +1,57 @@
 //! Turns lines into JSON documents: gives each its time, and joins stack traces and a container's split lines.
 //!
-//! Invariant: every line is in exactly one document or refusal, which has the number of its first line.
+//! Invariant: every line is in exactly one document or refusal, which has the number of its first line. Every
+//! document has `@timestamp`.
 
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::TIMESTAMP_FIELD;
 use dunlin_core::limits::MAX_DOCUMENT_BYTES;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde_json::Value;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
+use super::container::{Stream, format_source_key, is_partial_log, parse_cri_prefix, parse_stream};
 use super::input::{InputLine, LineContent};
-use super::line_time::{TIME_FIELDS, TimeParser};
+use super::line_time::{TIME_FIELDS, TimeParser, format_timestamp_value, has_padded_level};
 use super::stack_trace::TraceState;
+use super::time_sequence::TimeSequence;
 use crate::json_members::{decode_value, list_members};
 
-/// How long a record from an idle pipe waits for more of its lines.
+/// How long a record from a pipe waits for its next line.
 const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a record from a pipe waits for all of its lines.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The largest difference between the times of consecutive lines of a container's stack trace.
+const MAX_TRACE_GAP: SignedDuration = SignedDuration::from_secs(1);
+/// The same for the parts of one line.
+const MAX_PART_GAP: SignedDuration = SignedDuration::from_mins(1);
+/// A record is closed after this many lines of other sources, even if the input never pauses.
+const MAX_INTERLEAVED_LINE_COUNT: u64 = 10_000;
+const MAX_OPEN_RECORD_COUNT: usize = 32;
 /// A longer stack trace continues in another record.
 const MAX_TRACE_BYTES: usize = 1 << 20;
-/// Docker splits a line into parts of this size.
-const DOCKER_PART_BYTES: usize = 16 << 10;
-/// Keeps the nanoseconds that order equal times below a millisecond.
-const MAX_TIE_NANOSECONDS: u64 = 999_999;
 
 /// The number of the first line, and a JSON object on one line or the reason for its refusal.
 pub type Record = (u64, Result<String, String>);
 
-/// A container's two streams are interleaved, so each has its own open record.
-#[derive(Clone, Copy)]
-enum Stream {
+/// The lines of different sources are interleaved, so each source has its own open record.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
     Plain,
-    Stdout,
-    Stderr,
+    /// With the result of `format_source_key`, or an empty string for a CRI line.
+    Container(Stream, String),
 }
 
 /// A message, and the JSON members around it in its document.
 struct TextLine<'a> {
-    stream: Stream,
+    source: Source,
     time: Option<Timestamp>,
     json_prefix: &'a str,
     message: String,
@@ -54,6 +63,11 @@ struct TextLine<'a> {
 /// A record that later lines may extend.
 struct OpenRecord {
     first_number: u64,
+    last_number: u64,
+    /// The time that the last line stated.
+    last_time: Option<Timestamp>,
+    first_read_time: Instant,
+    last_read_time: Instant,
     json_prefix: String,
     message: String,
     json_suffix: String,
@@ -64,28 +78,53 @@ struct OpenRecord {
 
 pub struct RecordReader {
     receiver: mpsc::Receiver<InputLine>,
+    /// Ends the input after the lines that are queued in `receiver`.
+    pub stop_notification: Arc<Notify>,
     parser: TimeParser,
+    times: TimeSequence,
     joins_traces: bool,
     is_pipe: bool,
-    /// By `Stream`.
-    open_records: [Option<OpenRecord>; 3],
+    open_records: BTreeMap<Source, OpenRecord>,
     /// At most the open records and one more.
     closed_records: VecDeque<Record>,
     last_line_number: u64,
-    /// The last time that a line stated, and the number of later records with that time.
-    last_time: Option<(Timestamp, u64)>,
-    /// The pauses of a pipe since `last_time`. A line without a time is that much later.
-    total_idle_time: Duration,
+    /// Whether the last text line with a time was unindented, so that indentation marks a continuation.
+    is_last_dated_line_unindented: bool,
     idle_start: Option<Instant>,
-    /// The records that got the current time, since neither they nor an earlier one stated a time.
-    pub undated_count: u64,
 }
 
-fn parse_stream(name: &str) -> Option<Stream> {
-    match name {
-        "stdout" => Some(Stream::Stdout),
-        "stderr" => Some(Stream::Stderr),
-        _ => None,
+impl OpenRecord {
+    fn get_deadline(&self) -> Instant {
+        (self.last_read_time + CONTINUATION_TIMEOUT).min(self.first_read_time + RECORD_TIMEOUT)
+    }
+
+    /// Appends `line` if it continues the record. `line_distance` is the difference from the previous line's number.
+    fn append_line(&mut self, line: &TextLine, line_distance: u64) -> bool {
+        let byte_count = self.message.len() + line.message.len();
+        let is_within = |max_gap| match (&line.source, line.time.zip(self.last_time)) {
+            (Source::Container(..), Some((time, last_time))) => {
+                time.duration_since(last_time).abs() <= max_gap
+            }
+            _ => line.time.is_none(),
+        };
+        let text = line.message.trim_end_matches(['\r', '\n']);
+        if self.is_partial && byte_count < MAX_DOCUMENT_BYTES / 2 && is_within(MAX_PART_GAP) {
+            self.message += &line.message;
+        } else if let Some(state) = self.trace_state
+            && byte_count < MAX_TRACE_BYTES
+            && is_within(MAX_TRACE_GAP)
+            && !has_padded_level(text)
+            && let Some(state) = if text.is_empty() { Some(state) } else { state.accept_line(text) }
+        {
+            // Blank lines are not received, but leave a gap in the numbers.
+            let break_count = line_distance.min(3) as usize - usize::from(self.message.ends_with('\n'));
+            self.message.extend(std::iter::repeat_n("\n", break_count).chain([line.message.as_str()]));
+            self.trace_state = Some(state);
+        } else {
+            return false;
+        }
+        (self.is_partial, self.last_time) = (line.is_partial, line.time);
+        true
     }
 }
 
@@ -95,6 +134,11 @@ fn find_member<'a>(members: &[(String, &'a str)], path: &str) -> Option<&'a str>
         "" => Some(*value),
         rest => find_member(&list_members(value), rest.strip_prefix('.')?),
     })
+}
+
+/// Whether a server would replace the JSON `value` of `@timestamp` with the arrival time.
+fn is_absent_value(value: &str) -> bool {
+    matches!(value.trim_matches(['[', ']', ' ', '\t']), "" | "null")
 }
 
 /// The text before and after `value`, which is a slice of `json`.
@@ -112,124 +156,189 @@ impl RecordReader {
     ) -> Self {
         Self {
             receiver,
+            stop_notification: Arc::default(),
             parser,
+            times: TimeSequence::default(),
             joins_traces,
             is_pipe,
-            open_records: Default::default(),
+            open_records: BTreeMap::new(),
             closed_records: VecDeque::new(),
             last_line_number: 0,
-            last_time: None,
-            total_idle_time: Duration::ZERO,
+            is_last_dated_line_unindented: false,
             idle_start: None,
-            undated_count: 0,
         }
     }
 
     /// Returns `None` at the end of the input. Cancellation loses no line.
     pub async fn read_record(&mut self) -> Option<Record> {
         while self.closed_records.is_empty() {
+            // A queued line may have arrived before a deadline, so only an empty queue lets one expire.
+            let mut deadline = None;
             if self.is_pipe && self.receiver.is_empty() {
                 self.idle_start.get_or_insert_with(Instant::now);
+                deadline = self.open_records.values().map(OpenRecord::get_deadline).min();
             }
-            let has_open_record = self.open_records.iter().any(Option::is_some);
-            let line = match self.idle_start.filter(|_| has_open_record) {
-                Some(start) => tokio::time::timeout_at(start + CONTINUATION_TIMEOUT, self.receiver.recv())
-                    .await
-                    .unwrap_or(None),
-                None => self.receiver.recv().await,
+            let wait_for_deadline = async {
+                tokio::time::sleep_until(deadline?).await;
+                deadline
             };
-            match line {
-                Some(line) => self.add_line(line),
-                None if has_open_record => self.close_records(),
-                None => break,
+            tokio::select! {
+                biased;
+                () = self.stop_notification.notified() => self.receiver.close(),
+                line = self.receiver.recv() => match line {
+                    Some(line) => self.add_line(line),
+                    None if self.open_records.is_empty() => break,
+                    None => self.close_records(|_| true),
+                },
+                Some(deadline) = wait_for_deadline => self.close_records(|record| record.get_deadline() <= deadline),
             }
         }
         self.closed_records.pop_front()
     }
 
+    /// Every earlier line is in a record that `read_record` has returned.
+    pub fn get_first_pending_number(&self) -> u64 {
+        let open_numbers = self.open_records.values().map(|record| record.first_number);
+        let closed_numbers = self.closed_records.iter().map(|(number, _)| *number);
+        open_numbers.chain(closed_numbers).min().unwrap_or(self.last_line_number + 1)
+    }
+
+    /// Describes the lines that may not have got their own time.
+    pub fn list_time_notes(&self) -> Vec<String> {
+        let counted_notes = [
+            (
+                self.times.undated_count,
+                "have no recognized time, and got the current time; --time-format or --time-field reads other formats",
+            ),
+            (
+                self.parser.history.unknown_zone_count,
+                "have a zone abbreviation that is ambiguous or unknown, and were read in --time-zone, which has another",
+            ),
+            (
+                self.parser.history.unconverted_count,
+                "have an @timestamp in an unknown format, to which --time-zone was not applied; pass --time-format",
+            ),
+        ];
+        let counted_notes = counted_notes.into_iter().filter(|(line_count, _)| *line_count > 0);
+        counted_notes.map(|(line_count, note)| format!("{line_count} lines {note}")).collect()
+    }
+
     fn add_line(&mut self, InputLine { number, content }: InputLine) {
         let idle_time = self.idle_start.take().map(|start| start.elapsed());
-        self.total_idle_time += idle_time.filter(|time| *time >= CONTINUATION_TIMEOUT).unwrap_or_default();
+        self.times.total_idle_time +=
+            idle_time.filter(|time| *time >= CONTINUATION_TIMEOUT).unwrap_or_default();
         let result = content.and_then(|content| match content {
             LineContent::Json(json) => self.add_json(number, json),
             LineContent::Text(text) => self.add_text(number, text),
         });
         self.closed_records.extend(result.err().map(|reason| (number, Err(reason))));
         self.last_line_number = number;
+        self.close_records(|record| number - record.last_number > MAX_INTERLEAVED_LINE_COUNT);
     }
 
     fn add_text(&mut self, number: u64, text: String) -> Result<(), String> {
-        let line = self.parse_cri_line(&text).unwrap_or_else(|| TextLine {
-            stream: Stream::Plain,
-            time: self.parser.find_text_time(&text),
-            json_prefix: r#""message":"#,
-            message: text,
-            json_suffix: "}",
-            is_partial: false,
-        });
-        self.add_message(number, line)
-    }
-
-    /// Reads `TIME STREAM TAG MESSAGE`, as containerd and CRI-O write it.
-    fn parse_cri_line(&mut self, text: &str) -> Option<TextLine<'static>> {
-        let mut parts = text.splitn(4, ' ');
-        let (time_text, stream) = (parts.next()?, parse_stream(parts.next()?)?);
-        let is_partial = parts.next().filter(|tag| matches!(*tag, "P" | "F"))? == "P";
-        let json_prefix = match stream {
-            Stream::Stderr => r#""stream":"stderr","message":"#,
-            _ => r#""stream":"stdout","message":"#,
+        if let Some(prefix) = parse_cri_prefix(text.as_bytes())
+            && let time_text = &text[..prefix.time_length]
+            && let Some(time) = self.parser.parse_prefix(time_text)
+        {
+            let mut json_prefix = match prefix.stream {
+                Stream::Stdout => r#""stream":"stdout","message":"#.to_owned(),
+                Stream::Stderr => r#""stream":"stderr","message":"#.to_owned(),
+            };
+            if self.parser.arguments.no_parse_time {
+                json_prefix = format!("\"time\":{},{json_prefix}", Value::from(time_text));
+            }
+            let line = TextLine {
+                source: Source::Container(prefix.stream, String::new()),
+                time: Some(time),
+                json_prefix: &json_prefix,
+                message: text[prefix.message_offset..].to_owned(),
+                json_suffix: "}",
+                is_partial: prefix.is_partial,
+            };
+            return self.add_message(number, line);
+        }
+        let may_be_continuation = self.is_last_dated_line_unindented
+            && !has_padded_level(&text)
+            && TraceState::Message.accept_line(&text).is_some();
+        let time = match may_be_continuation {
+            true => self.parser.find_continuation_time(&text),
+            false => self.parser.find_text_time(&text),
         };
-        let (time, message) =
-            (Some(self.parser.parse_prefix(time_text)?), parts.next().unwrap_or_default().to_owned());
-        Some(TextLine { stream, time, json_prefix, message, json_suffix: "}", is_partial })
+        if time.is_some() {
+            self.is_last_dated_line_unindented = !text.starts_with([' ', '\t']) || has_padded_level(&text);
+        }
+        let (source, json_prefix) = (Source::Plain, r#""message":"#);
+        self.add_message(
+            number,
+            TextLine { source, time, json_prefix, message: text, json_suffix: "}", is_partial: false },
+        )
     }
 
     fn add_json(&mut self, number: u64, json: String) -> Result<(), String> {
+        self.close_record(&Source::Plain);
         let (time_field, has_format) =
             (self.parser.arguments.time_field.clone(), self.parser.arguments.time_format.is_some());
         let has_override = time_field.is_some() || has_format;
         let first_value = json
             .strip_prefix(r#"{"@timestamp":"#)
             .map(str::trim_start)
-            .filter(|rest| !has_override && rest.starts_with('"'));
+            .filter(|_| !has_override)
+            .and_then(|rest| rest.get(..rest.strip_prefix('"')?.find('"')? + 2));
         let members = if first_value.is_some() { Vec::new() } else { list_members(&json) };
         let stored_value = first_value.or_else(|| find_member(&members, TIMESTAMP_FIELD));
-        if let Some(value) = stored_value.filter(|value| !has_override && *value != "null") {
-            self.last_time = self.parser.parse_value(value.trim_matches('"')).map(|time| (time, 0));
-            self.total_idle_time = Duration::ZERO;
-            self.close_records();
-            self.push_document(number, json);
+        if let Some(value) = stored_value.filter(|value| !has_override && !is_absent_value(value)) {
+            let document = self.adjust_timestamp_value(value).map(|new_value| {
+                let (before, after) = split_around(&json, value);
+                [before, &new_value, after].concat()
+            });
+            self.push_document(number, document.unwrap_or(json));
             return Ok(());
         }
-        let mut read_field = |path: &str| {
-            self.parser.parse_value(decode_value(find_member(&members, path)?).trim_start_matches('['))
+        let mut read_field = |path| {
+            let text = decode_value(find_member(&members, path)?);
+            Some((path, self.parser.parse_value(text.trim_start_matches('['))?))
         };
-        let time = match &time_field {
-            Some(path) => read_field(path),
+        let (time_key, time) = match &time_field {
+            Some(path) => read_field(path.as_str()),
             None => [TIMESTAMP_FIELD].into_iter().chain(TIME_FIELDS).find_map(read_field),
-        };
+        }
+        .unzip();
         self.check_override(time.is_some())?;
         let body = &json.trim_start()[1..];
-        if let Some(log) = find_member(&members, "log").filter(|_| stored_value.is_none() && time.is_some())
-            && let Some(stream) =
-                find_member(&members, "stream").and_then(|name| parse_stream(name.trim_matches('"')))
+        if let Some(time_key) = time_key.filter(|_| stored_value.is_none())
+            && let Some(log) = find_member(&members, "log")
+            && let Some(stream) = find_member(&members, "stream")
+                .and_then(|name| parse_stream(name.trim_matches('"').as_bytes()))
             && let Ok(message) = serde_json::from_str::<String>(log)
         {
             let (json_prefix, json_suffix) = split_around(body, log);
-            let is_partial = message.len() >= DOCKER_PART_BYTES && !message.ends_with('\n');
+            let source = Source::Container(stream, format_source_key(&members, time_key));
+            let is_partial = is_partial_log(&members, &message);
             return self.add_message(
                 number,
-                TextLine { stream, time, json_prefix, message, json_suffix, is_partial },
+                TextLine { source, time, json_prefix, message, json_suffix, is_partial },
             );
         }
-        let document = match (self.assign_time(time), stored_value.map(|value| split_around(&json, value))) {
-            (Some(time), Some((before, after))) => format!("{before}\"{time}\"{after}"),
-            (Some(time), None) if !members.is_empty() => format!("{{\"@timestamp\":\"{time}\",{body}"),
-            _ => json,
+        let time = self.assign_time(time);
+        let document = match stored_value.map(|value| split_around(&json, value)) {
+            Some((before, after)) => format!("{before}\"{time}\"{after}"),
+            None if body.trim() == "}" => format!("{{\"@timestamp\":\"{time}\"}}"),
+            None => format!("{{\"@timestamp\":\"{time}\",{body}"),
         };
-        self.close_records();
         self.push_document(number, document);
         Ok(())
+    }
+
+    /// Returns a replacement for the JSON `value` of `@timestamp`, if `--time-zone` or a tie changes its instant.
+    fn adjust_timestamp_value(&mut self, value: &str) -> Option<String> {
+        let Some((server_time, own_time)) = self.parser.parse_timestamp_value(&decode_value(value)) else {
+            self.times.last_time = None;
+            return None;
+        };
+        let time =
+            if self.parser.arguments.no_parse_time { own_time } else { self.assign_time(Some(own_time)) };
+        (time != server_time).then(|| format_timestamp_value(time, value))
     }
 
     /// Fails if a flag says where or how the time is written, and none was found.
@@ -244,68 +353,51 @@ impl RecordReader {
     }
 
     fn add_message(&mut self, number: u64, line: TextLine) -> Result<(), String> {
-        let is_plain = matches!(line.stream, Stream::Plain);
-        let text = line.message.trim_end_matches(['\r', '\n']);
-        if let Some(record) = &mut self.open_records[line.stream as usize] {
-            let byte_count = record.message.len() + line.message.len();
-            if record.is_partial && byte_count < MAX_DOCUMENT_BYTES / 2 {
-                record.message += &line.message;
-                record.is_partial = line.is_partial;
-                return Ok(());
-            }
-            if let Some(state) = record
-                .trace_state
-                .filter(|_| byte_count < MAX_TRACE_BYTES && !(is_plain && line.time.is_some()))
-                && let Some(state) = if text.is_empty() { Some(state) } else { state.accept_line(text) }
-            {
-                // Blank lines are not received, but leave a gap in the numbers.
-                let break_count = (number - self.last_line_number).min(3) as usize
-                    - usize::from(record.message.ends_with('\n'));
-                record.message.extend(std::iter::repeat_n("\n", break_count).chain([line.message.as_str()]));
-                (record.trace_state, record.is_partial) = (Some(state), line.is_partial);
-                return Ok(());
-            }
+        let read_time = Instant::now();
+        if let Some(record) = self.open_records.get_mut(&line.source)
+            && record.append_line(&line, number - self.last_line_number)
+        {
+            (record.last_number, record.last_read_time) = (number, read_time);
+            return Ok(());
         }
-        self.close_record(line.stream);
-        self.check_override(line.time.is_some() || self.last_time.is_some())?;
+        self.close_record(&line.source);
+        self.check_override(line.time.is_some() || self.times.last_time.is_some())?;
+        if self.open_records.len() >= MAX_OPEN_RECORD_COUNT {
+            let oldest_number = self.open_records.values().map(|record| record.last_number).min();
+            self.close_records(|record| Some(record.last_number) == oldest_number);
+        }
+        let text = line.message.trim_end_matches(['\r', '\n']);
         // A file may indent every line.
-        let may_start_trace =
-            self.joins_traces && (is_plain && line.time.is_some() || !text.starts_with([' ', '\t']));
-        // The read time keeps the order of the lines, which the arrival times of concurrent bulks would not.
-        let time = self.assign_time(line.time).unwrap_or_else(Timestamp::now);
-        self.open_records[line.stream as usize] = Some(OpenRecord {
+        let may_start_trace = self.joins_traces
+            && (line.source == Source::Plain && line.time.is_some()
+                || !text.starts_with([' ', '\t'])
+                || has_padded_level(text));
+        let time = self.assign_time(line.time);
+        let record = OpenRecord {
             first_number: number,
+            last_number: number,
+            last_time: line.time,
+            first_read_time: read_time,
+            last_read_time: read_time,
             json_prefix: format!("{{\"@timestamp\":\"{time}\",{}", line.json_prefix),
             trace_state: may_start_trace.then(|| TraceState::from_first_line(text)),
             message: line.message,
             json_suffix: line.json_suffix.to_owned(),
             is_partial: line.is_partial,
-        });
+        };
+        self.open_records.insert(line.source, record);
         Ok(())
     }
 
-    /// `own_time`, or else the previous record's. Consecutive equal times get a nanosecond more each, which keeps their
-    /// order across shards and bulks.
-    fn assign_time(&mut self, own_time: Option<Timestamp>) -> Option<Timestamp> {
-        let (time, tie_count) = match self.last_time {
-            _ if self.parser.arguments.no_parse_time => return None,
-            Some((time, tie_count)) if own_time.is_none_or(|own| own == time) => {
-                (time, MAX_TIE_NANOSECONDS.min(tie_count + 1))
-            }
-            _ => {
-                self.undated_count += u64::from(own_time.is_none());
-                (own_time?, 0)
-            }
-        };
-        self.last_time = Some((time, tie_count));
-        if own_time.is_some() {
-            self.total_idle_time = Duration::ZERO;
+    fn assign_time(&mut self, own_time: Option<Timestamp>) -> Timestamp {
+        match self.parser.arguments.no_parse_time {
+            true => self.times.assign_read_time(),
+            false => self.times.assign_time(own_time),
         }
-        time.checked_add(self.total_idle_time + Duration::from_nanos(tie_count)).ok()
     }
 
-    fn close_record(&mut self, stream: Stream) {
-        if let Some(record) = self.open_records[stream as usize].take() {
+    fn close_record(&mut self, source: &Source) {
+        if let Some(record) = self.open_records.remove(source) {
             let message = Value::String(record.message).to_string();
             self.push_document(
                 record.first_number,
@@ -314,10 +406,11 @@ impl RecordReader {
         }
     }
 
-    fn close_records(&mut self) {
-        [Stream::Plain, Stream::Stdout, Stream::Stderr]
-            .into_iter()
-            .for_each(|stream| self.close_record(stream));
+    fn close_records(&mut self, should_close: impl Fn(&OpenRecord) -> bool) {
+        let records = self.open_records.iter().filter(|(_, record)| should_close(record));
+        for source in Vec::from_iter(records.map(|(source, _)| source.clone())) {
+            self.close_record(&source);
+        }
     }
 
     fn push_document(&mut self, number: u64, document: String) {

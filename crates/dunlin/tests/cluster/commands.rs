@@ -11,7 +11,7 @@ use dunlin_core::Environment;
 use dunlin_store::{S3Backend, Store};
 use jiff::{SignedDuration, Timestamp};
 use reqwest::Method;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
@@ -174,6 +174,28 @@ async fn ingest_stores_each_line_once_across_crashes_and_an_outage() {
 }
 
 #[tokio::test]
+async fn ingest_stores_open_records_after_a_signal() {
+    let cluster = DevCluster::start(&SMALL_CLUSTER).await;
+    for (index, signal) in [("terminated", Signal::TERM), ("interrupted", Signal::INT)] {
+        let mut child = spawn_command(&cluster.api.url, &["ingest", "-", "--index", index]);
+        let mut input = child.stdin.take().unwrap();
+        // The refusal of line 2 shows that line 1 was read.
+        input.write_all(b"2026-01-02T03:04:05Z stderr F failed\n{\"@timestamp\":\"never\"}\n").await.unwrap();
+        let mut errors = BufReader::new(child.stderr.take().unwrap()).lines();
+        assert!(errors.next_line().await.unwrap().unwrap().starts_with("line 2: "));
+        let process_id = Pid::from_raw(child.id().unwrap().try_into().unwrap()).unwrap();
+        kill_process(process_id, signal).unwrap();
+        let output = wait_for_output(child).await;
+        assert!(!output.is_success);
+        assert_eq!(output.stdout, format!("Stored 1 lines in {index}.\n"));
+        assert!(errors.next_line().await.unwrap().unwrap().starts_with("note: "));
+        let error = errors.next_line().await.unwrap().unwrap();
+        assert!(error.ends_with("line 3 and later lines may not be stored"), "{error}");
+        assert!(cluster.run_command(&["search", "--index", index]).await.contains("failed"));
+    }
+}
+
+#[tokio::test]
 async fn tail_prints_late_lines_and_repeats_none() {
     let cluster = DevCluster::start(&SMALL_CLUSTER).await;
     let start_time = Timestamp::now();
@@ -189,7 +211,11 @@ async fn tail_prints_late_lines_and_repeats_none() {
         let format_line = |number, keep| json!({"@timestamp": time, "number": number, "keep": keep});
         let mut input = format!("{}\n", format_line(1 << 20, false));
         input.extend(numbers.clone().map(|number| format!("{}\n", format_line(number, true))));
-        let output = run_with_input(&cluster.api.url, &["ingest", "-", "--index", "live"], input.as_bytes());
+        let output = run_with_input(
+            &cluster.api.url,
+            &["ingest", "-", "--index", "live", "--no-parse-time"],
+            input.as_bytes(),
+        );
         assert!(output.await.is_success);
         assert_printed_numbers(&mut lines, numbers).await;
     }

@@ -2,6 +2,7 @@ use clap::Parser;
 use serde_json::json;
 
 use super::*;
+use crate::ingest::container::DOCKER_PART_BYTES;
 use crate::ingest::input::{InputFormat, read_lines};
 use crate::ingest::line_time::TimeArguments;
 
@@ -11,21 +12,46 @@ struct TestArguments {
     time: TimeArguments,
 }
 
-/// The documents of a file that was last changed on 2026-01-10. A refusal is a string.
-async fn read_documents(text: &str, flags: &[&str]) -> Vec<Value> {
-    let (sender, receiver) = mpsc::channel(1_000);
+fn create_reader(receiver: mpsc::Receiver<InputLine>, flags: &[&str], is_pipe: bool) -> RecordReader {
+    let arguments = TestArguments::parse_from([&["ingest"], flags].concat()).time;
+    RecordReader::new(
+        receiver,
+        TimeParser::new(arguments, "2026-01-10T00:00:00Z".parse().ok()),
+        true,
+        is_pipe,
+    )
+}
+
+/// The records and notes of a file that was last changed on 2026-01-10.
+async fn read_file(text: &str, flags: &[&str]) -> (Vec<Record>, Vec<String>) {
+    let (sender, receiver) = mpsc::channel(20_000);
     let text = text.to_owned();
     tokio::task::spawn_blocking(move || read_lines(text.as_bytes(), InputFormat::Auto, None, &sender))
         .await
         .unwrap()
         .unwrap();
-    let arguments = TestArguments::parse_from([&["ingest"], flags].concat()).time;
-    let parser = TimeParser::new(arguments, "2026-01-10T00:00:00Z".parse().ok());
-    let (mut reader, mut documents) = (RecordReader::new(receiver, parser, true, false), Vec::new());
-    while let Some((_, document)) = reader.read_record().await {
-        documents.push(document.map_or_else(Value::String, |json| serde_json::from_str(&json).unwrap()));
+    let (mut reader, mut records) = (create_reader(receiver, flags, false), Vec::new());
+    while let Some(record) = reader.read_record().await {
+        records.push(record);
     }
+    (records, reader.list_time_notes())
+}
+
+/// A refusal is a string.
+async fn read_documents(text: &str, flags: &[&str]) -> Vec<Value> {
+    let documents = read_file(text, flags).await.0.into_iter().map(|(_, document)| document);
     documents
+        .map(|document| document.map_or_else(Value::String, |json| serde_json::from_str(&json).unwrap()))
+        .collect()
+}
+
+/// Asserts that `line` gets the current time as `@timestamp`, and is otherwise equal to `expected`.
+async fn assert_read_time(line: &str, flags: &[&str], expected: Value) {
+    let start_time = Timestamp::now();
+    let mut documents = read_documents(line, flags).await;
+    let time = documents[0].as_object_mut().unwrap().remove(TIMESTAMP_FIELD).unwrap();
+    assert!(time.as_str().unwrap().parse::<Timestamp>().unwrap() >= start_time, "{line}");
+    assert_eq!(documents, [expected]);
 }
 
 async fn read_field(text: &str, flags: &[&str], field: &str) -> Value {
@@ -44,6 +70,22 @@ async fn reads_the_time_of_each_format() {
         r#"a.example:80 10.0.0.1 - - [02/Jan/2026:03:04:05 +0000] "GET / HTTP/1.1" 200 5"#,
         "[Fri Jan 02 03:04:05.000000 2026] [core:error] failed",
         "Fri Jan  2 03:04:05 UTC 2026 done",
+        "Thu Jan  1 10:04:05 PM EST 2026 done",
+        "Thu 01 Jan 2026 07:04:05 PM PST done",
+        "Jan 02, 2026 3:04:05\u{202f}AM a.B run",
+        "2026-01-02 12:04:05 pm +0900: done",
+        "2026-01-02 03:04:05 PM2 log: started",
+        "[02-Jan-2026 12:04:05 Asia/Tokyo] PHP Warning",
+        "[2026-01-02 03:04:05,000: INFO/MainProcess] ready",
+        "2026-01-02 08:34:05 GMT+5:30 done",
+        "Jan  2 04:04:05.000 CET: %SYS-5-CONFIG_I: configured",
+        "Jan  2 04:04:05 CET 2026 done",
+        "Jan  2 03:04:05 pm sshd[1]: a host that is named pm",
+        "Jan  2 03:04:05 2021-node sshd[1]: a host that starts with a year",
+        "E0102 03:04:05.000000    2021 main.go:7] failed",
+        "2026-01-02 03:04:05,500,GET",
+        "2026-01-02 03:04:05,10.0.0.1,GET",
+        "ts=2026-01-02T03:04:05Z time=12ms",
         "2026/01/02 03:04:05 [error] 7#7: failed",
         "2026-01-02 03:04:05,000 - INFO - expires 2030-01-01 00:00:00",
         "[main] INFO [2026-01-02T04:04:05+01] started",
@@ -64,7 +106,10 @@ async fn reads_the_time_of_each_format() {
     let start_time = Timestamp::now();
     let times = read_field("the key expired 2020-01-02 03:04:05", &[], "@timestamp").await;
     assert!(times[0].as_str().unwrap().parse::<Timestamp>().unwrap() >= start_time);
-    assert_eq!(read_documents(r#"{"time":12}"#, &[]).await, [json!({"time": 12})]);
+    assert_read_time(r#"{"time":12}"#, &[], json!({"time": 12})).await;
+    for line in ["{}", " { } ", r#"{"@timestamp":null}"#, r#"{"@timestamp":[ ]}"#] {
+        assert_read_time(line, &[], json!({})).await;
+    }
 }
 
 #[tokio::test]
@@ -80,6 +125,21 @@ async fn infers_years_and_applies_overrides() {
             syslog,
             &["--year", "2019"],
             &["2019-12-31T23:59:59Z", "2020-01-01T00:00:00.5Z", "2020-01-01T00:00:00.500000001Z"],
+        ),
+        (
+            "Mar 10 00:00:00 a\nDec 31 19:00:00 unset\nJan  2 00:00:00 unset\nMar 11 00:00:00 b",
+            &["--year", "2019"],
+            &["2019-03-10T00:00:00Z", "2019-12-31T19:00:00Z", "2020-01-02T00:00:00Z", "2019-03-11T00:00:00Z"],
+        ),
+        (
+            "Jan 10 00:00:00 a\nSep 10 00:00:00 b\nJan 15 00:00:00 c\nOct 10 00:00:00 d",
+            &["--year", "2019"],
+            &["2019-01-10T00:00:00Z", "2019-09-10T00:00:00Z", "2020-01-15T00:00:00Z", "2020-10-10T00:00:00Z"],
+        ),
+        (
+            "2025-10-26 02:40:00 a\n2025-10-26 02:39:59 late\n2025-10-26 02:20:00 b\n2025-10-26 02:50:00 c",
+            &["--time-zone", "Europe/Paris"],
+            &["2025-10-26T00:40:00Z", "2025-10-26T00:39:59Z", "2025-10-26T01:20:00Z", "2025-10-26T01:50:00Z"],
         ),
         ("Feb 29 00:00:00 a", &[], &["2024-02-29T00:00:00Z"]),
         (
@@ -98,10 +158,9 @@ async fn infers_years_and_applies_overrides() {
     }
     let documents = read_documents("{}", &["--time-field", "at"]).await;
     assert_eq!(documents, ["--time-field [at] is missing or holds no valid time"]);
-    assert_eq!(
-        read_documents(r#"{"ts":1767323045}"#, &["--no-parse-time"]).await,
-        [json!({"ts": 1767323045})]
-    );
+    assert_read_time(r#"{"ts":1767323045}"#, &["--no-parse-time"], json!({"ts": 1767323045})).await;
+    let expected = json!({"time": "2026-01-02T03:04:05Z", "stream": "stdout", "message": "a"});
+    assert_read_time("2026-01-02T03:04:05Z stdout F a", &["--no-parse-time"], expected).await;
 }
 
 #[tokio::test]
@@ -127,4 +186,120 @@ async fn joins_stack_traces_with_their_first_lines() {
         |log| format!("{}\n", json!({"log": log, "stream": "stdout", "time": "2026-01-02T03:04:05Z"}));
     let text = ["failed\n", "\tat a\n", &part, "y\n"].map(format_line).concat();
     assert_eq!(read_field(&text, &[], "log").await, json!(["failed\n\tat a\n", part + "y\n"]));
+}
+
+#[tokio::test]
+async fn notes_a_zone_that_was_not_applied() {
+    for (line, zone, expected_note_count) in [
+        ("2026-01-02 03:04:05 CST a", "UTC", 1),
+        ("2026-01-02 03:04:05 CST a", "Asia/Shanghai", 0),
+        ("Fri Jan  2 03:04:05 CLST 2026 a", "UTC", 1),
+        ("2026-01-02 03:04:05 INFO a", "UTC", 0),
+        (r#"{"@timestamp":"02/01/2026 03:04"}"#, "Asia/Tokyo", 1),
+    ] {
+        assert_eq!(
+            read_file(line, &["--time-zone", zone]).await.1.len(),
+            expected_note_count,
+            "{line} {zone}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn rewrites_timestamp_member_only_for_a_zone_or_a_tie() {
+    let format_line = |value| format!(r#"{{"@timestamp":{value},"a":1.50}}"#);
+    for (value, expected_first, expected_second) in [
+        (r#""2026-01-02T12:00""#, r#""2026-01-02T03:00:00Z""#, r#""2026-01-02T03:00:00.000000001Z""#),
+        (r#""02\/Jan\/2026:12:00:00""#, r#""2026-01-02T03:00:00Z""#, r#""2026-01-02T03:00:00.000000001Z""#),
+        (r#""2026-01-02T12:00:00.50+01:00""#, "", r#""2026-01-02T12:00:00.500000001+01:00""#),
+        (r#""Fri Jan  2 03:00:00 UTC 2026""#, "", r#""2026-01-02T03:00:00.000000001Z""#),
+        ("1767323045000", "", "1767323045000.000001"),
+        ("1767323045.5", "", "1767323045.500000001"),
+        (r#""yesterday""#, "", ""),
+    ] {
+        let text = format!("{0}\n{0}", format_line(value));
+        let expected = [(1, expected_first), (2, expected_second)].map(|(number, new_value)| {
+            (number, Ok(format_line(if new_value.is_empty() { value } else { new_value })))
+        });
+        assert_eq!(read_file(&text, &["--time-zone", "Asia/Tokyo"]).await.0, expected);
+        let unchanged = [1, 2].map(|number| (number, Ok(format_line(value))));
+        assert_eq!(read_file(&text, &["--no-parse-time"]).await.0, unchanged);
+    }
+}
+
+#[tokio::test]
+async fn date_in_a_continuation_line_is_data() {
+    let records = [
+        "2026-01-02 03:04:05 ERROR failed\n  (\"2026-01-02 03:04:05\", 2)\n  2019-03-01 10:00:00 | a\n  \
+         2030-03-01 10:00:00 | b\nCaused by: a.Fault: [02/Jan/2026:03:04:05 +0000]",
+        " INFO 2025-01-02 03:04:05 a right-aligned level\n\tat a.B.c(B.java:1)",
+        "12345 2026-01-02 03:04:06 a process id",
+        "  987 2026-01-09 03:04:06 a right-aligned process id",
+        "  987 2026-01-01 03:04:06 an earlier line",
+    ];
+    assert_eq!(read_field(&records.join("\n"), &[], "message").await, json!(records));
+}
+
+#[tokio::test]
+async fn joins_container_lines_of_one_source_that_are_close_in_time() {
+    let large_log = "x".repeat(DOCKER_PART_BYTES);
+    let lines = [
+        ("a", 0, "F", "failed"),
+        ("b", 0, "P", "sp"),
+        ("a", 1, "F", "\tat a"),
+        ("b", 9, "F", "lit"),
+        ("a", 2, "F", "\tat b"),
+        ("a", 4, "F", "\tlate"),
+        ("c", 5, "F", &large_log),
+        ("c", 5, "F", " INFO a right-aligned level"),
+    ];
+    let format_line = |(pod, second, tag, log)| {
+        let time = format!("2026-01-02T03:04:0{second}Z");
+        json!({"date": second, "time": time, "stream": "stdout", "_p": tag, "log": log, "pod": pod})
+            .to_string()
+    };
+    let expected =
+        json!(["failed\n\tat a\n\tat b", large_log, "\tlate", "split", " INFO a right-aligned level"]);
+    assert_eq!(read_field(&lines.map(format_line).join("\n"), &[], "log").await, expected);
+}
+
+#[tokio::test]
+async fn open_records_are_bounded_in_number_and_age() {
+    let format_line =
+        |pod| format!(r#"{{"log":"a","stream":"stdout","time":1767323045,"pod":{pod}}}"#) + "\n";
+    let (records, _) = read_file(&String::from_iter((0..1_000).map(format_line)), &[]).await;
+    assert_eq!(records.len(), 1_000);
+    assert!(
+        records[..1_000 - MAX_OPEN_RECORD_COUNT].iter().zip(1..).all(|(record, number)| record.0 == number)
+    );
+
+    let (records, _) = read_file(&(format_line(1) + &format_line(0).repeat(11_000)), &[]).await;
+    assert_eq!(
+        records.iter().position(|(number, _)| *number == 1),
+        Some(MAX_INTERLEAVED_LINE_COUNT as usize)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_from_a_busy_pipe_is_closed_at_its_own_deadline() {
+    for (later_line, expected_delay) in
+        [("stdout F a", CONTINUATION_TIMEOUT), ("stderr F \ta", RECORD_TIMEOUT)]
+    {
+        let (sender, receiver) = mpsc::channel(16);
+        let (mut reader, start_time) = (create_reader(receiver, &[], true), Instant::now());
+        tokio::spawn(async move {
+            for number in 1..100 {
+                let text = format!(
+                    "2026-01-02T03:04:05Z {}",
+                    if number == 1 { "stderr F failed" } else { later_line }
+                );
+                let _ = sender.send(InputLine { number, content: Ok(LineContent::Text(text)) }).await;
+                tokio::time::sleep(Duration::from_millis(110)).await;
+            }
+        });
+        while reader.read_record().await.unwrap().0 != 1 {
+            assert_eq!(reader.get_first_pending_number(), 1);
+        }
+        assert_eq!(start_time.elapsed(), expected_delay);
+    }
 }

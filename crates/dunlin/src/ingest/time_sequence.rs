@@ -1,0 +1,53 @@
+//! Assigns each record a time by which a sort keeps the input order of lines with equal times or none.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use jiff::Timestamp;
+
+/// Keeps the nanoseconds that order equal times below a millisecond.
+const MAX_TIE_NANOSECONDS: u64 = 999_999;
+/// At least this many distinct recent times have a tie count.
+const GENERATION_TIME_COUNT: usize = 16_384;
+
+#[derive(Default)]
+pub struct TimeSequence {
+    /// The last time that a line stated.
+    pub last_time: Option<Timestamp>,
+    /// The pauses of a pipe since `last_time`. A line without a time is that much later.
+    pub total_idle_time: Duration,
+    /// The number of records with each recent time, in the current and the previous generation.
+    tie_counts: [HashMap<Timestamp, u64>; 2],
+    last_read_time: Timestamp,
+    /// The records that got the current time, since neither they nor an earlier one stated a time.
+    pub undated_count: u64,
+}
+
+impl TimeSequence {
+    /// `own_time`, or else the previous record's, plus a nanosecond for each recent record with the same time.
+    pub fn assign_time(&mut self, own_time: Option<Timestamp>) -> Timestamp {
+        if own_time.is_some() {
+            (self.last_time, self.total_idle_time) = (own_time, Duration::ZERO);
+        }
+        let Some(time) = self.last_time else {
+            self.undated_count += 1;
+            return self.assign_read_time();
+        };
+        let [current_counts, previous_counts] = &mut self.tie_counts;
+        if current_counts.len() >= GENERATION_TIME_COUNT {
+            std::mem::swap(current_counts, previous_counts);
+            current_counts.clear();
+        }
+        let count =
+            current_counts.entry(time).or_insert_with(|| previous_counts.get(&time).copied().unwrap_or(0));
+        let tie_offset = Duration::from_nanos(MAX_TIE_NANOSECONDS.min(*count));
+        *count += 1;
+        time.checked_add(self.total_idle_time + tie_offset).unwrap_or(time)
+    }
+
+    /// The current time, strictly increasing, which the arrival times of concurrent bulks would not be.
+    pub fn assign_read_time(&mut self) -> Timestamp {
+        self.last_read_time = Timestamp::now().max(self.last_read_time + Duration::from_nanos(1));
+        self.last_read_time
+    }
+}

@@ -1,0 +1,144 @@
+//! Reads what follows the seconds of a time: a fraction, `AM` or `PM`, a zone and a year.
+
+use jiff::fmt::strtime::BrokenDownTime;
+use jiff::tz::Offset;
+
+/// In hours.
+const ZONE_OFFSETS: [(&str, i8); 14] = [
+    ("Z", 0),
+    ("UTC", 0),
+    ("GMT", 0),
+    ("CET", 1),
+    ("CEST", 2),
+    ("EET", 2),
+    ("EEST", 3),
+    ("JST", 9),
+    ("EST", -5),
+    ("EDT", -4),
+    ("MST", -7),
+    ("MDT", -6),
+    ("PST", -8),
+    ("PDT", -7),
+];
+/// The other abbreviations of the IANA database, and Java's most common. Some name several zones or are also words,
+/// so `--time-zone` decides.
+const OTHER_ABBREVIATIONS: [&str; 38] = [
+    "ACDT", "ACST", "ADT", "AEDT", "AEST", "AKDT", "AKST", "AST", "AWST", "BRT", "BST", "CAT", "CDT", "CST",
+    "EAT", "HDT", "HKT", "HST", "ICT", "IDT", "IST", "KST", "MEST", "MET", "MSK", "NDT", "NST", "NZDT",
+    "NZST", "PKT", "SAST", "SGT", "WAT", "WEST", "WET", "WIB", "WIT", "WITA",
+];
+/// Another number after a syslog time is more likely a process id.
+const PLAUSIBLE_YEARS: std::ops::Range<i16> = 1_970..2_100;
+
+enum Zone<'a> {
+    Offset(Offset),
+    IanaName(&'a str),
+    Abbreviation(&'a str),
+}
+
+fn split_digits(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
+}
+
+/// Whether `rest` continues the preceding word, as in `PM2` or `2021-node`.
+fn continues_word(rest: &str) -> bool {
+    rest.strip_prefix(['-', '.'])
+        .unwrap_or(rest)
+        .starts_with(|next: char| next.is_alphanumeric() || next == '_')
+}
+
+/// Returns the text after the fraction, if there is one. A number between two commas is a column of CSV.
+pub fn read_fraction<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Option<&'a str> {
+    let Some((digits, rest)) = text.strip_prefix(['.', ',']).map(split_digits) else { return Some(text) };
+    if text.starts_with(',') && rest.starts_with([',', '.']) {
+        return Some(text);
+    }
+    let digits = digits.bytes().chain(std::iter::repeat(b'0')).take(9);
+    fields
+        .set_subsec_nanosecond(Some(digits.fold(0, |value, digit| value * 10 + i32::from(digit - b'0'))))
+        .ok()?;
+    Some(rest)
+}
+
+/// Completes `fields` from the text after the fraction. Returns a zone abbreviation whose offset is unknown.
+pub fn read_time_suffix<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Option<&'a str> {
+    // Syslog has neither a year nor a weekday, and a host name follows its time.
+    let may_have_host = fields.year().is_none() && fields.weekday().is_none();
+    let text = read_meridiem(fields, text, may_have_host).unwrap_or(text);
+    let zone = read_zone(text).or_else(|| {
+        // `date` prints any abbreviation before the year.
+        let (name, rest) =
+            text.strip_prefix(' ').filter(|_| fields.year().is_none() && !may_have_host)?.split_once(' ')?;
+        let is_abbreviation = !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_uppercase());
+        (is_abbreviation && read_year(rest).is_some()).then_some((Zone::Abbreviation(name), rest))
+    });
+    let rest = zone.as_ref().map_or(text, |(_, rest)| rest);
+    if fields.year().is_none() {
+        fields.set_year(read_year(rest)).ok()?;
+    }
+    let is_host = may_have_host
+        && fields.year().is_none()
+        && !rest.starts_with(':')
+        && text[..text.len() - rest.len()].trim_start().bytes().all(|byte| byte.is_ascii_alphabetic());
+    match zone.filter(|_| !is_host)?.0 {
+        Zone::Offset(offset) => fields.set_offset(Some(offset)),
+        Zone::IanaName(name) => fields.set_iana_time_zone(Some(name.to_owned())),
+        Zone::Abbreviation(name) => return Some(name),
+    }
+    None
+}
+
+fn read_meridiem<'a>(fields: &mut BrokenDownTime, text: &'a str, may_have_host: bool) -> Option<&'a str> {
+    // Java 20 and later write a narrow no-break space.
+    let (name, rest) = text.strip_prefix([' ', '\u{202f}']).unwrap_or(text).split_at_checked(2)?;
+    let added_hours = match (name, may_have_host) {
+        ("AM", _) | ("am", false) => 0,
+        ("PM", _) | ("pm", false) => 12,
+        _ => return None,
+    };
+    let hour = fields.hour().filter(|_| !continues_word(rest))?;
+    if (1..=12).contains(&hour) {
+        fields.set_hour(Some(hour % 12 + added_hours)).ok()?;
+    }
+    Some(rest)
+}
+
+fn read_year(text: &str) -> Option<i16> {
+    let (digits, rest) = split_digits(text.trim_start_matches(' '));
+    digits.parse().ok().filter(|year| PLAUSIBLE_YEARS.contains(year) && !continues_word(rest))
+}
+
+/// Reads a zone after an optional space, and returns the rest too.
+fn read_zone(text: &str) -> Option<(Zone<'_>, &str)> {
+    let trimmed = text.strip_prefix(' ').unwrap_or(text);
+    let (name, rest) = trimmed.split_at(trimmed.bytes().take_while(u8::is_ascii_alphanumeric).count());
+    if rest.starts_with('/') && name.starts_with(|first: char| first.is_ascii_uppercase()) {
+        let length =
+            trimmed.bytes().take_while(|byte| byte.is_ascii_alphanumeric() || b"/_+-".contains(byte));
+        let (name, rest) = trimmed.split_at(length.count());
+        if dunlin_date::parse_time_zone(name).is_ok() {
+            return Some((Zone::IanaName(name), rest));
+        }
+    }
+    let read_offset = || {
+        let (digits, tail) = split_digits(rest.strip_prefix(['+', '-'])?);
+        let (hours, (minutes, tail)) = match (digits.len(), tail.strip_prefix(':').map(split_digits)) {
+            (4, _) => (&digits[..2], (&digits[2..], tail)),
+            (1 | 2, Some(minutes)) if !minutes.0.is_empty() => (digits, minutes),
+            (1, _) if name.is_empty() => return None,
+            (1 | 2, _) => (digits, ("00", tail)),
+            _ => return None,
+        };
+        let (hours, minutes): (i32, i32) = (hours.parse().ok()?, minutes.parse().ok()?);
+        let seconds =
+            (hours <= 14 && matches!(minutes, 0 | 30 | 45)).then(|| hours * 3_600 + minutes * 60)?;
+        let offset = Offset::from_seconds(if rest.starts_with('-') { -seconds } else { seconds }).ok()?;
+        Some((Zone::Offset(offset), tail))
+    };
+    matches!(name, "" | "UTC" | "GMT").then(read_offset).flatten().or_else(|| {
+        match ZONE_OFFSETS.iter().find(|zone| zone.0 == name) {
+            Some((_, hours)) => Some((Zone::Offset(jiff::tz::offset(*hours)), rest)),
+            None => OTHER_ABBREVIATIONS.contains(&name).then_some((Zone::Abbreviation(name), rest)),
+        }
+    })
+}

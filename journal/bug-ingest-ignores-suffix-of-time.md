@@ -1,0 +1,8 @@
+# `PM`, a zone or a year after a time was ignored
+
+- **Found by** an independent model's test of the command line.
+- **Symptom.** Lines were off by hours or years, with no note.
+- **Cause.** The parser accepted a prefix, and read only some zones after it.
+- **Fix.** `time_suffix.rs` reads `AM`, `PM`, IANA names, `GMT+8` and a year. A note counts abbreviations such as `CST` that differ from that of `--time-zone`. Twins: in `08:00:00,500,GET` the status was a fraction; the hour that daylight saving repeats was always the first; a server refused `date`'s en_US default and PHP's named zone as `@timestamp`.
+- **Cost.** Python's `08:00:00,500,INFO` cannot be told from a status column. It keeps its order, and needs `--time-format` for its milliseconds.
+- **Test.** `tests/reproductions/ingest_ignores_suffix_of_time.py`; `reads_the_time_of_each_format`, `notes_a_zone_that_was_not_applied`, `infers_years_and_applies_overrides`, `reads_12_hour_clocks_and_named_zones`.
