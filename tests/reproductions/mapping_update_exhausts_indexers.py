@@ -1,19 +1,13 @@
-"""One mapping update of many indexes exhausts the memory of both indexers, and fails other writes.
+"""A mapping update of many indexes stays within the memory of the indexers, and fails no other write.
 
 Trigger: a key creates 768 indexes with `number_of_shards: 15`, and sends `PUT /acme-*/_mapping` with
 20,000 fields. The mapping is within every limit, since equal mappings count once. A change of the
 retention or of the lifecycle policy of indexes that already share such a mapping takes the same path.
 
-Cause: `group_changes` and `run_delivery` (dunlin-catalog/src/service/ownership.rs) put the whole mapping
-into the `ChangeIndexesRequest` once for each index and shard, and encode all shards' requests at once,
-outside the memory budget: 768 * 15 * 0.9 MB. The pending version is durable, so every later owner of the
-catalog repeats the delivery.
-
 With --control the mapping has 50 fields.
 """
 
-# Expected failure: depends on timing
-# Duration: 100 s
+# Duration: 70 s
 
 import time
 from collections import Counter

@@ -1,18 +1,10 @@
-"""After one large mapping update, its indexes can no longer be changed or deleted.
+"""After a large mapping update, its indexes can still be changed and deleted.
 
 Trigger: `PUT /acme-*/_mapping` with 50,000 fields on 256 indexes that share a shard. The mapping is within
 every limit.
 
-Cause: `group_changes` (dunlin-catalog/src/service/ownership.rs) puts the mapping into one
-`ChangeIndexesRequest` once for each of up to 256 indexes. The message exceeds `MAX_MESSAGE_BYTES`, which
-is checked only after the change is durable. `deliver_changes` repeats the same group forever, and later
-changes of these indexes are in that group too.
-
 With --control the mapping has 50 fields.
 """
-
-# Expected failure: depends on timing
-# Duration: 70 s
 
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any

@@ -1,16 +1,10 @@
-"""A valid bulk gets a retryable 503 on every attempt, and each attempt stores a part of it again.
+"""A bulk that first writes many indexes of a large template succeeds, and stores each line once.
 
 Trigger: 2,600 indexes of one 6,000-field template exist on two shards, and have no document. One bulk has
 a line for each of the 1,300 on one shard, and one line for an index on the other. It is retried as
 documented.
-Cause: dunlin-router/src/batch.rs, `attach_metadata`, sends the mapping once for each index, which exceeds
-the 256 MiB limit of a message. write.rs, `write_documents`, turns that permanent error into
-`OutcomeUnknown`, since the other shard has logged its part. The first shard learns nothing, so every retry
-fails in the same way.
 Control: the template has 60 fields.
 """
-
-# Expected failure: always
 
 from local_cluster import encode_bulk, send_request, send_with_retries
 from operator_support import Bucket, ManualCluster

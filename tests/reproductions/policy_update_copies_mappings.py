@@ -3,15 +3,7 @@
 Trigger: 4,000 indexes share one template of 6,000 fields (about Filebeat's) and one lifecycle policy. The
 policy's `min_age` is changed while another index is written. The store has the cloud profile and no fault.
 The control's template has 100 fields.
-
-Cause: crates/dunlin-catalog/src/service/ownership.rs, group_changes, sends each index's whole mapping, and
-crates/dunlin-indexer/src/shard/write.rs, change_indexes, logs it again for each index through
-write_metadata, which bypasses admission. Such a record is not compressed, and the next commit rewrites
-every copy in the manifest.
 """
-
-# Expected failure: depends on timing
-# Duration: 90 s
 
 import threading
 import time

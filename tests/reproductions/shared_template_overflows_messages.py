@@ -1,18 +1,10 @@
-"""1,500 indexes of one template cannot be searched, scrolled, or created by one bulk.
+"""1,500 indexes of one template can be searched, scrolled, and created by one bulk.
 
-Trigger: a template with 5,000 fields, and 1,500 indexes that have one line each. Each request gets a
-permanent 400, "an internal message of 334396165 bytes exceeds the limit of 268435456". The threshold is
-about 6 million for the product of indexes and fields (for a bulk, per shard), so 40,000 indexes with 200
-fields fail too. A search succeeds only on the searcher that coordinates it.
-
-Cause: `IndexMetadata::mapping` (dunlin-protocol/src/index.rs) is shared in memory but encoded once for
-each index, in a write batch, a search response and a point in time. The catalog counts equal mappings
-once, so no limit applies earlier.
+Trigger: a template with 5,000 fields, and 1,500 indexes that have one line each. A copy of the
+mapping for each index would exceed the 256 MiB limit of an internal message.
 
 With --control the template has 50 fields.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -2,11 +2,12 @@
 //!
 //! Both use postcard, which encodes fields by position. A stored record is framed as
 //! `magic (4 bytes) | version (u16 LE) | body | CRC-32 of all preceding bytes (u32 LE)`, and any change
-//! to its type needs a new version.
+//! to its type needs a new version. Each call encodes a mapping once: see [`crate::shared_mapping`].
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::shared_mapping::MessageScope;
 use crate::{Result, format_error};
 
 pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>> {
@@ -41,11 +42,13 @@ impl postcard::ser_flavors::Flavor for VectorOutput {
 
 /// Encodes `message` at the end of `buffer`.
 pub fn append_message<T: Serialize + ?Sized>(message: &T, buffer: Vec<u8>) -> Result<Vec<u8>> {
+    let _scope = MessageScope::enter();
     postcard::serialize_with_flavor(message, VectorOutput(buffer)).map_err(create_encoding_error::<T>)
 }
 
 /// The length that [`encode_message`] would return.
 pub fn measure_message<T: Serialize + ?Sized>(message: &T) -> Result<usize> {
+    let _scope = MessageScope::enter();
     postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
         .map_err(create_encoding_error::<T>)
 }
@@ -55,6 +58,7 @@ fn create_encoding_error<T: ?Sized>(error: postcard::Error) -> crate::Error {
 }
 
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let _scope = MessageScope::enter();
     postcard::from_bytes(bytes)
         .map_err(|error| format_error!(Corrupt, "cannot decode {}: {error}", std::any::type_name::<T>()))
 }
@@ -77,6 +81,15 @@ impl RecordFormat {
     }
 
     pub fn decode_record<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
+        self.decode_compatible_record(self.version, bytes)
+    }
+
+    /// Also reads the versions from `oldest_version` on, whose encodings must be valid in the present one.
+    pub fn decode_compatible_record<T: DeserializeOwned>(
+        &self,
+        oldest_version: u16,
+        bytes: &[u8],
+    ) -> Result<T> {
         let name = self.name;
         let corrupt = |cause| format_error!(Corrupt, "{name} of {} bytes {cause}", bytes.len());
         let (content, checksum) = bytes.split_last_chunk().ok_or_else(|| corrupt("is truncated"))?;
@@ -87,7 +100,7 @@ impl RecordFormat {
             content.strip_prefix(&self.magic).ok_or_else(|| corrupt("has another magic number"))?;
         let (version, body) = versioned.split_first_chunk().ok_or_else(|| corrupt("is truncated"))?;
         let version = u16::from_le_bytes(*version);
-        if version != self.version {
+        if !(oldest_version..=self.version).contains(&version) {
             return Err(format_error!(
                 Unsupported,
                 "{name} has format version {version}, but this release reads version {}",

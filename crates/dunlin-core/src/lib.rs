@@ -17,6 +17,7 @@ mod request_limits;
 mod row;
 mod segment_summary;
 mod session;
+pub mod shared_mapping;
 mod time;
 mod timeout;
 mod tokio_host;

@@ -20,7 +20,7 @@ pub struct IndexMetadata {
     /// Never empty. The first `home_shard_count` hold the documents with client ids.
     pub shards: Vec<ShardId>,
     pub home_shard_count: u16,
-    #[serde(deserialize_with = "Mapping::deserialize_interned")]
+    #[serde(with = "dunlin_core::shared_mapping")]
     pub mapping: Arc<Mapping>,
     /// A row is kept this long after the later of its timestamp and its arrival; `None` keeps it forever.
     pub retention_seconds: Option<u64>,

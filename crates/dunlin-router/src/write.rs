@@ -290,9 +290,18 @@ impl Router {
             // The wait for the log has evicted them from the CPU cache, and the response names each.
             progress.indexes.iter().flatten().for_each(|index| index.prefetch());
             for (&(shard, ref plan), result) in plans.iter().zip(results) {
-                let (outcome, is_large) = (result?, progress.is_large());
-                self.environment
-                    .run_blocking(is_large, || self.record_outcomes(progress, shard, plan, outcome));
+                match result {
+                    Ok(outcome) => self.environment.run_blocking(progress.is_large(), || {
+                        self.record_outcomes(progress, shard, plan, outcome)
+                    }),
+                    // A retry of the write would fail here again, and repeat the items of the other shards.
+                    Err(error) if progress.may_have_written && !error.kind.is_transient() => {
+                        for planned in &plan.items {
+                            progress.outcomes[planned.item_index] = Some(Err(error.clone()));
+                        }
+                    }
+                    Err(error) => return Err(error),
+                }
             }
             if progress.unrouted_items.is_empty() {
                 return Ok(());

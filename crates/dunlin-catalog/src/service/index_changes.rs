@@ -178,6 +178,25 @@ impl Transaction<'_> {
     }
 
     pub fn update_mapping(&mut self, indexes: &[IndexUuid], mapping: &Mapping, source: &Bytes) -> Result<()> {
+        self.change_schemas(indexes, |schema| extend_schema(schema, mapping, source))
+    }
+
+    /// Applies the one setting that is part of the mapping.
+    pub fn update_default_fields(&mut self, indexes: &[IndexUuid], settings: &IndexSettings) -> Result<()> {
+        let Some(fields) = settings.get_default_fields() else { return Ok(()) };
+        self.change_schemas(indexes, |schema| {
+            let mut schema = schema.clone();
+            Arc::make_mut(&mut schema.mapping).set_default_fields(fields.clone());
+            Ok(schema)
+        })
+    }
+
+    /// Calls `change_schema` once for each distinct schema of `indexes`.
+    fn change_schemas(
+        &mut self,
+        indexes: &[IndexUuid],
+        change_schema: impl Fn(&Schema) -> Result<Schema>,
+    ) -> Result<()> {
         let mut new_keys = BTreeMap::new();
         for &uuid in indexes {
             let mut record = self.copy_existing_record(uuid)?;
@@ -185,7 +204,7 @@ impl Transaction<'_> {
             let new_key = match new_keys.get(&old_key) {
                 Some(&new_key) => new_key,
                 None => {
-                    let schema = extend_schema(self.get_state().get_schema(old_key)?, mapping, source)?;
+                    let schema = change_schema(self.get_state().get_schema(old_key)?)?;
                     let new_key = schema.compute_key()?;
                     self.put_schema(new_key, Arc::new(schema));
                     *new_keys.entry(old_key).or_insert(new_key)
@@ -209,13 +228,6 @@ impl Transaction<'_> {
                 InvalidArgument,
                 "number_of_shards of index [{name}] cannot be changed"
             ));
-        }
-        if let Some(fields) = settings.get_default_fields() {
-            let mut schema = Schema::clone(self.get_state().get_schema(record.get_latest_version().schema)?);
-            Arc::make_mut(&mut schema.mapping).set_default_fields(fields);
-            let key = schema.compute_key()?;
-            self.put_schema(key, Arc::new(schema));
-            record.change_version(|version| version.schema = key);
         }
         record.settings.merge_settings(settings);
         encode_definition("index's settings", &record.settings)?;

@@ -3,6 +3,7 @@
 mod alias_changes;
 mod definition_changes;
 mod definitions;
+mod delivery;
 mod index_changes;
 mod name_ranges;
 mod ownership;

@@ -9,31 +9,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Membership;
-use dunlin_core::{Environment, Error, HashSet, IndexUuid, Result, ShardId, format_error};
-use dunlin_protocol::{ChangeIndexesRequest, IndexChange};
+use dunlin_core::{Environment, Error, HashSet, IndexUuid, Result, format_error};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use super::CatalogShard;
+use super::delivery::{ChangeSender, DeliveryPlan, group_changes};
 use super::name_ranges::list_range_starts;
 use super::state::CatalogState;
 use super::transaction::{Transaction, WorkingState};
 use crate::messages::*;
-use crate::records::{ENTRY_FORMAT, EntryKey, IndexRecord, build_metadata};
+use crate::records::{ENTRY_FORMAT, EntryKey, IndexRecord};
 
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
 const NAME_RANGE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_QUEUED_CHANGE_COUNT: usize = 100_000;
-const MAX_DELIVERY_INDEX_COUNT: usize = 256;
+/// A delivery sends a mapping once to each shard, so larger ones send fewer copies.
+const MAX_DELIVERY_INDEX_COUNT: usize = 4_096;
+/// No delivery starts while this many indexes are in one.
+const MAX_DELIVERED_INDEX_COUNT: usize = 4 * MAX_DELIVERY_INDEX_COUNT;
 const MAX_CONCURRENT_DELIVERY_COUNT: usize = 32;
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Ownership {
     environment: Environment,
     membership: Membership,
     shard: Arc<dyn CatalogShard>,
+    change_sender: ChangeSender,
     id: u64,
     writer: Mutex<Writer>,
     durable_state: RwLock<CatalogState>,
@@ -64,6 +67,7 @@ impl Ownership {
         changes_queued.notify_one();
         Self {
             id: environment.generate_random_u64(),
+            change_sender: ChangeSender::new(environment.clone(), membership.clone()),
             environment,
             membership,
             shard,
@@ -255,15 +259,19 @@ impl Ownership {
             let batch_written = self.batch_written.notified();
             {
                 let state = self.durable_state.read();
+                let mut index_count = indexes_in_delivery.len();
                 let mut uuids =
                     state.unsettled_indexes.iter().filter(|uuid| indexes_in_delivery.insert(**uuid));
-                while deliveries.len() < MAX_CONCURRENT_DELIVERY_COUNT {
+                while deliveries.len() < MAX_CONCURRENT_DELIVERY_COUNT
+                    && index_count < MAX_DELIVERED_INDEX_COUNT
+                {
                     let uuids = uuids.by_ref().take(MAX_DELIVERY_INDEX_COUNT);
                     let records: Vec<_> =
                         uuids.filter_map(|uuid| state.find_record(*uuid).cloned()).collect();
                     if records.is_empty() {
                         break;
                     }
+                    index_count += records.len();
                     deliveries.push(self.run_delivery(group_changes(&state, &records), records));
                 }
             }
@@ -282,24 +290,12 @@ impl Ownership {
     /// Settles each of `records` whose shards all log its change, and returns them all.
     async fn run_delivery(
         &self,
-        requests: Result<Vec<ChangeIndexesRequest>>,
+        plan: Result<DeliveryPlan>,
         records: Vec<Arc<IndexRecord>>,
     ) -> Vec<Arc<IndexRecord>> {
         let delivery = async {
-            let deadline = self.environment.get_monotonic_time() + DELIVERY_TIMEOUT;
-            let send_request = |request: ChangeIndexesRequest| async move {
-                let result = self.membership.call_shard_owner(request.shard, &request, deadline).await;
-                result.err().map(|error| (request.shard, error))
-            };
-            let mut errors: BTreeMap<_, _> =
-                futures::future::join_all(requests?.into_iter().map(send_request))
-                    .await
-                    .into_iter()
-                    .flatten()
-                    .collect();
-            let is_logged = |record: &&Arc<IndexRecord>| {
-                !record.get_latest_version().shards.iter().any(|shard| errors.contains_key(shard))
-            };
+            let (unconfirmed_indexes, error) = self.change_sender.send_changes(plan?).await;
+            let is_logged = |record: &&Arc<IndexRecord>| !unconfirmed_indexes.contains(&record.identity.uuid);
             let settle_indexes = |transaction: &mut Transaction| {
                 for record in records.iter().filter(is_logged) {
                     transaction.settle_index(
@@ -310,7 +306,7 @@ impl Ownership {
                 Ok(())
             };
             self.change_state(|working| self.run_transaction(working, settle_indexes)).await??;
-            errors.pop_first().map_or(Ok(()), |(_, error)| Err(error))
+            error.map_or(Ok(()), Err)
         };
         if let Err(error) = delivery.await {
             tracing::warn!(%error, "cannot deliver an index change to its shards");
@@ -337,23 +333,4 @@ fn list_awaited_versions(state: &CatalogState, mutation: &Mutation) -> Vec<(Inde
         _ => Vec::new(),
     };
     records.into_iter().map(|record| (record.identity.uuid, record.get_latest_version().number)).collect()
-}
-
-/// One request per shard on which any of `records` is placed.
-fn group_changes(state: &CatalogState, records: &[Arc<IndexRecord>]) -> Result<Vec<ChangeIndexesRequest>> {
-    let mut changes_by_shard = BTreeMap::<ShardId, Vec<IndexChange>>::new();
-    for record in records {
-        let version = record.get_latest_version();
-        let change = if record.is_deleting {
-            IndexChange::Delete(record.identity.uuid)
-        } else {
-            let mapping = state.get_schema(version.schema)?.mapping.clone();
-            IndexChange::Update(build_metadata(record.identity.clone(), version.clone(), mapping))
-        };
-        version
-            .shards
-            .iter()
-            .for_each(|shard| changes_by_shard.entry(*shard).or_default().push(change.clone()));
-    }
-    Ok(changes_by_shard.into_iter().map(|(shard, changes)| ChangeIndexesRequest { shard, changes }).collect())
 }

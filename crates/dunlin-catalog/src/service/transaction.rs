@@ -167,6 +167,7 @@ impl Transaction<'_> {
                 self.update_mapping(indexes, mapping, source)
             }
             Mutation::UpdateSettings { indexes, settings } => {
+                self.update_default_fields(indexes, settings)?;
                 indexes.iter().try_for_each(|uuid| self.update_settings(*uuid, settings))
             }
             // A deletion in delivery would not reach the added shards.

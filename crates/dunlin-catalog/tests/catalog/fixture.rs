@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_catalog::*;
 use dunlin_cluster::{ClusterState, Member, MemberStatus, Membership, MemoryNetwork, Role, RpcServer};
+use dunlin_core::codec::measure_message;
 use dunlin_core::{Environment, NodeId, Result, ShardId, format_error};
 use dunlin_protocol::{ChangeIndexesRequest, IndexChange};
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ pub struct Storage {
     /// Makes a fenced owner believe that its lease still holds.
     pub is_clock_stopped: bool,
     pub logged_changes: Vec<(ShardId, IndexChange)>,
+    pub change_request_lengths: Vec<usize>,
     pub unavailable_shard: Option<ShardId>,
 }
 
@@ -95,6 +97,7 @@ impl Fixture {
                 if storage.unavailable_shard == Some(shard) {
                     return std::future::ready(Err(format_error!(NotOwner, "the shard is failing over")));
                 }
+                storage.change_request_lengths.push(measure_message(&changes).unwrap());
                 storage.logged_changes.extend(changes.into_iter().map(|change| (shard, change)));
                 std::future::ready(Ok(()))
             });

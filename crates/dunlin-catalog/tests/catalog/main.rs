@@ -1,6 +1,7 @@
 //! The catalog through its client, in virtual time.
 
 mod atomicity;
+mod deliveries;
 mod fixture;
 mod resources;
 mod write_targets;

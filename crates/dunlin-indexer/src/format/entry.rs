@@ -23,6 +23,7 @@ pub(crate) enum Key {
     DeferredDeletes(IndexUuid),
     Checkpoint(ObjectId),
     ExpungeTime(IndexUuid, SegmentId),
+    Mapping(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +48,14 @@ pub(crate) enum Value {
     Checkpoint(Bytes),
     /// When the segment is rewritten without its deleted rows. The entry may outlive the segment.
     ExpungeTime(Timestamp),
+    /// How [`Self::Index`] is stored for an index that exists. `number` is that of a [`Key::Mapping`].
+    IndexWithMappingNumber {
+        version: u64,
+        retention_seconds: Option<u64>,
+        id_window_seconds: Option<u32>,
+        number: u64,
+    },
+    Mapping(#[serde(with = "dunlin_core::shared_mapping")] Arc<Mapping>),
 }
 
 /// What an object waits for. The times are values of [`super::head::Head::served_time`].
@@ -73,7 +82,7 @@ pub(crate) struct IndexSettings {
     pub version: u64,
     pub retention_seconds: Option<u64>,
     pub id_window_seconds: Option<u32>,
-    #[serde(deserialize_with = "Mapping::deserialize_interned")]
+    #[serde(with = "dunlin_core::shared_mapping")]
     pub mapping: Arc<Mapping>,
 }
 

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{HashSet, IndexUuid, Result};
+use dunlin_core::{HashMap, HashSet, IndexUuid, Result};
 use dunlin_protocol::ObjectId;
 
 use super::entry::{IndexSettings, Key, Segment, Value};
 use super::head::Head;
+use super::mapping_table::MappingTable;
 use super::page::{Page, find_page};
 pub(crate) use super::page::{PageCache, fetch_pages};
 use super::tombstone_group::{TombstoneGroup, group_tombstones};
@@ -22,6 +23,9 @@ pub(crate) struct Manifest {
     pub(super) pages: Vec<Page>,
     /// The keys whose value may differ from their page's.
     pub(super) changed_keys: BTreeSet<Key>,
+    pub(super) mapping_table: MappingTable,
+    /// The [`Value::Index`] for each [`Value::IndexWithMappingNumber`] of `entries`.
+    index_values: HashMap<IndexUuid, Value>,
 }
 
 impl Manifest {
@@ -48,15 +52,22 @@ impl Manifest {
             manifest.entries.extend(value.map(|value| (key, value)));
         }
         manifest.tombstones.extend(group_tombstones(manifest.entries.iter()).into_iter().map(Arc::new));
+        (manifest.mapping_table, manifest.index_values) = MappingTable::load_entries(&manifest.entries)?;
         Ok(manifest)
     }
 
+    /// Every index has a [`Value::Index`].
     pub(crate) fn list_entries(&self) -> impl Iterator<Item = (&Key, &Value)> {
-        self.entries.iter()
+        self.entries.iter().map(|(key, value)| match key {
+            Key::Index(uuid) => (key, self.index_values.get(uuid).unwrap_or(value)),
+            _ => (key, value),
+        })
     }
 
     pub(crate) fn get_index_settings(&self, uuid: IndexUuid) -> Option<&IndexSettings> {
-        if let Value::Index(settings) = self.entries.get(&Key::Index(uuid))? {
+        if let Value::Index(settings) =
+            self.index_values.get(&uuid).or(self.entries.get(&Key::Index(uuid)))?
+        {
             settings.as_ref()
         } else {
             None

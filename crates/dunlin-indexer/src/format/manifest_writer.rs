@@ -13,6 +13,7 @@ use dunlin_protocol::ObjectId;
 
 use super::entry::{Change, Key, Segment, Value};
 use super::manifest::Manifest;
+use super::mapping_table::MappingTable;
 use super::page::{Entries, Page, find_page, is_obsolete_key};
 
 #[derive(Default)]
@@ -24,6 +25,7 @@ pub(crate) struct ManifestWriter {
     /// No page holds a segment with a higher id.
     max_page_segment: Option<SegmentId>,
     checkpoints: BTreeSet<ObjectId>,
+    mapping_table: MappingTable,
     /// The pages that were decoded since the last flush.
     decoded_pages: HashMap<ObjectId, Entries>,
     /// Since the last flush.
@@ -47,7 +49,7 @@ fn find_last_segment<'a>(keys: impl DoubleEndedIterator<Item = &'a Key>) -> Opti
 impl ManifestWriter {
     pub(crate) fn new(shard: ShardId, manifest: Manifest) -> Result<Self> {
         let checkpoints = manifest.list_checkpoints().map(|(object, _)| object).collect();
-        let Manifest { mut entries, pages, changed_keys, .. } = manifest;
+        let Manifest { mut entries, pages, changed_keys, mapping_table, .. } = manifest;
         let max_page_segment = find_last_segment(entries.keys()).max(find_last_segment(changed_keys.iter()));
         let mut recent_changes = BTreeMap::new();
         for key in changed_keys {
@@ -55,7 +57,15 @@ impl ManifestWriter {
             let byte_count = measure_entry(&key, value.as_ref())?;
             recent_changes.insert(key, (value, byte_count));
         }
-        Ok(Self { shard, pages, recent_changes, max_page_segment, checkpoints, ..Self::default() })
+        Ok(Self {
+            shard,
+            pages,
+            recent_changes,
+            max_page_segment,
+            checkpoints,
+            mapping_table,
+            ..Self::default()
+        })
     }
 
     /// The objects that hold no segment: pages and checkpoints.
@@ -86,6 +96,12 @@ impl ManifestWriter {
     pub(crate) fn apply_change(&mut self, (key, value): Change) -> Result<Option<Segment>> {
         let mut previous_segment = None;
         match key {
+            Key::Index(uuid) => {
+                for change in self.mapping_table.convert_change(uuid, value) {
+                    self.insert_change(change)?;
+                }
+                return Ok(None);
+            }
             Key::Segment(id) => {
                 let previous_value = match self.recent_changes.get(&key) {
                     Some((value, _)) => value.clone(),
@@ -107,9 +123,13 @@ impl ManifestWriter {
             Key::Checkpoint(object) => drop(self.checkpoints.remove(&object)),
             _ => {}
         }
+        self.insert_change((key, value)).map(|()| previous_segment)
+    }
+
+    fn insert_change(&mut self, (key, value): Change) -> Result<()> {
         let byte_count = measure_entry(&key, value.as_ref())?;
         self.recent_changes.insert(key, (value, byte_count));
-        Ok(previous_segment)
+        Ok(())
     }
 
     fn decode_page(&mut self, page_index: usize) -> Result<&mut Entries> {
@@ -230,11 +250,13 @@ impl ManifestWriter {
 mod tests {
     use std::sync::Arc;
 
-    use dunlin_core::{ChunkRange, Epoch, SegmentSummary, TimeRange};
+    use dunlin_core::{
+        ChunkRange, Epoch, FieldMapping, FieldType, IndexUuid, Mapping, SegmentSummary, TimeRange,
+    };
     use dunlin_protocol::{SegmentEntry, SegmentLocation};
 
     use super::*;
-    use crate::format::entry::ArrivalClass;
+    use crate::format::entry::{ArrivalClass, IndexSettings};
     use crate::format::head::Head;
     use crate::format::page::PageCache;
 
@@ -333,6 +355,57 @@ mod tests {
         writer.manifest.apply_change((key, None)).unwrap();
         let (head, _) = writer.commit_changes();
         assert_eq!((writer.pages.len(), head.recent_changes.len()), (0, 0));
+    }
+
+    #[test]
+    fn stores_each_used_mapping_once() {
+        let create_settings = |number: usize, version| {
+            let name = format!("{number}{}", "x".repeat(2 * PAGE_BYTES));
+            let fields = [(name, FieldMapping::new(FieldType::Long))].into();
+            let mapping = Arc::new(Mapping { fields, rules: Vec::new() }).intern_mapping();
+            IndexSettings { version, retention_seconds: Some(7), id_window_seconds: Some(9), mapping }
+        };
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut writer, mut expected) = (Writer::new(), BTreeMap::new());
+        // As releases up to 0.3.0 stored them. Version 0 marks an entry that holds its own mapping.
+        for uuid in (0..30).map(IndexUuid) {
+            let value = Value::Index(Some(create_settings(0, 0)));
+            writer.manifest.insert_change((Key::Index(uuid), Some(value))).unwrap();
+            expected.insert(uuid, Some(create_settings(0, 0)));
+        }
+        for version in 1..200 {
+            for _ in 0..random.usize(..20) {
+                let uuid = IndexUuid(random.u64(..60));
+                let first_mapping = version as usize / 20 % 3;
+                let settings = create_settings(random.usize(first_mapping..first_mapping + 2), version);
+                let settings = (random.u32(..5) > 0).then_some(settings);
+                writer
+                    .manifest
+                    .apply_change((Key::Index(uuid), Some(Value::Index(settings.clone()))))
+                    .unwrap();
+                expected.insert(uuid, settings);
+            }
+            let reloaded = Manifest::decode(&writer.commit_changes().0, &writer.pages).unwrap();
+            let (mut indexes, mut stored_names) = (BTreeMap::new(), Vec::new());
+            for entry in reloaded.list_entries() {
+                match entry {
+                    (Key::Index(uuid), Value::Index(settings)) => {
+                        drop(indexes.insert(*uuid, settings.clone()))
+                    }
+                    (Key::Mapping(_), Value::Mapping(mapping)) => stored_names.extend(mapping.fields.keys()),
+                    _ => panic!("unexpected entry {entry:?}"),
+                }
+            }
+            assert_eq!(indexes, expected);
+            let changed_settings = expected.values().flatten().filter(|settings| settings.version > 0);
+            let used_names: BTreeSet<_> =
+                changed_settings.flat_map(|settings| settings.mapping.fields.keys()).collect();
+            stored_names.sort();
+            assert_eq!(stored_names, Vec::from_iter(used_names));
+            if random.bool() {
+                writer.manifest = ManifestWriter::new(ShardId(0), reloaded).unwrap();
+            }
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ pub(crate) mod entry;
 pub(crate) mod head;
 pub(crate) mod manifest;
 pub(crate) mod manifest_writer;
+mod mapping_table;
 mod page;
 pub(crate) mod record;
 pub(crate) mod tombstone_group;

@@ -12,7 +12,8 @@ use super::entry::{Key, Value};
 use super::format_object_key;
 use super::head::Head;
 
-const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 1 };
+/// Version 2 adds the entries of [`super::mapping_table`], and references to mappings.
+const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 2 };
 const CONCURRENT_READ_COUNT: usize = 128;
 /// One of the catalog's pages may have 8 MiB.
 const CONCURRENT_CATALOG_READ_COUNT: usize = 32;
@@ -99,7 +100,8 @@ impl Page {
     /// An obsolete catalog entry is returned with an empty value.
     pub fn decode(shard: ShardId, object: ObjectId, bytes: &[u8]) -> Result<(Self, Entries)> {
         let decode_page = || {
-            let (name, compressed): ((ShardId, ObjectId), Bytes) = PAGE_FORMAT.decode_record(bytes)?;
+            let (name, compressed): ((ShardId, ObjectId), Bytes) =
+                PAGE_FORMAT.decode_compatible_record(1, bytes)?;
             let content = lz4_flex::decompress_size_prepended(&compressed)
                 .map_err(|error| format_error!(Corrupt, "cannot decompress the manifest page: {error}"))?;
             let mut entries: Entries = decode_message(&content)?;

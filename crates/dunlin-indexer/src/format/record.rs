@@ -15,7 +15,8 @@ use smallvec::SmallVec;
 use super::entry::IndexSettings;
 
 /// Each row is stored as its difference from the preceding row, which takes about half the bytes.
-const RECORD_FORMAT: RecordFormat = RecordFormat { name: "log record", magic: *b"DLOP", version: 2 };
+/// Version 3 adds references to mappings.
+const RECORD_FORMAT: RecordFormat = RecordFormat { name: "log record", magic: *b"DLOP", version: 3 };
 const ABSOLUTE_ROWS_FORMAT: RecordFormat = RecordFormat { version: 1, ..RECORD_FORMAT };
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -122,7 +123,7 @@ impl Record {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
-        match RECORD_FORMAT.decode_record::<Self>(bytes) {
+        match RECORD_FORMAT.decode_compatible_record::<Self>(2, bytes) {
             Ok(mut record) => {
                 record.restore_rows();
                 Ok(record)

@@ -238,7 +238,9 @@ impl ShardState {
             &Key::ExpungeTime(uuid, id) => {
                 self.expunge_times.get(&(uuid, id)).copied().map(Value::ExpungeTime)
             }
-            Key::Segment(_) | Key::Object(_) | Key::Checkpoint(_) | Key::Tombstone(..) => None,
+            Key::Segment(_) | Key::Object(_) | Key::Checkpoint(_) | Key::Tombstone(..) | Key::Mapping(_) => {
+                None
+            }
         }
     }
 

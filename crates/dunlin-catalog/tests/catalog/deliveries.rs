@@ -1,0 +1,46 @@
+//! Changes of indexes with large mappings.
+
+use std::collections::BTreeSet;
+
+use dunlin_catalog::*;
+use dunlin_core::FieldType;
+use dunlin_protocol::IndexChange;
+
+use crate::create_mapping;
+use crate::fixture::{Fixture, SHARD_COUNT};
+
+const MAPPING_BYTES: usize = 900 << 10;
+
+/// Changes the retention of 12 indexes that have `mapping_count` distinct mappings and are on every data shard.
+/// Returns the length of each request to a shard.
+async fn change_retention(mapping_count: usize) -> Vec<usize> {
+    let (fixture, mut uuids) = (Fixture::start().await, Vec::new());
+    for number in 0..12 {
+        let path = format!("{}{}", "x".repeat(MAPPING_BYTES), number % mapping_count);
+        let settings = IndexSettings { home_shard_count: Some(SHARD_COUNT as u16 - 1), ..Default::default() };
+        let mapping = create_mapping(&[(&path, FieldType::Long)]);
+        let definition = IndexDefinition { mapping, settings, ..Default::default() };
+        uuids.push(fixture.client.create_index(&format!("logs-{number}"), definition).await.unwrap().uuid);
+    }
+    let settings = IndexSettings { retention: Some(Retention::Forever), ..Default::default() };
+    fixture.client.update_settings(uuids, settings).await.unwrap();
+    let storage = fixture.storage.lock();
+    let updates = storage.logged_changes.iter().filter_map(|(shard, change)| match change {
+        IndexChange::Update(index) if index.retention_seconds.is_none() => Some((shard, index.uuid)),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(updates).len(), 12 * (SHARD_COUNT - 1));
+    storage.change_request_lengths.clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_a_shared_mapping_once_to_each_shard() {
+    let mapping_counts = change_retention(1).await.into_iter().map(|length| length / MAPPING_BYTES);
+    assert_eq!(Vec::from_iter(mapping_counts), [1; SHARD_COUNT - 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_distinct_mappings_in_parts() {
+    let mapping_counts = change_retention(12).await.into_iter().map(|length| length / MAPPING_BYTES);
+    assert_eq!(Vec::from_iter(mapping_counts), [2; 6 * (SHARD_COUNT - 1)]);
+}

@@ -1,0 +1,105 @@
+//! What a write reports when one of its shards fails.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use dunlin_catalog::{AutoCreate, CatalogClient, CatalogService, CatalogShard};
+use dunlin_cluster::{ClusterState, Member, Membership, MemoryNetwork, Role};
+use dunlin_core::{Environment, Epoch, Error, ErrorKind, NodeId, Result, SequenceNumber, ShardId};
+use dunlin_protocol::{
+    BatchOutcome, BatchResponse, CheckAdmissionRequest, Headroom, WriteBatch, WriteCondition,
+};
+use dunlin_router::{BulkWrite, ItemAction, Router, TargetName, WriteItem};
+
+const FAILING_SHARD: ShardId = ShardId(1);
+const INDEX_COUNT: usize = 8;
+
+struct EmptyCatalogShard;
+
+#[async_trait]
+impl CatalogShard for EmptyCatalogShard {
+    async fn load_entries(&self) -> Result<Vec<(String, Bytes)>> {
+        Ok(Vec::new())
+    }
+
+    async fn write_entries(&self, _: Vec<(String, Option<Bytes>)>) -> Result<()> {
+        Ok(())
+    }
+
+    async fn confirm_lease(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn confirm_ownership(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Writes one line to each of several indexes while `FAILING_SHARD` answers with `kind`. Returns for each item
+/// whether its index is on that shard, and its error.
+async fn write_lines(kind: ErrorKind) -> Result<Vec<(bool, Option<ErrorKind>)>> {
+    let environment = Environment::create_seeded(1);
+    let server = MemoryNetwork::new().start_server(&environment, "node:1").await?;
+    let membership = Membership::create_static(&environment, server.get_client(), NodeId(0));
+    let mut state = ClusterState::default();
+    let member = Member::new(NodeId(0), Role::Indexer, server.get_address().clone());
+    state.members.insert(member.id, Arc::new(member));
+    state.shard_owners = (0..4).map(|_| Some(NodeId(0))).collect();
+    membership.replace_state(state);
+    let service = CatalogService::start(&environment, &server, membership.clone());
+    service.attach_shard(Arc::new(EmptyCatalogShard));
+    server.register_handler(|_: CheckAdmissionRequest| std::future::ready(Ok(Headroom::Ample)));
+    server.register_handler(move |batch: WriteBatch| async move {
+        if batch.shard == FAILING_SHARD {
+            return Err(Error { kind, message: "the batch is refused".into() });
+        }
+        let outcome = BatchOutcome {
+            epoch: Epoch(1),
+            first_sequence: SequenceNumber(1),
+            last_sequence: SequenceNumber(batch.operations.len() as u64),
+            exceptions: Vec::new(),
+            hot_indexes: Vec::new(),
+        };
+        Ok(BatchResponse::Applied(outcome, Headroom::Ample, Vec::new()))
+    });
+
+    let create_target =
+        |number| TargetName { name: format!("logs-{number}"), auto_create: AutoCreate::Index };
+    let create_item = |target| WriteItem {
+        target,
+        action: ItemAction::Create,
+        condition: WriteCondition::None,
+        id: None,
+        source: Bytes::from_static(b"{}"),
+    };
+    let write = BulkWrite {
+        targets: (0..INDEX_COUNT).map(create_target).collect(),
+        items: (0..INDEX_COUNT).map(create_item).collect(),
+        ..BulkWrite::default()
+    };
+    let router = Router::new(&environment, membership.clone(), CatalogClient::new(&environment, membership));
+    let outcome = router.write_documents(Arc::new(write)).await?;
+    let items = outcome.indexes.into_iter().flatten().zip(outcome.items);
+    Ok(items
+        .map(|(index, item)| (index.shards == [FAILING_SHARD], item.err().map(|error| error.kind)))
+        .collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn permanent_error_of_a_shard_fails_only_its_items() {
+    for kind in [ErrorKind::LimitExceeded, ErrorKind::Corrupt] {
+        let mut items = write_lines(kind).await.unwrap();
+        assert_eq!(items.len(), INDEX_COUNT);
+        items.sort_by_key(|item| item.0);
+        items.dedup();
+        assert_eq!(items, [(false, None), (true, Some(kind))]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transient_error_of_a_shard_fails_the_write() {
+    for kind in [ErrorKind::Overloaded, ErrorKind::Unavailable, ErrorKind::OutcomeUnknown] {
+        assert_eq!(write_lines(kind).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+    }
+}
