@@ -17,7 +17,7 @@ pub struct SearchResult {
     /// One for each of the request's aggregations, in the same order.
     pub aggregations: Vec<AggregationResult>,
     pub statistics: ScoringStatistics,
-    /// The kinds of values at each path. The mapping is not applied and `.keyword` is not listed.
+    /// The kinds of values at each `index/path`. The mapping is not applied and `.keyword` is not listed.
     pub fields: BTreeMap<String, ValueKinds>,
     /// For [`crate::FieldInspection`].
     pub inspected_paths: BTreeMap<String, InspectedPath>,
@@ -41,7 +41,7 @@ pub struct Hit {
     pub sort_values: Vec<Value>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ValueKinds {
     /// Strings that are not ISO 8601 dates.
     pub has_strings: bool,

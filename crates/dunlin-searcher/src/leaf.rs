@@ -168,26 +168,15 @@ impl<'a> Execution<'a> {
         tasks: &'a [SegmentTask],
         allows_failures: bool,
     ) -> Result<Self> {
-        let mut plans = Vec::<Arc<SearchPlan>>::with_capacity(indexes.len());
+        let mut plans = vec![None; indexes.len()];
         let (mut plan_memory, mut plan_bytes) = (ticket.limits.memory.create_part(), 0);
-        for (position, index) in indexes.iter().enumerate() {
-            // Indexes are in name order, so those of one template are mostly adjacent.
-            plans.push(match plans.last() {
-                Some(plan)
-                    if request.stringless_fields.is_empty()
-                        && indexes[position - 1].mapping == index.mapping =>
-                {
-                    plan.clone()
-                }
-                _ => {
-                    let request = request.select_index(&index.name);
-                    let plan = SearchPlan::compile_within(&request, &index.mapping, Some(&ticket.limits))?;
-                    plan_bytes += plan.get_automaton_bytes();
-                    plan_memory.grow_to(plan_bytes)?;
-                    Arc::new(plan)
-                }
-            });
+        for (request, mapping, positions) in request.group_indexes(indexes) {
+            let plan = Arc::new(SearchPlan::compile_within(&request, mapping, Some(&ticket.limits))?);
+            plan_bytes += plan.get_automaton_bytes();
+            plan_memory.grow_to(plan_bytes)?;
+            positions.into_iter().for_each(|position| plans[position] = Some(plan.clone()));
         }
+        let plans: Vec<_> = plans.into_iter().flatten().collect();
         if tasks.iter().any(|task| task.index as usize >= indexes.len()) {
             return Err(format_error!(Internal, "a segment task names an index that its request lacks"));
         }

@@ -73,11 +73,9 @@ pub(crate) fn select_root_unit(
 
 /// No row of `indexes` outside this range affects the result.
 pub(crate) fn compute_time_range(request: &SearchRequest, indexes: &[Arc<IndexMetadata>]) -> TimeRange {
-    let groups = indexes
-        .chunk_by(|first, second| request.stringless_fields.is_empty() && first.mapping == second.mapping);
-    groups.fold(TimeRange::EMPTY, |range, group| {
-        range.extend(request.select_index(&group[0].name).get_time_range(&group[0].mapping))
-    })
+    request
+        .group_indexes(indexes)
+        .fold(TimeRange::EMPTY, |range, (request, mapping, _)| range.extend(request.get_time_range(mapping)))
 }
 
 /// With this many levels, one pass is not tried. See `journal/nested-terms.md`.

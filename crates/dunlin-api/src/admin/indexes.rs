@@ -6,7 +6,7 @@ use dunlin_dsl::json::{Node, ObjectReader};
 use serde_json::{Value, json};
 
 use super::{aliases, parse_stored_json, serialize_node, settings};
-use crate::read::fields::{ListedIndex, describe_listed_indexes, list_fields};
+use crate::read::fields::{ListedIndex, describe_listed_indexes, group_by_mapping, list_fields};
 use crate::security::scope::AuthorizedExpression;
 use crate::transport::request::read_resolve_options;
 use crate::transport::{Reply, Request};
@@ -84,13 +84,12 @@ pub(crate) async fn serve_description(request: &Request<'_>) -> Result<Reply> {
 }
 
 /// In Elasticsearch, a new `dynamic` or dynamic template leaves existing fields unchanged. Here it would change them.
-fn check_stored_fields(index: &ListedIndex, addition: &Mapping) -> Result<()> {
+/// `updated` is the index's mapping with the rules of `addition`.
+fn check_stored_fields(index: &ListedIndex, addition: &Mapping, updated: &Mapping) -> Result<()> {
     let current = &*index.description.metadata.mapping;
-    let mut updated = current.clone();
-    updated.merge_rules(addition);
     let is_changed = |path: &&String| {
         let is_declared = current.fields.contains_key(*path) || addition.fields.contains_key(*path);
-        let [before, after] = [current, &updated].map(|mapping| {
+        let [before, after] = [current, updated].map(|mapping| {
             let (kinds, options) = (&index.stored_fields[*path], mapping.find_value_options(path));
             let options = (
                 options.has_text_dates && kinds.has_dates,
@@ -128,9 +127,13 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
     let uuids = list_uuids(&indexes);
     if !mapping.rules.is_empty() {
         let memory = request.reserve_memory(0)?;
-        for index in Box::pin(list_fields(request, indexes, &dunlin_query::Query::MatchAll, &memory)).await? {
-            if find_equal_source(&index.description).is_none() {
-                check_stored_fields(&index, &mapping)?;
+        let indexes =
+            Box::pin(list_fields(request, indexes, &dunlin_query::Query::MatchAll, &memory)).await?;
+        for group in group_by_mapping(&indexes) {
+            if find_equal_source(&group[0].description).is_none() {
+                let mut updated = Mapping::clone(&group[0].description.metadata.mapping);
+                updated.merge_rules(&mapping);
+                group.iter().try_for_each(|index| check_stored_fields(index, &mapping, &updated))?;
             }
         }
     }

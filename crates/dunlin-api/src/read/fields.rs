@@ -1,12 +1,16 @@
-//! `_mapping` and `_field_caps`. An undeclared field is known only to segments, so both run a search per index.
+//! `_mapping` and `_field_caps`. An undeclared field is known only to segments, so both search them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use dunlin_catalog::IndexDescription;
-use dunlin_core::{ErrorKind, MemoryReservation, Result};
+use dunlin_core::{ErrorKind, HashMap, MemoryReservation, Result};
 use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{FieldCapsWriter, IndexFields};
-use dunlin_query::{Query, RequestKind, SearchRequest, TrackTotalHits, ValueKinds};
+use dunlin_query::{
+    Aggregation, AggregationKind, AggregationResult, BucketKey, Query, RequestKind, SearchRequest,
+    SearchResponse, TermsAggregation, TrackTotalHits, ValueKinds, ValueSource,
+};
 use dunlin_searcher::{SearchCall, SearchIndex, SearchOptions, SearchTarget};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use quick_cache::Weighter;
@@ -19,6 +23,11 @@ use crate::transport::streaming::ResponseStream;
 use crate::transport::{Reply, Request};
 
 const CONCURRENT_SEARCH_COUNT: usize = 32;
+/// With more indexes than this, each search covers several, since it carries their mapping. Fewer are searched one by
+/// one, since a message may not hold the fields of two.
+const MAX_SEARCH_COUNT: usize = 256;
+/// As many searches as cover this many indexes run at once, or one.
+const CONCURRENT_INDEX_COUNT: usize = 512;
 /// Besides its name.
 const LISTED_BYTES_PER_FIELD: usize = 72;
 /// While one index is being described, or for each index of a response that is built as a JSON tree.
@@ -47,6 +56,21 @@ impl ListedIndex {
     }
 }
 
+/// Groups the `indexes` that share a mapping and its sources, in the order of their first index.
+pub(crate) fn group_by_mapping(indexes: &[ListedIndex]) -> Vec<Vec<&ListedIndex>> {
+    let (mut groups, mut group_numbers) = (Vec::new(), HashMap::default());
+    for index in indexes {
+        let key =
+            (Arc::as_ptr(&index.description.metadata.mapping).addr(), index.get_fields().identify_sources());
+        let number = *group_numbers.entry(key).or_insert_with(|| {
+            groups.push(Vec::new());
+            groups.len() - 1
+        });
+        groups[number].push(index);
+    }
+    groups
+}
+
 #[derive(Clone)]
 struct DescriptionWeighter;
 
@@ -67,52 +91,96 @@ impl Default for MappingCache {
     }
 }
 
-/// Returns `None` if `filter` matches nothing or the index was deleted. Otherwise also returns whether `description` has
-/// the index's current version. `memory` grows by what describing the index takes.
-async fn list_index(
+/// Runs `search` on `indexes`, without hits.
+async fn search_indexes(
     request: &Request<'_>,
-    description: IndexDescription,
+    indexes: &[IndexDescription],
+    search: SearchRequest,
+) -> Result<SearchResponse> {
+    let create_target =
+        |index: &IndexDescription| SearchIndex { metadata: index.metadata.clone(), filter: None };
+    let call = SearchCall {
+        target: SearchTarget::Indexes(indexes.iter().map(create_target).collect()),
+        request: SearchRequest { size: 0, track_total_hits: TrackTotalHits::UpTo(1), ..search },
+        options: SearchOptions { wait_for_writes: true, ..request.create_search_options() },
+    };
+    request.run_search(call).await
+}
+
+/// Removes those of `indexes` in which `filter` matches nothing.
+async fn retain_matching_indexes(
+    request: &Request<'_>,
+    indexes: &mut Vec<IndexDescription>,
+    filter: &Query,
+) -> Result<()> {
+    let mut search = SearchRequest { query: filter.clone(), ..SearchRequest::default() };
+    // Without an aggregation, a search stops at its first match.
+    if indexes.len() > 1 {
+        let source = ValueSource { field: "_index".to_owned(), missing: None };
+        let kind = AggregationKind::Terms(TermsAggregation {
+            size: indexes.len() as u32,
+            ..TermsAggregation::new(source)
+        });
+        search.aggregations.push(Aggregation { name: "indexes".to_owned(), kind, children: Vec::new() });
+    }
+    let mut result = search_indexes(request, indexes, search).await?.result;
+    if let Some(AggregationResult::Buckets { buckets, .. }) = result.aggregations.pop() {
+        let keys: BTreeSet<_> = buckets.into_iter().map(|bucket| bucket.key).collect();
+        indexes.retain(|index| {
+            keys.contains(&BucketKey::Value(dunlin_query::Value::String(index.metadata.name.as_str().into())))
+        });
+    } else if result.total.is_some_and(|total| total.value == 0) {
+        indexes.clear();
+    }
+    Ok(())
+}
+
+/// Leaves out an index in which `filter` matches nothing or that was deleted. Each other comes with whether its
+/// description has its current version. `memory` grows by the listed fields.
+async fn list_index_group(
+    request: &Request<'_>,
+    mut indexes: Vec<IndexDescription>,
     filter: &Query,
     memory: &MemoryReservation,
-) -> Result<Option<(ListedIndex, bool)>> {
-    let run_search = |kind| {
-        let (query, metadata) = (filter.clone(), description.metadata.clone());
-        request.run_search(SearchCall {
-            target: SearchTarget::Indexes(vec![SearchIndex { metadata, filter: None }]),
-            request: SearchRequest {
-                kind,
-                query,
-                size: 0,
-                track_total_hits: TrackTotalHits::UpTo(1),
-                ..SearchRequest::default()
-            },
-            options: SearchOptions { wait_for_writes: true, ..request.create_search_options() },
-        })
-    };
+) -> Result<Vec<(ListedIndex, bool)>> {
     let list_stored_fields = async {
-        if *filter != Query::MatchAll
-            && run_search(RequestKind::Search).await?.result.total.is_some_and(|total| total.value == 0)
-        {
-            return Ok(None);
+        if *filter != Query::MatchAll {
+            retain_matching_indexes(request, &mut indexes, filter).await?;
         }
-        run_search(RequestKind::ListFields).await.map(Some)
+        if indexes.is_empty() {
+            return Ok(SearchResponse::default());
+        }
+        let search = SearchRequest {
+            kind: RequestKind::ListFields,
+            query: filter.clone(),
+            ..SearchRequest::default()
+        };
+        search_indexes(request, &indexes, search).await
     };
-    match list_stored_fields.await {
+    let response = match list_stored_fields.await {
+        // The halves are searched apart until the deleted index is alone.
         Err(error) if error.kind == ErrorKind::IndexNotFound => {
-            Box::pin(request.get_catalog()?.wait_for_deletions(&[description.metadata])).await.map(|()| None)
+            let mut listings = Vec::new();
+            if indexes.len() > 1 {
+                let second_half = indexes.split_off(indexes.len() / 2);
+                for half in [indexes, second_half] {
+                    listings.extend(Box::pin(list_index_group(request, half, filter, memory)).await?);
+                }
+            }
+            return Ok(listings);
         }
-        result => result?
-            .map(|response| {
-                let is_current =
-                    response.indexes.iter().all(|index| index.version == description.metadata.version);
-                let index = ListedIndex { description, stored_fields: response.result.fields };
-                let name_bytes: usize = index.stored_fields.keys().map(String::len).sum();
-                memory
-                    .grow_by(name_bytes + index.count_fields() * LISTED_BYTES_PER_FIELD)
-                    .map(|()| (index, is_current))
-            })
-            .transpose(),
-    }
+        result => result?,
+    };
+    let byte_count = response.result.fields.keys().map(|key| key.len() + LISTED_BYTES_PER_FIELD).sum();
+    memory.grow_by(byte_count)?;
+    let versions: BTreeSet<_> = response.indexes.iter().map(|index| (index.uuid, index.version)).collect();
+    let mut fields = request.run_sized_job(byte_count, || Ok(response.result.into_index_fields())).await?;
+    let create_listing = |description: IndexDescription| {
+        let is_current = versions.contains(&(description.metadata.uuid, description.metadata.version));
+        let stored_fields = fields.remove(&description.metadata.name).unwrap_or_default();
+        (ListedIndex { description, stored_fields }, is_current)
+    };
+    Ok(indexes.into_iter().map(create_listing).collect())
 }
 
 /// `indexes` with their fields. An index in which `filter` matches nothing is left out.
@@ -122,9 +190,11 @@ pub(crate) async fn list_fields(
     filter: &Query,
     memory: &MemoryReservation,
 ) -> Result<Vec<ListedIndex>> {
+    let group_size = indexes.len().div_ceil(MAX_SEARCH_COUNT).clamp(1, CONCURRENT_INDEX_COUNT);
     let listings = stream::iter(indexes)
-        .map(|index| list_index(request, index, filter, memory))
-        .buffered(CONCURRENT_SEARCH_COUNT);
+        .chunks(group_size)
+        .map(|group| list_index_group(request, group, filter, memory))
+        .buffered(CONCURRENT_SEARCH_COUNT.min(CONCURRENT_INDEX_COUNT / group_size));
     Ok(listings.try_collect::<Vec<_>>().await?.into_iter().flatten().map(|(index, _)| index).collect())
 }
 
@@ -141,7 +211,8 @@ async fn list_mappings(
         && request.authorize_name(name).is_ok()
     {
         read_resolve_options(request.parameters)?;
-        if let Some((index, true)) = list_index(request, description, filter, memory).await? {
+        if let Some((index, true)) = list_index_group(request, vec![description], filter, memory).await?.pop()
+        {
             return Ok(vec![index]);
         }
         cache.remove(name);

@@ -20,51 +20,82 @@ pub struct IndexFields<'a> {
     pub name: &'a str,
     /// The JSON of each mapping that was applied to the index, in ascending precedence.
     pub mapping_sources: &'a [Bytes],
-    /// `SearchResult::fields` of a `RequestKind::ListFields` search of the index.
+    /// The index's part of `SearchResult::into_index_fields`.
     pub stored_fields: &'a BTreeMap<String, ValueKinds>,
+}
+
+impl IndexFields<'_> {
+    /// The address and length of each source. The indexes of one mapping share those buffers, so a comparison need not
+    /// read them.
+    pub fn identify_sources(&self) -> Vec<(usize, usize)> {
+        self.mapping_sources.iter().map(|source| (source.as_ptr().addr(), source.len())).collect()
+    }
 }
 
 /// The members of a mapping's root or of a field, other than `properties`.
 pub(super) type Definition<'a> = BTreeMap<&'a str, &'a Json<'a>>;
 
+/// By path. Undeclared fields share their definitions, since an index may have millions.
+pub(super) type Fields<'a> = BTreeMap<Cow<'a, str>, Rc<Definition<'a>>>;
+
+/// What an index's mappings declare.
 #[derive(Default)]
 pub(super) struct Description<'a> {
     root: Definition<'a>,
-    /// Undeclared fields share their definitions, since an index may have millions.
-    pub fields: BTreeMap<Cow<'a, str>, Rc<Definition<'a>>>,
+    pub fields: Fields<'a>,
 }
 
 pub(super) fn get_type_name<'a>(definition: &Definition<'a>) -> &'a str {
     definition.get("type").and_then(|name| Node::from_root(name).read_text().ok()).unwrap_or("object")
 }
 
-impl IndexFields<'_> {
-    pub(super) fn describe_with<T>(&self, read: impl FnOnce(&Description) -> Result<T>) -> Result<T> {
-        let sources =
-            self.mapping_sources.iter().map(|source| Json::parse(source)).collect::<Result<Vec<_>>>()?;
-        let subfields = Json::parse(br#"{"keyword":{"type":"keyword"}}"#)?;
-        let type_names = ["text", "date", "double", "long", "boolean"].map(Json::from_text);
-        let keyword_name = Json::from_text("keyword");
-        let mut template_definitions = BTreeMap::new();
-        let (mut description, mut templates) = (Description::default(), Mapping::default());
-        for (source, json) in sources.iter().zip(self.mapping_sources) {
-            let root = unwrap_mapping_type(Node::from_root(source))?;
-            description.merge_definition(root, None)?;
-            // Release 0.1.0 stored mappings that are now refused.
-            templates.merge_rules(&parse_mapping(json).unwrap_or_default());
-            let elements = root.read_object()?.take_node("dynamic_templates");
-            for element in elements.into_iter().flat_map(Node::iterate_elements) {
-                for (name, node) in element.read_members()? {
-                    let Some(mapping) = node.read_object()?.take_node("mapping") else { continue };
-                    let members = mapping.read_members()?.into_iter();
-                    let members = members.filter(|(_, node)| node.read_text() != Ok("{dynamic_type}"));
-                    template_definitions
-                        .insert(name, Definition::from_iter(members.map(|(key, node)| (key, node.value))));
-                }
+/// For an alias, the definition of its target if `fields` has it. For any other field, `definition`.
+pub(super) fn find_definition<'a, 'b>(
+    fields: &'b Fields<'a>,
+    definition: &'b Definition<'a>,
+) -> Option<&'b Definition<'a>> {
+    let Some(path) = definition.get("path") else { return Some(definition) };
+    fields.get(Node::from_root(path).read_text().ok()?).map(|target| &**target)
+}
+
+/// Calls `visit` with the position, the declarations and the undeclared fields of each of `indexes`. They all have the
+/// same `mapping_sources`, which are parsed once.
+pub(super) fn visit_descriptions(
+    indexes: &[IndexFields],
+    mut visit: impl for<'a> FnMut(usize, &Description<'a>, &Fields<'a>) -> Result<()>,
+) -> Result<()> {
+    let mapping_sources = indexes.first().map_or(&[][..], |index| index.mapping_sources);
+    let sources = mapping_sources.iter().map(|source| Json::parse(source)).collect::<Result<Vec<_>>>()?;
+    let subfields = Json::parse(br#"{"keyword":{"type":"keyword"}}"#)?;
+    let type_names = ["text", "date", "double", "long", "boolean"].map(Json::from_text);
+    let keyword_name = Json::from_text("keyword");
+    let mut template_definitions = BTreeMap::new();
+    let (mut description, mut templates) = (Description::default(), Mapping::default());
+    for (source, json) in sources.iter().zip(mapping_sources) {
+        let root = unwrap_mapping_type(Node::from_root(source))?;
+        description.merge_definition(root, None)?;
+        // Release 0.1.0 stored mappings that are now refused.
+        templates.merge_rules(&parse_mapping(json).unwrap_or_default());
+        let elements = root.read_object()?.take_node("dynamic_templates");
+        for element in elements.into_iter().flat_map(Node::iterate_elements) {
+            for (name, node) in element.read_members()? {
+                let Some(mapping) = node.read_object()?.take_node("mapping") else { continue };
+                let members = mapping.read_members()?.into_iter();
+                let members = members.filter(|(_, node)| node.read_text() != Ok("{dynamic_type}"));
+                template_definitions
+                    .insert(name, Definition::from_iter(members.map(|(key, node)| (key, node.value))));
             }
         }
-        let mut shared_definitions = BTreeMap::new();
-        for (path, kinds) in self.stored_fields {
+    }
+    // An alias of an undeclared field has that field's type, which differs between indexes.
+    let mut undeclared_aliases = description.fields.clone();
+    undeclared_aliases.retain(|_, definition| find_definition(&description.fields, definition).is_none());
+    let mut shared_definitions = BTreeMap::new();
+    for (position, index) in indexes.iter().enumerate() {
+        let mut undeclared_fields = undeclared_aliases.clone();
+        for (path, kinds) in
+            index.stored_fields.iter().filter(|(path, _)| !description.fields.contains_key(path.as_str()))
+        {
             if path != dunlin_core::TIMESTAMP_FIELD
                 && templates.find_excluding_option(path, false).is_some_and(|option| option != "type: nested")
             {
@@ -103,10 +134,11 @@ impl IndexFields<'_> {
             };
             let definition =
                 shared_definitions.entry((rule_index, index)).or_insert_with(|| Rc::new(create_definition()));
-            description.fields.entry(path.into()).or_insert_with(|| definition.clone());
+            undeclared_fields.insert(path.into(), definition.clone());
         }
-        read(&description)
+        visit(position, &description, &undeclared_fields)?;
     }
+    Ok(())
 }
 
 impl<'a> Description<'a> {
@@ -172,9 +204,11 @@ impl<'a> PropertyTree<'a> {
 
 /// Appends the value of `mappings` for one index: `{"properties":{...}}`, or `{}`.
 pub fn write_mapping(output: &mut Vec<u8>, index: IndexFields) -> Result<()> {
-    index.describe_with(|description| {
+    visit_descriptions(&[index], |_, description, undeclared_fields| {
         let mut tree = PropertyTree { definition: Some(&description.root), ..PropertyTree::default() };
-        for (path, definition) in &description.fields {
+        let mut fields = Vec::from_iter(description.fields.iter().chain(undeclared_fields));
+        fields.sort_by_key(|&(path, _)| path);
+        for (path, definition) in fields {
             tree.insert_field(path, definition, 0);
         }
         tree.write_to(&mut JsonWriter { output });

@@ -1,6 +1,5 @@
 //! `_field_caps`.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -10,7 +9,7 @@ use dunlin_core::{
 };
 use dunlin_query::Query;
 
-use super::describe::{Definition, Description, IndexFields, get_type_name};
+use super::describe::{Definition, Fields, IndexFields, find_definition, get_type_name, visit_descriptions};
 use crate::json::{Json, JsonWriter, Node};
 use crate::parameters::{Parameters, find_parameter, read_flag, split_list};
 use crate::query::QueryParser;
@@ -37,20 +36,35 @@ impl FieldCapsRequest {
     pub fn estimate_weight(&self) -> usize {
         crate::source_filter::weigh_patterns(self.patterns.iter())
     }
+
+    fn selects_field(&self, name: &str) -> bool {
+        self.patterns.iter().any(|pattern| matches_wildcard(pattern, name))
+    }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Capability {
     is_searchable: bool,
     is_aggregatable: bool,
 }
 
-/// One field of one index.
+/// Of an index's entries with one name, that with the lowest rank counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Field,
+    /// A multi-field, a metadata field or an alias without a target.
+    Fallback,
+    Object,
+}
+
+/// One field of a group of indexes.
 struct FieldEntry {
     /// A range of `FieldCapsWriter::field_names`.
     name: Range<u32>,
-    index: u32,
+    /// A position in `FieldCapsWriter::groups`.
+    group: u32,
     type_index: u16,
+    rank: Rank,
     capability: Capability,
 }
 
@@ -66,9 +80,12 @@ pub struct FieldCapsWriter {
     includes_unmapped: bool,
     /// Ascending.
     index_names: Vec<String>,
+    /// Positions in `index_names`. Declared fields belong to the group of all indexes with their mapping, and
+    /// undeclared ones to a group of one index.
+    groups: Vec<Vec<u32>>,
     type_names: Vec<String>,
     field_names: String,
-    /// Ascending by name, type name and index.
+    /// Ascending by name and rank.
     entries: Vec<FieldEntry>,
     written_count: usize,
 }
@@ -105,22 +122,46 @@ impl FieldCapsWriter {
         indexes.sort_by_key(|index| index.name);
         let mut writer = Self { includes_unmapped: request.includes_unmapped, ..Self::default() };
         let mut table_memory = memory.create_part();
-        for index in indexes {
-            let mut description_memory = memory.create_part();
-            let source_bytes: usize = index.mapping_sources.iter().map(|source| source.len()).sum();
-            description_memory.grow_to(
-                index.stored_fields.len() * BYTES_PER_STORED_FIELD + source_bytes * BYTES_PER_MAPPING_BYTE,
-            )?;
-            index.describe_with(|description| writer.add_fields(request, description, &mut table_memory))?;
+        let mut indexes_by_mapping = BTreeMap::<Vec<_>, (Vec<u32>, Vec<IndexFields>)>::new();
+        for (position, index) in (0..).zip(indexes) {
             writer.index_names.push(index.name.to_owned());
+            let (positions, indexes) = indexes_by_mapping.entry(index.identify_sources()).or_default();
+            positions.push(position);
+            indexes.push(index);
         }
-        let Self { entries, field_names, type_names, .. } = &mut writer;
-        entries
-            .sort_by_key(|entry| (entry.get_name(field_names), &type_names[usize::from(entry.type_index)]));
+        for (positions, indexes) in indexes_by_mapping.into_values() {
+            let mut description_memory = memory.create_part();
+            let source_bytes: usize = indexes[0].mapping_sources.iter().map(|source| source.len()).sum();
+            let field_count = indexes.iter().map(|index| index.stored_fields.len()).max().unwrap_or(0);
+            description_memory
+                .grow_to(field_count * BYTES_PER_STORED_FIELD + source_bytes * BYTES_PER_MAPPING_BYTE)?;
+            visit_descriptions(&indexes, |offset, description, undeclared_fields| {
+                let declared_fields = &description.fields;
+                if offset == 0 {
+                    writer.add_fields(request, declared_fields, declared_fields, &mut table_memory)?;
+                    for (name, capability) in
+                        METADATA_FIELDS.into_iter().filter(|(name, _)| request.selects_field(name))
+                    {
+                        writer.add_entry(name, (name, capability), Rank::Fallback)?;
+                    }
+                    writer.groups.push(positions.clone());
+                }
+                writer.add_fields(request, undeclared_fields, declared_fields, &mut table_memory)?;
+                writer.groups.push(vec![positions[offset]]);
+                Ok(())
+            })?;
+        }
+        let Self { entries, field_names, .. } = &mut writer;
+        entries.sort_by_key(|entry| (entry.get_name(field_names), entry.rank));
         Ok(writer)
     }
 
-    fn add_entry(&mut self, name: &str, (type_name, capability): (&str, Capability)) -> Result<()> {
+    fn add_entry(
+        &mut self,
+        name: &str,
+        (type_name, capability): (&str, Capability),
+        rank: Rank,
+    ) -> Result<()> {
         let type_index = self.type_names.iter().position(|name| name == type_name).unwrap_or_else(|| {
             self.type_names.push(type_name.to_owned());
             self.type_names.len() - 1
@@ -132,55 +173,55 @@ impl FieldCapsWriter {
         };
         self.entries.push(FieldEntry {
             name: start..end,
-            index: self.index_names.len() as u32,
+            group: self.groups.len() as u32,
+            rank: if type_name == "object" { Rank::Object } else { rank },
             type_index,
             capability,
         });
         Ok(())
     }
 
-    /// Adds the entries of the next index.
+    /// Adds the entries of the next group for `fields`.
     fn add_fields(
         &mut self,
         request: &FieldCapsRequest,
-        description: &Description,
+        fields: &Fields,
+        declared_fields: &Fields,
         memory: &mut ReservationPart,
     ) -> Result<()> {
         let (start_index, mut previous_name) = (self.entries.len(), String::new());
-        visit_fields(description, |name, capability| {
+        visit_fields(fields, |name, capability, rank| {
             check_job_cancellation()?;
-            if !request.patterns.iter().any(|pattern| matches_wildcard(pattern, name)) {
+            if !request.selects_field(name) {
                 return Ok(());
             }
             // The objects above a listed field are listed too. A multi-field's parent is no object.
             for (offset, _) in name.match_indices('.').take(20) {
                 let parent = &name[..offset];
                 if !previous_name.starts_with(&name[..=offset])
-                    && let type_name @ ("object" | "nested") = description
-                        .fields
+                    && let type_name @ ("object" | "nested") = fields
                         .get(parent)
+                        .or(declared_fields.get(parent))
                         .map_or("object", |definition| get_type_name(definition))
                 {
-                    self.add_entry(parent, (type_name, Capability::default()))?;
+                    self.add_entry(parent, (type_name, Capability::default()), Rank::Field)?;
                 }
             }
             name.clone_into(&mut previous_name);
-            self.add_entry(name, capability)?;
+            self.add_entry(name, capability, rank)?;
             memory.grow_to(self.field_names.len() + 2 * size_of_val(&self.entries[..]))
         })?;
-        // Of the entries with one name, the last that is no object is kept.
         let mut entries = self.entries.split_off(start_index);
-        let is_object = |entry: &FieldEntry| self.type_names[usize::from(entry.type_index)] == "object";
-        entries.sort_unstable_by_key(|entry| {
-            (entry.get_name(&self.field_names), is_object(entry), Reverse(entry.name.start))
-        });
+        entries.sort_by_key(|entry| (entry.get_name(&self.field_names), entry.rank));
         entries.dedup_by_key(|entry| entry.get_name(&self.field_names));
         self.entries.append(&mut entries);
         Ok(())
     }
 
     pub fn get_memory_size(&self) -> usize {
-        self.field_names.len() + size_of_val(&self.entries[..]) + self.count_index_bytes()
+        let group_bytes: usize =
+            self.groups.iter().map(|group| size_of_val(group) + size_of_val(&group[..])).sum();
+        self.field_names.len() + size_of_val(&self.entries[..]) + self.count_index_bytes() + group_bytes
     }
 
     fn count_index_bytes(&self) -> usize {
@@ -204,22 +245,7 @@ impl FieldCapsWriter {
         for entries in
             self.entries[self.written_count..].chunk_by(|first, second| get_name(first) == get_name(second))
         {
-            let mut types = BTreeMap::<&str, Vec<_>>::new();
-            for entry in entries {
-                let indexes = types.entry(&self.type_names[usize::from(entry.type_index)]).or_default();
-                indexes.push((&*self.index_names[entry.index as usize], entry.capability));
-            }
-            if self.includes_unmapped && entries.len() < self.index_names.len() {
-                let mut unmapped = Vec::from_iter(
-                    self.index_names.iter().map(|name| Some((&**name, Capability::default()))),
-                );
-                entries.iter().for_each(|entry| unmapped[entry.index as usize] = None);
-                types.insert("unmapped", unmapped.into_iter().flatten().collect());
-            }
-            json.write_key(get_name(&entries[0])).write_raw("{");
-            for (type_name, indexes) in &types {
-                write_type(&mut json, type_name, indexes, types.len() > 1);
-            }
+            self.write_field(json.write_key(get_name(&entries[0])).write_raw("{"), entries);
             self.written_count += entries.len();
             if json.write_raw("}").output.len() > max_length {
                 return false;
@@ -227,6 +253,38 @@ impl FieldCapsWriter {
         }
         json.write_raw("}}");
         true
+    }
+
+    /// `entries` are those of one name.
+    fn write_field(&self, json: &mut JsonWriter, entries: &[FieldEntry]) {
+        let describe_entry =
+            |entry: &FieldEntry| (&*self.type_names[usize::from(entry.type_index)], entry.capability);
+        let list_indexes = |entry: &FieldEntry| &self.groups[entry.group as usize];
+        let (type_name, capability) = describe_entry(&entries[0]);
+        // No index is named then, so the work does not grow with their number.
+        if entries.iter().all(|entry| describe_entry(entry) == (type_name, capability))
+            && (!self.includes_unmapped
+                || entries.iter().any(|entry| list_indexes(entry).len() == self.index_names.len()))
+        {
+            return write_type(json, type_name, &[("", capability)], false);
+        }
+        let mut descriptions = Vec::new();
+        for entry in entries {
+            descriptions.extend(list_indexes(entry).iter().map(|&index| (index, describe_entry(entry))));
+        }
+        if self.includes_unmapped {
+            let indexes = 0..self.index_names.len() as u32;
+            descriptions.extend(indexes.map(|index| (index, ("unmapped", Capability::default()))));
+        }
+        descriptions.sort_by_key(|&(index, _)| index);
+        descriptions.dedup_by_key(|&mut (index, _)| index);
+        let mut types = BTreeMap::<&str, Vec<_>>::new();
+        for (index, (type_name, capability)) in descriptions {
+            types.entry(type_name).or_default().push((&*self.index_names[index as usize], capability));
+        }
+        for (type_name, indexes) in &types {
+            write_type(json, type_name, indexes, types.len() > 1);
+        }
     }
 }
 
@@ -254,17 +312,14 @@ fn write_type(json: &mut JsonWriter, type_name: &str, entries: &[(&str, Capabili
 }
 
 fn visit_fields(
-    description: &Description,
-    mut add_field: impl FnMut(&str, (&str, Capability)) -> Result<()>,
+    fields: &Fields,
+    mut add_field: impl FnMut(&str, (&str, Capability), Rank) -> Result<()>,
 ) -> Result<()> {
-    for (name, capability) in METADATA_FIELDS {
-        add_field(name, (name, capability))?;
-    }
-    for (path, definition) in &description.fields {
-        let target = definition
-            .get("path")
-            .and_then(|path| description.fields.get(Node::from_root(path).read_text().ok()?));
-        add_field(path, describe_capability(target.unwrap_or(definition)))?;
+    for (path, definition) in fields {
+        match find_definition(fields, definition) {
+            Some(target) => add_field(path, describe_capability(target), Rank::Field)?,
+            None => add_field(path, describe_capability(definition), Rank::Fallback)?,
+        }
         for (name, subfield) in definition
             .get("fields")
             .map(|fields| Node::from_root(fields).read_members())
@@ -273,7 +328,7 @@ fn visit_fields(
         {
             let definition =
                 subfield.read_members()?.into_iter().map(|(key, node)| (key, node.value)).collect();
-            add_field(&format!("{path}.{name}"), describe_capability(&definition))?;
+            add_field(&format!("{path}.{name}"), describe_capability(&definition), Rank::Fallback)?;
         }
     }
     Ok(())

@@ -4,7 +4,9 @@
 use std::cmp::Ordering;
 use std::rc::Rc;
 
-use dunlin_core::{FieldType, Result, Timestamp, find_millisecond_start, format_error, matches_wildcard};
+use dunlin_core::{
+    FieldType, Mapping, Result, Timestamp, find_millisecond_start, format_error, matches_wildcard,
+};
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{HitRow, TIMESTAMP_FIELD, Value};
@@ -27,7 +29,6 @@ struct Selection<'a> {
 
 pub(super) struct FieldWriter<'a> {
     options: &'a HitOptions,
-    index: &'a IndexMetadata,
     fields: FieldLister<'a>,
     timestamp_selections: Vec<Rc<Selection<'a>>>,
     selections: PathCache<Rc<Selection<'a>>>,
@@ -36,9 +37,9 @@ pub(super) struct FieldWriter<'a> {
 }
 
 impl<'a> FieldWriter<'a> {
-    pub fn new(options: &'a HitOptions, index: &'a IndexMetadata) -> Result<Self> {
+    pub fn new(options: &'a HitOptions, mapping: &'a Mapping) -> Result<Self> {
         for FieldRequest { format, .. } in &options.fields {
-            let declared = index.mapping.fields.get(&format.field);
+            let declared = mapping.fields.get(&format.field);
             if let Some(option) = declared
                 .and_then(|field| field.unsupported_option.as_ref())
                 .filter(|option| option.starts_with("type:"))
@@ -63,10 +64,9 @@ impl<'a> FieldWriter<'a> {
                 ));
             }
         }
-        let fields = FieldLister::new(&index.mapping);
+        let fields = FieldLister::new(mapping);
         Ok(Self {
             options,
-            index,
             timestamp_selections: select_fields(options, &fields, TIMESTAMP_FIELD),
             fields,
             selections: PathCache::new(),
@@ -75,7 +75,7 @@ impl<'a> FieldWriter<'a> {
         })
     }
 
-    pub fn write_fields(&mut self, json: &mut JsonWriter, row: &HitRow) -> Result<()> {
+    pub fn write_fields(&mut self, json: &mut JsonWriter, index: &IndexMetadata, row: &HitRow) -> Result<()> {
         self.values.clear();
         self.values.extend(
             self.timestamp_selections
@@ -83,7 +83,7 @@ impl<'a> FieldWriter<'a> {
                 .map(|selection| (selection.clone(), selection.convert_time(row.metadata.timestamp))),
         );
         if self.options.reads_fields_from_source() {
-            self.collect_values(row)?;
+            self.collect_values(index, row)?;
         }
         if self.values.is_empty() {
             return Ok(());
@@ -111,8 +111,8 @@ impl<'a> FieldWriter<'a> {
         Ok(())
     }
 
-    fn collect_values(&mut self, row: &HitRow) -> Result<()> {
-        let (options, index) = (self.options, self.index);
+    fn collect_values(&mut self, index: &IndexMetadata, row: &HitRow) -> Result<()> {
+        let options = self.options;
         let mut collect_scalar = |path: &str, scalar: Scalar| {
             let create_selections = || {
                 if path == TIMESTAMP_FIELD { Vec::new() } else { select_fields(options, &self.fields, path) }

@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 
 use dunlin_core::{
     DocumentId, FieldType, HashMap, Mapping, Result, convert_to_milliseconds, convert_to_nanoseconds,
@@ -25,9 +26,7 @@ pub(super) struct HitList<'a> {
 }
 
 /// What the hits of one index share.
-struct IndexState<'a> {
-    /// `{"_index":"NAME"`.
-    prefix: Vec<u8>,
+struct MappingState<'a> {
     fields: FieldWriter<'a>,
     highlights: HighlightWriter<'a>,
 }
@@ -74,24 +73,26 @@ impl ResponseWriter<'_> {
         let cursor_writers =
             if options.has_cursors { self.create_cursor_writers(options) } else { Vec::new() };
         let json = &mut self.json;
-        // The writers in `states` borrow the compiled queries of their index.
+        // The writers in `states` borrow the compiled queries of their mapping, which are at its first index with a hit.
         let compiled_highlights =
             vec![OnceCell::new(); if list.hits.is_empty() { 0 } else { self.response.indexes.len() }];
-        let mut states = HashMap::default();
+        let (mut states, mut prefixes) = (HashMap::default(), HashMap::default());
         let mut row_index = 0;
         for hit in list.hits {
             let (index, row) =
                 find_row(self.response, hit, &mut row_index).ok_or_else(|| create_mismatch_error("hits"))?;
-            let state = match states.entry(row.index) {
+            let prefix = prefixes.entry(row.index).or_insert_with(|| {
+                let mut prefix = Vec::new();
+                JsonWriter { output: &mut prefix }.write_raw(r#"{"_index":"#).write_string(&index.name);
+                prefix
+            });
+            let state = match states.entry(Arc::as_ptr(&index.mapping).addr()) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let mut prefix = Vec::new();
-                    JsonWriter { output: &mut prefix }.write_raw(r#"{"_index":"#).write_string(&index.name);
                     let compiled =
                         compile_highlights(&options.highlights, &self.search.request.query, &index.mapping)?;
-                    entry.insert(IndexState {
-                        prefix,
-                        fields: FieldWriter::new(options, index)?,
+                    entry.insert(MappingState {
+                        fields: FieldWriter::new(options, &index.mapping)?,
                         highlights: HighlightWriter::new(
                             compiled_highlights[row.index as usize].get_or_init(|| compiled),
                             &index.mapping,
@@ -100,7 +101,7 @@ impl ResponseWriter<'_> {
                 }
             };
             check_response_size(json.output, self.memory)?;
-            json.write_separator().write_raw(&state.prefix);
+            json.write_separator().write_raw(prefix);
             if !options.omits_id {
                 json.write_raw(r#","_id":"#);
                 match &row.metadata.id {
@@ -123,7 +124,7 @@ impl ResponseWriter<'_> {
                 options.source.write_source(json.output, &row.source)?;
             }
             if !options.fields.is_empty() {
-                state.fields.write_fields(json, row)?;
+                state.fields.write_fields(json, index, row)?;
             }
             if !options.highlights.is_empty() {
                 state.highlights.write_highlights(json, &row.source)?;

@@ -120,3 +120,39 @@ fn describes_declared_and_stored_fields() {
     assert_eq!(fields["host.port"]["integer"], expected);
     assert_eq!(fields["hostname"]["keyword"]["aggregatable"], true);
 }
+
+#[test]
+fn field_caps_combines_shared_declarations_with_the_fields_of_each_index() {
+    let properties = json!({
+        "app": {"type": "keyword", "fields": {"raw": {"type": "keyword"}}},
+        "code": {"type": "alias", "path": "status"},
+        "host.name": {"type": "keyword"},
+    });
+    let sources = [Bytes::from(json!({"properties": properties}).to_string())];
+    let integers = ValueKinds { has_integers: true, ..ValueKinds::default() };
+    let stored_fields = [&["app", "app.raw", "status"][..], &["host"], &[], &["app"]]
+        .map(|paths| BTreeMap::from_iter(paths.iter().map(|&path| (path.to_owned(), integers))));
+    let indexes = ["a", "b", "c", "d"].into_iter().zip(&stored_fields).map(|(name, stored_fields)| {
+        IndexFields { name, mapping_sources: if name == "d" { &[] } else { &sources }, stored_fields }
+    });
+    let request = parse_field_caps(b"", &build_parameters("fields=*&include_unmapped=true"), NOW).unwrap();
+    let memory = dunlin_core::MemoryReservation::create_unlimited();
+    let (mut writer, mut output) =
+        (FieldCapsWriter::new(&request, indexes.collect(), &memory).unwrap(), Vec::new());
+    while !writer.write_part(&mut output, 0) {}
+    let mut response = serde_json::from_slice::<Value>(&output).unwrap();
+    for types in response["fields"].as_object_mut().unwrap().values_mut() {
+        types.as_object_mut().unwrap().values_mut().for_each(|entry| *entry = entry["indices"].take());
+    }
+    let expected = json!({
+        "_id": {"_id": null},
+        "_index": {"_index": null},
+        "app": {"keyword": ["a", "b", "c"], "long": ["d"]},
+        "app.raw": {"keyword": ["b", "c"], "long": ["a"], "unmapped": ["d"]},
+        "code": {"alias": ["b", "c"], "long": ["a"], "unmapped": ["d"]},
+        "host": {"long": ["b"], "object": ["a", "c"], "unmapped": ["d"]},
+        "host.name": {"keyword": ["a", "b", "c"], "unmapped": ["d"]},
+        "status": {"long": ["a"], "unmapped": ["b", "c", "d"]},
+    });
+    assert_eq!(response["fields"], expected);
+}

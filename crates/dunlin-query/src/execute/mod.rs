@@ -40,6 +40,7 @@ use crate::partial::{PartialAggregation, PartialBucket, get_list_heap_size};
 use crate::plan::Scoring;
 use crate::plan::aggregation::{AggregationPlan, Operation};
 use crate::plan::node::{BoundField, Node};
+use crate::plan::tokenless::format_field_key;
 use crate::request::nested_terms::ROOT_PATH_HASH;
 use crate::*;
 
@@ -204,9 +205,10 @@ impl SearchPlan {
             RequestKind::InspectFooters => inspector.inspect_footer(&mut result),
             RequestKind::InspectRows => inspector.inspect_rows(&mut result)?,
             RequestKind::ListFields => {
-                result.fields.entry(TIMESTAMP_FIELD.to_owned()).or_default().has_dates = true;
+                let format_key = |path| format_field_key(reader.context.index_name, path);
+                result.fields.entry(format_key(TIMESTAMP_FIELD)).or_default().has_dates = true;
                 for column in segment.list_columns() {
-                    result.fields.entry(column.path.to_owned()).or_default().add_column(column);
+                    result.fields.entry(format_key(column.path)).or_default().add_column(column);
                 }
             }
         }

@@ -4,16 +4,18 @@
 //! starts from [`SearchRequest::list_possibly_stringless_fields`], and removes those in which an inspection pass finds strings.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
+use std::sync::Arc;
 
-use dunlin_core::{Mapping, matches_wildcard};
+use dunlin_core::{HashMap, Mapping, matches_wildcard};
+use dunlin_protocol::IndexMetadata;
 
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
 use super::pattern::split_boost;
 use crate::*;
 
-/// The key in `SearchResult::fields` for [`RequestKind::InspectFields`]. An index name has no `/`.
+/// The key in `SearchResult::fields` of a path or pattern in one index. An index name has no `/`.
 pub(crate) fn format_field_key(index_name: &str, pattern: &str) -> String {
     format!("{index_name}/{pattern}")
 }
@@ -53,17 +55,53 @@ impl SearchRequest {
         patterns.into_iter().map(create_field).collect()
     }
 
-    /// The request to compile for the index `index_name`.
-    pub fn select_index(&self, index_name: &str) -> Cow<'_, Self> {
-        let mut request = Cow::Borrowed(self);
-        if !self.stringless_fields.is_empty() {
-            request.to_mut().stringless_fields.retain(|field| field.index_name == index_name);
+    /// Groups the `indexes` that can share a plan: those with one interned mapping and equal stringless fields. Yields the
+    /// request to compile, the mapping and the positions of each group.
+    pub fn group_indexes<'a>(
+        &'a self,
+        indexes: &'a [Arc<IndexMetadata>],
+    ) -> impl Iterator<Item = (Cow<'a, Self>, &'a Mapping, Vec<usize>)> {
+        let mut fields_by_index = HashMap::<&str, Vec<_>>::default();
+        for field in &self.stringless_fields {
+            fields_by_index.entry(&field.index_name).or_default().push(field);
         }
-        request
+        let (mut groups, mut group_numbers) = (Vec::new(), HashMap::default());
+        for (position, index) in indexes.iter().enumerate() {
+            let fields = fields_by_index.get(index.name.as_str()).cloned().unwrap_or_default();
+            let field_key: Vec<_> =
+                fields.iter().map(|field| (&field.pattern, field.has_text_dates, field.kinds)).collect();
+            let number =
+                *group_numbers.entry((Arc::as_ptr(&index.mapping).addr(), field_key)).or_insert_with(|| {
+                    groups.push((fields, &*index.mapping, Vec::new()));
+                    groups.len() - 1
+                });
+            groups[number].2.push(position);
+        }
+        let mut common_request = Cow::Borrowed(self);
+        if !self.stringless_fields.is_empty() {
+            common_request.to_mut().stringless_fields = Vec::new();
+        }
+        groups.into_iter().map(move |(fields, mapping, positions)| {
+            let mut request = common_request.clone();
+            if !fields.is_empty() {
+                request.to_mut().stringless_fields = fields.into_iter().cloned().collect();
+            }
+            (request, mapping, positions)
+        })
     }
 }
 
 impl SearchResult {
+    /// This result of [`RequestKind::ListFields`] by index name and path.
+    pub fn into_index_fields(self) -> BTreeMap<String, BTreeMap<String, ValueKinds>> {
+        let mut indexes = BTreeMap::<String, BTreeMap<_, _>>::new();
+        for (key, kinds) in self.fields {
+            let Some((index_name, path)) = key.split_once('/') else { continue };
+            indexes.entry(index_name.to_owned()).or_default().insert(path.to_owned(), kinds);
+        }
+        indexes
+    }
+
     /// Applies this result of [`RequestKind::InspectFields`] to `fields`.
     pub fn retain_stringless_fields(&self, fields: &mut Vec<StringlessField>) {
         fields.retain_mut(|field| {

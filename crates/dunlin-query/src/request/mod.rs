@@ -80,8 +80,9 @@ pub enum RequestKind {
     /// Fills only `SearchResult::statistics`. See [`SearchRequest::create_statistics_request`].
     Statistics,
     /// Fills only `SearchResult::fields`, from the segments that overlap the query's time range.
+    /// See `SearchResult::into_index_fields`.
     ListFields,
-    /// As `ListFields`, but only for `stringless_fields`, from live rows, and separately for each index.
+    /// As `ListFields`, but only for `stringless_fields`, and from live rows.
     InspectFields,
     /// Fills only `SearchResult::inspected_paths`, from the footers of all segments in the query's time range.
     InspectFooters,

@@ -400,7 +400,11 @@ fn indexes_with_different_mappings_merge() {
 fn fields_are_listed_with_their_kinds() {
     let request = SearchRequest { kind: RequestKind::ListFields, ..SearchRequest::default() };
     let sources = [json!({"a": {"b": 1}, "seen": "2026-01-02T03:04:05Z"}), json!({"a.b": [1.5, "x", true]})];
-    let fields = search_sources(&request, &Mapping::default(), sources).unwrap().fields;
+    let fields = search_sources(&request, &Mapping::default(), sources)
+        .unwrap()
+        .into_index_fields()
+        .remove(INDEX_NAME)
+        .unwrap();
     let date = ValueKinds { has_dates: true, ..ValueKinds::default() };
     let mixed = ValueKinds {
         has_strings: true,
