@@ -211,6 +211,9 @@ class Interpreter:
                     # A sequence number depends on the tests that ran earlier on the shard.
                     if "_seq_no" in str(path):
                         found, detail = "", found + detail
+                    # So do a generated id, which has 32 characters, and the `_doc` of its hit.
+                    elif name == "length" and re.search(r"'_id': '[\w-]{32}'", found):
+                        found, detail = f": found {len(actual)} elements", found + detail
                     raise StepError(f"{name} {path}{found}", detail)
 
     def refresh_before_search(self, name: str, arguments: dict[str, Any]) -> None:
