@@ -6,7 +6,7 @@ use std::time::Duration;
 use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_catalog::{CatalogClient, ResolvedIndex};
 use dunlin_cluster::{Member, Membership, Role};
-use dunlin_core::limits::VIEW_TIMEOUT;
+use dunlin_core::limits::{MAX_SEARCH_DURATION, VIEW_TIMEOUT};
 use dunlin_core::{
     Environment, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, format_error,
 };
@@ -30,7 +30,7 @@ use crate::tasks::{TaskDescription, TasksRequest, send_tasks_request};
 use crate::topology::{Ranking, ReplicaPreference};
 use crate::{
     IndexExpression, PointInTime, SearchCall, SearchIndex, SearchOptions, SearchResponse, SearchTarget,
-    SearcherConfig,
+    SearcherConfig, ShardFailure,
 };
 
 /// Each resolution after the first follows a concurrent change of an index.
@@ -111,9 +111,15 @@ impl SearchClient {
                 options.session.advance_shard(*shard, session.get_sequence(*shard));
             }
             match self.search_indexes(&indexes, &pending_versions, &request, &options, start_time).await? {
-                Resolved::Current(response) => {
+                Resolved::Current(mut response) => {
                     if !omitted_indexes.is_empty() {
-                        Box::pin(self.catalog.wait_for_deletions(&omitted_indexes)).await?;
+                        Box::pin(self.confirm_omissions(
+                            &omitted_indexes,
+                            &options,
+                            start_time,
+                            &mut response,
+                        ))
+                        .await?;
                     }
                     session.merge_token(&response.session);
                     return Ok(SearchResponse { session, ..response });
@@ -122,6 +128,40 @@ impl SearchClient {
             }
         }
         Err(format_error!(Unavailable, "the indexes changed {MAX_RESOLUTION_COUNT} times during the search"))
+    }
+
+    /// Waits, within the search's timeout, until `omitted_indexes` are deleted. Otherwise `response` is incomplete.
+    async fn confirm_omissions(
+        &self,
+        omitted_indexes: &[Arc<IndexMetadata>],
+        options: &SearchOptions,
+        start_time: MonotonicTime,
+        response: &mut SearchResponse,
+    ) -> Result<()> {
+        let deadline = start_time + options.timeout.unwrap_or(MAX_SEARCH_DURATION).min(MAX_SEARCH_DURATION);
+        let error = match self
+            .peers
+            .environment
+            .run_until(deadline, self.catalog.wait_for_deletions(omitted_indexes))
+            .await
+        {
+            Some(Ok(())) => return Ok(()),
+            Some(Err(error)) => error,
+            None => format_error!(
+                Unavailable,
+                "the deletion of a searched index did not finish within the [timeout]"
+            ),
+        };
+        if !options.allow_partial_results {
+            return Err(error);
+        }
+        for index in omitted_indexes {
+            let create_failure =
+                |&shard| ShardFailure { index_name: index.name.clone(), shard, error: error.clone() };
+            response.failures.extend(index.shards.iter().map(create_failure));
+            response.shard_count += index.shards.len() as u32;
+        }
+        Ok(())
     }
 
     async fn resolve_target(&self, target: &SearchTarget) -> Result<Vec<SearchIndex>> {

@@ -82,12 +82,17 @@ struct StoredKey {
 }
 
 /// Stores the new record of each key, and makes every node reload its cached keys within `REVOCATION_DELAY`.
-/// Fails with `VersionConflict`, changing nothing, if one of the keys was changed after it was read.
+/// Fails with `VersionConflict`, changing nothing, if a key that stays valid was changed after it was read.
 async fn replace_keys(catalog: &CatalogClient, changes: Vec<(&StoredKey, KeyRecord)>) -> Result<()> {
     let ((namespace, key), generation) = (GENERATION_RESOURCE, generate_random_text(KEY_ID_LENGTH)?);
     let mut writes = vec![(namespace.to_owned(), key.to_owned(), generation.into(), ResourceCondition::None)];
     for (StoredKey { id, value, .. }, record) in changes {
-        let condition = ResourceCondition::Equals(value.clone());
+        // An invalidation is final, so it may overwrite a concurrent update, which then cannot starve it.
+        let condition = if record.is_invalidated {
+            ResourceCondition::None
+        } else {
+            ResourceCondition::Equals(value.clone())
+        };
         writes.push((
             KEY_NAMESPACE.to_owned(),
             id.clone(),
@@ -292,7 +297,7 @@ pub(crate) async fn serve_invalidation(request: &Request<'_>) -> Result<Reply> {
     if ids.is_empty() && name.is_none() {
         return Err(create_validation_error("one of [ids] and [name] is required"));
     }
-    let keys = retry_on_conflict(|| invalidate_keys(request, &ids, name.as_deref())).await?;
+    let keys = invalidate_keys(request, &ids, name.as_deref()).await?;
     // Also if every key was invalid before: the request may repeat one whose change has not reached every node yet.
     if !keys.is_empty() {
         request.api.environment.sleep(REVOCATION_DELAY).await;

@@ -128,8 +128,9 @@ impl<'a> Action<'a> {
         let json = match Json::parse(line) {
             Ok(json) => json,
             Err(error) => {
-                // Such as half of a surrogate pair in `_id`. The lines that follow can still be paired.
-                let members = list_raw_members(trim_body(line)).unwrap_or_default();
+                // Such as invalid UTF-8 or half of a surrogate pair in `_id`. The lines that follow can still be paired.
+                let text = String::from_utf8_lossy(trim_body(line));
+                let members = list_raw_members(text.as_bytes()).unwrap_or_default();
                 let [(key, _)] = members[..] else { return Err(error) };
                 let Some(kind) = ActionKind::find(decode_raw_key(key).as_bytes()) else { return Err(error) };
                 (self.kind, self.error) = (kind, Some(Box::new(error)));
@@ -137,7 +138,8 @@ impl<'a> Action<'a> {
             }
         };
         let root = Node::from_root(&json);
-        let (name, node) = match root.read_members()?[..] {
+        let members = root.read_members()?;
+        let (name, node) = match members[..] {
             // Elasticsearch 8 ignores members after the action, and winston-elasticsearch sends one.
             [first, ref others @ ..]
                 if first.1.is_object()
@@ -153,7 +155,11 @@ impl<'a> Action<'a> {
                 "expected one of [create, delete, index, update] but found [{name:.100}]"
             )
         })?;
-        self.error = node.read_object_with(|object| self.take_members(object)).err().map(Box::new);
+        match node.read_object_with(|object| self.take_members(object)) {
+            // That is more likely a document without its action.
+            Err(error) if members.len() > 1 => return Err(error),
+            result => self.error = result.err().map(Box::new),
+        }
         Ok(())
     }
 

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use dunlin_core::{Error, Result, Timestamp};
 use dunlin_dsl::json::{JsonWriter, trim_body};
 use dunlin_segment::list_raw_members;
-use serde_json::value::RawValue;
 
 use super::action::{Action, ActionKind};
+use super::invalid_lines::repair_body;
 use super::plan::{CompletedWrite, WritePlan, reserve_write_memory};
 use super::receipt::{ReceiptFormat, write_failure};
 use crate::transport::response::create_validation_error;
@@ -21,7 +21,7 @@ const MAX_UNRESERVED_BYTES: usize = 6 << 20;
 const RESPONSE_BYTES_PER_ITEM: usize = 224;
 
 pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
-    let (body, now) = (request.body.clone(), request.get_wall_time());
+    let (body, now) = (repair_body(request, request.body.clone()), request.get_wall_time());
     let defaults = Action::read_url(request, ActionKind::Index)?;
     let count_actions = || memchr::memchr_iter(b'\n', &body).count() / 2;
     let parse_memory = (body.len() > MAX_UNRESERVED_BYTES)
@@ -63,11 +63,11 @@ fn write_response(
     Ok(body)
 }
 
-/// An action with invalid options is one too, but a document such as `{"index":"web"}` is not.
+/// An action with invalid options is one too, but not a document such as `{"index":"web"}`, or one with more members.
 fn is_action_line(line: &[u8]) -> bool {
-    let has_object =
-        |members: Vec<(_, &RawValue)>| members.first().is_some_and(|(_, value)| value.get().starts_with('{'));
-    Action::default().read_line(line).is_ok() && list_raw_members(trim_body(line)).is_ok_and(has_object)
+    let members = list_raw_members(trim_body(line)).unwrap_or_default();
+    matches!(members[..], [(_, options)] if options.get().starts_with('{'))
+        && Action::default().read_line(line).is_ok()
 }
 
 /// Skips blank lines, and accepts CRLF, a byte order mark and a missing final newline.

@@ -4,6 +4,7 @@ use dunlin_core::{ErrorKind, Result, format_error};
 use dunlin_dsl::json::{JsonWriter, trim_body};
 
 use super::action::{Action, ActionKind};
+use super::invalid_lines::repair_body;
 use super::plan::WritePlan;
 use super::receipt::ReceiptFormat;
 use crate::transport::{Reply, Request};
@@ -50,7 +51,11 @@ pub(crate) async fn serve_delete(request: &Request<'_>) -> Result<Reply> {
 }
 
 async fn serve_write(request: &Request<'_>, kind: ActionKind) -> Result<Reply> {
-    let source = if kind == ActionKind::Delete { Default::default() } else { request.require_body()? };
+    let source = if kind == ActionKind::Delete {
+        Default::default()
+    } else {
+        repair_body(request, request.require_body()?)
+    };
     let mut plan = WritePlan::new(request.get_wall_time());
     plan.add_action(Action::read_url(request, kind)?, source)?;
     let completed = plan.execute(request).await?;

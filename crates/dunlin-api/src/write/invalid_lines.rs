@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use dunlin_core::{Error, ErrorKind, Result};
 use dunlin_router::{BulkOutcome, BulkWrite, WriteItem};
 use http::header::USER_AGENT;
@@ -18,11 +19,11 @@ pub(super) fn is_ignoring_item_errors(request: &Request) -> bool {
         || user_agent.is_some_and(|name| name.as_bytes().starts_with(b"syslog-ng"))
 }
 
-pub(super) fn replace_invalid_utf8(write: &mut BulkWrite) {
-    for item in &mut write.items {
-        if let Cow::Owned(text) = String::from_utf8_lossy(&item.source) {
-            item.source = text.into();
-        }
+/// Replaces invalid UTF-8, in action lines too, if the sender ignores item errors.
+pub(super) fn repair_body(request: &Request, body: Bytes) -> Bytes {
+    match is_ignoring_item_errors(request).then(|| String::from_utf8_lossy(&body)) {
+        Some(Cow::Owned(text)) => text.into(),
+        _ => body,
     }
 }
 

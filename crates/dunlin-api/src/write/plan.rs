@@ -13,7 +13,7 @@ use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
-use super::invalid_lines::{is_ignoring_item_errors, replace_invalid_utf8, store_invalid_lines};
+use super::invalid_lines::{is_ignoring_item_errors, store_invalid_lines};
 use super::metering::run_metered_write;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
@@ -147,9 +147,12 @@ impl WritePlan {
         );
         let [never, index, alias, data_stream] = &mut self.target_positions;
         let (auto_create, positions) = match action {
-            // The index keeps the version, so that an older one that arrives later is refused.
-            Action { kind: ActionKind::Delete, .. } if has_external_version => (AutoCreate::Index, index),
-            Action { kind: ActionKind::Delete, .. } => (AutoCreate::Never, never),
+            // A delete with an external version creates its index, which keeps the version, so that an older one that arrives later is refused.
+            Action { kind: ActionKind::Delete, requires_alias, .. }
+                if *requires_alias || !has_external_version =>
+            {
+                (AutoCreate::Never, never)
+            }
             Action { requires_alias: true, .. } => (AutoCreate::RequireAlias, alias),
             Action { requires_data_stream: true, .. } => (AutoCreate::DataStream, data_stream),
             _ => (AutoCreate::Index, index),
@@ -187,13 +190,9 @@ impl WritePlan {
         }
         self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
-        let stores_invalid_lines = is_ignoring_item_errors(request);
-        if stores_invalid_lines {
-            replace_invalid_utf8(&mut self.write);
-        }
         let write = Arc::new(self.write);
         let mut outcome = run_metered_write(request, &write).await?;
-        if stores_invalid_lines {
+        if is_ignoring_item_errors(request) {
             Box::pin(store_invalid_lines(request, &write, &mut outcome)).await?;
         }
         request.session.record_write(&outcome.session);

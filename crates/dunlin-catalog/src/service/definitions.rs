@@ -36,13 +36,13 @@ impl IndexSettings {
 
     pub(super) fn merge_settings(&mut self, overrides: &Self) {
         // A later template's `data_retention` replaces `index.retention` only by a longer one.
-        let is_lengthened = match (self.retention, overrides.get_data_retention_seconds()) {
-            (Some(Retention::Seconds(seconds)), Some(data_seconds)) => {
-                data_seconds.is_none_or(|data| data > seconds)
-            }
-            _ => false,
-        };
-        if is_lengthened || overrides.other.contains_key("retention") {
+        if let (Some(Retention::Seconds(seconds)), Some(data_seconds)) =
+            (self.retention, overrides.get_data_retention_seconds())
+        {
+            self.retention =
+                Some(data_seconds.map_or(Retention::Forever, |data| Retention::Seconds(data.max(seconds))));
+        }
+        if overrides.other.contains_key("retention") {
             self.retention = None;
         }
         self.home_shard_count = overrides.home_shard_count.or(self.home_shard_count);

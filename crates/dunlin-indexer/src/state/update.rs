@@ -305,7 +305,12 @@ impl<'a> DocumentNode<'a> {
 
 /// Ignores white space. Digits and signs are compared too, since parsing rounds long numbers and equates -0.0 with 0.0.
 fn is_same_value(left: &[u8], right: &[u8]) -> bool {
-    let parse_value = |text| serde_json::from_slice::<serde_json::Value>(text).ok();
+    // A parsed value has lost a repeated key's earlier values, and with them a colon.
+    let count_colons = |text: &[u8]| text.iter().filter(|&&byte| byte == b':').count();
+    let parse_value = |text| {
+        let value = serde_json::from_slice::<serde_json::Value>(text).ok()?;
+        (count_colons(value.to_string().as_bytes()) >= count_colons(text)).then_some(value)
+    };
     let is_numeric = |byte: &&u8| byte.is_ascii_digit() || **byte == b'-';
     left == right
         || (left.iter().filter(is_numeric).eq(right.iter().filter(is_numeric))

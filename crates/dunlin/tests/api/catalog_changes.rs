@@ -117,8 +117,12 @@ async fn creates_index_only_for_delete_with_external_version(client: Client) {
         json!({"delete": {"_index": "unversioned", "_id": "1"}}),
         json!({"delete": {"_index": "versioned", "_id": "1", "version": 5, "version_type": "external_gte"}}),
     ]);
-    let response = client.fetch_json("POST /_bulk?require_alias=true", body).await;
-    assert_eq!(collect_values(&response["items"], "/delete/result"), json!([null, "not_found"]));
+    for (parameters, expected) in
+        [("?require_alias=true", json!([null, null])), ("", json!([null, "not_found"]))]
+    {
+        let response = client.fetch_json(&format!("POST /_bulk{parameters}"), &body).await;
+        assert_eq!(collect_values(&response["items"], "/delete/result"), expected);
+    }
     client.assert_error("GET /unversioned/_doc/1", "", 404, "no such index").await;
     client
         .assert_error("PUT /versioned/_doc/1?version=4&version_type=external", "{}", 409, "version conflict")

@@ -97,6 +97,7 @@ async fn pairs_actions_around_blank_and_unusual_lines(client: Client) {
     let lines = [
         [r#"{"index":{}}"#, ""],
         [r#"{"index":{"pipeline":"a"}}"#, " "],
+        [r#"{"index":{}}"#, "\n{\"delete\":{\"_id\":\"1\"},\"message\":\"a\"}"],
         [r#"{"index":{},"attempts":0}"#, r#"{"index":{}}"#],
         [r#"{"index":{}}"#, "\n{\"index\":\"web\"}"],
         [r#"{"create":{"_id":"\ud83d"}}"#, "{}"],
@@ -104,7 +105,7 @@ async fn pairs_actions_around_blank_and_unusual_lines(client: Client) {
         [r#"{"create":{}}"#, "{}"],
     ];
     let response = client.fetch_json("POST /paired/_bulk", lines.as_flattened().join("\n")).await;
-    assert_eq!(list_item_statuses(&response), json!([400, 400, 201, 201, 400, 400, 201]));
+    assert_eq!(list_item_statuses(&response), json!([400, 400, 201, 201, 201, 400, 400, 201]));
     client
         .assert_error("POST /paired/_bulk", "{\"index\":{},\"delete\":{}}\n{}", 400, "exactly one action")
         .await;

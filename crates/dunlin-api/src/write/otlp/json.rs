@@ -269,6 +269,11 @@ impl JsonMessage for ValueMembers {
                 b'{' => read_message(cursor, depth)?,
                 _ => KeyValueList { values: read_attributes(cursor, depth)? },
             }),
+            // An index into the string table of a profile, which logs do not have.
+            "stringValueStrindex" | "string_value_strindex" => {
+                cursor.read_raw_value();
+                return Ok(());
+            }
             _ => {
                 self.is_plain = true;
                 return append_attribute(&mut self.values, key, cursor, depth);

@@ -206,6 +206,17 @@ fn derive_index_name(prefix: &str, attributes: &[KeyValue]) -> String {
         .iter()
         .find(|attribute| attribute.key == "service.name")
         .and_then(|attribute| attribute.value.value.as_ref());
+    // In JSON, an `AnyValue` with an unknown member is kept whole.
+    let value = match value {
+        Some(Value::Object(object)) => {
+            let member = object
+                .values
+                .iter()
+                .find(|member| member.key == "stringValue" || member.key == "string_value");
+            member.and_then(|member| member.value.value.as_ref())
+        }
+        value => value,
+    };
     let service = match value {
         Some(Value::String(name)) if !name.is_empty() => String::from_utf8_lossy(name).to_lowercase(),
         _ => "unknown_service".to_owned(),
