@@ -1,13 +1,8 @@
 """A client can tell from the transport that a streamed response failed.
 
 Trigger: an HTTP/1.0 client, as nginx is by default, reads a search response of 90 MB, and its API key is
-invalidated after the headers. The connection ends with a FIN, which in HTTP/1.0 means a complete body. The
-control uses HTTP/1.1.
-
-Cause: dunlin-api/src/transport/streaming.rs ends a failed body with a normal close, not a reset.
+invalidated after the headers. The control uses HTTP/1.1.
 """
-
-# Expected failure: depends on timing
 
 import http.client
 import json

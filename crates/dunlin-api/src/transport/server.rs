@@ -98,6 +98,8 @@ pub(crate) struct Connection {
     pub has_unread_body: AtomicBool,
     /// Set while the handler of an administrative change runs. It is not cancelled when the client disconnects.
     pub is_change_running: AtomicBool,
+    /// A streamed response has been started and not finished.
+    pub has_incomplete_response: AtomicBool,
     pub lacks_required_tls: bool,
     /// Passes one part of a streamed response from its handler to its body.
     pub pending_part: Mutex<Option<http::Response<Bytes>>>,
@@ -194,9 +196,13 @@ async fn serve_connection(
     permit: ConnectionPermit,
     mut stop_receiver: watch::Receiver<bool>,
 ) {
-    if let Some(connection) = serve_requests(api.clone(), &mut stream, permit, &mut stop_receiver).await
-        && connection.has_unread_body.load(Ordering::Relaxed)
-    {
+    let Some(connection) = serve_requests(api.clone(), &mut stream, permit, &mut stop_receiver).await else {
+        return;
+    };
+    if connection.has_incomplete_response.load(Ordering::Relaxed) {
+        // In HTTP/1.0 an orderly close ends the body, so only a reset tells the client that it is incomplete.
+        let _ = stream.set_zero_linger();
+    } else if connection.has_unread_body.load(Ordering::Relaxed) {
         api.body_reader.refusal_limiter.drain_connection(&stream).await;
     }
 }
@@ -226,6 +232,7 @@ async fn serve_requests(
         expiry_time: Instant::now() + api.environment.apply_jitter(api.config.max_connection_age),
         has_unread_body: AtomicBool::new(false),
         is_change_running: AtomicBool::new(false),
+        has_incomplete_response: AtomicBool::new(false),
         lacks_required_tls: !is_encrypted && !api.config.allows_plain_api,
     });
     let service = service_fn(|request| {

@@ -3,7 +3,7 @@
 //! A handler is suspended after each part until the connection can take another, so a client that does not read holds
 //! one part. The first part carries the status and the headers.
 //!
-//! Invariant: a handler that fails after its first part closes the connection without the final chunk, so a client
+//! Invariant: a handler that fails after its first part resets the connection without the final chunk, so a client
 //! never takes an incomplete response for a whole one.
 
 use std::pin::Pin;
@@ -86,12 +86,14 @@ impl Body for ResponseBody {
             if self.handler.is_none() {
                 return Poll::Ready(None);
             }
+            self.connection.has_incomplete_response.store(true, Ordering::Relaxed);
             let part = ready!(self.poll_part(context))?;
             if part.status() != StatusCode::OK {
                 let cause = String::from_utf8_lossy(part.body());
                 tracing::warn!(%cause, "a response failed after its headers were sent");
                 return Poll::Ready(Some(Err(format_error!(Unavailable, "the response is incomplete"))));
             }
+            self.connection.has_incomplete_response.store(self.handler.is_some(), Ordering::Relaxed);
             self.next_bytes = part.into_body();
         }
         Poll::Ready(Some(Ok(Frame::data(std::mem::take(&mut self.next_bytes)))))
