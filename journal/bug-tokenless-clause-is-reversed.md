@@ -7,5 +7,4 @@
 - **Fix.** The pass runs on the search's snapshot and reads live rows. That alone would delete everything as soon as the last `user` is deleted or expires. Nothing
   tells whether a field without text once had some, so a deletion takes only the rows that match both with and without the clause.
 - **Cost**, by design: such a search takes a view of the whole index, and does not run shard by shard. A deletion with `NOT absent:"-"` deletes nothing, although the search finds every document.
-- **Not changed.** On a field with text, `status:404 AND user:"-"` still deletes every 404, as the search shows and as in Elasticsearch.
 - **Test.** `tests/reproductions/tokenless_clause_is_reversed.py`, `reads_tokenless_clauses_narrowly` in `crates/dunlin/tests/api/deletions.rs`, and `field_kinds.rs` beside it.

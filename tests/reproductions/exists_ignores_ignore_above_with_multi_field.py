@@ -3,8 +3,6 @@
 ECS templates declare many fields this way, such as `user.name` and `process.executable`. `--control` omits the multi-field.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 
 from queries_support import SearchClient, run_checks

@@ -23,6 +23,8 @@ pub struct InspectedPath {
     pub(crate) is_ambiguous: bool,
     /// The request has a quoted number for this field, which counts as one of its strings.
     pub(crate) has_quoted_literal: bool,
+    /// `kinds.has_dates` must be exact also beside other strings.
+    pub(crate) needs_dates: bool,
     /// Exact after [`RequestKind::InspectRows`], and otherwise a superset for the segments that were read.
     pub(crate) kinds: ValueKinds,
     /// A live row in the time range is known to have a value.
@@ -36,6 +38,7 @@ impl InspectedPath {
         self.affects_scalars |= other.affects_scalars;
         self.is_ambiguous |= other.is_ambiguous;
         self.has_quoted_literal |= other.has_quoted_literal;
+        self.needs_dates |= other.needs_dates;
         self.kinds.merge(other.kinds);
         self.has_live_values |= other.has_live_values;
     }

@@ -346,7 +346,7 @@ impl<'a> SyntaxParser<'a> {
         let is_comparison = has_field
             || self.has_default_field && !selects_all_fields(&self.default_fields)
             || !self.matches_fragments
-                && (bound.value.time_range.is_some() || bound.value.text.parse().is_ok_and(f64::is_finite));
+                && (bound.value.is_meant_as_date() || bound.value.text.parse().is_ok_and(f64::is_finite));
         let (lower, upper) = if text.starts_with('>') { (Some(bound), None) } else { (None, Some(bound)) };
         is_comparison.then_some(Predicate::Range { lower, upper })
     }

@@ -71,8 +71,13 @@ impl<'a> SegmentInspector<'a, '_> {
 
     /// For [`crate::RequestKind::InspectFields`].
     pub fn inspect_fields(&mut self, result: &mut PartialResult) -> Result<()> {
-        for pattern in self.plan.inspected_paths.keys() {
-            let kinds = self.find_live_kinds(select_columns(self.reader.segment, pattern))?;
+        for (pattern, usage) in &self.plan.inspected_paths {
+            let mut kinds = self.find_live_kinds(select_columns(self.reader.segment, pattern))?;
+            for column in select_columns(self.reader.segment, pattern) {
+                if usage.needs_dates && !kinds.has_dates && column.value_type == ValueType::String {
+                    kinds.has_dates = self.has_live_value(column, Conversion::IsoDates)?;
+                }
+            }
             result.fields.insert(format_field_key(self.reader.context.index_name, pattern), kinds);
         }
         Ok(())

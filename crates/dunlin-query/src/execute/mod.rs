@@ -127,8 +127,10 @@ impl SearchPlan {
     /// The result for a segment, if its summary is enough to compute it.
     pub fn search_summary(&self, context: &SegmentContext) -> Option<PartialResult> {
         let summary = context.summary;
-        let matches_nothing =
-            matches!(self.root, Node::None) && self.term_lists.is_empty() && self.kind == RequestKind::Search;
+        let matches_nothing = matches!(self.root, Node::None)
+            && self.term_lists.is_empty()
+            && self.inspected_paths.is_empty()
+            && self.kind == RequestKind::Search;
         if matches_nothing || summary.row_count == 0 || !self.time_range.overlaps(summary.time_range) {
             return Some(PartialResult::default());
         }

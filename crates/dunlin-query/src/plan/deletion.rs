@@ -3,24 +3,31 @@
 //! Invariant: a deletion matches no row that the same search does not. Where a search would guess, and the guess could
 //! add matches, the deletion fails or takes only the rows that match in every reading.
 
-use dunlin_core::{Mapping, Result, format_error};
+use std::hash::Hash;
 
-use super::field::{FieldClass, FieldResolver, Source};
-use super::predicate::{compile_predicate, resembles_date};
-use super::tokenless::resolve_clauses;
+use dunlin_core::{Mapping, Result, format_error, matches_wildcard};
+
+use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
+use super::pattern::split_boost;
+use super::predicate::{compile_predicate, list_equal_values, resembles_date};
+use super::tokenless::{format_field_key, resolve_clauses};
 use crate::conversion::Conversion;
 use crate::*;
 
 /// Each doubles the number of readings.
 const MAX_UNDECIDED_FIELD_COUNT: usize = 4;
 
-/// Visits the clauses on one named field whose value must fit that field: ranges, and negated clauses. A negated clause
-/// that cannot match selects every row.
-fn visit_checked_clauses(query: &Query, is_negated: bool, visit: &mut dyn FnMut(&str, &Predicate)) {
+/// Visits the clauses whose value must fit their fields: ranges, and negated clauses. A negated clause that cannot match
+/// selects every row.
+fn visit_checked_clauses(
+    query: &Query,
+    is_negated: bool,
+    visit: &mut dyn FnMut(&[FieldPattern], &Predicate),
+) {
     match query {
         Query::Field(FieldQuery { fields, predicate, .. }) => {
-            if selects_one_field(fields) && (is_negated || matches!(predicate, Predicate::Range { .. })) {
-                visit(&fields[0].pattern, predicate)
+            if is_range(predicate) || is_negated && *predicate != Predicate::Exists {
+                visit(fields, predicate)
             }
         }
         Query::Clauses(_) => {
@@ -42,18 +49,179 @@ fn visit_checked_clauses(query: &Query, is_negated: bool, visit: &mut dyn FnMut(
     }
 }
 
+fn is_range(predicate: &Predicate) -> bool {
+    matches!(predicate, Predicate::Range { .. } | Predicate::Match(MatchOptions { comparison: Some(_), .. }))
+}
+
+/// The names and patterns of `fields`, with the default fields in place of their placeholder.
+fn list_patterns(fields: &[FieldPattern], resolver: &mut FieldResolver) -> Vec<String> {
+    let defaults = resolver.get_mapping().get_default_fields();
+    defaults.hash(&mut resolver.hasher);
+    match (fields, defaults) {
+        ([field], Some(defaults)) if field.pattern == DEFAULT_FIELDS_PATTERN => {
+            defaults.iter().map(|text| split_boost(text).0.to_owned()).collect()
+        }
+        _ => fields.iter().map(|field| field.pattern.clone()).collect(),
+    }
+}
+
+/// A field, or the undeclared fields of a pattern, that a checked clause selects.
+struct CheckedField {
+    name: String,
+    class: FieldClass,
+    /// If the field is undeclared, the path or pattern of its values.
+    inspected_path: Option<String>,
+}
+
+fn list_checked_fields(
+    fields: &[FieldPattern],
+    predicate: &Predicate,
+    resolver: &mut FieldResolver,
+) -> Vec<CheckedField> {
+    let (mapping, mut checked_fields) = (resolver.get_mapping(), Vec::new());
+    for pattern in list_patterns(fields, resolver) {
+        let mut names = vec![pattern.as_str()];
+        if pattern.contains('*') {
+            let declared_names = mapping.fields.keys().map(String::as_str).chain([TIMESTAMP_FIELD]);
+            names = declared_names.filter(|name| matches_wildcard(&pattern, name)).collect();
+            let options = mapping.find_value_options(&pattern);
+            options.hash(&mut resolver.hasher);
+            let path = pattern.strip_suffix(KEYWORD_SUFFIX);
+            checked_fields.push(CheckedField {
+                name: pattern.clone(),
+                class: match path {
+                    Some(_) => FieldClass::Typed(Conversion::Strings),
+                    None => FieldClass::Undeclared { has_keyword_strings: false, is_named: true, options },
+                },
+                inspected_path: Some(path.unwrap_or(&pattern).to_owned()),
+            });
+        }
+        for name in names {
+            // The compiler reports a name that cannot be resolved, unless it is `_id`.
+            // Of the two readings of `a.keyword`, the first is the usual one.
+            let Some((source, class)) = resolver.resolve_name(name).unwrap_or_default().into_iter().next()
+            else {
+                continue;
+            };
+            let inspected_path = match (source, &class) {
+                (Source::Columns(path), FieldClass::Undeclared { .. }) => Some(path),
+                (Source::Columns(path), _) if is_range(predicate) && mapping.find_field(&path).is_none() => {
+                    Some(path)
+                }
+                _ => None,
+            };
+            checked_fields.push(CheckedField { name: name.to_owned(), class, inspected_path });
+        }
+    }
+    checked_fields
+}
+
+const DATE: Conversion = Conversion::Date { format: None, has_nanoseconds: false };
+
+fn check_conversion(predicate: &Predicate, conversion: Conversion) -> Result<()> {
+    compile_predicate(predicate, &FieldClass::Typed(conversion)).map(drop)
+}
+
+/// Fails unless `range`, whose bounds are `literals`, fits the numbers and also the dates among `kinds`.
+fn check_range(
+    range: &Predicate,
+    literals: &[&Literal],
+    class: &FieldClass,
+    kinds: ValueKinds,
+) -> Result<()> {
+    let (has_text_dates, has_keyword_strings) = match class {
+        FieldClass::Undeclared { options, has_keyword_strings, .. } => {
+            (options.has_text_dates, *has_keyword_strings)
+        }
+        _ => (true, true),
+    };
+    if kinds.has_dates && has_text_dates {
+        let is_date_prefix = |text: &str| {
+            text.as_bytes().first_chunk::<4>().is_some_and(|year| year.iter().all(u8::is_ascii_digit))
+                && !text.contains("||")
+        };
+        if let Some(literal) = literals.iter().find(|literal| !is_date_prefix(&literal.text)) {
+            return Err(format_error!(
+                InvalidArgument,
+                "its dates are compared as text, so the bound [{}] must be an ISO 8601 date without date math",
+                literal.text
+            ));
+        }
+    } else if kinds.has_dates {
+        check_conversion(range, DATE)?;
+    }
+    if !matches!(class, FieldClass::Undeclared { .. }) {
+        return Ok(());
+    }
+    let has_numbers = kinds.has_integers || kinds.has_floats;
+    if has_numbers {
+        check_conversion(range, Conversion::Double)?;
+    } else if kinds.has_booleans && !kinds.has_dates && !kinds.has_strings {
+        check_conversion(range, Conversion::Boolean)?;
+    }
+    if has_text_dates || has_numbers || kinds.has_dates {
+        return Ok(());
+    }
+    // A date matches no text, and would read quoted numbers as milliseconds.
+    let is_date =
+        |literal: &&&Literal| literal.time_range.is_some() && Value::parse_number(&literal.text).is_none();
+    match literals.iter().find(is_date) {
+        Some(literal) if kinds.has_strings => Err(format_error!(
+            InvalidArgument,
+            "the bound [{}] is a date, but the field holds no ISO 8601 date",
+            literal.text
+        )),
+        _ if !has_keyword_strings && literals.iter().any(|literal| resembles_date(&literal.text)) => {
+            check_conversion(range, DATE)
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Fails unless `predicate` fits one of `kinds`, which has no strings.
 fn check_kinds(predicate: &Predicate, kinds: ValueKinds) -> Result<()> {
     let conversions = [
-        (kinds.has_dates, Conversion::Date { format: None, has_nanoseconds: false }),
+        (kinds.has_dates, DATE),
         (kinds.has_integers || kinds.has_floats, Conversion::Double),
         (kinds.has_booleans, Conversion::Boolean),
     ];
     let results = conversions
         .into_iter()
         .filter(|(is_held, _)| *is_held)
-        .map(|(_, conversion)| compile_predicate(predicate, &FieldClass::Typed(conversion)).map(drop));
+        .map(|(_, conversion)| check_conversion(predicate, conversion));
     results.reduce(Result::or).unwrap_or(Ok(()))
+}
+
+/// Makes each clause without a token also compare the whole values of its text fields, as `user.keyword:"-"` does.
+fn add_keyword_fields(query: &mut Query, resolver: &mut FieldResolver) {
+    let mut add_fields = |query: &mut Query| add_keyword_fields(query, resolver);
+    match query {
+        Query::ConstantScore(query) | Query::Boost { query, .. } => add_fields(query),
+        Query::DisMax { queries, .. } => queries.iter_mut().for_each(add_fields),
+        Query::Bool(BoolQuery { must, filter, should, must_not, .. }) => {
+            [must, filter, should, must_not].into_iter().flatten().for_each(add_fields)
+        }
+        Query::Clauses(_) => {
+            *query = std::mem::take(query).drop_tokenless_clauses(&mut |_| false).unwrap_or(Query::MatchNone);
+            add_fields(query)
+        }
+        Query::Field(FieldQuery { fields, predicate, .. })
+            if list_equal_values(predicate).is_some_and(|values| !values.iter().any(Literal::has_tokens)) =>
+        {
+            let mut patterns = list_patterns(fields, resolver);
+            for field in list_checked_fields(fields, predicate, resolver) {
+                if let FieldClass::Text { .. } | FieldClass::Undeclared { has_keyword_strings: false, .. } =
+                    field.class
+                {
+                    let declared = resolver.get_mapping().fields.get(&field.name);
+                    let path = declared.and_then(|field| field.source_path.as_ref()).unwrap_or(&field.name);
+                    patterns.push(format!("{path}{KEYWORD_SUFFIX}"));
+                }
+            }
+            *fields = patterns.into_iter().map(|pattern| FieldPattern { pattern, boost: 1.0 }).collect();
+        }
+        Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } | Query::Field(_) => {}
+    }
 }
 
 /// `query` with every [`Query::Clauses`] resolved.
@@ -74,45 +242,87 @@ fn resolve_all_clauses(
     }
 }
 
+impl StringlessField {
+    fn has_text(&self) -> bool {
+        self.kinds.has_strings || self.kinds.has_dates && self.has_text_dates
+    }
+}
+
+impl SearchResult {
+    /// Those of `fields` in which this result of [`RequestKind::InspectFields`] has text, each with its kinds. A deletion
+    /// lists them in `stringless_fields` too, since its bounds must fit their other values.
+    pub fn list_text_fields(&self, fields: &[StringlessField]) -> Vec<StringlessField> {
+        let add_kinds = |field: &StringlessField| {
+            let kinds = *self.fields.get(&format_field_key(&field.index_name, &field.pattern))?;
+            Some(StringlessField { kinds, ..field.clone() })
+        };
+        fields.iter().filter_map(add_kinds).filter(StringlessField::has_text).collect()
+    }
+}
+
 impl SearchRequest {
-    /// The undeclared paths whose kinds of values [`Self::create_deletion_query`] needs.
+    /// Whether this is a deletion with a range whose check needs to know of dates among other strings.
+    pub fn has_checked_range(&self) -> bool {
+        let mut has_range = false;
+        visit_checked_clauses(&self.query, false, &mut |fields, predicate| {
+            has_range |= is_range(predicate) && fields.iter().any(|field| field.pattern != TIMESTAMP_FIELD)
+        });
+        self.is_deletion && has_range
+    }
+
+    /// The undeclared paths and patterns whose kinds of values [`Self::create_deletion_query`] needs.
     pub(super) fn list_checked_paths(&self, mapping: &Mapping) -> Vec<String> {
         let (mut paths, mut resolver) = (Vec::new(), FieldResolver::new(mapping));
-        visit_checked_clauses(&self.query, false, &mut |name, predicate| {
-            if let Ok([(Source::Columns(path), FieldClass::Undeclared { .. })]) =
-                resolver.resolve_name(name).as_deref()
-                && *predicate != Predicate::Exists
-            {
-                paths.push(path.clone());
-            }
+        visit_checked_clauses(&self.query, false, &mut |fields, predicate| {
+            let fields = list_checked_fields(fields, predicate, &mut resolver);
+            paths.extend(fields.into_iter().filter_map(|field| field.inspected_path));
         });
         paths
     }
 
+    /// Returns whether `field` is declared or has a value.
+    fn check_field(&self, field: &CheckedField, predicate: &Predicate) -> Result<bool> {
+        compile_predicate(predicate, &field.class)?;
+        let Some(path) = &field.inspected_path else { return Ok(true) };
+        let inspected = self.stringless_fields.iter().find(|field| field.pattern == *path);
+        let kinds = inspected.map(|field| field.kinds).unwrap_or_default();
+        let range = match predicate {
+            Predicate::Match(MatchOptions { comparison: Some(range), .. }) => range,
+            _ => predicate,
+        };
+        if let Predicate::Range { lower, upper } = range {
+            let literals: Vec<_> = lower.iter().chain(upper).map(|bound| &bound.value).collect();
+            check_range(range, &literals, &field.class, kinds)?;
+        } else if matches!(field.class, FieldClass::Undeclared { .. })
+            && !inspected.is_some_and(StringlessField::has_text)
+        {
+            check_kinds(predicate, kinds)?;
+        }
+        // Without an entry, the request is compiled before the inspection.
+        Ok(inspected.is_none() || kinds != ValueKinds::default())
+    }
+
+    /// A range must fit each of its fields, and another predicate one of those that exist.
     fn check_deleting_clause(
         &self,
-        name: &str,
+        fields: &[FieldPattern],
         predicate: &Predicate,
         resolver: &mut FieldResolver,
     ) -> Result<()> {
-        // The compiler reports a name that cannot be resolved, unless it is `_id`.
-        // Of the two readings of `a.keyword`, the first is the usual one.
-        if let Some((_, class)) = resolver.resolve_name(name).unwrap_or_default().into_iter().next() {
-            compile_predicate(predicate, &class)?;
-            // If one bound is a date, the range is not meant for the field's other strings.
-            if let (FieldClass::Undeclared { options, .. }, Predicate::Range { lower, upper }) =
-                (&class, predicate)
-                && !options.has_text_dates
-                && lower.iter().chain(upper).any(|bound| resembles_date(&bound.value.text))
-            {
-                check_kinds(predicate, ValueKinds { has_dates: true, ..ValueKinds::default() })?;
+        let mut first_error = None;
+        for field in list_checked_fields(fields, predicate, resolver) {
+            match self.check_field(&field, predicate) {
+                Ok(true) if !is_range(predicate) => return Ok(()),
+                Ok(_) => {}
+                Err(error) => {
+                    first_error.get_or_insert(error.add_context(format_args!("field [{}]", field.name)));
+                }
             }
         }
-        let field = self.stringless_fields.iter().find(|field| field.pattern == name);
-        field.map_or(Ok(()), |field| check_kinds(predicate, field.kinds))
+        first_error.map_or(Ok(()), Err)
     }
 
-    /// The query of a deletion in the index that this request was [selected](Self::select_index) for.
+    /// The query of a deletion in the indexes whose `stringless_fields` this request has.
     pub(super) fn create_deletion_query(&self, resolver: &mut FieldResolver) -> Result<Query> {
         if let Some(path) = self.absent_paths.first() {
             return Err(format_error!(
@@ -121,19 +331,20 @@ impl SearchRequest {
             ));
         }
         let mut result = Ok(());
-        visit_checked_clauses(&self.query, false, &mut |name, predicate| {
+        visit_checked_clauses(&self.query, false, &mut |fields, predicate| {
             if result.is_ok() {
-                result = self
-                    .check_deleting_clause(name, predicate, resolver)
-                    .map_err(|error| error.add_context(format_args!("field [{name}]")));
+                result = self.check_deleting_clause(fields, predicate, resolver);
             }
         });
         result?;
 
         // A field without strings may have held some, and a clause without a token would then be dropped.
         let patterns = self.list_tokenless_patterns(resolver.get_mapping());
-        let undecided: Vec<_> =
-            self.stringless_fields.iter().filter(|field| patterns.contains(&field.pattern)).collect();
+        let undecided: Vec<_> = self
+            .stringless_fields
+            .iter()
+            .filter(|field| !field.has_text() && patterns.contains(&field.pattern))
+            .collect();
         if undecided.len() > MAX_UNDECIDED_FIELD_COUNT {
             return Err(format_error!(
                 LimitExceeded,
@@ -147,7 +358,13 @@ impl SearchRequest {
             resolve_all_clauses(&mut query, resolver, &kept);
             query
         };
-        let filter = (0..1 << undecided.len()).map(create_reading).collect();
+        let mut filter: Vec<_> = (0..1 << undecided.len()).map(create_reading).collect();
+        // A dropped clause was meant to narrow the query, so a row must also match it as it is written.
+        let mut literal_reading = self.query.clone();
+        add_keyword_fields(&mut literal_reading, resolver);
+        if !filter.contains(&literal_reading) {
+            filter.push(literal_reading);
+        }
         Ok(Query::Bool(BoolQuery { filter, ..BoolQuery::default() }))
     }
 }

@@ -170,7 +170,8 @@ impl SearchPlan {
             extract_time_range(&mut request.query, &mut compiler.resolver, compiler.stringless_fields);
         if request.kind == RequestKind::InspectFields {
             let patterns = request.stringless_fields.iter().map(|field| field.pattern.clone());
-            compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, InspectedPath::default())));
+            let usage = InspectedPath { needs_dates: request.is_deletion, ..InspectedPath::default() };
+            compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, usage)));
         }
         let mut root = compiler.compile_query(&request.query)?;
         let uses_bm25 = request.uses_scores() && request.query.uses_bm25();

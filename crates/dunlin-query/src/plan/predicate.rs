@@ -215,6 +215,23 @@ pub(super) fn resembles_date(text: &str) -> bool {
     follows_now || starts_like_date(text.as_bytes()) || text.contains("||")
 }
 
+/// Whether `text` is date math or a date with nothing but a time after it, valid or not. `2026-12-04.log` is neither.
+fn has_date_syntax(text: &str) -> bool {
+    let is_date_math = text.split_at_checked(3).is_some_and(|(start, rest)| {
+        start.eq_ignore_ascii_case("now") && rest.trim_start().starts_with(['+', '-', '/'])
+    });
+    let is_date = starts_like_date(text.as_bytes())
+        && matches!(text.as_bytes()[10..], [] | [b'T' | b' ', b'0'..=b'9', ..] | [b'|', b'|', ..]);
+    is_date_math || is_date
+}
+
+impl Literal {
+    /// Whether this is a date, or has the syntax of one and is invalid.
+    pub fn is_meant_as_date(&self) -> bool {
+        self.time_range.is_some() || has_date_syntax(&self.text)
+    }
+}
+
 fn compile_text(predicate: &Predicate) -> Result<Node> {
     if let Some(matcher) = compile_matcher(predicate, true)? {
         return Ok(create_token_node(TokenTest::Pattern(matcher)));
@@ -397,8 +414,9 @@ fn compile_undeclared(
         }
     };
     if let Predicate::Range { lower, upper } = predicate {
+        let is_meant_as_date = if has_keyword_strings { has_date_syntax } else { resembles_date };
         let is_invalid_date =
-            |bound: &RangeBound| bound.value.time_range.is_none() && resembles_date(&bound.value.text);
+            |bound: &RangeBound| bound.value.time_range.is_none() && is_meant_as_date(&bound.value.text);
         let compile_range = |conversion| compile_typed(predicate, &conversion);
         return match compile_range(Conversion::Numbers.apply_options(number_options)) {
             Ok(numbers) if has_text_dates => {

@@ -209,8 +209,11 @@ impl Compiler<'_> {
         let has_wildcard = pattern.contains('*');
         let name = if has_wildcard { TIMESTAMP_FIELD } else { pattern };
         if matches_wildcard(pattern, name) {
-            for (source, class) in self.resolver.resolve_name(name)? {
-                let node = self.compile_counted(predicate, &class, query.is_lenient || has_wildcard)?;
+            for (position, (source, class)) in self.resolver.resolve_name(name)?.into_iter().enumerate() {
+                // The second reading of `a.keyword`, as a path of its own, must not refuse what fits the first.
+                let is_second_reading = position > 0 && matches!(class, FieldClass::Undeclared { .. });
+                let is_lenient = query.is_lenient || has_wildcard || is_second_reading;
+                let node = self.compile_counted(predicate, &class, is_lenient)?;
                 let node = match (&source, &class) {
                     (Source::Columns(path), FieldClass::Undeclared { .. }) => {
                         self.adapt_to_mixed_field(path, predicate, &class, node)?
@@ -225,9 +228,11 @@ impl Compiler<'_> {
             selected.push(self.select_pattern(pattern, predicate)?);
         } else if *predicate == Predicate::Exists {
             let mut children = self.select_pattern(&format!("{pattern}.*"), predicate)?;
-            // The field's own `.keyword` would add the empty strings of a mixed field.
+            // The field's own `.keyword` and multi-fields would add values that the field ignores.
             if let SelectedFields::Pattern(fields) = &mut children {
                 fields.keyword = Node::None;
+                fields.declared.remove(pattern);
+                fields.declared_names.insert(pattern.to_owned());
             }
             selected.push(children);
         }

@@ -52,6 +52,7 @@ pub struct SearchRequest {
     /// The paths that [`RequestKind::InspectRows`] reads.
     pub candidate_paths: Vec<String>,
     /// Those of [`SearchRequest::list_possibly_stringless_fields`] in which no live row has a string.
+    /// A deletion also has the others: see [`crate::SearchResult::list_text_fields`].
     pub stringless_fields: Vec<StringlessField>,
     /// For each of [`SearchRequest::list_index_clauses`], the indexes that it reaches only through an alias. `None` until
     /// the catalog has been asked.

@@ -25,18 +25,23 @@ impl RootSearch<'_> {
         may_restart: bool,
     ) -> Result<(SearchResponse, u32)> {
         let (mut fields, mut time_range) = (self.possibly_stringless_fields.to_vec(), self.time_range);
+        let (is_deletion, mut text_fields) = (self.request.is_deletion, Vec::new());
         loop {
             let request = &Arc::new(SearchRequest {
                 kind: RequestKind::InspectFields,
                 size: 0,
                 stringless_fields: fields.clone(),
+                is_deletion: self.request.has_checked_range(),
                 ..SearchRequest::default()
             });
             let inspection = RootSearch { request, time_range, ..*self };
             let (response, _) =
                 inspection.search_and_fetch(snapshot, view_failures.clone(), may_restart).await?;
+            if is_deletion {
+                text_fields.extend(response.result.list_text_fields(&fields));
+            }
             response.result.retain_stringless_fields(&mut fields);
-            if !fields.is_empty() && (response.timed_out || !response.failures.is_empty()) {
+            if (is_deletion || !fields.is_empty()) && (response.timed_out || !response.failures.is_empty()) {
                 let cause = response.failures.into_iter().next().map(|failure| failure.error);
                 return Err(create_incomplete_error(
                     cause.unwrap_or_else(|| format_error!(Unavailable, "it exceeded its timeout")),
@@ -47,6 +52,7 @@ impl RootSearch<'_> {
             }
             time_range = TimeRange::ALL;
         }
+        fields.append(&mut text_fields);
         let request =
             &Arc::new(SearchRequest { stringless_fields: fields, ..SearchRequest::clone(self.request) });
         let search = RootSearch { request, time_range: compute_time_range(request, self.indexes), ..*self };

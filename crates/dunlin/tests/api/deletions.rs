@@ -76,13 +76,23 @@ async fn refuses_values_that_do_not_fit(client: Client) {
         ("declared", json!({"properties": declared})),
     ] {
         client.fetch_json(&format!("PUT /{index}"), json!({"mappings": mappings})).await;
-        let create_source = |seen| json!({"number": 1_767_323_045, "created": "2026-01-02T03:04:05Z", "flag": true, "seen": seen, "name": "nowak"});
+        let create_source = |seen| json!({"number": 1_767_323_045, "created": "2026-01-02T03:04:05Z", "flag": true, "seen": seen, "name": "nowak", "quoted": "4070944800"});
         write_sources(&client, index, &[create_source("2026-01-02T03:04:05Z"), create_source("never")]).await;
         let negate = |query| json!({"bool": {"must_not": query}});
         for query in [
             json!({"range": {"created": {"lt": "undefined"}}}),
             json!({"range": {"created": {"lt": ""}}}),
             json!({"range": {"seen": {"lt": "now-30days"}}}),
+            json!({"range": {"seen": {"lt": "undefined"}}}),
+            json!({"range": {"seen.keyword": {"lt": "now-30d"}}}),
+            json!({"range": {"quoted": {"lt": "now-30d"}}}),
+            create_query_string("num*:<now-30d"),
+            create_query_string("NOT crea*:>undefined"),
+            create_query_string("NOT numb*r:abc"),
+            json!({"query_string": {"query": "NOT >now-30days", "fields": ["name", "created"]}}),
+            negate(
+                json!({"multi_match": {"query": "abc", "fields": ["number", "flag", "absent"], "lenient": true}}),
+            ),
             json!({"range": {"seen": {"gte": "2020-01-01", "lt": "undefined"}}}),
             json!({"range": {"number": {"lt": "now-30d"}}}),
             json!({"range": {"number": {"lt": "abc"}}}),
@@ -108,13 +118,19 @@ async fn refuses_values_that_do_not_fit(client: Client) {
             create_query_string("name:>nowhere"),
             negate(json!({"term": {"name": "nowak"}})),
             negate(json!({"term": {"number": "1767323045"}})),
+            negate(json!({"multi_match": {"query": "nowak", "fields": ["number", "name"], "lenient": true}})),
+            create_query_string("NOT nowak"),
+            json!({"range": {"name.keyword": {"lt": "2026-12-04.log"}}}),
+            json!({"range": {"seen": {"lt": "2020-01-01"}}}),
             negate(json!({"ids": {"values": [0, 1]}})),
             negate(json!({"terms": {"_id": [0, 1]}})),
         ] {
             assert_eq!(delete_matches(&client, index, query.clone()).await, 0, "{index}: {query}");
         }
         // A bound that is text is not compared with dates.
-        assert_eq!(delete_matches(&client, index, json!({"range": {"seen": {"lt": "undefined"}}})).await, 1);
+        let search = json!({"query": {"range": {"seen": {"lt": "undefined"}}}});
+        assert_eq!(client.fetch_json(&format!("POST /{index}/_count"), search).await["count"], 1);
+        assert_eq!(delete_matches(&client, index, json!({"range": {"seen": {"lt": "2027-01-01"}}})).await, 1);
         assert_eq!(delete_matches(&client, index, negate(json!({"term": {"absent": "abc"}}))).await, 1);
     }
 }
@@ -137,6 +153,28 @@ async fn reads_tokenless_clauses_narrowly(client: Client) {
         delete_matches(&client, "tokenless", create_query_string(r#"status:404 AND NOT user:"-""#)).await,
         1
     );
+
+    let sources =
+        [("-", 404), ("ann", 404), ("-", 200)].map(|(user, status)| json!({"user": user, "status": status}));
+    for (index, properties) in
+        [("dash-undeclared", json!({})), ("dash-text", json!({"user": {"type": "text"}}))]
+    {
+        client.fetch_json(&format!("PUT /{index}"), json!({"mappings": {"properties": properties}})).await;
+        for (query, deleted_user) in [
+            (create_query_string(r#"status:404 AND user:"-""#), "-"),
+            (create_query_string(r#"status:404 AND NOT user:"-""#), "ann"),
+            (json!({"bool": {"must_not": {"match": {"user": "-"}}}}), "ann"),
+        ] {
+            write_sources(&client, index, &sources).await;
+            assert_eq!(delete_matches(&client, index, query.clone()).await, 1, "{index}: {query}");
+            let search = json!({"query": create_query_string(&format!(r#"status:404 AND user.keyword:"{deleted_user}""#))});
+            assert_eq!(
+                client.fetch_json(&format!("POST /{index}/_count"), search).await["count"],
+                0,
+                "{query}"
+            );
+        }
+    }
 }
 
 async fn excludes_indexes_by_alias_and_pattern(client: Client) {
