@@ -100,6 +100,8 @@ pub(crate) struct Connection {
     pub is_change_running: AtomicBool,
     /// A streamed response has been started and not finished.
     pub has_incomplete_response: AtomicBool,
+    /// The latest request's response has no chunks that could mark its end.
+    pub is_http_1_0: AtomicBool,
     pub lacks_required_tls: bool,
     /// Passes one part of a streamed response from its handler to its body.
     pub pending_part: Mutex<Option<http::Response<Bytes>>>,
@@ -199,7 +201,9 @@ async fn serve_connection(
     let Some(connection) = serve_requests(api.clone(), &mut stream, permit, &mut stop_receiver).await else {
         return;
     };
-    if connection.has_incomplete_response.load(Ordering::Relaxed) {
+    if connection.has_incomplete_response.load(Ordering::Relaxed)
+        && connection.is_http_1_0.load(Ordering::Relaxed)
+    {
         // In HTTP/1.0 an orderly close ends the body, so only a reset tells the client that it is incomplete.
         let _ = stream.set_zero_linger();
     } else if connection.has_unread_body.load(Ordering::Relaxed) {
@@ -233,9 +237,11 @@ async fn serve_requests(
         has_unread_body: AtomicBool::new(false),
         is_change_running: AtomicBool::new(false),
         has_incomplete_response: AtomicBool::new(false),
+        is_http_1_0: AtomicBool::new(false),
         lacks_required_tls: !is_encrypted && !api.config.allows_plain_api,
     });
-    let service = service_fn(|request| {
+    let service = service_fn(|request: http::Request<_>| {
+        connection.is_http_1_0.store(request.version() == http::Version::HTTP_10, Ordering::Relaxed);
         let (api, handler_connection) = (api.clone(), connection.clone());
         // Boxed, so that an idle connection does not hold the memory of a request.
         let handler = Box::pin(async move { api.serve_request(request, &handler_connection).await });

@@ -3,8 +3,8 @@
 //! A handler is suspended after each part until the connection can take another, so a client that does not read holds
 //! one part. The first part carries the status and the headers.
 //!
-//! Invariant: a handler that fails after its first part resets the connection without the final chunk, so a client
-//! never takes an incomplete response for a whole one.
+//! Invariant: a handler that fails after its first part closes the connection without the final chunk, or in
+//! HTTP/1.0 resets it, so a client never takes an incomplete response for a whole one.
 
 use std::pin::Pin;
 use std::sync::Arc;
