@@ -1,7 +1,5 @@
 """A `bucket_script` must accept a number with a signed exponent, such as 1e-3. `--control` writes 0.001."""
 
-# Expected failure: always
-
 from collections.abc import Iterator
 
 from queries_support import SearchClient, run_checks

@@ -1,15 +1,7 @@
-"""A `composite` below `terms` and then `filter` returns too few buckets.
+"""A `composite` below `terms` and then `filter` returns the true buckets, or a 400 as in Elasticsearch.
 
-Trigger: `terms` > `filter` > `composite`. Later parent buckets get an empty list without `after_key`,
-although they have documents. Elasticsearch refuses a composite with any multi-bucket ancestor.
-
-Cause: `Validator::check_aggregation` (dunlin-query/src/request/checks.rs) checks only the direct parent,
-and `CompositeReader` (dunlin-query/src/execute/composite.rs) keeps one page for all parent buckets.
-
-Either the true buckets or a 400 pass. The control runs one `filter` > `composite` for each service.
+The control runs one `filter` > `composite` for each service.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,16 +1,8 @@
-"""Pipelines do not skip empty buckets if `buckets_path` ends in a sub-aggregation's `_count`.
+"""Pipelines skip empty buckets if `buckets_path` ends in a sub-aggregation's `_count`.
 
 Trigger: a `date_histogram` with an empty bucket, a `filter` below it, and a pipeline on `errors>_count`
-with the default `gap_policy`, `skip`. In Elasticsearch an empty bucket is a gap for every path except the
-bucket's own `_count`.
-
-Cause: `Pipeline::read_number` (dunlin-query/src/finalize/pipeline.rs) exempts every
-`PathTarget::DocCount`, also one with `steps`.
-
-The control has no empty bucket.
+with the default `gap_policy`. The control has no empty bucket.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

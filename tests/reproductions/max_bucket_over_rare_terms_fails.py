@@ -1,12 +1,4 @@
-"""`max_bucket` over `rare_terms` gets a 500, "the result of [s] does not correspond to the request".
-
-Cause: `read_rare_terms` (dunlin-dsl/src/aggregation/buckets.rs) returns `Layout::Plain`, which
-`find_bucket_source` (response/metrics.rs) takes for a single bucket.
-
-With --control the sibling is `terms`.
-"""
-
-# Expected failure: depends on timing
+"""`max_bucket` and `min_bucket` work over `rare_terms`. The control uses `terms`."""
 
 from typing import Any
 

@@ -1,14 +1,4 @@
-"""`max_bucket` and `min_bucket` over `rare_terms` get a 500.
-
-Trigger: `{"max_bucket": {"buckets_path": "rare>_count"}}`, where `rare` is a `rare_terms` aggregation.
-
-Cause: `find_bucket_source` (dunlin-dsl/src/response/metrics.rs) takes `Layout::Plain` to mean a single
-bucket, but `read_rare_terms` (dunlin-dsl/src/aggregation/buckets.rs) also uses that layout.
-
-The control uses `terms`.
-"""
-
-# Expected failure: always
+"""`max_bucket` and `min_bucket` work over `rare_terms`. The control uses `terms`."""
 
 from collections.abc import Iterator
 from typing import Any

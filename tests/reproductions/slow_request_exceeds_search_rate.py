@@ -5,8 +5,6 @@ to the same node. Two requests last over 2 s: a `_delete_by_query` of 150,000 do
 after 3 s. The control has no second client.
 """
 
-# Expected failure: depends on timing
-
 import http.client
 import threading
 import time

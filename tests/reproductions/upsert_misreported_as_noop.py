@@ -3,14 +3,7 @@
 Trigger: a bulk has two `doc_as_upsert` updates of one document of over 256 KiB, while searches refresh the
 index. Both updates set a field to a new value. The second is sometimes reported as `noop`, without a new
 version, although it is applied. The control sends the same updates without `doc_as_upsert`.
-
-Cause: crates/dunlin-indexer/src/state/update.rs. merge_pending_updates gives the first update the result
-of both. If a refresh moves the row to a segment meanwhile, the next attempt lacks the read, treats the
-document as absent, and merge_or_defer overwrites the second update's result with one for the upsert
-document. The final attempt then merges the second update into a source that already includes it.
 """
-
-# Expected failure: depends on timing
 
 import threading
 import time

@@ -180,7 +180,7 @@ impl Request<'_> {
         let rate = limits.searches_per_second;
         let create_error =
             || format_error!(Overloaded, "API key [{name}] exceeds its [searches_per_second] of {rate}");
-        usage.searches.reserve(1, rate, Duration::ZERO, self.start_time).map(drop).ok_or_else(create_error)
+        usage.searches.reserve(1, rate, Duration::ZERO, Instant::now()).map(drop).ok_or_else(create_error)
     }
 
     /// For a body that is parsed on the I/O thread.

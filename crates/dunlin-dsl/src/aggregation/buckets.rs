@@ -88,7 +88,7 @@ impl AggregationReader<'_, '_> {
             max_doc_count: Some(max_doc_count.into()),
             ..TermsAggregation::new(self.take_source()?)
         };
-        Ok((self.take_term_filters(terms)?, Layout::Plain))
+        Ok((self.take_term_filters(terms)?, Layout::RareTerms))
     }
 
     fn take_bucket_order(&mut self) -> Result<Vec<BucketOrder>> {

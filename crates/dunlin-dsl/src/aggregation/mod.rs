@@ -37,6 +37,7 @@ pub(crate) enum Layout {
     Terms {
         shows_count_error: bool,
     },
+    RareTerms,
     MultiTerms {
         shows_count_error: bool,
         sources: Vec<ValueFormat>,

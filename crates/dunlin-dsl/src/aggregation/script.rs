@@ -151,7 +151,13 @@ impl<'a> Script<'a> {
             }
         }
         let text = self.rest.trim_start();
-        let length = text.find(|character: char| !character.is_alphanumeric() && !"._".contains(character));
+        let is_number = text.starts_with(|character: char| character.is_ascii_digit() || character == '.');
+        let is_word_end = |&(offset, character): &(usize, char)| {
+            let is_exponent_sign =
+                is_number && "+-".contains(character) && text[..offset].ends_with(['e', 'E']);
+            !character.is_alphanumeric() && !"._".contains(character) && !is_exponent_sign
+        };
+        let length = text.char_indices().find(is_word_end).map(|(offset, _)| offset);
         let (word, rest) = text.split_at(length.unwrap_or(text.len()));
         let name = word.strip_prefix("params.").unwrap_or(word);
         let operand = if let Some(index) = variables.iter().position(|variable| variable == name) {

@@ -334,6 +334,10 @@ impl<'a> Resolver<'a> {
                 if !is_in_record && self.rewritten_rows.insert(row.address.sequence) {
                     self.rewritten_bytes += row.source.len();
                 }
+                // In a void attempt `row` may be an upsert that will not happen, and its merge would replace a valid result.
+                if !self.lookups.is_attempt_complete() {
+                    return Err(format_error!(Internal, "[{id}]: the attempt lacks stored documents"));
+                }
                 let merged = self.merger.merge_or_defer(Update {
                     operation_index,
                     stored: row.source.clone(),

@@ -20,7 +20,8 @@ impl Pipeline {
     /// Returns `None` if the referenced result is absent, and NaN for a gap.
     fn read_number(&self, path: &ResolvedPath, bucket: &Bucket) -> Option<f64> {
         let number = path.read_number(bucket)?;
-        let is_gap = bucket.doc_count == 0 && !matches!(path.target, PathTarget::DocCount);
+        let is_own_count = path.steps.is_empty() && matches!(path.target, PathTarget::DocCount);
+        let is_gap = bucket.doc_count == 0 && !is_own_count;
         Some(match self.gap_policy {
             _ if number.is_finite() && !is_gap => number,
             GapPolicy::KeepValues if number.is_finite() => number,

@@ -263,6 +263,13 @@ fn check_order(order: &[BucketOrder], children: &[Aggregation]) -> Result<()> {
     Ok(())
 }
 
+/// Looks through single-bucket aggregations too, since a composite keeps one page for all its ancestors' buckets.
+fn has_composite(aggregations: &[Aggregation]) -> bool {
+    aggregations.iter().any(|Aggregation { kind, children, .. }| {
+        matches!(kind, AggregationKind::Composite(_)) || kind.has_single_bucket() && has_composite(children)
+    })
+}
+
 fn check_pipeline(pipeline: &Pipeline, parent: Option<&AggregationKind>) -> Result<()> {
     let takes_many_paths = matches!(
         pipeline.kind,
@@ -395,6 +402,11 @@ impl Validator {
         let Aggregation { kind, children, .. } = aggregation;
         let has_buckets = kind.has_many_buckets() || kind.has_single_bucket();
         require!(has_buckets || children.is_empty(), InvalidArgument, "it cannot accept sub-aggregations");
+        require!(
+            !(kind.has_many_buckets() && has_composite(children)),
+            InvalidArgument,
+            "a composite aggregation cannot have a multi-bucket parent"
+        );
         match kind {
             AggregationKind::Terms(terms) => {
                 require!(terms.size > 0, InvalidArgument, "[size] must be greater than 0");
@@ -434,11 +446,6 @@ impl Validator {
                 filters.iter().try_for_each(|query| self.check_query(query, depth))
             }
             AggregationKind::Composite(CompositeAggregation { sources, size, after, .. }) => {
-                require!(
-                    !parent.is_some_and(AggregationKind::has_many_buckets),
-                    InvalidArgument,
-                    "a composite aggregation cannot have a multi-bucket parent"
-                );
                 require!(!sources.is_empty(), InvalidArgument, "[sources] cannot be empty");
                 require!(*size > 0, InvalidArgument, "[size] must be greater than 0");
                 require!(
