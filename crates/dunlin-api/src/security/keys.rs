@@ -82,17 +82,17 @@ struct StoredKey {
 }
 
 /// Stores the new record of each key, and makes every node reload its cached keys within `REVOCATION_DELAY`.
-/// Fails with `VersionConflict`, changing nothing, if a key that stays valid was changed after it was read.
-async fn replace_keys(catalog: &CatalogClient, changes: Vec<(&StoredKey, KeyRecord)>) -> Result<()> {
+/// Unless `is_forced`, fails with `VersionConflict`, changing nothing, if one of the keys was changed after it was read.
+async fn replace_keys(
+    catalog: &CatalogClient,
+    changes: Vec<(&StoredKey, KeyRecord)>,
+    is_forced: bool,
+) -> Result<()> {
     let ((namespace, key), generation) = (GENERATION_RESOURCE, generate_random_text(KEY_ID_LENGTH)?);
     let mut writes = vec![(namespace.to_owned(), key.to_owned(), generation.into(), ResourceCondition::None)];
     for (StoredKey { id, value, .. }, record) in changes {
-        // An invalidation is final, so it may overwrite a concurrent update, which then cannot starve it.
-        let condition = if record.is_invalidated {
-            ResourceCondition::None
-        } else {
-            ResourceCondition::Equals(value.clone())
-        };
+        let condition =
+            if is_forced { ResourceCondition::None } else { ResourceCondition::Equals(value.clone()) };
         writes.push((
             KEY_NAMESPACE.to_owned(),
             id.clone(),
@@ -170,7 +170,7 @@ async fn update_key(request: &Request<'_>) -> Result<bool> {
         _ => take_attributes(body, now, record),
     })?;
     let is_updated = KEY_FORMAT.encode_record(&record)? != key.value;
-    replace_keys(&request.get_catalog()?, vec![(&key, record)]).await?;
+    replace_keys(&request.get_catalog()?, vec![(&key, record)], false).await?;
     Ok(is_updated)
 }
 
@@ -280,11 +280,12 @@ async fn invalidate_keys(
     request: &Request<'_>,
     ids: &[String],
     name_pattern: Option<&str>,
+    is_forced: bool,
 ) -> Result<Vec<StoredKey>> {
     let keys = list_keys(request, ids, name_pattern).await?;
     let valid_keys = keys.iter().filter(|key| !key.record.is_invalidated);
     let changes = valid_keys.map(|key| (key, KeyRecord { is_invalidated: true, ..key.record.clone() }));
-    replace_keys(&request.get_catalog()?, changes.collect()).await?;
+    replace_keys(&request.get_catalog()?, changes.collect(), is_forced).await?;
     Ok(keys)
 }
 
@@ -297,7 +298,14 @@ pub(crate) async fn serve_invalidation(request: &Request<'_>) -> Result<Reply> {
     if ids.is_empty() && name.is_none() {
         return Err(create_validation_error("one of [ids] and [name] is required"));
     }
-    let keys = invalidate_keys(request, &ids, name.as_deref()).await?;
+    let keys = match retry_on_conflict(|| invalidate_keys(request, &ids, name.as_deref(), false)).await {
+        // An invalidation must not be starved by updates, nor fail for the size of its conditions. It is final, so
+        // overwriting an update changes only the key's listing.
+        Err(error) if matches!(error.kind, ErrorKind::VersionConflict | ErrorKind::LimitExceeded) => {
+            invalidate_keys(request, &ids, name.as_deref(), true).await?
+        }
+        result => result?,
+    };
     // Also if every key was invalid before: the request may repeat one whose change has not reached every node yet.
     if !keys.is_empty() {
         request.api.environment.sleep(REVOCATION_DELAY).await;
