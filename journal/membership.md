@@ -58,5 +58,5 @@ of those runs did not finish its last batch within 20 s. Its cause was not found
 
 ## Not handled
 
-An indexer that heartbeats but cannot be reached by its peers, or never claims a shard, keeps its assignment. A leader that
+An indexer whose log uploads succeed, but which never claims a shard, keeps its assignment. A leader that
 reaches only a minority assigns everything to that minority.

@@ -1,16 +1,10 @@
-"""An indexer whose uploads all fail, but whose reads pass, keeps its shards for good, and the health stays
-green.
+"""An indexer whose uploads all fail, but whose reads pass, loses its shards to the others.
 
 Trigger: a proxy answers every PUT of one of three indexers with 403, as after a change of its role's
-policy. Uploads that hang, as behind an MTU black hole, have the same effect. Every write to its shards
-gets 503 while the other two are idle.
-Cause: `report_load` (dunlin-indexer/src/assignment.rs) derives `is_store_unreachable` from the probes of
-the seal marker, which are reads. Ejection has no symptom either: only a successful upload gives a
-duration, and a timed-out write is no refusal.
+policy. Uploads that hang, as behind an MTU black hole, have the same effect.
 Control: the proxy refuses reads too.
 """
 
-# Expected failure: depends on timing
 # Duration: 70 s
 
 import threading

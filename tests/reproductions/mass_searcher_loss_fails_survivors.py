@@ -1,18 +1,9 @@
-"""After most searchers are killed at once, the healthy ones answer searches with 503 although they could
-serve them.
+"""After most searchers are killed at once, the healthy ones answer every search.
 
-Trigger: 36 of 40 searchers get SIGKILL together, as when spot machines are reclaimed. Searches sent to the
-4 survivors wait 8 s and get 503 `cannot connect to ...: Connection refused`. It needs at least 20 lost
-searchers.
-Cause: `Leader::remove_silent_members` (dunlin-cluster/src/coordinator/leader.rs) keeps 20 or more silent
-searchers for 10 s, which is longer than `VIEW_TIMEOUT`, and probes only indexers. Meanwhile
-`Topology::rank_searchers` (dunlin-searcher/src/topology.rs) offers a unit only to its replicas and 6 fixed
-neighbours, and `search_indexes` (client.rs) repeats those. It never falls back on the receiving searcher,
-as `create_group` (dispatch.rs) does for leaves.
+Trigger: 36 of 40 searchers get SIGKILL together, as when spot machines are reclaimed. The leader keeps 20 or
+more silent searchers listed for 10 s.
 Control: the same searchers get SIGTERM.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import time

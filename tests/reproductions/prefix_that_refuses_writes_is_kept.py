@@ -2,12 +2,8 @@
 
 Trigger: a proxy answers each PUT to one log prefix with 503 `SlowDown`, and the owner is killed 20 s
 later. In the control the proxy refuses the prefix's reads too.
-
-Cause: only reads of the seal marker are probed (`record_confirmation`, dunlin-log/src/writer.rs), so the
-stream is never replaced, and a successor cannot seal it.
 """
 
-# Expected failure: depends on timing
 # Duration: 70 s
 
 import http.client

@@ -1,16 +1,9 @@
-"""Without a coordinator, a searcher that restarts on its address makes searches fail on the healthy nodes.
+"""Without a coordinator, a searcher that restarts on its address fails no search on the healthy nodes.
 
 Trigger: the only coordinator is down. One of three searchers is killed and restarts on the same address.
-While it is down every search succeeds. Once it runs again, the searches of the units that it served get
-503 on every other node, until a leader returns.
-Cause: calls name an address and no node id. The new process has no cluster state and is not ready, yet
-`serve_root_request` (dunlin-searcher) accepts the searches that were meant for its predecessor, and
-answers `shard N has no owner` after 8 s. `Peers::call_peer` (peers.rs) takes that as
-`AttemptError::Refused`, so no other searcher is asked.
+The other nodes still list its predecessor.
 Control: the searcher is not restarted.
 """
-
-# Expected failure: depends on timing
 
 import time
 from concurrent.futures import ThreadPoolExecutor

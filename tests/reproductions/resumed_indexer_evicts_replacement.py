@@ -1,17 +1,10 @@
-"""A paused indexer that resumes after it was replaced under the same advertised address leaves its shards
-unserved for good.
+"""A paused indexer that resumes after it was replaced under the same advertised address evicts nobody.
 
 Trigger: an indexer with a stable `--advertise` address, such as a DNS name, is paused. A new process takes
-that address and gets shards. The old process then resumes. Half of the shards stay unserved while both
-live, although a third indexer is healthy. Here a TCP forwarder stands for the address.
-Cause: `Leader::admit_changed_nodes` (dunlin-cluster/src/coordinator/leader.rs) lets any heartbeat evict
-the member with the same address, also that of an older process which was itself evicted. The two evict
-each other 20 times a second, and `assign_orphaned_shards` (placement.rs) gives the orphaned shards to the
-new arrival each time, whatever its probation.
+that address and gets shards. The old process then resumes.
+Here a TCP forwarder stands for the address.
 Control: the replacement advertises its own address.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import socket

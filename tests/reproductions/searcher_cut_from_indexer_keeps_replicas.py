@@ -1,17 +1,9 @@
-"""A searcher that cannot reach an indexer stays the root of its units, so searches on every healthy node
-fail.
+"""A searcher that cannot reach an indexer loses its replicas, so searches on the healthy nodes succeed.
 
-Trigger: the link between one of three searchers and the indexer is cut. It keeps heartbeating, the health
-stays green, and the searches of its units get 503 on the other searchers for as long as the link is down.
+Trigger: the link between one of three searchers and the indexer is cut. It keeps heartbeating.
 Needs `nft` and a network namespace.
-Cause: `Peers::call_peer` (dunlin-searcher/src/peers.rs) takes a root's `Unavailable` as
-`AttemptError::Refused`, so no other searcher is asked. `OutlierDetector::update_ejections`
-(dunlin-cluster/src/coordinator/ejection.rs) ejects a searcher only for a stall, and ignores its
-`unanswered_fraction`.
 Control: the searcher is cut off from every node, so it is removed.
 """
-
-# Expected failure: depends on timing
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -2,12 +2,7 @@
 
 Trigger: connections from all other nodes to one indexer are dropped. The control drops its outbound
 connections too. Needs root and nft, in a network namespace that has only loopback.
-
-Cause: `Leader::remove_silent_members` (dunlin-cluster/src/coordinator/leader.rs) judges an indexer only by
-its heartbeats.
 """
-
-# Expected failure: depends on timing
 
 import sys
 import time

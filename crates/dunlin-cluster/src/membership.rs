@@ -4,7 +4,9 @@
 //! leader. A node never follows a lower term than it has followed before, nor a leader of another bucket or lineage.
 
 mod bucket_proof;
+mod link_probes;
 mod relay;
+mod store_probes;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -73,6 +75,8 @@ struct Link {
 struct LocalState {
     member: Member,
     load: LoadReport,
+    unreachable_indexers: Vec<NodeId>,
+    has_failed_store_probe: bool,
     /// Of `Link::state`, which is replaced only under this lock.
     log: UpdateLog,
     /// Until then, this node calls the leader and not a relay.
@@ -108,11 +112,20 @@ impl Membership {
             Self::create_membership(environment, server.get_client(), member, config.lineage, false);
         let link = membership.link.clone();
         *membership.tasks.lock() = vec![
-            environment.spawn_guarded_task(link.clone().discover_leader(store)),
+            environment.spawn_guarded_task(link.clone().discover_leader(store.clone())),
             environment.spawn_guarded_task(link.clone().send_heartbeats()),
             environment.spawn_guarded_task(link.clone().measure_event_loop_lag()),
             environment.spawn_guarded_task(link.clone().forward_batches()),
         ];
+        if config.role != Role::Coordinator {
+            membership.tasks.lock().push(environment.spawn_guarded_task(link.clone().probe_failed_links()));
+        }
+        if config.role == Role::Searcher {
+            membership
+                .tasks
+                .lock()
+                .push(environment.spawn_guarded_task(link.clone().probe_silent_store(store)));
+        }
         link.register_relay_handlers(server);
         server.register_handler(move |AnnounceLeaderRequest(record)| {
             link.follow_leader(&record);
@@ -145,6 +158,8 @@ impl Membership {
             local: Mutex::new(LocalState {
                 member,
                 load: LoadReport::default(),
+                unreachable_indexers: Vec::new(),
+                has_failed_store_probe: false,
                 log: UpdateLog::default(),
                 relay_retry_time: MonotonicTime::default(),
                 leader_response_time: None,
@@ -254,9 +269,21 @@ impl Membership {
     pub fn is_slow(&self) -> bool {
         let is_slow =
             self.link.state.read().get_member(self.link.node_id).is_some_and(|member| member.is_slow);
-        is_slow
-            && self.link.environment.get_monotonic_time()
-                < self.link.local.lock().assignment_period.end + EJECTION_LIFETIME
+        is_slow && self.is_verdict_current()
+    }
+
+    /// Whether this node is [`Member::is_cut_off`], is a searcher without the store, or is not listed by the leader. An
+    /// indexer without the store can still route requests. It expires like [`Self::is_slow`].
+    pub fn is_cut_off(&self) -> bool {
+        let is_cut_off = self.link.state.read().get_member(self.link.node_id).is_none_or(|member| {
+            member.is_cut_off || (member.role == Role::Searcher && member.is_isolated_from_store)
+        });
+        is_cut_off && self.is_verdict_current()
+    }
+
+    fn is_verdict_current(&self) -> bool {
+        let LocalState { assignment_period, is_static, .. } = &*self.link.local.lock();
+        !is_static && self.link.environment.get_monotonic_time() < assignment_period.end + EJECTION_LIFETIME
     }
 
     pub fn set_status(&self, status: MemberStatus) {
@@ -514,12 +541,24 @@ impl Link {
         let snapshot = includes_snapshot.then(|| self.create_snapshot());
         let send_time = self.environment.get_monotonic_time();
         let request = {
-            let LocalState { member, load, log, relay_retry_time, .. } = &*self.local.lock();
+            let LocalState {
+                member,
+                load,
+                unreachable_indexers,
+                has_failed_store_probe,
+                log,
+                relay_retry_time,
+                ..
+            } = &*self.local.lock();
             HeartbeatRequest {
                 member: member.clone(),
                 cpu_utilization,
                 delays: self.delay_meter.get_delays(),
-                load: load.clone(),
+                load: LoadReport {
+                    is_store_unreachable: load.is_store_unreachable || *has_failed_store_probe,
+                    ..load.clone()
+                },
+                unreachable_indexers: unreachable_indexers.clone(),
                 known_stamp: log.get_stamp(),
                 accepts_relay: self.role == Role::Searcher
                     && log.get_stamp().term == 0

@@ -132,6 +132,8 @@ pub(crate) struct HeartbeatRequest {
     pub cpu_utilization: f32,
     pub delays: NodeDelays,
     pub load: LoadReport,
+    /// The indexers whose last probe by the sender could not connect.
+    pub unreachable_indexers: Vec<NodeId>,
     pub known_stamp: StateStamp,
     /// Sent after [`HeartbeatResponse::SendSnapshot`].
     pub snapshot: Option<StateUpdate>,

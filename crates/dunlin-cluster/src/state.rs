@@ -43,8 +43,14 @@ pub struct Member {
     pub join_time: Timestamp,
     /// CPU utilization, a few seconds old and accurate to about 15 points.
     pub load_percent: u8,
-    /// Set for an indexer that cannot reach the store while other indexers can.
+    /// Set for an indexer or searcher that cannot use the store while most of its tier can.
     pub is_isolated_from_store: bool,
+    /// [`LoadReport::has_failing_uploads`]. The other indexers then test their own.
+    pub has_failing_uploads: bool,
+    /// Set for an indexer to which some member cannot connect. A few others then probe it too.
+    pub is_reported_unreachable: bool,
+    /// Set for an indexer or searcher that is blamed for failed links. It should get no work and no client requests.
+    pub is_cut_off: bool,
     /// Set for an indexer or searcher that is much slower than its tier. It still answers, but should get no work.
     pub is_ejected: bool,
     /// Set for an ejected member that was an outlier within the last 20 s. It should get no client requests.
@@ -69,6 +75,9 @@ impl Member {
             join_time: 0,
             load_percent: 0,
             is_isolated_from_store: false,
+            has_failing_uploads: false,
+            is_reported_unreachable: false,
+            is_cut_off: false,
             is_ejected: false,
             is_slow: false,
             ejection_count: 0,
@@ -76,9 +85,15 @@ impl Member {
         }
     }
 
-    /// Whether this indexer can be expected to release a shard that is no longer assigned to it.
+    /// Whether it reaches the store and its peers. Only then can an indexer be expected to release a shard that is no
+    /// longer assigned to it.
     pub fn is_live(&self) -> bool {
-        !self.is_isolated_from_store
+        !self.is_isolated_from_store && !self.is_cut_off
+    }
+
+    /// Whether it should be given shards, replicas or the duties of a relay.
+    pub fn can_take_work(&self) -> bool {
+        self.is_ready() && self.is_live() && !self.is_ejected
     }
 
     pub fn is_ready(&self) -> bool {
@@ -150,8 +165,11 @@ pub struct LoadReport {
     pub shard_epochs: Vec<(ShardId, Epoch)>,
     /// Indexers: those of `shards` whose committed history is not loaded, so that they cannot be searched.
     pub loading_shards: Vec<ShardId>,
-    /// Indexers: no store request has succeeded for about 2 s, although some were sent.
+    /// Indexers: no store request has succeeded for about 2 s, although some were sent, or `has_failing_uploads` holds.
+    /// A searcher's membership sets it after a failed probe.
     pub is_store_unreachable: bool,
+    /// Indexers: reads succeed, but every log upload has failed for some seconds.
+    pub has_failing_uploads: bool,
     /// Work waiting for a core, as a multiple of the tolerable amount. At 1.0 and above the node is overloaded.
     /// Searchers: queueing delay over about 50 ms. Indexers: uncommitted bytes over the backpressure threshold.
     pub queue_pressure: f32,

@@ -3,7 +3,7 @@
 //! Invariants: a shard has at most one task per stream. When a stream ends, its tasks are dropped, and the
 //! shards that are still assigned are taken over from it as from any other node's.
 //!
-//! A takeover needs both prefixes of a stream. So when one is slow, the node starts a stream without it, and hands its
+//! A takeover needs both prefixes of a stream. So when one is slow or refuses uploads, the node starts a stream without it, and hands its
 //! shards over to itself as in a planned move. The old stream is not truncated meanwhile.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_cluster::{ClusterState, LoadReport, MemberStatus, ShardLoad};
+use dunlin_cluster::{ClusterState, LoadReport, MemberStatus, Role, ShardLoad};
 use dunlin_core::{MonotonicTime, ShardId, TaskGuard};
 use dunlin_log::{LogPosition, LogWriter};
 
@@ -28,6 +28,10 @@ const REASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A stream is replaced once one stripe has lagged for this long, but at most once per interval.
 const SLOW_STRIPE_TIMEOUT: Duration = Duration::from_secs(3);
 const STREAM_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
+/// The least time between empty slots that only test whether uploads succeed.
+const UPLOAD_TEST_INTERVAL: Duration = Duration::from_millis(400);
+/// Uploads are tested once an assigned shard has not been served for this long, since a claim needs them.
+const CLAIM_SUSPICION_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct ShardTask {
     /// The task holds a clone until it ends.
@@ -59,6 +63,11 @@ struct Supervisor {
     /// The time and the counts of admitted and refused batches at the start of the reporting period.
     period_start: (MonotonicTime, u64, u64),
     refused_fraction: f32,
+    /// Whether the uploads of the previous stream were failing, and `log` has confirmed nothing yet.
+    has_inherited_upload_failure: bool,
+    next_upload_test_time: MonotonicTime,
+    /// The last pass in which every assigned shard was served.
+    all_served_time: MonotonicTime,
 }
 
 impl Drop for Supervisor {
@@ -69,6 +78,7 @@ impl Drop for Supervisor {
 
 pub(crate) async fn run_streams(node: Arc<Node>) {
     let supervise_streams = async {
+        let mut has_failing_uploads = false;
         loop {
             let log = LogWriter::start(
                 &node.environment,
@@ -77,7 +87,9 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
                 node.log_metrics.clone(),
             );
             let stream = log.get_stream_id();
-            Supervisor::new(node.clone(), log).run_stream().await;
+            let mut supervisor = Supervisor::new(node.clone(), log, has_failing_uploads);
+            supervisor.run_stream().await;
+            has_failing_uploads = supervisor.has_failing_uploads();
             if node.is_draining() {
                 return stream;
             }
@@ -106,7 +118,7 @@ pub(crate) async fn drain_node(node: &Node) {
 }
 
 impl Supervisor {
-    fn new(node: Arc<Node>, log: LogWriter) -> Self {
+    fn new(node: Arc<Node>, log: LogWriter, has_inherited_upload_failure: bool) -> Self {
         let start_time = node.get_time();
         Self {
             period_start: (
@@ -125,11 +137,14 @@ impl Supervisor {
             previous_cluster: Arc::default(),
             drain_start_time: None,
             refused_fraction: 0.0,
+            has_inherited_upload_failure,
+            next_upload_test_time: start_time,
+            all_served_time: start_time,
         }
     }
 
     /// Returns when the stream is fenced, or when the node is draining and has no shard left.
-    async fn run_stream(mut self) {
+    async fn run_stream(&mut self) {
         let node = self.node.clone();
         loop {
             let expected_shards = node.membership.list_expected_shards();
@@ -146,6 +161,7 @@ impl Supervisor {
             }
             self.previous_cluster = cluster.clone();
             self.truncate_log();
+            self.test_uploads(&cluster);
             self.report_load();
             node.segments.is_congested.store(self.log.is_congested(), Ordering::Relaxed);
             node.store.set_upload_congestion(self.log.is_congested());
@@ -191,9 +207,8 @@ impl Supervisor {
         let (node, node_id) = (&self.node, self.node.membership.get_node_id());
         self.tasks.retain(|_, task| task.is_running());
         let releases_all = node.is_draining() && {
-            let has_successor = cluster
-                .list_members(dunlin_cluster::Role::Indexer)
-                .any(|member| member.id != node_id && member.is_ready());
+            let has_successor =
+                cluster.list_members(Role::Indexer).any(|member| member.id != node_id && member.is_ready());
             let start_time = *self.drain_start_time.get_or_insert(node.get_time());
             !has_successor || node.get_time() - start_time >= REASSIGNMENT_TIMEOUT
         };
@@ -235,6 +250,38 @@ impl Supervisor {
         }
     }
 
+    fn has_failing_uploads(&self) -> bool {
+        self.has_inherited_upload_failure || self.log.has_failing_uploads()
+    }
+
+    /// Uploads an empty slot while this node's uploads are in doubt, or another indexer's. The leader moves that one's
+    /// shards only if some indexer's uploads succeed.
+    fn test_uploads(&mut self, cluster: &ClusterState) {
+        let (node, now) = (&self.node, self.node.get_time());
+        let durable_position = self.log.get_durable_position();
+        self.has_inherited_upload_failure &= durable_position == LogPosition::default();
+        let mut assigned_shards = cluster.list_assigned_shards(node.membership.get_node_id());
+        if assigned_shards.all(|shard| node.get_served_shard(shard).is_ok()) {
+            self.all_served_time = now;
+        }
+        let is_test_needed = self.has_inherited_upload_failure
+            || self.log.has_recent_upload_failure()
+            || now - self.all_served_time >= CLAIM_SUSPICION_TIMEOUT
+            || cluster
+                .list_members(Role::Indexer)
+                .any(|member| member.has_failing_uploads && member.is_live());
+        if is_test_needed
+            && now >= self.next_upload_test_time
+            && durable_position == self.log.get_next_position()
+        {
+            let position = self.log.create_barrier();
+            if position == self.blanked_position {
+                self.blanked_position = LogPosition(position.0 + 1);
+            }
+            self.next_upload_test_time = now + UPLOAD_TEST_INTERVAL;
+        }
+    }
+
     fn report_load(&mut self) {
         let (node, now) = (&self.node, self.node.get_time());
         let metrics = &node.metrics;
@@ -258,12 +305,14 @@ impl Supervisor {
         metrics.fresh_bytes.set(node.segments.resident.upload_bytes.get_bytes() as i64);
         metrics.resident_bytes.set(node.segments.resident.idle_bytes.get_bytes() as i64);
         metrics.id_hash_bytes.set(node.id_hash_bytes.get_bytes() as i64);
+        let has_failing_probes =
+            now - self.log.get_last_confirmation_time().max(self.start_time) > STORE_OUTAGE_THRESHOLD;
         node.membership.report_load(LoadReport {
             shards,
             shard_epochs,
             loading_shards,
-            is_store_unreachable: now - self.log.get_last_confirmation_time().max(self.start_time)
-                > STORE_OUTAGE_THRESHOLD,
+            is_store_unreachable: has_failing_probes || self.has_failing_uploads(),
+            has_failing_uploads: !has_failing_probes && self.has_failing_uploads(),
             queue_pressure: node.uncommitted_bytes.get_bytes() as f32
                 / node.config.max_uncommitted_bytes as f32,
             refused_fraction: self.refused_fraction,

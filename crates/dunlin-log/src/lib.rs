@@ -26,6 +26,7 @@ mod state;
 mod tests;
 mod truncation;
 mod upload;
+mod upload_health;
 mod writer;
 
 pub use fencing::{FencedStream, StreamListing, fence_stream, list_streams, sweep_stream};

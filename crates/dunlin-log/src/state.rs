@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::format::{self, MAX_GROUP_BYTES, ObjectHeader, RecordGroup, ShardTail, SlotExtent};
 use crate::pacing::{RecentBytes, UploadDuration};
+use crate::upload_health::UploadHealth;
 use crate::{LogPayload, LogPosition, WINDOW};
 
 /// Of links and their sections together. It bounds a header at about 32 KB. Replay takes two more read rounds
@@ -89,6 +90,7 @@ pub(crate) struct WriterState {
     /// No slot below this one holds a record that replay needs. It is never above `confirmed.slot`.
     pub truncated_slot: u64,
     pub upload_duration: UploadDuration,
+    pub upload_health: UploadHealth,
     /// The start of the oldest running upload above `confirmed`.
     pub oldest_attempt_time: Option<MonotonicTime>,
     pub confirmed_bytes: RecentBytes,

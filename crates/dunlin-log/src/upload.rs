@@ -13,6 +13,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use crate::format::is_marker;
 use crate::pacing::{PendingAttempt, compute_upload_interval};
 use crate::state::SlotUpload;
+use crate::upload_health::UploadOutcome;
 use crate::writer::Stream;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,8 +49,12 @@ pub(crate) async fn run_uploads(stream: &Stream) {
                 byte_count,
                 start_time: now,
             });
-            attempts
-                .push(environment.run_with_timeout(timeout, upload_slot(stream, upload)).map(move |_| now));
+            attempts.push(environment.run_with_timeout(timeout, upload_slot(stream, upload)).map(
+                move |outcome| {
+                    record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
+                    now
+                },
+            ));
             continue;
         }
         tokio::select! {
@@ -61,7 +66,13 @@ pub(crate) async fn run_uploads(stream: &Stream) {
     }
 }
 
-async fn upload_slot(stream: &Stream, upload: SlotUpload) {
+fn record_outcome(stream: &Stream, slot: u64, start_time: MonotonicTime, outcome: UploadOutcome) {
+    let (mut state, now) = (stream.state.lock(), stream.environment.get_monotonic_time());
+    let is_needed = slot > state.confirmed.slot && start_time >= state.outage_end_time;
+    state.upload_health.record_outcome(layout::get_stripe(stream.id, slot), outcome, is_needed, now);
+}
+
+async fn upload_slot(stream: &Stream, upload: SlotUpload) -> UploadOutcome {
     let key = layout::format_slot_key(stream.id, upload.extent.slot);
     let start_time = stream.environment.get_monotonic_time();
     stream.metrics.upload_count.inc();
@@ -71,14 +82,19 @@ async fn upload_slot(stream: &Stream, upload: SlotUpload) {
         // The slot holds a fence, or an earlier attempt of this upload.
         Err(BackendError::PreconditionFailed) => match stream.store.get_object(&key).await {
             Ok(Some(object)) if is_marker(object.bytes.len() as u64) => {
-                return stream.mark_fenced("met a fence");
+                stream.mark_fenced("met a fence");
+                return UploadOutcome::Failed;
             }
             Ok(Some(_)) => {}
-            Ok(None) | Err(_) => return,
+            Ok(None) | Err(_) => return UploadOutcome::Failed,
         },
         Err(error) => {
             tracing::debug!(key, %error, "log upload is unconfirmed");
-            return;
+            return if error == BackendError::Throttled {
+                UploadOutcome::Throttled
+            } else {
+                UploadOutcome::Failed
+            };
         }
     }
     let (mut state, now) = (stream.state.lock(), stream.environment.get_monotonic_time());
@@ -86,4 +102,5 @@ async fn upload_slot(stream: &Stream, upload: SlotUpload) {
     if !stream.is_fenced() {
         state.confirm_slot(upload.extent, now);
     }
+    UploadOutcome::Succeeded
 }

@@ -91,6 +91,7 @@ impl Stream {
         state.probe_times[stripe] = state.probe_times[stripe].max(probe_start_time);
         if probe_start_time - self.get_last_confirmation_time() > MIN_OUTAGE_DURATION {
             state.outage_end_time = probe_start_time;
+            state.upload_health = Default::default();
             self.upload_signal.notify_one();
         }
         self.confirmation_nanos.fetch_max(probe_start_time.0.as_nanos() as u64, Ordering::AcqRel);
@@ -139,10 +140,22 @@ impl LogWriter {
         Self::start_stream(id, environment, store, config, metrics)
     }
 
-    /// The stripe whose probes lag behind the other's, if any.
+    /// The stripe whose probes lag behind the other's, or else the one whose uploads alone fail, if any.
     pub fn find_lagging_stripe(&self) -> Option<usize> {
         let state = self.stream.state.lock();
-        layout::list_stripes(self.stream.id).find(|&stripe| state.is_lagging(stripe))
+        let list_stripes = || layout::list_stripes(self.stream.id);
+        (list_stripes().find(|&stripe| state.is_lagging(stripe)))
+            .or_else(|| list_stripes().find(|&stripe| state.upload_health.is_stripe_failing(stripe)))
+    }
+
+    /// Whether every upload has failed for some seconds, other than by throttling.
+    pub fn has_failing_uploads(&self) -> bool {
+        self.stream.state.lock().upload_health.is_stream_failing()
+    }
+
+    /// Whether the last upload to some stripe has failed. Further uploads would show whether that lasts.
+    pub fn has_recent_upload_failure(&self) -> bool {
+        self.stream.state.lock().upload_health.has_recent_failure()
     }
 
     /// Starts a new stream that does not use the prefix of this one's `slow_stripe`.

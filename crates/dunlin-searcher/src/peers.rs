@@ -190,12 +190,15 @@ impl Peers {
         member.id == self.membership.get_node_id()
     }
 
+    /// Whether `node` has missed a probe, or the leader has found it cut off from its peers or the store.
     pub(crate) fn is_suspect(&self, node: NodeId) -> bool {
-        self.state.lock().peers.get(&node).is_some_and(|peer| peer.is_suspect)
+        self.membership.get_state().get_member(node).is_some_and(|member| !member.is_live())
+            || self.state.lock().peers.get(&node).is_some_and(|peer| peer.is_suspect)
     }
 
     /// Takes the nodes to offer a request to from `ranked`: suspects last, and the second choice first if
     /// its delay is shorter. The first `warm_count` of `ranked` have the request's bytes in their caches.
+    /// If all of `ranked` are suspects, other searchers come before them, this node first.
     pub(crate) fn order_candidates<'a>(
         &self,
         ranked: impl IntoIterator<Item = &'a Arc<Member>>,
@@ -205,12 +208,25 @@ impl Peers {
         let now = self.environment.get_monotonic_time();
         let state = self.state.lock();
         let (mut candidates, mut suspects) = (Vec::with_capacity(MAX_ATTEMPT_COUNT), Vec::new());
+        let is_suspect = |member: &Member| {
+            !member.is_live() || state.peers.get(&member.id).is_some_and(|peer| peer.is_suspect)
+        };
         for member in ranked {
-            let is_suspect = state.peers.get(&member.id).is_some_and(|peer| peer.is_suspect);
-            if is_suspect { &mut suspects } else { &mut candidates }.push(member.clone());
+            if is_suspect(member) { &mut suspects } else { &mut candidates }.push(member.clone());
             if candidates.len() == MAX_ATTEMPT_COUNT {
                 break;
             }
+        }
+        if let ([], [first_suspect, ..]) = (&candidates[..], &suspects[..]) {
+            let searchers = self.topology.get_topology().searchers;
+            // Each unit starts at another searcher, so the survivors share the load.
+            let (earlier, later) =
+                searchers.split_at(searchers.partition_point(|member| member.id < first_suspect.id));
+            let local = searchers.iter().filter(|member| self.is_local(member));
+            let others = later.iter().chain(earlier).filter(|member| !self.is_local(member));
+            let substitutes = local.chain(others).filter(|member| !is_suspect(member));
+            // One attempt is left for a suspect, which may only be slow.
+            candidates.extend(substitutes.take(MAX_ATTEMPT_COUNT - 1).cloned());
         }
         let get_delay = |member: &Member| {
             estimate_queue_delay(member).max(match self.is_local(member) {

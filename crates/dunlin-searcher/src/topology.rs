@@ -41,7 +41,7 @@ fn list_available_searchers(state: &ClusterState) -> Arc<[Arc<Member>]> {
     let list_searchers = |is_included: fn(&Member) -> bool| -> Arc<[_]> {
         state.list_members(Role::Searcher).filter(|member| is_included(member)).cloned().collect()
     };
-    match list_searchers(|member| member.is_ready() && !member.is_ejected) {
+    match list_searchers(Member::can_take_work) {
         // Draining and ejected searchers still answer.
         searchers if searchers.is_empty() => list_searchers(|member| member.status != MemberStatus::Joining),
         searchers => searchers,
@@ -49,7 +49,7 @@ fn list_available_searchers(state: &ClusterState) -> Arc<[Arc<Member>]> {
 }
 
 impl Topology {
-    /// The members among the replicas of `unit` whose state satisfies `is_included`.
+    /// The live members among the replicas of `unit` whose state satisfies `is_included`.
     pub(crate) fn list_replicas(
         &self,
         unit: UnitKey,
@@ -57,7 +57,7 @@ impl Topology {
     ) -> impl Iterator<Item = &Arc<Member>> {
         let replicas = self.state.assignment.units.get(&unit).map_or(&[][..], |replicas| replicas);
         let replicas = replicas.iter().filter(move |replica| is_included(replica.state));
-        replicas.filter_map(|replica| self.state.get_member(replica.node))
+        replicas.filter_map(|replica| self.state.get_member(replica.node)).filter(|member| member.is_live())
     }
 
     /// The loading replicas and the standbys.

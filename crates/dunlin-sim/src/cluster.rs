@@ -56,7 +56,11 @@ pub struct RunningNode {
 impl RunningNode {
     /// The answer of `/_ready`.
     pub fn is_ready(&self) -> bool {
-        self.clients.is_some() && !self.membership.as_ref().is_some_and(Membership::is_slow)
+        self.clients.is_some()
+            && !self
+                .membership
+                .as_ref()
+                .is_some_and(|membership| membership.is_slow() || membership.is_cut_off())
     }
 }
 

@@ -49,6 +49,12 @@ impl Breakpoints {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UploadFault {
+    Rejected,
+    Lost,
+}
+
 #[derive(Default)]
 pub struct ProcessFaults {
     pub wall_offset: i64,
@@ -57,6 +63,8 @@ pub struct ProcessFaults {
     /// The number of faults that drop its store requests, and of those that drop only the responses.
     pub store_request_block_count: usize,
     pub store_response_block_count: usize,
+    /// Fails its PUTs, while its other store requests pass.
+    pub upload_fault: Option<UploadFault>,
     /// The machine lost power, so peers are not told that its connections are closed.
     pub is_powered_off: bool,
 }

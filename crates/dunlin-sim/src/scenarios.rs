@@ -9,7 +9,7 @@ use dunlin_core::ShardId;
 use crate::check::format_violation;
 use crate::faults::{Fault, block_links, finish_pause, inject_fault, list_processes};
 use crate::history::{Request, RequestKind};
-use crate::process::Step;
+use crate::process::{Step, UploadFault};
 use crate::run::Run;
 use crate::settings::Settings;
 
@@ -18,6 +18,9 @@ const PAUSE_DURATION: Duration = Duration::from_secs(30);
 const RECONNECTION_DURATION: Duration = Duration::from_secs(5);
 const STEP_TIMEOUT: Duration = Duration::from_secs(200);
 const OUTAGE_DURATION: Duration = Duration::from_secs(60);
+/// Service resumes within this time of a lasting fault. A lost upload takes 10 s to time out.
+const DETECTION_DURATION: Duration = Duration::from_secs(30);
+const LASTING_FAULT_DURATION: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -45,13 +48,21 @@ pub enum Scenario {
     DiskFaults,
     /// Two indexers join and get shards, a hot index spreads over more shards, and an original indexer leaves.
     Growth,
+    /// The store rejects or loses every upload of one indexer for 2 minutes, and answers its reads.
+    UploadsFail,
+    /// The link between one indexer and one other indexer or searcher fails for 2 minutes.
+    LinkFails,
+    /// One indexer is cut off from every indexer and searcher for 2 minutes, but not from the coordinators.
+    OwnerUnreachable,
+    /// One searcher, with a tiny cache like the others, cannot reach the store for 2 minutes.
+    SearcherLosesStore,
 }
 
 impl Scenario {
     pub(crate) fn create_settings(self) -> Settings {
         let mut settings = Settings::create_standard();
         match self {
-            Self::PausedInSearch => {
+            Self::PausedInSearch | Self::SearcherLosesStore => {
                 settings.cache = dunlin_cache::CacheConfig { memory_bytes: 8 << 10, disk_bytes: 0 };
                 settings.searcher.reader_cache_bytes = 0;
             }
@@ -103,6 +114,9 @@ impl Scenario {
                 inject_fault(cluster, Fault::CrashOfEveryCoordinator, OUTAGE_DURATION).await
             }
             Self::StoreOutage => return run_outage(run).await,
+            Self::UploadsFail | Self::LinkFails | Self::OwnerUnreachable | Self::SearcherLosesStore => {
+                return run_lasting_fault(run, self).await;
+            }
             Self::RollingRestart => restart_nodes(run, None).await,
             Self::Growth => run_growth(run).await,
             Self::DiskFaults => {
@@ -138,6 +152,75 @@ async fn restart_nodes(run: &Run, role: Option<Role>) {
         run.cluster.start_node(process.machine);
         run.wait_until_ready().await;
         run.cluster.executor.sleep_seconds(2.0).await;
+    }
+}
+
+/// While the fault lasts, every request to a ready node must succeed, at most one node may be unready, and no shard may
+/// move again.
+async fn run_lasting_fault(run: &Run, scenario: Scenario) {
+    let (cluster, executor) = (&run.cluster, &run.cluster.executor);
+    let indexer =
+        executor.choose_item(&list_processes(cluster, Some(Role::Indexer))).expect("an indexer runs");
+    let mut peers = list_processes(cluster, None);
+    peers.retain(|peer| peer.role != Role::Coordinator && peer.id != indexer.id);
+    let mut machines: Vec<_> = peers.iter().map(|peer| peer.machine).collect();
+    let searcher = list_processes(cluster, Some(Role::Searcher)).remove(0);
+    match scenario {
+        Scenario::SearcherLosesStore => {
+            machines.clear();
+            searcher.faults.lock().store_request_block_count = 1;
+        }
+        Scenario::UploadsFail => {
+            machines.clear();
+            indexer.faults.lock().upload_fault =
+                Some(executor.choose_value([UploadFault::Rejected, UploadFault::Lost]));
+        }
+        Scenario::LinkFails => machines = Vec::from_iter(executor.choose_item(&machines)),
+        _ => {}
+    }
+    run.end_calm_span();
+    let check_service = async {
+        executor.sleep(DETECTION_DURATION).await;
+        let mut unready_nodes = cluster.list_nodes(None);
+        unready_nodes.retain(|node| node.process.role != Role::Coordinator && !node.is_ready());
+        if unready_nodes.len() > 1 {
+            run.add_violation(format_violation!(Progress, "{} nodes are not ready", unready_nodes.len()));
+        }
+        for node in unready_nodes {
+            run.exempt_process(
+                node.process.id,
+                LASTING_FAULT_DURATION - DETECTION_DURATION + RECONNECTION_DURATION,
+            );
+        }
+        run.start_calm_span();
+        let owners = cluster.list_owner_machines();
+        for _ in DETECTION_DURATION.as_secs()..LASTING_FAULT_DURATION.as_secs() {
+            if cluster.list_owner_machines() != owners {
+                return run
+                    .add_violation(format_violation!(Progress, "a shard moved again during the fault"));
+            }
+            executor.sleep_seconds(1.0).await;
+        }
+    };
+    let directions = executor.choose_value([[true, true], [true, false], [false, true]]);
+    let faulty_machines = [indexer.machine];
+    futures::join!(
+        block_links(cluster, &faulty_machines, &machines, directions, LASTING_FAULT_DURATION),
+        check_service
+    );
+    indexer.faults.lock().upload_fault = None;
+    searcher.faults.lock().store_request_block_count = 0;
+    executor.sleep_seconds(45.0).await;
+    let owners = cluster.list_owner_machines();
+    for node in cluster.list_nodes(None).iter().filter(|node| node.process.role != Role::Coordinator) {
+        let has_shards = owners.iter().any(|(_, machine)| *machine == node.process.machine);
+        if !node.is_ready() || (node.process.role == Role::Indexer && !has_shards) {
+            run.add_violation(format_violation!(
+                Progress,
+                "p{} has no work 45 s after the fault",
+                node.process.id
+            ));
+        }
     }
 }
 

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::capacity::{FLOW_WINDOW_BYTES, LinkQueue};
 use crate::executor::Executor;
-use crate::process::{Process, Step};
+use crate::process::{Process, Step, UploadFault};
 
 /// The longest time by which an undecided request takes effect late.
 pub const MAX_LATE_EFFECT_SECONDS: f64 = 20.0;
@@ -149,7 +149,7 @@ struct ProcessBackend {
 }
 
 impl ProcessBackend {
-    fn draw_fate(&self, is_conditional: bool) -> Fate {
+    fn draw_fate(&self, method: &str, is_conditional: bool) -> Fate {
         let (executor, faults, process_faults) =
             (&self.store.executor, *self.store.faults.lock(), self.process.faults.lock());
         if faults.outage_count > 0 {
@@ -159,6 +159,11 @@ impl ProcessBackend {
                 Fate::RequestLost
             } else {
                 Fate::Refused(BackendError::Unreachable("injected fault".to_owned()))
+            }
+        } else if let Some(fault) = process_faults.upload_fault.filter(|_| method == "PUT") {
+            match fault {
+                UploadFault::Rejected => Fate::Refused(BackendError::Rejected("injected fault".to_owned())),
+                UploadFault::Lost => Fate::RequestLost,
             }
         } else if process_faults.store_response_block_count > 0 {
             Fate::ResponseLost
@@ -208,7 +213,7 @@ impl ProcessBackend {
         is_conditional: bool,
         apply: impl FnOnce(&SimulatedStore, bool) -> BackendResult<T> + Send + 'static,
     ) -> BackendResult<T> {
-        let (store, fate) = (self.store.clone(), self.draw_fate(is_conditional));
+        let (store, fate) = (self.store.clone(), self.draw_fate(description.0, is_conditional));
         let executor = &self.store.executor;
         {
             let mut log = store.log.lock();

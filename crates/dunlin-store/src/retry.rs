@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use dunlin_core::{Environment, MonotonicTime};
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::budget::ReadBudget;
@@ -40,6 +41,8 @@ pub(crate) struct Retrier {
     retry_budgets: [RetryBudget; DATA_PREFIX_COUNT as usize],
     head_hedge_budget: RetryBudget,
     pub(crate) is_upload_congested: AtomicBool,
+    /// The start of the first attempt since the store last answered any.
+    pub(crate) silence_start_time: Mutex<Option<MonotonicTime>>,
     hedges: Counter,
     retries: Counter,
 }
@@ -78,6 +81,7 @@ impl Retrier {
             retry_budgets: Default::default(),
             head_hedge_budget: RetryBudget::default(),
             is_upload_congested: AtomicBool::new(false),
+            silence_start_time: Mutex::default(),
             hedges,
             retries,
         }
@@ -128,7 +132,15 @@ impl Retrier {
         let create_timeout_error = || BackendError::OutcomeUnknown("no response before the timeout".into());
         let start_attempt = |start_time: MonotonicTime, deadline: MonotonicTime| {
             let request = send_request();
-            async move { (start_time, environment.run_until(deadline, request).await) }
+            self.silence_start_time.lock().get_or_insert(start_time);
+            async move {
+                use BackendError::{OutcomeUnknown, Rejected, Unreachable};
+                let result = environment.run_until(deadline, request).await;
+                if !matches!(result, None | Some(Err(Unreachable(_) | Rejected(_) | OutcomeUnknown(_)))) {
+                    *self.silence_start_time.lock() = None;
+                }
+                (start_time, result)
+            }
         };
         let is_throttled = |now| plan.budget.is_some_and(|budget| budget.is_throttled(now));
         let charge_repeat = |may_use_floor, now| {

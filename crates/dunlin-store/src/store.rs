@@ -107,6 +107,13 @@ impl Store {
         &self.0.backend
     }
 
+    /// For how long every request has failed or gone unanswered. Throttling counts as an answer.
+    pub fn get_silence_duration(&self) -> Duration {
+        let retrier = &self.0.retrier;
+        let start_time = *retrier.silence_start_time.lock();
+        start_time.map_or(Duration::ZERO, |time| retrier.environment.get_monotonic_time() - time)
+    }
+
     pub(crate) fn get_environment(&self) -> &Environment {
         &self.0.retrier.environment
     }

@@ -20,6 +20,12 @@ pub(crate) async fn serve_readiness(request: &Request<'_>) -> Result<Reply> {
             "the node is ejected, since it is much slower than the others"
         ));
     }
+    if request.api.membership.is_cut_off() {
+        return Err(format_error!(
+            Unavailable,
+            "the node's links to other nodes or the store fail, or another process has taken its address"
+        ));
+    }
     Ok(Reply::from_json(json!({"ready": true})))
 }
 

@@ -82,6 +82,7 @@ impl Api {
         let closes_connection = connection.has_unread_body.load(Ordering::Relaxed)
             || !self.is_ready.load(Ordering::Relaxed)
             || self.membership.is_slow()
+            || self.membership.is_cut_off()
             || connection.permit.is_in_reserve()
             || Instant::now() >= connection.expiry_time;
         reply.into_response(closes_connection)

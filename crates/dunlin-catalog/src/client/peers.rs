@@ -34,7 +34,7 @@ impl PeerList {
     fn new(cluster: &ClusterState) -> Self {
         let mut members: Vec<_> = cluster.list_members(Role::Searcher).collect();
         let searcher_count = members.len();
-        members.retain(|member| member.is_ready() && !member.is_ejected);
+        members.retain(|member| member.can_take_work());
         members.sort_by_cached_key(|member| member.join_number);
         let members = members.into_iter().take(MAX_PEER_COUNT).cloned().collect();
         Self { topology_version: cluster.topology_version, searcher_count, members }

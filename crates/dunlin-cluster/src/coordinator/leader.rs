@@ -15,6 +15,7 @@ use super::CoordinatorConfig;
 use super::autoscaling::{NodeSample, TierScaler};
 use super::ejection::{HealthSample, OutlierDetector};
 use super::history::StateHistory;
+use super::links::LinkJudge;
 use super::moves::PlannedMoves;
 use super::placement::{IndexerLoad, ShardPlacer, compute_shard_count};
 use super::relays::assign_relays;
@@ -43,6 +44,14 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_millis(250);
 const RECORD_LIFETIME: Duration = Duration::from_secs(4);
 /// An indexer is isolated from the store once the evidence has held for this long.
 const STORE_ISOLATION_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The same for a searcher, whose probes take longer to notice the end of a store outage.
+const SEARCHER_STORE_ISOLATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// An indexer that is isolated for its uploads a second time stays so for this long, and twice as long after each
+/// further relapse. Its test uploads are empty, and may succeed while large ones fail.
+const UPLOAD_RELAPSE_DELAY: Duration = Duration::from_secs(60);
+const MAX_UPLOAD_DOUBLING_COUNT: u32 = 6;
+/// A link counts only while the last heartbeats of both ends are younger than this.
+const LINK_REPORT_LIFETIME: Duration = Duration::from_millis(1_500);
 /// When over one searcher in this many is silent, and at least this many, congestion is likelier than failure.
 const MASS_SILENCE_RATIO: usize = 20;
 /// Removing them would add updates and snapshots to that congestion, so their timeout is multiplied by this.
@@ -75,10 +84,14 @@ struct Tracker {
     cpu_utilization: f32,
     delays: NodeDelays,
     load: LoadReport,
+    unreachable_indexers: Vec<NodeId>,
     /// Since when the node has been reporting that it cannot reach the store.
     store_failure_time: Option<MonotonicTime>,
     /// Since when the leader and other indexers have been reaching it all the same.
     store_isolation_time: Option<MonotonicTime>,
+    /// How often it was isolated for its uploads, and until when it stays isolated even if they succeed.
+    upload_isolation_count: u32,
+    min_return_time: MonotonicTime,
 }
 
 impl Tracker {
@@ -91,8 +104,11 @@ impl Tracker {
             cpu_utilization: 0.0,
             delays: NodeDelays::default(),
             load,
+            unreachable_indexers: Vec::new(),
             store_failure_time: None,
             store_isolation_time: None,
+            upload_isolation_count: 0,
+            min_return_time: MonotonicTime::default(),
         }
     }
 }
@@ -147,6 +163,7 @@ pub(super) struct Leader {
     changed_nodes: Vec<NodeId>,
     departure_times: HashMap<NodeId, MonotonicTime>,
     indexer_silence: IndexerSilence,
+    link_judge: LinkJudge,
     placer: ShardPlacer,
     planned_moves: PlannedMoves,
     replica_planner: ReplicaPlanner,
@@ -201,6 +218,7 @@ impl Leader {
             changed_nodes: Vec::new(),
             departure_times: HashMap::default(),
             indexer_silence: IndexerSilence::default(),
+            link_judge: LinkJudge::default(),
             placer: ShardPlacer::default(),
             planned_moves: PlannedMoves::default(),
             replica_planner: ReplicaPlanner::default(),
@@ -247,7 +265,16 @@ impl Leader {
     }
 
     fn record_heartbeat(&mut self, request: HeartbeatRequest, now: MonotonicTime) {
-        let HeartbeatRequest { member, cpu_utilization, delays, load, known_stamp, snapshot, .. } = request;
+        let HeartbeatRequest {
+            member,
+            cpu_utilization,
+            delays,
+            load,
+            unreachable_indexers,
+            known_stamp,
+            snapshot,
+            ..
+        } = request;
         if member.id != self.node_id {
             self.contact_time = now;
             if member.role != Role::Coordinator {
@@ -262,7 +289,7 @@ impl Leader {
             self.has_unpublished_changes |= epoch > *highest_epoch;
             *highest_epoch = epoch.max(*highest_epoch);
         }
-        if !self.departure_times.contains_key(&member.id) {
+        if !self.departure_times.contains_key(&member.id) && !self.is_replaced(&member, known_stamp) {
             if self.state.get_member(member.id).is_none_or(|listed| listed.status != member.status) {
                 self.changed_nodes.push(member.id);
             }
@@ -276,10 +303,24 @@ impl Leader {
                 load.is_store_unreachable.then(|| tracker.store_failure_time.unwrap_or(now));
             (tracker.member, tracker.heartbeat_time) = (member, now);
             (tracker.cpu_utilization, tracker.delays, tracker.load) = (cpu_utilization, delays, load);
+            tracker.unreachable_indexers = unreachable_indexers;
         }
         if let Some(snapshot) = snapshot {
             self.adopt_snapshot(snapshot, now);
         }
+    }
+
+    /// Whether `member` is a former member whose address now belongs to another process. Only a new process, which has
+    /// no state yet, evicts the holder of its address, unless that one is cut off.
+    fn is_replaced(&self, member: &Member, known_stamp: StateStamp) -> bool {
+        let holds_address = |other: &Arc<Member>| {
+            other.id != member.id
+                && other.rpc_address.as_str() == member.rpc_address.as_str()
+                && !other.is_cut_off
+        };
+        known_stamp.term > 0
+            && !self.trackers.contains_key(&member.id)
+            && self.state.members.values().any(holds_address)
     }
 
     pub fn handle_relay_batch(&mut self, batch: RelayBatchRequest, now: MonotonicTime) {
@@ -416,8 +457,10 @@ impl Leader {
             self.state.leader = Some(self.node_id);
             self.remove_silent_members(now, is_record_fresh);
             self.admit_changed_nodes(wall_time);
-            self.detect_store_isolation(now);
+            self.detect_store_isolation(Role::Indexer, now);
+            self.detect_store_isolation(Role::Searcher, now);
             if is_sample_due {
+                self.judge_links(now, is_record_fresh);
                 self.update_ejections(now);
             }
             if is_sample_due || self.has_unpublished_changes {
@@ -452,9 +495,12 @@ impl Leader {
     fn count_active_shards(&mut self, now: MonotonicTime) {
         let mut shards: BTreeSet<_> =
             self.planned_moves.list_released_shards(now).map(|(shard, _)| shard).collect();
-        for Tracker { load, heartbeat_time, .. } in self.trackers.values() {
+        for (&id, Tracker { load, heartbeat_time, .. }) in &self.trackers {
             // A silent indexer stays a member during a store outage.
-            if !load.is_store_unreachable && now - *heartbeat_time < LOAD_REPORT_LIFETIME {
+            if !load.is_store_unreachable
+                && now - *heartbeat_time < LOAD_REPORT_LIFETIME
+                && !self.link_judge.is_owner_unreachable(id)
+            {
                 let served_shards = load.shards.iter().map(|load| load.shard);
                 shards.extend(served_shards.filter(|shard| !load.loading_shards.contains(shard)));
             }
@@ -569,26 +615,58 @@ impl Leader {
         }
     }
 
-    fn detect_store_isolation(&mut self, now: MonotonicTime) {
-        let indexers = || self.trackers.values().filter(|tracker| tracker.member.role == Role::Indexer);
-        let failing_count = indexers().filter(|tracker| tracker.store_failure_time.is_some()).count();
-        let is_store_healthy = failing_count > 0 && 2 * failing_count <= indexers().count();
-        for tracker in self.trackers.values_mut().filter(|tracker| tracker.member.role == Role::Indexer) {
+    fn detect_store_isolation(&mut self, role: Role, now: MonotonicTime) {
+        let timeout =
+            if role == Role::Indexer { STORE_ISOLATION_TIMEOUT } else { SEARCHER_STORE_ISOLATION_TIMEOUT };
+        let list_tier = || self.trackers.values().filter(|tracker| tracker.member.role == role);
+        let failing_count = list_tier().filter(|tracker| tracker.store_failure_time.is_some()).count();
+        let is_store_healthy = failing_count > 0 && 2 * failing_count <= list_tier().count();
+        let is_healthy = |tracker: &&Tracker| {
+            tracker.store_failure_time.is_none() && self.state.is_live(tracker.member.id)
+        };
+        let has_successor = list_tier().filter(is_healthy).any(|tracker| tracker.member.is_ready());
+        // An idle indexer's uploads may fail too, and it could then not even serve reads of the shards.
+        let has_uploading_successor =
+            list_tier().filter(is_healthy).any(|tracker| tracker.load.log_upload_duration.is_some());
+        for tracker in self.trackers.values_mut().filter(|tracker| tracker.member.role == role) {
             let Some(member) = self.state.members.get_mut(&tracker.member.id) else { continue };
-            let is_suspect =
-                is_store_healthy && tracker.store_failure_time.is_some_and(|time| time < self.renewal_time);
+            let has_failing_uploads = tracker.load.has_failing_uploads;
+            let is_suspect = is_store_healthy
+                && (has_uploading_successor || !has_failing_uploads)
+                && tracker.store_failure_time.is_some_and(|time| time < self.renewal_time);
             tracker.store_isolation_time = is_suspect.then(|| tracker.store_isolation_time.unwrap_or(now));
+            // If most searchers lose the store, the caches of all are needed.
+            let stays_isolated = member.is_isolated_from_store && (role == Role::Indexer || is_store_healthy);
             let is_isolated = tracker.store_failure_time.is_some()
-                && (member.is_isolated_from_store
-                    || tracker
-                        .store_isolation_time
-                        .is_some_and(|time| now - time >= STORE_ISOLATION_TIMEOUT));
+                && (stays_isolated || tracker.store_isolation_time.is_some_and(|time| now - time >= timeout))
+                || member.is_isolated_from_store && has_successor && now < tracker.min_return_time;
+            if is_isolated && !member.is_isolated_from_store && has_failing_uploads {
+                if let Some(doubling_count) = tracker.upload_isolation_count.checked_sub(1) {
+                    tracker.min_return_time =
+                        now + UPLOAD_RELAPSE_DELAY * (1 << doubling_count.min(MAX_UPLOAD_DOUBLING_COUNT));
+                }
+                tracker.upload_isolation_count += 1;
+            }
+            if member.has_failing_uploads != has_failing_uploads {
+                Arc::make_mut(member).has_failing_uploads = has_failing_uploads;
+                self.has_unpublished_changes = true;
+            }
             if member.is_isolated_from_store != is_isolated {
-                tracing::warn!(id = %member.id, is_isolated, "an indexer's access to the store changed");
+                tracing::warn!(id = %member.id, is_isolated, "a member's access to the store changed");
                 Arc::make_mut(member).is_isolated_from_store = is_isolated;
                 self.has_unpublished_changes = true;
             }
         }
+    }
+
+    fn judge_links(&mut self, now: MonotonicTime, is_record_fresh: bool) {
+        let is_heartbeating = |tracker: &&Tracker| now - tracker.heartbeat_time < LINK_REPORT_LIFETIME;
+        // Without a fresh record no shard can move, so a cut-off indexer would only lose its clients.
+        let reporters = self.trackers.values().filter(is_heartbeating).filter(|_| is_record_fresh);
+        let links = reporters
+            .flat_map(|tracker| tracker.unreachable_indexers.iter().map(|id| (tracker.member.id, *id)))
+            .filter(|(_, id)| self.trackers.get(id).filter(is_heartbeating).is_some());
+        self.has_unpublished_changes |= self.link_judge.update_members(&mut self.state.members, links, now);
     }
 
     fn update_ejections(&mut self, now: MonotonicTime) {

@@ -7,6 +7,7 @@ mod ejection;
 mod election;
 mod history;
 mod leader;
+mod links;
 mod moves;
 mod placement;
 mod relays;

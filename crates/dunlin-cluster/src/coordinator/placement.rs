@@ -62,7 +62,7 @@ pub(super) struct IndexerLoad<'a> {
 
 impl IndexerLoad<'_> {
     fn can_take_shards(&self) -> bool {
-        self.can_keep_shards() && !self.member.is_ejected
+        self.member.can_take_work()
     }
 
     fn can_keep_shards(&self) -> bool {

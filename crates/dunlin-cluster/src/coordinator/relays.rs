@@ -18,7 +18,7 @@ pub(super) fn assign_relays(members: &mut BTreeMap<NodeId, Arc<Member>>, min_sea
         count if count < min_searcher_count => 0,
         count => count.div_ceil(MIN_SEARCHERS_PER_RELAY).min(MAX_RELAY_COUNT),
     };
-    let is_healthy = |member: &Member| member.is_ready() && !member.is_ejected;
+    let is_healthy = |member: &Member| member.can_take_work();
     searchers.sort_by_cached_key(|member| (!is_healthy(member), member.join_number));
     let mut has_changed = false;
     for (rank, member) in searchers.into_iter().enumerate() {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{CpuPriority, Environment, Error, HashMap, Result, TaskGuard, format_error};
+use dunlin_core::{CpuPriority, Environment, Error, HashMap, HashSet, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
@@ -26,10 +26,14 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// A connection that was used and has been silent for this many sweeps is pinged.
 const PING_SWEEP_COUNT: u32 = 2;
+/// Its address counts as failed after this many.
+const SUSPICION_SWEEP_COUNT: u32 = 4;
 /// It is closed, failing its calls, after this many.
 const SILENCE_SWEEP_COUNT: u32 = 8;
 /// An unused connection is closed after this many.
 const IDLE_SWEEP_COUNT: u32 = 120;
+/// Bounds the failed addresses of a node that never takes them.
+const MAX_FAILED_ADDRESS_COUNT: usize = 4_096;
 
 /// Cheap to clone. Its connections close when the last clone is dropped.
 #[derive(Clone)]
@@ -42,6 +46,7 @@ struct ClientState {
     local_handlers: Arc<Handlers>,
     cluster_secret: Arc<str>,
     connections: RwLock<HashMap<Address, (Arc<Connection>, TaskGuard)>>,
+    failed_addresses: Mutex<HashSet<Address>>,
     connection_count: Gauge,
     metrics: Arc<RpcMetrics>,
     _sweep_task: TaskGuard,
@@ -89,6 +94,7 @@ impl RpcClient {
             local_handlers,
             cluster_secret,
             connections: RwLock::default(),
+            failed_addresses: Mutex::default(),
             connection_count: environment.register_metric("rpc_outbound_connections", help, Gauge::default()),
             metrics,
             _sweep_task: environment
@@ -149,6 +155,19 @@ impl RpcClient {
         &self.0.local_address
     }
 
+    /// The addresses whose connection failed, or left a ping unanswered, since the last call.
+    pub(crate) fn take_failed_addresses(&self) -> HashSet<Address> {
+        std::mem::take(&mut self.0.failed_addresses.lock())
+    }
+
+    /// Whether a new connection to `address` completes its handshake.
+    pub(crate) async fn probe_address(&self, address: &Address) -> bool {
+        let ClientState { environment, transport, cluster_secret, .. } = &*self.0;
+        open_stream(environment.clone(), transport.clone(), address.clone(), cluster_secret.clone())
+            .await
+            .is_ok()
+    }
+
     /// Closes the connection to `address` now, unless a call is using it.
     pub(crate) fn close_idle_connection(&self, address: &Address) {
         let mut connections = self.0.connections.write();
@@ -175,6 +194,7 @@ impl RpcClient {
                 match &calls.phase {
                     Phase::Connecting => {}
                     Phase::Closed(cause) => {
+                        self.0.record_failed_address(address);
                         return Err(format_error!(Unavailable, "cannot connect to {address}: {cause}"));
                     }
                     Phase::Established if outbox.frames.get_byte_count() >= MAX_QUEUED_BYTES => {
@@ -231,6 +251,15 @@ impl RpcClient {
     }
 }
 
+impl ClientState {
+    fn record_failed_address(&self, address: &Address) {
+        let mut addresses = self.failed_addresses.lock();
+        if addresses.len() < MAX_FAILED_ADDRESS_COUNT {
+            addresses.insert(address.clone());
+        }
+    }
+}
+
 fn create_timeout_error(address: &Address, timeout: Duration) -> Error {
     format_error!(OutcomeUnknown, "{address} did not answer within {timeout:?}")
 }
@@ -279,6 +308,11 @@ impl Connection {
         self.phase_changed.notify_waiters();
     }
 
+    fn is_suspect(&self) -> bool {
+        let calls = &self.state.lock().calls;
+        matches!(calls.phase, Phase::Closed(_)) || calls.silent_sweep_count >= SUSPICION_SWEEP_COUNT
+    }
+
     /// Returns whether the connection stays open.
     fn check_liveness(&self) -> bool {
         let mut state = self.state.lock();
@@ -314,7 +348,12 @@ async fn sweep_connections(environment: Environment, client: Weak<ClientState>) 
         environment.sleep(SWEEP_INTERVAL).await;
         let Some(client) = client.upgrade() else { return };
         let mut connections = client.connections.write();
-        connections.retain(|_, (connection, _)| connection.check_liveness());
+        connections.retain(|address, (connection, _)| {
+            if connection.is_suspect() {
+                client.record_failed_address(address);
+            }
+            connection.check_liveness()
+        });
         client.connection_count.set(connections.len() as i64);
     }
 }

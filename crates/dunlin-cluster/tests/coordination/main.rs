@@ -2,6 +2,7 @@
 
 mod buckets;
 mod fixture;
+mod lasting_faults;
 mod relays;
 
 use std::time::Duration;

@@ -67,9 +67,8 @@ impl Capacity {
         cache_bytes: u64,
         drained_join_time: Option<Timestamp>,
     ) -> Self {
-        let available = members
-            .values()
-            .filter(|member| member.role == Role::Searcher && member.is_ready() && !member.is_ejected);
+        let available =
+            members.values().filter(|member| member.role == Role::Searcher && member.can_take_work());
         let get_distance = |member: &Member| drained_join_time.map(|time| member.join_time.abs_diff(time));
         let join_span =
             available.clone().filter_map(|member| get_distance(member)).fold(MIN_JOIN_SPAN, u64::max);

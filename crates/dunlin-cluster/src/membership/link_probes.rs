@@ -1,0 +1,53 @@
+//! Finds the indexers to which this node cannot connect. Its heartbeats report them to the leader.
+//!
+//! Invariants: a healthy cluster sends no probe. A failed link is probed until it works or its indexer leaves, even if
+//! no request needs it, so moving work off a link does not make it look repaired. A probe opens a connection of its
+//! own, so queued requests cannot fail it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use super::Link;
+use crate::{ClusterState, Member, Role};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds the probes of one round, and so the size of a heartbeat.
+const MAX_TARGET_COUNT: usize = 32;
+/// This many members of each role also probe an indexer that another node has reported. Their results show which end
+/// of the link is faulty.
+const WITNESS_COUNT: usize = 8;
+
+impl Link {
+    fn is_witness(&self, state: &ClusterState) -> bool {
+        state.list_members(self.role).take(WITNESS_COUNT).any(|member| member.id == self.node_id)
+    }
+
+    fn list_probe_targets(&self) -> Vec<Arc<Member>> {
+        let (state, failed_addresses) = (self.state.read().clone(), self.client.take_failed_addresses());
+        let unreachable_indexers = self.local.lock().unreachable_indexers.clone();
+        let is_target = |member: &&Arc<Member>| {
+            member.id != self.node_id
+                && (unreachable_indexers.contains(&member.id)
+                    || failed_addresses.contains(&member.rpc_address)
+                    || member.is_reported_unreachable && self.is_witness(&state))
+        };
+        state.list_members(Role::Indexer).filter(is_target).take(MAX_TARGET_COUNT).cloned().collect()
+    }
+
+    pub(super) async fn probe_failed_links(self: Arc<Self>) {
+        loop {
+            self.environment.sleep(PROBE_INTERVAL).await;
+            let targets = self.list_probe_targets();
+            let probes = targets.iter().map(async |member| {
+                let is_reachable = self.client.probe_address(&member.rpc_address).await;
+                let indexers = &mut self.local.lock().unreachable_indexers;
+                indexers.retain(|id| *id != member.id);
+                indexers.extend((!is_reachable).then_some(member.id));
+            });
+            self.local.lock().unreachable_indexers.retain(|id| targets.iter().any(|member| member.id == *id));
+            join_all(probes).await;
+        }
+    }
+}

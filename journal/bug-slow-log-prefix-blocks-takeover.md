@@ -1,0 +1,10 @@
+# A slow log prefix blocks the takeover of an indexer that has just died (open)
+
+- **Found by** the design's own review, and reproduced by an independent model's test of the known limits.
+- **Symptom.** If an indexer dies within about 7 s after one of its two log prefixes stops answering, its shards are unserved until that prefix answers. Nothing is lost.
+- **Cause.** One upload to either prefix acknowledges a write, so a successor must fence and list both.
+- **Why no takeover can fix it.** Suppose that the last slot went to the silent prefix, was acknowledged, and the writer then died. The other prefix holds the same objects as if
+  that slot had never been sent. A successor that proceeds loses an acknowledged write in the first case, and cannot tell it from the second.
+- **What would.** Write and read quorums that overlap without needing any one prefix: each slot in two of three. That at least doubles the log's uploads, makes
+  each acknowledgement wait for the slower of two, and changes the stored format and the fencing rules. It was not attempted.
+- **Test.** `tests/reproductions/slow_log_prefix_blocks_takeover.py`, an expected failure.
