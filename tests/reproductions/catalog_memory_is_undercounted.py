@@ -1,18 +1,11 @@
-"""Aliases and settings within one key's limit of 64 MiB exhaust the memory of every indexer in turn.
+"""Short aliases and settings count at their size in memory, so they cannot exhaust an indexer's.
 
-Cause: `IndexRecord::count_definition_bytes` (dunlin-catalog/src/records.rs) counts their encoded size. An
-alias of 10 bytes takes about 1,000 in memory: `CatalogState::link_record` (service/state.rs) adds a
-`BTreeSet` for each, in both copies of the state. A setting takes about ten times its encoding, and
-`update_settings` (service/index_changes.rs) checks only the cluster's limit after each index. The failed
-request is then repeated at the catalog's next owner.
-- add_short_aliases: six acknowledged requests of 4 MB count as 18 MiB and leave the owner at 1,950 MB for
-  good. The seventh ends it.
-- add_short_settings: one request of 1.4 MB for 300 indexes.
+- add_short_aliases: seven requests of 4 MB, each with 300,000 aliases.
+- add_short_settings: one request of 1.7 MB for 300 indexes.
 
 With --control there are 300 aliases or settings.
 """
 
-# Expected failure: depends on timing
 # Duration: 90 s
 
 from typing import Any
@@ -35,7 +28,7 @@ def add_short_settings(port: int) -> tuple[str, str, dict[str, Any]]:
     return (
         "PUT",
         "/acme-*/_settings",
-        {f"max_{number:x}": 1 for number in range(300 if IS_CONTROL else 100_000)},
+        {f"merge.{number:x}": 1 for number in range(300 if IS_CONTROL else 100_000)},
     )
 
 

@@ -1,15 +1,9 @@
-"""One search by a read-only key blocks the catalog's owner, and then its successor.
+"""One search by a read-only key does not block the catalog's owner.
 
 Trigger: an `_msearch` header repeats the name of an alias of 1,000 indexes 1,000,000 times (9 MB).
 
-Cause: `CatalogState::resolve_expression` (dunlin-catalog/src/service/resolve.rs) limits only the number of
-wildcards, does not remove repeated terms, and runs on the owner's I/O thread with the state locked and no
-deadline. The look-up is repeated at the next owner, and other tenants' look-ups wait in the same batches.
-
 With --control the name is repeated 10 times.
 """
-
-# Expected failure: depends on timing
 
 from guards_support import (
     ADMINISTRATOR,

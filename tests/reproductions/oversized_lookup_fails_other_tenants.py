@@ -1,16 +1,10 @@
-"""One tenant's searches make another tenant's valid searches fail with a permanent 400.
+"""One tenant's large look-ups do not make another tenant's valid searches fail with 400.
 
 Trigger: a tenant has an alias with a 7 MB filter on 8 indexes (within its 64 MiB), and uses it in an
 `_msearch` with different expressions.
 
-Cause: `CatalogClient::send_batch` (dunlin-catalog/src/client/lookups.rs) sends all tenants' look-ups in
-one message, and gives each of them the error of the whole batch. The response repeats the filter for each
-index and look-up, and exceeds `MAX_MESSAGE_BYTES`, which is a `LimitExceeded` and so is not temporary.
-
 With --control the filter has 7 KB.
 """
-
-# Expected failure: depends on timing
 
 import threading
 import time

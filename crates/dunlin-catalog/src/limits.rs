@@ -11,14 +11,20 @@ pub const MAX_NAMESPACE_BYTES: usize = 128;
 pub const MAX_WILDCARD_COUNT: usize = 1_024;
 /// One pattern for the names of indexes or aliases. It allows a `*` on both sides of each byte of the longest name.
 pub const MAX_PATTERN_BYTES: usize = 2 * dunlin_core::limits::MAX_INDEX_NAME_BYTES + 1;
+/// The comma-separated terms of one index expression.
+pub const MAX_TERM_COUNT: usize = 1 << 17;
+/// The work for one index expression: 1 for each name that a term scans, and 8 for each index that it selects.
+pub const MAX_EXPRESSION_STEP_COUNT: usize = 1 << 25;
+/// Pairs of an index and a setting that one request sets or resets.
+pub const MAX_SETTING_UPDATE_COUNT: usize = 4_000_000;
 /// The terms of one index expression times the patterns of its [`crate::NameScope`].
 pub const MAX_SCOPE_COMPARISON_COUNT: usize = 1 << 20;
 /// Pairs of an index and an alias that one request adds.
 pub const MAX_ALIAS_ADDITION_COUNT: usize = 250_000;
 /// Comparisons of a name or pattern with an index's aliases, for the removals of one request.
 pub const MAX_ALIAS_COMPARISON_COUNT: usize = 4_000_000;
-/// The memory of all distinct mappings and of all indexes' settings and aliases, apart from the first KiB of each.
-/// Any node may have to hold every mapping.
+/// The memory of all distinct mappings and of all indexes' settings and aliases, apart from a small allowance for
+/// each. Any node may have to hold every mapping.
 pub const MAX_TOTAL_DEFINITION_BYTES: usize = 384 << 20;
 /// A request that adds more than `LARGE_DEFINITION_BYTES` has this limit instead, which leaves room for small ones.
 pub const MAX_TOTAL_LARGE_DEFINITION_BYTES: usize = 256 << 20;

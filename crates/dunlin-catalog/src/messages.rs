@@ -61,6 +61,16 @@ pub(crate) struct FoundIndex {
 
 declare_rpc!(200, LookupRequest => LookupResponse);
 
+/// One expression that failed with `LimitExceeded` in a [`LookupRequest`], or is too large for one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExclusiveLookupRequest {
+    pub lookup: Lookup,
+    pub known_tag: Option<ResultTag>,
+    pub tenant: u64,
+}
+
+declare_rpc!(216, ExclusiveLookupRequest => LookupResponse);
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MutationRequest {
     /// Drawn by the caller, and the same in every repeat.
@@ -119,7 +129,12 @@ pub(crate) type ResourceWrite = (String, String, Bytes, ResourceCondition);
 declare_rpc!(201, MutationRequest => ());
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DescribeRequest(pub String, pub ResolveOptions, pub Option<Arc<NameScope>>);
+pub(crate) struct DescribeRequest {
+    pub expression: String,
+    pub options: ResolveOptions,
+    pub scope: Option<Arc<NameScope>>,
+    pub tenant: u64,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct DescribeResponse {

@@ -3,6 +3,9 @@
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
 use dunlin_core::{Result, format_error, matches_wildcard};
 
+use crate::NameScope;
+use crate::limits::{MAX_PATTERN_BYTES, MAX_SCOPE_COMPARISON_COUNT, MAX_TERM_COUNT};
+
 const FORBIDDEN_CHARACTERS: [char; 12] = [' ', '"', '*', '\\', '<', '|', ',', '>', '/', '?', '#', ':'];
 
 fn find_name_defect(name: &str) -> Option<String> {
@@ -62,6 +65,28 @@ pub(crate) fn validate_length(noun: &str, name: &str, maximum_length: usize) -> 
             InvalidArgument,
             "the {noun} has {} bytes, but must have 1 to {maximum_length}",
             name.len()
+        ));
+    }
+    Ok(())
+}
+
+pub(crate) fn check_expression_size(expression: &str, scope: Option<&NameScope>) -> Result<()> {
+    if expression.split(',').nth(MAX_TERM_COUNT).is_some() {
+        return Err(format_error!(LimitExceeded, "the index expression has over {MAX_TERM_COUNT} terms"));
+    }
+    if expression.split(',').any(|term| term.len() > MAX_PATTERN_BYTES && term.contains('*')) {
+        return Err(format_error!(
+            LimitExceeded,
+            "the index expression has a wildcard pattern of over {MAX_PATTERN_BYTES} bytes"
+        ));
+    }
+    let Some(NameScope { visible_patterns, .. }) = scope else { return Ok(()) };
+    let max_term_count = MAX_SCOPE_COMPARISON_COUNT / visible_patterns.len().max(1);
+    if expression.split(',').count() > max_term_count {
+        return Err(format_error!(
+            LimitExceeded,
+            "the index expression has over {max_term_count} terms, the limit for an API key with {} index patterns",
+            visible_patterns.len()
         ));
     }
     Ok(())

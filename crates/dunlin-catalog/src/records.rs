@@ -86,6 +86,12 @@ pub(crate) struct Schema {
 
 /// Lets an ordinary index be created at any total. `MAX_INDEX_COUNT` bounds these bytes.
 const UNCOUNTED_DEFINITION_BYTES: usize = 1 << 10;
+/// The same for the memory that an index's settings and aliases take beyond their encoding.
+const UNCOUNTED_OVERHEAD_BYTES: usize = 8 << 10;
+/// The B-tree nodes of an alias in its record and in both copies of `CatalogState`, without the names.
+const ALIAS_OVERHEAD_BYTES: usize = 1 << 10;
+/// A B-tree entry and two allocations.
+const SETTING_OVERHEAD_BYTES: usize = 128;
 
 impl Schema {
     /// Its part of `MAX_TOTAL_DEFINITION_BYTES`.
@@ -156,7 +162,13 @@ impl IndexRecord {
     /// Its part of `MAX_TOTAL_DEFINITION_BYTES`, without its schemas.
     pub fn count_definition_bytes(&self) -> usize {
         let byte_count = measure_message(&(&self.settings, &self.aliases)).unwrap_or_default();
+        // Each copy of the state repeats an alias's name up to twice, and the index's name once.
+        let count_alias_bytes =
+            |alias: &String| ALIAS_OVERHEAD_BYTES + 4 * alias.len() + 2 * self.identity.name.len();
+        let overhead_bytes = self.aliases.keys().map(count_alias_bytes).sum::<usize>()
+            + self.settings.other.len() * SETTING_OVERHEAD_BYTES;
         byte_count.saturating_sub(UNCOUNTED_DEFINITION_BYTES)
+            + overhead_bytes.saturating_sub(UNCOUNTED_OVERHEAD_BYTES)
     }
 
     pub fn get_latest_version(&self) -> &IndexVersion {

@@ -69,7 +69,12 @@ impl Request<'_> {
 
     /// The reads of a write or an administrative change decide its outcome, so they do not rely on the ownership lease.
     pub fn get_catalog(&self) -> Result<CatalogClient> {
-        Ok(self.api.get_clients()?.catalog.with_confirmed_reads(self.is_change()))
+        Ok(self
+            .api
+            .get_clients()?
+            .catalog
+            .with_confirmed_reads(self.is_change())
+            .with_tenant(self.get_tenant()))
     }
 
     /// A client whose changes count against the limits of the caller's API key.

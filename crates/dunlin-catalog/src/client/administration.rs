@@ -9,6 +9,7 @@ use dunlin_protocol::IndexMetadata;
 
 use super::{CatalogClient, READ_TIMEOUT};
 use crate::messages::*;
+use crate::names::check_expression_size;
 use crate::records::{IndexRecord, build_metadata};
 use crate::types::*;
 
@@ -39,8 +40,10 @@ impl CatalogClient {
         expression: &str,
         options: ResolveOptions,
     ) -> Result<Vec<IndexDescription>> {
-        let DescribeResponse { records, schemas } =
-            self.read_catalog(DescribeRequest(expression.to_owned(), options, self.1.scope.clone())).await?;
+        let (scope, tenant) = (self.1.scope.clone(), self.1.tenant);
+        check_expression_size(expression, scope.as_deref())?;
+        let request = DescribeRequest { expression: expression.to_owned(), options, scope, tenant };
+        let DescribeResponse { records, schemas } = self.read_catalog(request).await?;
         let describe_index = |record: Arc<IndexRecord>| {
             let IndexRecord { identity, current, template_name, settings, aliases, .. } =
                 Arc::unwrap_or_clone(record);

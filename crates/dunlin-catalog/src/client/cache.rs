@@ -22,6 +22,7 @@ const MAX_OUTDATED_COUNT: u64 = 10_000;
 /// The total weight of the cached expressions, in indexes.
 const MAX_EXPRESSION_WEIGHT: u64 = 200_000;
 const EXPRESSION_BASE_WEIGHT: u64 = 8;
+const FILTER_BYTES_PER_WEIGHT: usize = 256;
 
 /// The result of a look-up.
 #[derive(Clone)]
@@ -46,7 +47,10 @@ impl Weighter<Lookup, Resolution> for ExpressionWeighter {
             }
             _ => 0,
         };
-        EXPRESSION_BASE_WEIGHT + (resolution.indexes.len() + text_length / 32) as u64
+        let filters = resolution.indexes.iter().flat_map(|index| &index.alias_filters);
+        let filter_bytes: usize = filters.map(|filter| size_of_val(filter) + filter.len()).sum();
+        EXPRESSION_BASE_WEIGHT
+            + (resolution.indexes.len() + text_length / 32 + filter_bytes / FILTER_BYTES_PER_WEIGHT) as u64
     }
 }
 

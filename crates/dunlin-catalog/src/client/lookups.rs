@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use dunlin_core::codec::measure_message;
 use dunlin_core::{HashMap, Result, format_error};
 use tokio::sync::oneshot;
 
@@ -15,6 +16,8 @@ use crate::messages::{ConfirmedRead, Lookup, LookupRequest, LookupResponse, Look
 
 const MAX_QUEUED_LOOKUP_COUNT: usize = 200_000;
 const MAX_BATCH_LOOKUP_COUNT: usize = 4_096;
+/// Of the encoded look-ups. A larger group is sent by itself, so that it cannot fail others.
+const MAX_BATCH_BYTES: usize = 16 << 20;
 
 type Waiter = oneshot::Sender<Result<Resolution>>;
 
@@ -34,6 +37,23 @@ pub(super) struct LookupQueue {
     /// Each with whether it is the last of its group.
     waiters: Vec<(Lookup, Waiter, bool)>,
     sender_task_count: usize,
+}
+
+impl LookupQueue {
+    /// The number of waiters in the next batch: at least one group, and only whole ones.
+    fn compute_batch_length(&self) -> usize {
+        let (mut batch_length, mut byte_count) = (0, 0);
+        for (length, (lookup, _, is_last)) in (1..).zip(&self.waiters) {
+            byte_count += measure_message(lookup).unwrap_or_default();
+            if batch_length >= MAX_BATCH_LOOKUP_COUNT || batch_length > 0 && byte_count > MAX_BATCH_BYTES {
+                break;
+            }
+            if *is_last {
+                batch_length = length;
+            }
+        }
+        batch_length
+    }
 }
 
 impl CatalogClient {
@@ -106,9 +126,7 @@ impl CatalogClient {
                     queue.sender_task_count -= 1;
                     return;
                 }
-                let batch_length = (MAX_BATCH_LOOKUP_COUNT..queue.waiters.len())
-                    .find(|&length| matches!(queue.waiters[length - 1], (_, _, true)))
-                    .unwrap_or(queue.waiters.len());
+                let batch_length = queue.compute_batch_length();
                 for (lookup, waiter, _) in
                     queue.waiters.drain(..batch_length).filter(|(_, waiter, _)| !waiter.is_closed())
                 {
@@ -150,13 +168,29 @@ impl CatalogClient {
             *self.0.outage_deadline.lock() =
                 response.is_err().then(|| self.0.environment.get_monotonic_time() + READ_TIMEOUT);
         }
-        let LookupResponse { results, mut mappings } = response.unwrap_or_else(|error| LookupResponse {
+        let response = response.unwrap_or_else(|error| LookupResponse {
             results: batch.iter().map(|_| Err(error.clone())).collect(),
             ..Default::default()
         });
+        let (lookups, waiter_lists): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let resolutions = self.cache_response(lookups, known_resolutions, response);
+        for (waiters, resolution) in waiter_lists.into_iter().zip(resolutions) {
+            for waiter in waiters {
+                let _ = waiter.send(resolution.clone());
+            }
+        }
+    }
+
+    /// The result of each of `lookups`, which were sent with the tags of `known_resolutions`.
+    pub(super) fn cache_response(
+        &self,
+        lookups: Vec<Lookup>,
+        known_resolutions: Vec<Option<Resolution>>,
+        LookupResponse { results, mut mappings }: LookupResponse,
+    ) -> Vec<Result<Resolution>> {
         mappings.values_mut().for_each(|mapping| *mapping = mapping.clone().intern_mapping());
-        let mut cache = self.0.cache.lock();
-        for (((lookup, waiters), known), result) in batch.into_iter().zip(known_resolutions).zip(results) {
+        let (mut cache, mut resolutions) = (self.0.cache.lock(), Vec::with_capacity(lookups.len()));
+        for ((lookup, known), result) in lookups.into_iter().zip(known_resolutions).zip(results) {
             let resolution = result.and_then(|LookupResult { tag, indexes }| match (indexes, known) {
                 (Some(indexes), _) => {
                     let data_stream_flags =
@@ -176,9 +210,8 @@ impl CatalogClient {
             {
                 cache.insert_expression(lookup, resolution.clone());
             }
-            for waiter in waiters {
-                let _ = waiter.send(resolution.clone());
-            }
+            resolutions.push(resolution);
         }
+        resolutions
     }
 }

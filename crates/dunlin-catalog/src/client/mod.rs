@@ -7,6 +7,7 @@
 
 mod administration;
 mod cache;
+mod expressions;
 mod lookups;
 mod peers;
 mod relays;
@@ -23,6 +24,7 @@ use dunlin_protocol::{IndexMetadata, Rpc};
 use parking_lot::Mutex;
 
 use self::cache::{CatalogCache, Resolution};
+use self::expressions::TenantSemaphores;
 use self::lookups::LookupQueue;
 use self::peers::PeerList;
 use crate::messages::{ConfirmedRead, Lookup, Mutation};
@@ -44,6 +46,7 @@ struct CallOptions {
     quota: Option<Arc<IndexQuota>>,
     scope: Option<Arc<NameScope>>,
     confirms_reads: bool,
+    tenant: u64,
 }
 
 struct ClientState {
@@ -52,6 +55,7 @@ struct ClientState {
     cache: Mutex<CatalogCache>,
     /// By lane.
     queues: [Mutex<LookupQueue>; 4],
+    tenant_semaphores: Mutex<TenantSemaphores>,
     peers: Mutex<Arc<PeerList>>,
     /// Set by a batch of reads that timed out, and cleared by one that succeeds.
     outage_deadline: Mutex<Option<MonotonicTime>>,
@@ -79,6 +83,7 @@ impl CatalogClient {
                 membership,
                 cache: Mutex::new(CatalogCache::new()),
                 queues: Default::default(),
+                tenant_semaphores: Mutex::default(),
                 peers: Mutex::default(),
                 outage_deadline: Mutex::default(),
                 growth_request_times: Mutex::default(),
@@ -95,6 +100,11 @@ impl CatalogClient {
     /// A handle whose expressions and alias actions reach only the names in `scope`. `None` allows every name.
     pub fn with_scope(&self, scope: Option<Arc<NameScope>>) -> Self {
         Self(self.0.clone(), CallOptions { scope, ..self.1.clone() })
+    }
+
+    /// A handle whose expensive expressions queue only behind those of the same `tenant`.
+    pub fn with_tenant(&self, tenant: u64) -> Self {
+        Self(self.0.clone(), CallOptions { tenant, ..self.1.clone() })
     }
 
     /// With `confirms_reads`, each of the handle's reads at shard 0 waits for one store request, which confirms the
@@ -148,8 +158,7 @@ impl CatalogClient {
             .outage_deadline
             .lock()
             .is_some_and(|deadline| self.0.environment.get_monotonic_time() < deadline);
-        let lookup =
-            self.run_lookup(Lookup::Expression(expression.to_owned(), options, self.1.scope.clone()));
+        let lookup = self.look_up_expression(expression, options);
         Ok(self
             .run_with_timeout(if is_outage { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT }, lookup)
             .await?

@@ -4,6 +4,7 @@
 //! Each record is copied once, however many actions change it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use dunlin_core::{Error, IndexUuid, Result, format_error, matches_wildcard};
 
@@ -56,7 +57,12 @@ fn select_aliases<'a>(
 
 impl Transaction<'_> {
     /// Fails with `NotFound` if `actions` are only removals and none matches an alias.
-    pub fn update_aliases(&mut self, actions: &[AliasAction], scope: Option<&NameScope>) -> Result<()> {
+    pub fn update_aliases(
+        &mut self,
+        actions: &[AliasAction],
+        scope: Option<&NameScope>,
+        quota: Option<&Arc<IndexQuota>>,
+    ) -> Result<()> {
         let mut added_aliases = BTreeSet::new();
         for (uuid, edits) in self.plan_alias_edits(actions, scope)? {
             let mut record = self.copy_existing_record(uuid)?;
@@ -71,8 +77,7 @@ impl Transaction<'_> {
                 };
             }
             check_definition_size("index's aliases", &record.aliases)?;
-            self.put_record(record);
-            self.check_definition_bytes(None)?;
+            self.put_record_within_limits(record, quota)?;
         }
         added_aliases.iter().try_for_each(|alias| self.validate_alias(alias))
     }

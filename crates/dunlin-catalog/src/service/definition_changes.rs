@@ -132,7 +132,7 @@ impl Transaction<'_> {
         self.set_entry(EntryKey::Policy(policy.name.clone()), Some(Entry::Policy(policy.clone())));
         let indexes: Vec<_> =
             self.get_state().list_policy_indexes(&policy.name).map(|record| record.identity.uuid).collect();
-        indexes.into_iter().try_for_each(|uuid| self.update_settings(uuid, &IndexSettings::default()))
+        indexes.into_iter().try_for_each(|uuid| self.update_settings(uuid, &IndexSettings::default(), None))
     }
 
     pub fn delete_policy(&mut self, name: &str) -> Result<()> {

@@ -118,15 +118,18 @@ impl Transaction<'_> {
         };
         let template_name = templates.last().map(|template| template.name.as_str().into());
         let alias_names: Vec<_> = aliases.keys().cloned().collect();
-        self.put_record(IndexRecord {
-            identity,
-            current,
-            pending: None,
-            is_deleting: false,
-            template_name,
-            settings,
-            aliases,
-        });
+        self.put_record_within_limits(
+            IndexRecord {
+                identity,
+                current,
+                pending: None,
+                is_deleting: false,
+                template_name,
+                settings,
+                aliases,
+            },
+            quota,
+        )?;
         alias_names.iter().try_for_each(|alias| self.validate_alias(alias))
     }
 
@@ -177,14 +180,25 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub fn update_mapping(&mut self, indexes: &[IndexUuid], mapping: &Mapping, source: &Bytes) -> Result<()> {
-        self.change_schemas(indexes, |schema| extend_schema(schema, mapping, source))
+    pub fn update_mapping(
+        &mut self,
+        indexes: &[IndexUuid],
+        mapping: &Mapping,
+        source: &Bytes,
+        quota: Option<&Arc<IndexQuota>>,
+    ) -> Result<()> {
+        self.change_schemas(indexes, quota, |schema| extend_schema(schema, mapping, source))
     }
 
     /// Applies the one setting that is part of the mapping.
-    pub fn update_default_fields(&mut self, indexes: &[IndexUuid], settings: &IndexSettings) -> Result<()> {
+    pub fn update_default_fields(
+        &mut self,
+        indexes: &[IndexUuid],
+        settings: &IndexSettings,
+        quota: Option<&Arc<IndexQuota>>,
+    ) -> Result<()> {
         let Some(fields) = settings.get_default_fields() else { return Ok(()) };
-        self.change_schemas(indexes, |schema| {
+        self.change_schemas(indexes, quota, |schema| {
             let mut schema = schema.clone();
             Arc::make_mut(&mut schema.mapping).set_default_fields(fields.clone());
             Ok(schema)
@@ -195,6 +209,7 @@ impl Transaction<'_> {
     fn change_schemas(
         &mut self,
         indexes: &[IndexUuid],
+        quota: Option<&Arc<IndexQuota>>,
         change_schema: impl Fn(&Schema) -> Result<Schema>,
     ) -> Result<()> {
         let mut new_keys = BTreeMap::new();
@@ -211,13 +226,17 @@ impl Transaction<'_> {
                 }
             };
             record.change_version(|version| version.schema = new_key);
-            self.put_record(record);
-            self.check_definition_bytes(None)?;
+            self.put_record_within_limits(record, quota)?;
         }
         Ok(())
     }
 
-    pub fn update_settings(&mut self, uuid: IndexUuid, settings: &IndexSettings) -> Result<()> {
+    pub fn update_settings(
+        &mut self,
+        uuid: IndexUuid,
+        settings: &IndexSettings,
+        quota: Option<&Arc<IndexQuota>>,
+    ) -> Result<()> {
         let mut record = self.copy_existing_record(uuid)?;
         let IndexIdentity { name, home_shard_count, .. } = &record.identity;
         if settings
@@ -246,8 +265,7 @@ impl Transaction<'_> {
         record.change_version(|version| {
             (version.retention_seconds, version.id_window_seconds) = (retention_seconds, id_window_seconds)
         });
-        self.put_record(record);
-        self.check_definition_bytes(None)
+        self.put_record_within_limits(record, quota)
     }
 
     /// Completes the deletion of an index, or makes `logged_version` current. Its shards have logged that.

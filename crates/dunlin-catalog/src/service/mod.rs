@@ -13,18 +13,20 @@ mod resolve;
 pub(crate) mod retention;
 mod state;
 mod transaction;
+mod work_budget;
 
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_cluster::{Membership, RpcServer};
-use dunlin_core::{CpuPriority, Environment, Result, TaskGuard, format_error};
+use dunlin_core::{CpuPriority, Environment, ErrorKind, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
 use parking_lot::Mutex;
 
 use self::ownership::{Ownership, RETRY_DELAY};
 use self::state::CatalogState;
+use self::work_budget::WorkBudget;
 use crate::messages::*;
 use crate::names::matches_pattern_list;
 use crate::{LifecyclePolicy, Template, is_obsolete_entry};
@@ -82,7 +84,24 @@ impl CatalogService {
         service.register_handler(server, |ownership, request| async move {
             ownership.handle_mutation(request).await
         });
-        service.register_reader(server, describe_indexes);
+        service.register_read_handler(server, |ownership, request| async move {
+            ownership.handle_exclusive_lookup(request).await
+        });
+        service.register_read_handler(server, |ownership, request: DescribeRequest| async move {
+            match ownership
+                .read_state(|state| describe_indexes(state, &request, &WorkBudget::create_shared(1)))
+                .await
+            {
+                Err(error) if error.kind == ErrorKind::LimitExceeded => {
+                    let tenant = request.tenant;
+                    let describe = move |state: &CatalogState| {
+                        describe_indexes(state, &request, &WorkBudget::create_exclusive())
+                    };
+                    ownership.read_state_on_cpu_pool(tenant, describe).await
+                }
+                result => result,
+            }
+        });
         service.register_reader(server, |state, ListTemplatesRequest(kind, pattern)| {
             let templates = state.templates.values().filter(|template| template.kind == kind);
             Ok(templates
@@ -207,10 +226,11 @@ async fn load_state(environment: &Environment, shard: &dyn CatalogShard) -> Cata
 
 fn describe_indexes(
     state: &CatalogState,
-    DescribeRequest(expression, options, scope): DescribeRequest,
+    DescribeRequest { expression, options, scope, .. }: &DescribeRequest,
+    budget: &WorkBudget,
 ) -> Result<DescribeResponse> {
     let mut response = DescribeResponse::default();
-    for (record, _) in state.resolve_expression(&expression, options, scope.as_deref())? {
+    for (record, _) in state.resolve_expression(expression, *options, scope.as_deref(), budget)? {
         response.schemas.insert(record.current.schema, state.get_schema(record.current.schema)?.clone());
         response.records.push(record.clone());
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Membership;
-use dunlin_core::{Environment, Error, HashSet, IndexUuid, Result, format_error};
+use dunlin_core::{CpuPriority, Environment, Error, HashSet, IndexUuid, Result, format_error};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
@@ -20,6 +20,7 @@ use super::delivery::{ChangeSender, DeliveryPlan, group_changes};
 use super::name_ranges::list_range_starts;
 use super::state::CatalogState;
 use super::transaction::{Transaction, WorkingState};
+use super::work_budget::WorkBudget;
 use crate::messages::*;
 use crate::records::{ENTRY_FORMAT, EntryKey, IndexRecord};
 
@@ -96,6 +97,18 @@ impl Ownership {
     pub async fn read_state<T>(&self, read: impl FnOnce(&CatalogState) -> Result<T>) -> Result<T> {
         self.shard.confirm_lease().await.map_err(create_ownership_error)?;
         read(&self.durable_state.read())
+    }
+
+    /// As [`Self::read_state`], for a long `read`. It takes turns with the jobs of other tenants.
+    pub async fn read_state_on_cpu_pool<T: Send + 'static>(
+        self: Arc<Self>,
+        tenant: u64,
+        read: impl FnOnce(&CatalogState) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.shard.confirm_lease().await.map_err(create_ownership_error)?;
+        let ownership = self.clone();
+        let job = move || read(&ownership.durable_state.read());
+        self.environment.run_tenant_job(CpuPriority::Foreground, tenant, job).await?
     }
 
     /// Keeps the name ranges of the assignment table current. Never returns.
@@ -178,12 +191,34 @@ impl Ownership {
         }
         self.read_state(|state| {
             let mut response = LookupResponse::default();
+            let generation = state.get_generation(self.id);
+            let is_evaluated = |(lookup, known_tag): &&(Lookup, Option<ResultTag>)| {
+                matches!(lookup, Lookup::Expression(..))
+                    && known_tag.is_none_or(|tag| tag.generation != generation)
+            };
+            let expression_count = lookups.iter().filter(is_evaluated).count();
             for (index, (lookup, known_tag)) in lookups.iter().enumerate() {
-                let result = errors
-                    .remove(&index)
-                    .map_or_else(|| state.run_lookup(lookup, *known_tag, self.id, &mut response), Err);
+                let budget = WorkBudget::create_shared(expression_count);
+                let result = errors.remove(&index).map_or_else(
+                    || state.run_lookup(lookup, *known_tag, self.id, &budget, &mut response),
+                    Err,
+                );
                 response.results.push(result);
             }
+            Ok(response)
+        })
+        .await
+    }
+
+    pub async fn handle_exclusive_lookup(
+        self: Arc<Self>,
+        ExclusiveLookupRequest { lookup, known_tag, tenant }: ExclusiveLookupRequest,
+    ) -> Result<LookupResponse> {
+        let ownership_id = self.id;
+        self.read_state_on_cpu_pool(tenant, move |state| {
+            let (mut response, budget) = (LookupResponse::default(), WorkBudget::create_exclusive());
+            let result = state.run_lookup(&lookup, known_tag, ownership_id, &budget, &mut response);
+            response.results.push(result);
             Ok(response)
         })
         .await

@@ -9,6 +9,7 @@ use dunlin_core::{HashMap, Result, format_error};
 
 use super::resolve::IndexMatch;
 use super::state::CatalogState;
+use super::work_budget::WorkBudget;
 use crate::limits::*;
 use crate::{IndexQuota, ResolveOptions};
 
@@ -58,7 +59,43 @@ impl QuotaChecker {
 fn list_quota_indexes<'a>(state: &'a CatalogState, quota: &IndexQuota) -> Result<Vec<IndexMatch<'a>>> {
     let options =
         ResolveOptions { ignore_unavailable: true, expand_hidden: true, ..ResolveOptions::default() };
-    state.resolve_expression(&quota.expression, options, None)
+    state.resolve_expression(&quota.expression, options, None, &WorkBudget::create_unlimited())
+}
+
+fn check_limit(owner: &str, byte_count: usize, limit: usize) -> Result<()> {
+    (byte_count <= limit).then_some(()).ok_or_else(|| {
+        format_error!(
+            LimitExceeded,
+            "the mappings, settings and aliases of {owner} would take {} MiB of memory, above the limit of {} MiB; \
+             delete indexes or aliases, declare fewer fields, or give indexes equal mappings, which count once",
+            byte_count.div_ceil(1 << 20),
+            limit >> 20
+        )
+    })
+}
+
+fn check_key_limit(quota: &IndexQuota, byte_count: usize) -> Result<()> {
+    match quota.is_cluster_admin || byte_count <= MAX_KEY_DEFINITION_BYTES {
+        true => Ok(()),
+        false => check_limit(&format!("API key [{}]", quota.key_name), byte_count, MAX_KEY_DEFINITION_BYTES),
+    }
+}
+
+/// Fails with `LimitExceeded` if the growth of the cluster's total from `initial_bytes` to `total_bytes` exceeds a limit,
+/// whatever the key already uses. Takes constant time.
+pub(super) fn check_definition_growth(
+    initial_bytes: usize,
+    total_bytes: usize,
+    quota: Option<&Arc<IndexQuota>>,
+) -> Result<()> {
+    let added_bytes = total_bytes.saturating_sub(initial_bytes);
+    let limit = match added_bytes {
+        0 => return Ok(()),
+        1..=LARGE_DEFINITION_BYTES => MAX_TOTAL_DEFINITION_BYTES,
+        _ => MAX_TOTAL_LARGE_DEFINITION_BYTES,
+    };
+    check_limit("the cluster", total_bytes, limit)?;
+    quota.map_or(Ok(()), |quota| check_key_limit(quota, added_bytes))
 }
 
 /// Fails with `LimitExceeded` if `state.definition_bytes` has grown from `initial_bytes` to above a limit.
@@ -67,29 +104,11 @@ pub(super) fn check_definition_bytes(
     initial_bytes: usize,
     quota: Option<&Arc<IndexQuota>>,
 ) -> Result<()> {
-    let check_limit = |owner: &str, byte_count: usize, limit: usize| {
-        (byte_count <= limit).then_some(()).ok_or_else(|| {
-            format_error!(
-                LimitExceeded,
-                "the mappings, settings and aliases of {owner} would take {} MiB of memory, above the limit of {} MiB; \
-                 delete indexes, declare fewer fields, or give indexes equal mappings, which count once",
-                byte_count.div_ceil(1 << 20),
-                limit >> 20
-            )
-        })
-    };
-    let limit = match state.definition_bytes.saturating_sub(initial_bytes) {
-        0 => return Ok(()),
-        1..=LARGE_DEFINITION_BYTES => MAX_TOTAL_DEFINITION_BYTES,
-        _ => MAX_TOTAL_LARGE_DEFINITION_BYTES,
-    };
-    check_limit("the cluster", state.definition_bytes, limit)?;
-    let Some(quota) =
-        quota.filter(|quota| !quota.is_cluster_admin && state.definition_bytes > MAX_KEY_DEFINITION_BYTES)
-    else {
+    check_definition_growth(initial_bytes, state.definition_bytes, quota)?;
+    let may_exceed_limit = state.definition_bytes > initial_bytes.max(MAX_KEY_DEFINITION_BYTES);
+    let Some(quota) = quota.filter(|quota| !quota.is_cluster_admin && may_exceed_limit) else {
         return Ok(());
     };
     let indexes = list_quota_indexes(state, quota)?;
-    let byte_count = state.count_definition_bytes(indexes.iter().map(|&(record, _)| &**record));
-    check_limit(&format!("API key [{}]", quota.key_name), byte_count, MAX_KEY_DEFINITION_BYTES)
+    check_key_limit(quota, state.count_definition_bytes(indexes.iter().map(|&(record, _)| &**record)))
 }

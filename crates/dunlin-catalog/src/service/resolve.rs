@@ -16,35 +16,21 @@ use dunlin_core::{Error, HashSet, Result, format_error, has_common_match, matche
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::state::CatalogState;
-use crate::limits::{MAX_PATTERN_BYTES, MAX_SCOPE_COMPARISON_COUNT, MAX_WILDCARD_COUNT};
+use super::work_budget::{FILTER_BYTES_PER_STEP, STEPS_PER_MATCH, WorkBudget};
+use crate::limits::{MAX_PATTERN_BYTES, MAX_WILDCARD_COUNT};
 use crate::messages::*;
+use crate::names::check_expression_size;
 use crate::records::IndexRecord;
 use crate::{NameScope, ResolveOptions};
 
 /// An index, and the filters of which a row must match one. Without filters, every row matches.
 pub(super) type IndexMatch<'a> = (&'a Arc<IndexRecord>, Vec<Bytes>);
 
+/// The encoding of a [`FoundIndex`] without its name, shards and filters.
+const FOUND_INDEX_BYTES: usize = 64;
+
 pub(super) fn create_not_found_error(name: &str) -> Error {
     format_error!(IndexNotFound, "no such index [{name}]")
-}
-
-fn check_expression_size(expression: &str, scope: Option<&NameScope>) -> Result<()> {
-    if expression.split(',').any(|term| term.len() > MAX_PATTERN_BYTES && term.contains('*')) {
-        return Err(format_error!(
-            LimitExceeded,
-            "the index expression has a wildcard pattern of over {MAX_PATTERN_BYTES} bytes"
-        ));
-    }
-    let Some(NameScope { visible_patterns, .. }) = scope else { return Ok(()) };
-    let max_term_count = MAX_SCOPE_COMPARISON_COUNT / visible_patterns.len().max(1);
-    if expression.split(',').count() > max_term_count {
-        return Err(format_error!(
-            LimitExceeded,
-            "the index expression has over {max_term_count} terms, the limit for an API key with {} index patterns",
-            visible_patterns.len()
-        ));
-    }
-    Ok(())
 }
 
 fn get_literal_prefix(pattern: &str) -> &str {
@@ -78,6 +64,7 @@ impl<'a> NameScan<'a> {
     fn list_matches<'m, K: Borrow<str> + Ord, V>(
         &self,
         map: &'m BTreeMap<K, V>,
+        budget: &WorkBudget,
     ) -> impl Iterator<Item = (&'m K, &'m V)> {
         let [left, right] = self.0.map(get_literal_prefix);
         let (prefix, end) = match self.find_exact_name() {
@@ -85,7 +72,7 @@ impl<'a> NameScan<'a> {
             None => (std::cmp::max_by_key(left, right, |prefix| prefix.len()), Bound::Unbounded),
         };
         map.range::<str, _>((Bound::Included(prefix), end))
-            .take_while(move |(name, _)| K::borrow(name).starts_with(prefix))
+            .take_while(move |(name, _)| K::borrow(name).starts_with(prefix) && budget.charge_steps(1))
             .filter(|(name, _)| self.0.iter().all(|pattern| matches_wildcard(pattern, K::borrow(name))))
     }
 }
@@ -95,10 +82,12 @@ fn select_entries<'m, V>(
     map: &'m BTreeMap<String, V>,
     scans: &[NameScan],
     required_scans: Option<&[NameScan]>,
+    budget: &WorkBudget,
 ) -> impl Iterator<Item = (&'m String, &'m V)> {
-    let required_names: Option<HashSet<_>> = required_scans
-        .map(|scans| scans.iter().flat_map(|scan| scan.list_matches(map)).map(|(name, _)| name).collect());
-    let entries = scans.iter().flat_map(|scan| scan.list_matches(map));
+    let required_names: Option<HashSet<_>> = required_scans.map(|scans| {
+        scans.iter().flat_map(|scan| scan.list_matches(map, budget)).map(|(name, _)| name).collect()
+    });
+    let entries = scans.iter().flat_map(|scan| scan.list_matches(map, budget));
     entries.filter(move |(name, _)| required_names.as_ref().is_none_or(|names| names.contains(name)))
 }
 
@@ -108,11 +97,12 @@ impl CatalogState {
         &self,
         scans: &[NameScan],
         required_scans: Option<&[NameScan]>,
+        budget: &WorkBudget,
     ) -> impl Iterator<Item = (&Arc<IndexRecord>, Option<&Bytes>)> {
-        select_entries(&self.aliases, scans, required_scans).flat_map(|(alias, _)| {
-            self.list_alias_indexes(alias).map(move |record| {
-                (record, record.aliases.get(alias).and_then(|alias| alias.filter.as_ref()))
-            })
+        select_entries(&self.aliases, scans, required_scans, budget).flat_map(|(alias, _)| {
+            self.list_alias_indexes(alias).take_while(|_| budget.charge_steps(STEPS_PER_MATCH)).map(
+                move |record| (record, record.aliases.get(alias).and_then(|alias| alias.filter.as_ref())),
+            )
         })
     }
 
@@ -123,6 +113,7 @@ impl CatalogState {
         scans: &[NameScan],
         required_scans: Option<&[NameScan]>,
         options: ResolveOptions,
+        budget: &WorkBudget,
     ) -> Vec<(&Arc<IndexRecord>, Option<&Bytes>)> {
         let is_wildcard = pattern.contains('*');
         if is_wildcard && !options.expand_open {
@@ -130,9 +121,14 @@ impl CatalogState {
         }
         let includes_hidden = !is_wildcard || options.expand_hidden || pattern.starts_with('.');
         let is_visible = |record: &IndexRecord| includes_hidden || record.settings.is_hidden != Some(true);
-        select_entries(&self.indexes, scans, required_scans)
+        select_entries(&self.indexes, scans, required_scans, budget)
+            .take_while(|_| budget.charge_steps(STEPS_PER_MATCH))
             .map(|(_, record)| (record, None))
-            .chain(self.expand_aliases(if options.allow_aliases { scans } else { &[] }, required_scans))
+            .chain(self.expand_aliases(
+                if options.allow_aliases { scans } else { &[] },
+                required_scans,
+                budget,
+            ))
             .filter(|(record, _)| is_visible(record))
             .collect()
     }
@@ -143,10 +139,13 @@ impl CatalogState {
         expression: &str,
         options: ResolveOptions,
         scope: Option<&NameScope>,
+        budget: &WorkBudget,
     ) -> Result<Vec<IndexMatch<'_>>> {
         check_expression_size(expression, scope)?;
-        let mut selected = BTreeMap::<&str, IndexMatch>::new();
+        let mut selected = BTreeMap::<&str, (&Arc<IndexRecord>, Vec<&Bytes>)>::new();
         let mut wildcard_count = 0;
+        // Repeating a term changes nothing unless a term of the other sign lies between.
+        let (mut applied_terms, mut was_exclusion) = (HashSet::default(), false);
         for term in expression.split(',') {
             let (pattern, is_exclusion) = term.strip_prefix('-').map_or((term, false), |rest| (rest, true));
             let pattern = if pattern == "_all" { "*" } else { pattern };
@@ -174,6 +173,14 @@ impl CatalogState {
                     "the index expression has over {MAX_WILDCARD_COUNT} wildcard patterns"
                 ));
             }
+            budget.charge_steps(STEPS_PER_MATCH + scope_patterns.map_or(0, <[_]>::len));
+            budget.check_steps()?;
+            if std::mem::replace(&mut was_exclusion, is_exclusion) != is_exclusion {
+                applied_terms = HashSet::default();
+            }
+            if !applied_terms.insert(pattern) {
+                continue;
+            }
             if is_exclusion {
                 // Before the first wildcard, Elasticsearch reads the term as the name of a missing index.
                 if wildcard_count == 0 && !options.ignore_unavailable {
@@ -181,47 +188,58 @@ impl CatalogState {
                 }
                 // No scope applies, since an index that was selected through an alias is visible by its own name too.
                 let mut names: Vec<_> =
-                    NameScan([pattern, "*"]).list_matches(&selected).map(|(name, _)| *name).collect();
+                    NameScan([pattern, "*"]).list_matches(&selected, budget).map(|(name, _)| *name).collect();
                 if options.allow_aliases {
                     names.extend(
-                        self.expand_aliases(&scans, required_scans)
+                        self.expand_aliases(&scans, required_scans, budget)
                             .map(|(record, _)| record.identity.name.as_str()),
                     );
                 }
                 names.into_iter().for_each(|name| drop(selected.remove(name)));
                 continue;
             }
-            let matches = self.expand_pattern(pattern, &scans, required_scans, options);
+            let matches = self.expand_pattern(pattern, &scans, required_scans, options, budget);
+            budget.check_steps()?;
             let may_be_empty =
                 if is_wildcard { options.allow_no_indices } else { options.ignore_unavailable };
             if matches.is_empty() && !may_be_empty {
-                return Err(
-                    match !is_wildcard && self.expand_aliases(&scans, required_scans).next().is_some() {
-                        true => format_error!(
-                            InvalidArgument,
-                            "The provided expression [{term}] matches an alias, specify the corresponding concrete indices instead."
-                        ),
-                        false => create_not_found_error(pattern),
-                    },
-                );
+                let is_alias =
+                    !is_wildcard && self.expand_aliases(&scans, required_scans, budget).next().is_some();
+                budget.check_steps()?;
+                return Err(match is_alias {
+                    true => format_error!(
+                        InvalidArgument,
+                        "The provided expression [{term}] matches an alias, specify the corresponding concrete indices instead."
+                    ),
+                    false => create_not_found_error(pattern),
+                });
             }
             for (record, filter) in matches {
-                let (_, filters) = selected
-                    .entry(&record.identity.name)
-                    .or_insert_with(|| (record, Vec::from_iter(filter.cloned())));
+                let (_, filters) =
+                    selected.entry(&record.identity.name).or_insert_with(|| (record, Vec::from_iter(filter)));
                 match filter {
                     None => filters.clear(),
-                    Some(filter) if !filters.is_empty() && !filters.contains(filter) => {
-                        filters.push(filter.clone())
+                    Some(filter) if filters.last().is_some_and(|last| !std::ptr::eq(*last, filter)) => {
+                        filters.push(filter)
                     }
                     Some(_) => {}
                 }
             }
         }
+        let filters = selected.values().flat_map(|(_, filters)| filters);
+        budget.charge_steps(filters.map(|filter| filter.len() / FILTER_BYTES_PER_STEP).sum());
+        budget.check_steps()?;
         if selected.is_empty() && !options.allow_no_indices {
             return Err(create_not_found_error(expression));
         }
-        Ok(selected.into_values().collect())
+        let list_distinct_filters = |mut filters: Vec<&Bytes>| {
+            if filters.len() > 1 {
+                let mut distinct_filters = HashSet::default();
+                filters.retain(|filter| distinct_filters.insert(*filter));
+            }
+            filters.into_iter().cloned().collect()
+        };
+        Ok(selected.into_values().map(|(record, filters)| (record, list_distinct_filters(filters))).collect())
     }
 
     /// An alias is written through its write index, or through its only index unless that opted out.
@@ -240,15 +258,20 @@ impl CatalogState {
         })
     }
 
-    /// Adds the mappings that the result refers to, to `response`.
+    pub fn get_generation(&self, ownership_id: u64) -> Generation {
+        Generation { ownership_id, index_change_count: self.index_change_count }
+    }
+
+    /// Adds the mappings that the result refers to, to `response`. `budget` applies only to an expression.
     pub fn run_lookup(
         &self,
         lookup: &Lookup,
         known_tag: Option<ResultTag>,
         ownership_id: u64,
+        budget: &WorkBudget,
         response: &mut LookupResponse,
     ) -> Result<LookupResult> {
-        let generation = Generation { ownership_id, index_change_count: self.index_change_count };
+        let generation = self.get_generation(ownership_id);
         if let Some(tag) = known_tag.filter(|tag| tag.generation == generation) {
             return Ok(LookupResult { tag, indexes: None });
         }
@@ -265,7 +288,7 @@ impl CatalogState {
                 vec![(record, Vec::new())]
             }
             Lookup::Expression(expression, options, scope) => {
-                self.resolve_expression(expression, *options, scope.as_deref())?
+                self.resolve_expression(expression, *options, scope.as_deref(), budget)?
             }
         };
         let mut hasher = Xxh3Default::new();
@@ -275,6 +298,19 @@ impl CatalogState {
         let tag = ResultTag { generation, digest: hasher.digest128() };
         if known_tag.is_some_and(|known_tag| known_tag.digest == tag.digest) {
             return Ok(LookupResult { tag, indexes: None });
+        }
+        if let Lookup::Expression(..) = lookup {
+            let mut new_schemas = HashSet::default();
+            for (record, filters) in &matches {
+                let IndexRecord { identity, current, .. } = &***record;
+                if !response.mappings.contains_key(&current.schema) && new_schemas.insert(current.schema) {
+                    budget.charge_response_bytes(self.get_schema_bytes(current.schema))?;
+                }
+                let filter_bytes: usize = filters.iter().map(Bytes::len).sum();
+                budget.charge_response_bytes(
+                    FOUND_INDEX_BYTES + identity.name.len() + size_of_val(&*current.shards) + filter_bytes,
+                )?;
+            }
         }
         let mut indexes = Vec::with_capacity(matches.len());
         for (record, alias_filters) in matches {
@@ -298,6 +334,7 @@ mod tests {
     use dunlin_core::ErrorKind;
 
     use super::*;
+    use crate::limits::{MAX_SCOPE_COMPARISON_COUNT, MAX_TERM_COUNT};
 
     /// Every text of 1 to `max_length` characters of `alphabet`.
     fn list_texts(alphabet: &str, max_length: usize) -> Vec<String> {
@@ -324,7 +361,10 @@ mod tests {
                         && scope.iter().any(|pattern| matches_wildcard(pattern, name))
                 };
                 assert_eq!(
-                    BTreeSet::from_iter(select_entries(&names, &scans, None).map(|(name, _)| name)),
+                    BTreeSet::from_iter(
+                        select_entries(&names, &scans, None, &WorkBudget::create_unlimited())
+                            .map(|(name, _)| name)
+                    ),
                     BTreeSet::from_iter(names.keys().filter(is_expected)),
                     "{term} {scope:?}"
                 );
@@ -343,11 +383,12 @@ mod tests {
         let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
         let find_error_kind = |terms: Vec<&str>, scope| {
             CatalogState::default()
-                .resolve_expression(&terms.join(","), options, scope)
+                .resolve_expression(&terms.join(","), options, scope, &WorkBudget::create_exclusive())
                 .err()
                 .map(|error| error.kind)
         };
         for (term, scope, max_term_count) in [
+            ("app", None, MAX_TERM_COUNT),
             ("app*", None, MAX_WILDCARD_COUNT),
             ("app*", Some(&scope), MAX_WILDCARD_COUNT / 256),
             ("app*-team0", Some(&scope), MAX_WILDCARD_COUNT),

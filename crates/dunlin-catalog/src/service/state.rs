@@ -209,8 +209,13 @@ impl CatalogState {
         records: impl Iterator<Item = &'a IndexRecord> + Clone,
     ) -> usize {
         let keys: HashSet<_> = records.clone().map(|record| record.get_latest_version().schema).collect();
-        let schema_sizes = keys.iter().filter_map(|key| Some(self.schemas.get(key)?.1));
+        let schema_sizes = keys.iter().map(|key| self.get_schema_bytes(*key));
         schema_sizes.chain(records.map(IndexRecord::count_definition_bytes)).sum()
+    }
+
+    /// The schema's part of `definition_bytes`.
+    pub fn get_schema_bytes(&self, key: SchemaKey) -> usize {
+        self.schemas.get(&key).map_or(0, |(_, byte_count)| *byte_count)
     }
 
     pub fn has_schema(&self, key: SchemaKey) -> bool {

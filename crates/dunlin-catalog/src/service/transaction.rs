@@ -9,8 +9,9 @@ use dunlin_cluster::ClusterState;
 use dunlin_core::{Environment, HashMap, IndexUuid, MonotonicTime, Result, format_error};
 
 use super::placement::IndexPlacer;
-use super::quota::{QuotaChecker, check_definition_bytes};
+use super::quota::{QuotaChecker, check_definition_bytes, check_definition_growth};
 use super::state::CatalogState;
+use crate::limits::MAX_SETTING_UPDATE_COUNT;
 use crate::messages::Mutation;
 use crate::records::*;
 use crate::{IndexQuota, TemplateKind};
@@ -101,7 +102,23 @@ impl Transaction<'_> {
         }
     }
 
-    /// A change of many indexes also calls it after each, so that it stops before it has allocated for all.
+    /// As [`Self::put_record`], unless the transaction would then have added more than a limit allows. So a change of
+    /// many indexes or aliases stops before it has allocated for all.
+    pub fn put_record_within_limits(
+        &mut self,
+        record: IndexRecord,
+        quota: Option<&Arc<IndexQuota>>,
+    ) -> Result<()> {
+        let state = self.get_state();
+        let previous_bytes =
+            state.find_index(&record.identity.name).map_or(0, |previous| previous.count_definition_bytes());
+        let total_bytes = state.definition_bytes - previous_bytes + record.count_definition_bytes();
+        check_definition_growth(self.initial_definition_bytes, total_bytes, quota)?;
+        self.put_record(record);
+        Ok(())
+    }
+
+    /// Also counts what the key used before the transaction, which scans its indexes.
     pub fn check_definition_bytes(&self, quota: Option<&Arc<IndexQuota>>) -> Result<()> {
         check_definition_bytes(self.get_state(), self.initial_definition_bytes, quota)
     }
@@ -164,11 +181,17 @@ impl Transaction<'_> {
                 Ok(())
             }
             Mutation::UpdateMapping { indexes, mapping, source } => {
-                self.update_mapping(indexes, mapping, source)
+                self.update_mapping(indexes, mapping, source, quota)
             }
             Mutation::UpdateSettings { indexes, settings } => {
-                self.update_default_fields(indexes, settings)?;
-                indexes.iter().try_for_each(|uuid| self.update_settings(*uuid, settings))
+                if indexes.len() * settings.other.len() > MAX_SETTING_UPDATE_COUNT {
+                    return Err(format_error!(
+                        LimitExceeded,
+                        "the request changes over {MAX_SETTING_UPDATE_COUNT} pairs of an index and a setting"
+                    ));
+                }
+                self.update_default_fields(indexes, settings, quota)?;
+                indexes.iter().try_for_each(|uuid| self.update_settings(*uuid, settings, quota))
             }
             // A deletion in delivery would not reach the added shards.
             Mutation::GrowIndex { index, .. }
@@ -177,7 +200,9 @@ impl Transaction<'_> {
                 Ok(())
             }
             Mutation::GrowIndex { index, known_shard_count } => self.grow_index(*index, *known_shard_count),
-            Mutation::UpdateAliases { actions, scope } => self.update_aliases(actions, scope.as_deref()),
+            Mutation::UpdateAliases { actions, scope } => {
+                self.update_aliases(actions, scope.as_deref(), quota)
+            }
             Mutation::PutTemplate { template, required_components, must_be_new } => {
                 self.put_template(template, required_components, *must_be_new)
             }

@@ -3,6 +3,7 @@
 mod atomicity;
 mod deliveries;
 mod fixture;
+mod isolation;
 mod resources;
 mod write_targets;
 
