@@ -1,18 +1,12 @@
-"""An administrative request of 0.5 to 3 MB ends the node that receives it.
+"""An administrative request of 0.5 to 3 MB does not exhaust the memory of the node that receives it.
 
-Each case copies one long string once per member before any limit is checked, on an I/O thread and outside
-the budget:
-- repeat_setting_prefix: `read_members` (dunlin-api/src/admin/settings.rs) copies the prefix into each
-  name.
-- repeat_constant_value: `resolve_references` (dunlin-dsl/src/mapping/parse.rs) clones the target into each
-  field alias.
-- repeat_alias_filter: `apply_actions` (dunlin-api/src/admin/aliases.rs) puts the filter into each action,
-  and `Message::encode` checks `MAX_MESSAGE_BYTES` only after it has encoded all of them.
+In each case thousands of members refer to one long string:
+- repeat_setting_prefix: nested settings to their prefix.
+- repeat_constant_value: field aliases to the value of a `constant_keyword`.
+- repeat_alias_filter: the aliases of one action to its filter.
 
 With --control each string is repeated 3 times.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

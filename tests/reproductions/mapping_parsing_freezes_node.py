@@ -1,15 +1,11 @@
-"""A mapping of 4 to 5 MB blocks an I/O thread for minutes, so a one-core searcher answers nobody.
+"""A one-core searcher keeps answering while it parses a mapping of 4 to 5 MB.
 
-`serve_creation` and `serve_mapping_update` (dunlin-api/src/admin/indexes.rs) parse on the I/O thread, and
-`take_unsupported_option` (dunlin-dsl/src/mapping/options.rs) is quadratic in two ways:
-- declare_object_options: `read_text().unwrap_or(..)` builds an error for each option whose value is an
-  object, and `Node::create_error` searches the whole tree for its path.
-- declare_null_options: `take_node` removes each member from the front of a vector.
+- declare_object_options: 60,000 fields have an option whose value is an object.
+- declare_null_options: one field has 300,000 null options.
 
 With --control each mapping has 100 members.
 """
 
-# Expected failure: depends on timing
 # Duration: 60 s
 
 from typing import Any

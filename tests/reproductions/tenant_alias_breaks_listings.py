@@ -1,15 +1,9 @@
-"""One tenant's accepted alias filter makes the administrator's `GET /_alias` and `GET /*` fail with 400.
+"""The administrator's `GET /_alias` and `GET /*` succeed whatever filter a tenant's alias has.
 
-Trigger: a filter of 45 nested `bool` queries, which is within the limit of 64. A number such as 1e999 in a
-filter or in a mapping's `_meta` has the same effect.
-
-Cause: `parse_stored_json` (dunlin-api/src/admin/mod.rs) uses serde_json, which refuses over 128 levels and
-such numbers, while `Json::parse` accepted them when the alias was stored.
+Trigger: a filter of 45 nested `bool` queries, which is within the limit of 64 but has over 128 JSON levels.
 
 With --control the filter has 5 levels.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

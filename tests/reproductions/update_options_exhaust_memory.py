@@ -1,13 +1,9 @@
-"""One bulk of 60 MB (about 200 KB with gzip) from a `create_doc` key ends the node that receives it.
+"""One bulk of 60 MB (about 200 KB with gzip) from a `create_doc` key does not exhaust a node's memory.
 
-Cause: `Action::read_update` (dunlin-api/src/write/action.rs) builds a JSON tree for every unknown member
-of an update, each with its own limit of 1,048,576 values, and keeps all of them before it refuses the
-first. That happens before the item is authorized. `POST /{index}/_update/{id}` does it on an I/O thread.
+Trigger: an update has 30 unknown members, each with a million JSON values.
 
 With --control the update has one such member.
 """
-
-# Expected failure: depends on timing
 
 from guards_support import IS_CONTROL, check_isolation, run_check
 

@@ -18,7 +18,7 @@ const EXACT_PREFIX: &str = "exact:";
 pub(crate) const EXACT_MEMBER: &str = "_exact";
 
 pub(crate) fn is_exact_element(node: Node) -> bool {
-    node.read_text().is_ok_and(|text| text.starts_with(EXACT_PREFIX))
+    node.find_text().is_some_and(|text| text.starts_with(EXACT_PREFIX))
 }
 
 /// The values that `node`, the extra element of a cursor, puts in place of `literals`.

@@ -43,8 +43,9 @@ impl SourceFilter {
     }
 
     pub(crate) fn read_from(node: Node) -> Result<Self> {
-        if let Ok(is_enabled) = node.read_boolean() {
-            return Ok(Self { is_disabled: !is_enabled, ..Self::default() });
+        let is_boolean = |text: &str| ["true", "false"].iter().any(|name| name.eq_ignore_ascii_case(text));
+        if node.find_text().is_some_and(is_boolean) {
+            return Ok(Self { is_disabled: !node.read_boolean()?, ..Self::default() });
         }
         if !node.is_object() {
             return Ok(Self { includes: read_patterns(node)?, ..Self::default() });

@@ -42,5 +42,5 @@ pub use document::string_text::{scan_string, unescape_string};
 pub use document::{parse_timestamp, starts_like_date, validate_document, validate_document_with_format};
 pub use filter::{FilterProbe, hash_client_id};
 pub use packed::PackedArray;
-pub use raw_members::{decode_raw_key, list_raw_members};
+pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};
 pub use read::{ColumnId, ColumnInfo, FetchedRow, RowGroup, RowMetadata, SegmentReader, verify_segment};

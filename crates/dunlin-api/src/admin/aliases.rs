@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use dunlin_catalog::limits::{MAX_ALIAS_ADDITION_COUNT, MAX_ALIAS_COMPARISON_COUNT};
 use dunlin_catalog::{AliasAction, AliasChange, AliasDefinition, IndexDescription, ResolveOptions};
 use dunlin_core::{Result, format_error};
-use dunlin_dsl::json::{Node, ObjectReader};
-use serde_json::{Map, Value, json};
+use dunlin_dsl::json::{JsonWriter, Node, ObjectReader};
+use serde_json::json;
 
 use super::indexes::list_uuids;
-use super::{matches_name_list, parse_stored_json, serialize_node};
+use super::{matches_name_list, serialize_node};
 use crate::index_names::evaluate_name;
 use crate::security::scope::is_exact_name;
 use crate::transport::response::create_validation_error;
@@ -43,16 +43,20 @@ pub(super) fn take_definition(object: &mut ObjectReader) -> Result<AliasDefiniti
     })
 }
 
-pub(super) fn describe_aliases(aliases: &BTreeMap<String, AliasDefinition>) -> Result<Value> {
-    let describe_alias = |(name, alias): (&String, &AliasDefinition)| {
-        let filter = alias.filter.as_deref().map(parse_stored_json).transpose()?;
-        let members = [("filter", filter), ("is_write_index", alias.is_write_index.map(Value::from))];
-        Ok((
-            name.clone(),
-            Value::from_iter(members.into_iter().filter_map(|(key, value)| Some((key, value?)))),
-        ))
-    };
-    aliases.iter().map(describe_alias).collect()
+/// Copies each filter as it is stored, since it may have a depth or a number that a `serde_json::Value` cannot hold.
+pub(super) fn write_aliases(json: &mut JsonWriter, aliases: &BTreeMap<String, AliasDefinition>) {
+    json.write_raw("{");
+    for (name, alias) in aliases {
+        json.write_key(name).write_raw("{");
+        if let Some(filter) = &alias.filter {
+            json.write_key("filter").write_raw(filter);
+        }
+        if let Some(is_write_index) = alias.is_write_index {
+            json.write_key("is_write_index").write_boolean(is_write_index);
+        }
+        json.write_raw("}");
+    }
+    json.write_raw("}");
 }
 
 /// The path's indexes for a listing of aliases. As in Elasticsearch, that includes hidden ones by default.
@@ -78,12 +82,15 @@ fn format_aliases(
     is_head: bool,
 ) -> Result<Reply> {
     let (lists_every_index, patterns) = (patterns.is_none(), patterns.unwrap_or("*"));
-    let mut response = Map::new();
+    let (mut body, mut has_index) = (Vec::new(), false);
+    let mut json = JsonWriter { output: &mut body };
+    json.write_raw("{");
     for index in &mut indexes {
         index.aliases.retain(|alias, _| matches_name_list(patterns, alias));
         if lists_every_index || !index.aliases.is_empty() {
-            response
-                .insert(index.metadata.name.clone(), json!({"aliases": describe_aliases(&index.aliases)?}));
+            has_index = true;
+            write_aliases(json.write_key(&index.metadata.name).write_raw(r#"{"aliases":"#), &index.aliases);
+            json.write_raw("}");
         }
     }
     let is_missing = |name: &&str| {
@@ -92,12 +99,13 @@ fn format_aliases(
             && !indexes.iter().any(|index| index.aliases.contains_key(*name))
     };
     let missing_names: Vec<&str> = patterns.split(',').filter(is_missing).collect();
-    let is_found = missing_names.is_empty() && (!is_head || !response.is_empty());
+    let is_found = missing_names.is_empty() && (!is_head || has_index);
     if !missing_names.is_empty() {
-        response.insert("error".to_owned(), format!("alias [{}] missing", missing_names.join(",")).into());
-        response.insert("status".to_owned(), 404.into());
+        json.write_key("error").write_string(&format!("alias [{}] missing", missing_names.join(",")));
+        json.write_key("status").write_integer(404);
     }
-    Ok(Reply::from_json(response).with_existence(is_found))
+    json.write_raw("}");
+    Ok(Reply::from_json_bytes(body).with_existence(is_found))
 }
 
 pub(crate) async fn serve_addition(request: &Request<'_>) -> Result<Reply> {

@@ -2,7 +2,7 @@
 
 use dunlin_catalog::{IndexDefinition, IndexDescription, ResolveOptions};
 use dunlin_core::{IndexUuid, Mapping, Result, format_error};
-use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_dsl::json::{Json, Node, ObjectReader};
 use serde_json::{Value, json};
 
 use super::{aliases, parse_stored_json, serialize_node, settings};
@@ -10,6 +10,9 @@ use crate::read::fields::{ListedIndex, describe_listed_indexes, group_by_mapping
 use crate::security::scope::AuthorizedExpression;
 use crate::transport::request::read_resolve_options;
 use crate::transport::{Reply, Request};
+
+/// Parsing a byte of a definition takes about as long as copying this many.
+const DEFINITION_PARSING_WEIGHT: usize = 16;
 
 /// Takes `mappings`, `settings` and `aliases`.
 pub(super) fn take_definition(object: &mut ObjectReader) -> Result<IndexDefinition> {
@@ -36,7 +39,11 @@ pub(super) fn authorize_creation(request: &Request<'_>) -> Result<(String, dunli
 }
 
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
-    let mut definition = request.read_body_with(take_definition)?;
+    request.admit_inline_parsing()?;
+    let body = request.body.clone();
+    let parse_definition = move || Node::from_root(&Json::parse(&body)?).read_object_with(take_definition);
+    let mut definition =
+        request.run_sized_job(request.body.len() * DEFINITION_PARSING_WEIGHT, parse_definition).await?;
     let authorize_alias = |(name, alias): (String, _)| Ok((request.authorize_name(&name)?, alias));
     definition.aliases = definition.aliases.into_iter().map(authorize_alias).collect::<Result<_>>()?;
     // The catalog would substitute it after the name was authorized.
@@ -73,12 +80,12 @@ pub(crate) async fn serve_existence(request: &Request<'_>) -> Result<Reply> {
 
 pub(crate) async fn serve_description(request: &Request<'_>) -> Result<Reply> {
     let is_flat = request.read_flag("flat_settings")?;
-    describe_listed_indexes(request, move |index| {
-        Ok(json!({
-            "aliases": aliases::describe_aliases(&index.description.aliases)?,
-            "mappings": index.describe_mapping()?,
-            "settings": settings::describe_index_settings(&index.description, "*", is_flat),
-        }))
+    describe_listed_indexes(request, move |json, index| {
+        aliases::write_aliases(json.write_raw(r#"{"aliases":"#), &index.description.aliases);
+        index.write_mapping(json.write_key("mappings"))?;
+        let settings = settings::describe_index_settings(&index.description, "*", is_flat);
+        json.write_key("settings").write_raw(settings.to_string()).write_raw("}");
+        Ok(())
     })
     .await
 }
@@ -111,11 +118,13 @@ fn check_stored_fields(index: &ListedIndex, addition: &Mapping, updated: &Mappin
 }
 
 pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply> {
-    let mut source = request.require_body()?.to_vec();
-    let mapping = dunlin_dsl::parse_mapping(&source)?;
+    let body = request.require_body()?;
+    let mut source = body.to_vec();
+    let parse_mapping = move || Ok((dunlin_dsl::parse_mapping(&body)?, parse_stored_json(&body).ok()));
+    let (mapping, value) =
+        request.run_sized_job(source.len() * DEFINITION_PARSING_WEIGHT, parse_mapping).await?;
     let indexes = request.describe_indexes().await?;
     // A mapping that an index already has is parsed again, which applies the options that release 0.1.0 ignored.
-    let value = parse_stored_json(&source).ok();
     let find_equal_source = |index: &IndexDescription| {
         index
             .mapping_sources

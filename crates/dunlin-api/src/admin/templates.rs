@@ -2,7 +2,7 @@
 
 use dunlin_catalog::{IndexDefinition, Retention, Template, TemplateKind};
 use dunlin_core::{Result, format_error};
-use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_dsl::json::{JsonWriter, Node, ObjectReader};
 use serde_json::{Value, json};
 
 use super::indexes::take_definition;
@@ -120,7 +120,9 @@ fn describe_template(template: &Template, is_flat: bool) -> Result<Value> {
     if template.kind == TemplateKind::Legacy {
         description["order"] = template.priority.into();
         description["settings"] = settings;
-        description["aliases"] = aliases::describe_aliases(&template.definition.aliases)?;
+        let mut json = Vec::new();
+        aliases::write_aliases(&mut JsonWriter { output: &mut json }, &template.definition.aliases);
+        description["aliases"] = parse_stored_json(&json)?;
         description["mappings"] = description.get("mappings").cloned().unwrap_or(json!({}));
     } else if let Some(stored_settings) = description.pointer_mut("/template/settings") {
         *stored_settings = settings;

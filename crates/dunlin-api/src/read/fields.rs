@@ -15,9 +15,7 @@ use dunlin_searcher::{SearchCall, SearchIndex, SearchOptions, SearchTarget};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use serde_json::{Map, Value};
 
-use crate::admin::parse_stored_json;
 use crate::transport::request::read_resolve_options;
 use crate::transport::streaming::ResponseStream;
 use crate::transport::{Reply, Request};
@@ -30,7 +28,7 @@ const MAX_SEARCH_COUNT: usize = 256;
 const CONCURRENT_INDEX_COUNT: usize = 512;
 /// Besides its name.
 const LISTED_BYTES_PER_FIELD: usize = 72;
-/// While one index is being described, or for each index of a response that is built as a JSON tree.
+/// While one index is being described.
 const DESCRIBED_BYTES_PER_FIELD: usize = 2 << 10;
 const MAPPING_CACHE_BYTES: u64 = 8 << 20;
 
@@ -49,10 +47,8 @@ impl ListedIndex {
         IndexFields { name: &metadata.name, mapping_sources, stored_fields: &self.stored_fields }
     }
 
-    pub fn describe_mapping(&self) -> Result<Value> {
-        let mut json = Vec::new();
-        dunlin_dsl::write_mapping(&mut json, self.get_fields())?;
-        parse_stored_json(&json)
+    pub fn write_mapping(&self, json: &mut JsonWriter) -> Result<()> {
+        dunlin_dsl::write_mapping(json.output, self.get_fields())
     }
 }
 
@@ -231,18 +227,24 @@ async fn list_mappings(
 /// An object with one member per index of the path.
 pub(crate) async fn describe_listed_indexes(
     request: &Request<'_>,
-    describe: impl Fn(&ListedIndex) -> Result<Value> + Send + 'static,
+    write_index: impl Fn(&mut JsonWriter, &ListedIndex) -> Result<()> + Send + 'static,
 ) -> Result<Reply> {
     request.admit_search()?;
     let memory = request.reserve_memory(0)?;
     let indexes = list_fields(request, request.describe_indexes().await?, &Query::MatchAll, &memory).await?;
-    memory.grow_by(estimate_bytes(&indexes))?;
+    memory.grow_by(indexes.chunks(1).map(estimate_bytes).max().unwrap_or(0))?;
     request
         .run_sized_job(estimate_bytes(&indexes), move || {
-            let describe_index =
-                |index: &ListedIndex| Ok((index.description.metadata.name.clone(), describe(index)?));
-            Ok(Reply::from_json(indexes.iter().map(describe_index).collect::<Result<Map<_, _>>>()?)
-                .with_memory(memory))
+            let (mut body, mut body_memory) = (Vec::new(), memory.create_part());
+            let mut json = JsonWriter { output: &mut body };
+            json.write_raw("{");
+            for index in &indexes {
+                write_index(json.write_key(&index.description.metadata.name), index)?;
+                body_memory.grow_to(json.output.len())?;
+            }
+            json.write_raw("}");
+            drop(body_memory);
+            Ok(Reply::from_json_bytes(body).with_memory(memory))
         })
         .await
 }

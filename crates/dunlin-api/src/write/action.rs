@@ -10,7 +10,7 @@ use dunlin_dsl::SourceFilter;
 use dunlin_dsl::json::{Json, Node, ObjectReader, borrow_string, trim_body};
 use dunlin_protocol::WriteCondition;
 use dunlin_router::ItemAction;
-use dunlin_segment::{decode_raw_key, list_raw_members};
+use dunlin_segment::{decode_raw_key, list_first_raw_members};
 use jiter::{Jiter, Peek};
 use serde_json::value::RawValue;
 
@@ -18,6 +18,11 @@ use super::non_finite::quote_non_finite_numbers;
 use crate::transport::Request;
 
 use crate::transport::response::create_validation_error;
+
+/// Of the body of an update, which has about ten valid ones.
+const MAX_UPDATE_MEMBER_COUNT: usize = 1_024;
+/// Its members other than the documents. Their JSON tree takes up to 64 times as much.
+const MAX_UPDATE_OPTION_BYTES: usize = 256 << 10;
 
 /// These URL parameters mean the same as the members of an action line.
 const MEMBER_PARAMETERS: [&str; 9] = [
@@ -130,7 +135,7 @@ impl<'a> Action<'a> {
             Err(error) => {
                 // Such as invalid UTF-8 or half of a surrogate pair in `_id`. The lines that follow can still be paired.
                 let text = String::from_utf8_lossy(trim_body(line));
-                let members = list_raw_members(text.as_bytes()).unwrap_or_default();
+                let members = list_first_raw_members(text.as_bytes(), 2).unwrap_or_default();
                 let [(key, _)] = members[..] else { return Err(error) };
                 let Some(kind) = ActionKind::find(decode_raw_key(key).as_bytes()) else { return Err(error) };
                 (self.kind, self.error) = (kind, Some(Box::new(error)));
@@ -216,12 +221,20 @@ impl<'a> Action<'a> {
     fn read_update(&mut self, body: &Bytes) -> Result<(ItemAction, Bytes)> {
         // The documents stay raw, so that they keep their bytes and have a document's limits, not a query's.
         let mut members = BTreeMap::new();
-        for (key, value) in list_raw_members(body)
+        for (key, value) in list_first_raw_members(body, MAX_UPDATE_MEMBER_COUNT + 1)
             .map_err(|error| format_error!(Parsing, "the update is not a JSON object: {error}"))?
         {
             if members.insert(decode_raw_key(key), value).is_some() {
                 return Err(format_error!(Parsing, "the key {:.100} is repeated in the update", key.get()));
             }
+        }
+        let options = members.iter().filter(|(key, _)| !matches!(key.as_str(), "doc" | "upsert"));
+        let option_bytes: usize = options.map(|(key, value)| key.len() + value.get().len()).sum();
+        if members.len() > MAX_UPDATE_MEMBER_COUNT || option_bytes > MAX_UPDATE_OPTION_BYTES {
+            return Err(format_error!(
+                LimitExceeded,
+                "the update exceeds the limit of {MAX_UPDATE_MEMBER_COUNT} members, or of {MAX_UPDATE_OPTION_BYTES} bytes outside [doc] and [upsert]"
+            ));
         }
         let mut take_document = |key| {
             members

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use dunlin_core::{Error, Result, Timestamp};
 use dunlin_dsl::json::{JsonWriter, trim_body};
-use dunlin_segment::list_raw_members;
+use dunlin_segment::list_first_raw_members;
 
 use super::action::{Action, ActionKind};
 use super::invalid_lines::repair_body;
@@ -65,7 +65,7 @@ fn write_response(
 
 /// An action with invalid options is one too, but not a document such as `{"index":"web"}`, or one with more members.
 fn is_action_line(line: &[u8]) -> bool {
-    let members = list_raw_members(trim_body(line)).unwrap_or_default();
+    let members = list_first_raw_members(trim_body(line), 2).unwrap_or_default();
     matches!(members[..], [(_, options)] if options.get().starts_with('{'))
         && Action::default().read_line(line).is_ok()
 }

@@ -49,7 +49,7 @@ impl<'a> Node<'a> {
         let found = match self.value {
             Json::Array(_) => "an array".to_owned(),
             Json::Object(_) => "an object".to_owned(),
-            _ => format!("[{:.100}]", self.read_text().unwrap_or("null")),
+            _ => format!("[{:.100}]", self.find_text().unwrap_or("null")),
         };
         self.create_error(ErrorKind::Parsing, format_args!("expected {expected} but found {found}"))
     }
@@ -75,19 +75,27 @@ impl<'a> Node<'a> {
         match self.value {
             Json::Array(elements) => elements.is_empty(),
             Json::Object(members) => members.is_empty(),
-            _ => matches!(self.read_text(), Ok("false" | "0")),
+            _ => matches!(self.find_text(), Some("false" | "0")),
         }
     }
 
-    /// A string's content, or the JSON text of a number or boolean.
-    pub fn read_text(self) -> Result<&'a str> {
+    /// A string's content, or the JSON text of a number or boolean. Use it to test a value's type, since creating an
+    /// error searches the whole tree.
+    pub fn find_text(self) -> Option<&'a str> {
         match self.value {
-            Json::String(text) => Ok(text),
-            Json::Number(text) => Ok(text),
-            Json::Boolean(value) => Ok(if *value { "true" } else { "false" }),
-            Json::Null => Err(self.create_error(ErrorKind::Parsing, "expected a value but found [null]")),
-            _ => Err(self.create_type_error("a string, number or boolean")),
+            Json::String(text) => Some(text),
+            Json::Number(text) => Some(text),
+            Json::Boolean(value) => Some(if *value { "true" } else { "false" }),
+            _ => None,
         }
+    }
+
+    /// As [`Self::find_text`], and fails for any other value.
+    pub fn read_text(self) -> Result<&'a str> {
+        self.find_text().ok_or_else(|| match self.value {
+            Json::Null => self.create_error(ErrorKind::Parsing, "expected a value but found [null]"),
+            _ => self.create_type_error("a string, number or boolean"),
+        })
     }
 
     pub fn read_string(self) -> Result<String> {
@@ -99,13 +107,13 @@ impl<'a> Node<'a> {
     }
 
     pub fn read_float(self) -> Result<f64> {
-        let number = self.read_text().ok().and_then(|text| text.trim().parse::<f64>().ok());
+        let number = self.find_text().and_then(|text| text.trim().parse::<f64>().ok());
         number.filter(|number| number.is_finite()).ok_or_else(|| self.create_type_error("a number"))
     }
 
     /// Accepts `10`, `"10"` and `10.0`.
     pub fn read_integer<T: TryFrom<i64>>(self) -> Result<T> {
-        let integer = self.read_text().ok().and_then(|text| text.trim().parse().ok()).or_else(|| {
+        let integer = self.find_text().and_then(|text| text.trim().parse().ok()).or_else(|| {
             self.read_float().ok().filter(|number| number.fract() == 0.0).map(|number| number as i64)
         });
         let integer: i64 = integer.ok_or_else(|| self.create_type_error("an integer"))?;
@@ -128,7 +136,7 @@ impl<'a> Node<'a> {
 
     /// The choice whose name is the value, ignoring case.
     pub fn read_choice<T: Copy>(self, choices: &[(&str, T)]) -> Result<T> {
-        let text = self.read_text().unwrap_or_default();
+        let text = self.find_text().unwrap_or_default();
         let found = choices.iter().find(|(name, _)| name.eq_ignore_ascii_case(text));
         found.map(|&(_, choice)| choice).ok_or_else(|| {
             let names: Vec<_> = choices.iter().map(|&(name, _)| name).collect();
@@ -254,6 +262,11 @@ impl<'a> ObjectReader<'a> {
         let keys: Vec<_> = self.remaining.iter().take(8).map(|&(key, _)| key).collect();
         let message = format!("expected exactly one {description} but found [{}]", keys.join(", "));
         Err(self.node.create_error(ErrorKind::Parsing, message))
+    }
+
+    /// Takes every remaining member, in order.
+    pub fn take_remaining(&mut self) -> impl Iterator<Item = (&'a str, Node<'a>)> {
+        self.remaining.drain(..).filter(|(_, node)| !node.is_null())
     }
 
     /// Drops parameters that cannot change a result.

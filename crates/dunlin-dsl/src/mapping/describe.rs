@@ -46,7 +46,7 @@ pub(super) struct Description<'a> {
 }
 
 pub(super) fn get_type_name<'a>(definition: &Definition<'a>) -> &'a str {
-    definition.get("type").and_then(|name| Node::from_root(name).read_text().ok()).unwrap_or("object")
+    definition.get("type").and_then(|name| Node::from_root(name).find_text()).unwrap_or("object")
 }
 
 /// For an alias, the definition of its target if `fields` has it. For any other field, `definition`.
@@ -55,7 +55,7 @@ pub(super) fn find_definition<'a, 'b>(
     definition: &'b Definition<'a>,
 ) -> Option<&'b Definition<'a>> {
     let Some(path) = definition.get("path") else { return Some(definition) };
-    fields.get(Node::from_root(path).read_text().ok()?).map(|target| &**target)
+    fields.get(Node::from_root(path).find_text()?).map(|target| &**target)
 }
 
 /// Calls `visit` with the position, the declarations and the undeclared fields of each of `indexes`. They all have the
@@ -81,7 +81,7 @@ pub(super) fn visit_descriptions(
             for (name, node) in element.read_members()? {
                 let Some(mapping) = node.read_object()?.take_node("mapping") else { continue };
                 let members = mapping.read_members()?.into_iter();
-                let members = members.filter(|(_, node)| node.read_text() != Ok("{dynamic_type}"));
+                let members = members.filter(|(_, node)| node.find_text() != Some("{dynamic_type}"));
                 template_definitions
                     .insert(name, Definition::from_iter(members.map(|(key, node)| (key, node.value))));
             }

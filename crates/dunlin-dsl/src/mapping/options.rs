@@ -54,7 +54,7 @@ pub(super) fn take_unsupported_option(field: &mut ObjectReader) -> Result<Option
         return Ok(Some("index: false, doc_values: false".to_owned()));
     }
     field.ignore_keys(INERT_FIELD_OPTIONS);
-    Ok(members.iter().find_map(|&(key, _)| match (key, field.take_node(key)?.read_text().unwrap_or("...")) {
+    Ok(field.take_remaining().find_map(|(key, node)| match (key, node.find_text().unwrap_or("...")) {
         ("analyzer" | "search_analyzer" | "search_quote_analyzer", "standard" | "default")
         | ("boost", "1" | "1.0")
         | ("coerce", "true")

@@ -3,6 +3,7 @@
 //! Shippers install templates with options that Dunlin lacks, and send nothing until they are accepted. So
 //! such a field is accepted, and a search that reads it is refused (`FieldMapping::unsupported_option`).
 
+use dunlin_core::codec::measure_message;
 use dunlin_core::{ErrorKind, FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, Result, RuleEffect};
 use dunlin_date::DateFormat;
 
@@ -14,6 +15,8 @@ use crate::json::{Json, Node, ObjectReader};
 const MAX_FIELD_COUNT: usize = 100_000;
 const MAX_RULE_COUNT: usize = 4_096;
 const MAX_PATH_BYTES: usize = 1_024;
+/// A path repeats its parents, and an alias its target, so a small JSON can expand. The catalog stores only half of this.
+const MAX_EXPANDED_BYTES: usize = 16 << 20;
 
 const KEYWORD_TYPES: [&str; 4] = ["keyword", "constant_keyword", "wildcard", "version"];
 /// Only `exists` and queries that Dunlin refuses apply to these types, so they need no declaration.
@@ -62,7 +65,9 @@ pub fn parse_mapping(json: &[u8]) -> Result<Mapping> {
         parser.take_properties(root, "")?;
         for element in root.take_node("dynamic_templates").into_iter().flat_map(Node::iterate_elements) {
             for (name, definition) in element.read_members()? {
-                parser.mapping.rules.extend(read_dynamic_template(name, definition)?);
+                let rule = read_dynamic_template(name, definition)?;
+                charge_expanded_bytes(&mut parser.expanded_bytes, measure_message(&rule)?, definition)?;
+                parser.mapping.rules.extend(rule);
             }
         }
         if parser.mapping.rules.len() > MAX_RULE_COUNT {
@@ -85,12 +90,25 @@ pub(super) fn parse_field(definition: Node, path: &str) -> Result<Mapping> {
     parser.resolve_references()
 }
 
+/// Adds `byte_count` to `total_bytes`, and fails at `node` above `MAX_EXPANDED_BYTES`.
+fn charge_expanded_bytes(total_bytes: &mut usize, byte_count: usize, node: Node) -> Result<()> {
+    *total_bytes += byte_count;
+    if *total_bytes > MAX_EXPANDED_BYTES {
+        return Err(node.create_error(
+            ErrorKind::LimitExceeded,
+            format_args!("the mapping's full paths and the targets of its aliases exceed the limit of {MAX_EXPANDED_BYTES} bytes"),
+        ));
+    }
+    Ok(())
+}
+
 #[derive(Default)]
 struct MappingParser<'a> {
     mapping: Mapping,
     /// The path of each alias, with the node that names its target.
     aliases: Vec<(String, Node<'a>)>,
     copy_targets: Vec<String>,
+    expanded_bytes: usize,
 }
 
 impl<'a> MappingParser<'a> {
@@ -129,6 +147,7 @@ impl<'a> MappingParser<'a> {
                 format_args!("the mapping exceeds the limit of {MAX_FIELD_COUNT} fields or of {MAX_PATH_BYTES} bytes in a path"),
             ));
         }
+        charge_expanded_bytes(&mut self.expanded_bytes, path.len(), definition)?;
         let mut object = definition.read_object()?;
         let type_name = object.take_value("type", Node::read_text)?.unwrap_or("object");
         // A path may be both a value and an object, and `_mapping` describes the properties of any type.
@@ -237,8 +256,47 @@ impl<'a> MappingParser<'a> {
                 ..FieldMapping::new(FieldType::Keyword)
             });
             field.source_path.get_or_insert_with(|| target_path.to_owned());
+            charge_expanded_bytes(&mut self.expanded_bytes, measure_message(&field)?, node)?;
             self.mapping.fields.insert(path, field);
         }
         Ok(self.mapping)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn format_members(member_count: usize, value: &str) -> String {
+        Vec::from_iter((0..member_count).map(|number| format!(r#""a{number}":{value}"#))).join(",")
+    }
+
+    #[test]
+    fn refuses_a_mapping_that_expands_beyond_the_limit() {
+        let (name, value) = ("n".repeat(1_000), "v".repeat(1_000));
+        let format_sources = |count| {
+            let aliases = format_members(count, r#"{"type":"alias","path":"c"}"#);
+            let objects = format_members(count, "{}");
+            let fields = format_members(count / 100, r#"{"type":"keyword"}"#);
+            let template = format!(
+                r#"{{"match":"*","mapping":{{"type":"text","fields":{{"{name}":{{"type":"text","fields":{{{fields}}}}}}}}}}}"#
+            );
+            [
+                format!(
+                    r#"{{"properties":{{"c":{{"type":"constant_keyword","value":"{value}"}},{aliases}}}}}"#
+                ),
+                format!(r#"{{"properties":{{"{name}":{{"properties":{{{objects}}}}}}}}}"#),
+                format!(r#"{{"dynamic_templates":[{{{}}}]}}"#, format_members(100, &template)),
+            ]
+        };
+        for (count, expected) in [(8_000, None), (20_000, Some(ErrorKind::LimitExceeded))] {
+            for source in format_sources(count) {
+                assert_eq!(
+                    parse_mapping(source.as_bytes()).err().map(|error| error.kind),
+                    expected,
+                    "{source:.80}"
+                );
+            }
+        }
     }
 }

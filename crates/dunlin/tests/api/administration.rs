@@ -25,6 +25,8 @@ async fn serves_administration_endpoints() {
         reports_statistics_and_tables,
         expunges_deleted_documents,
         analyzes_text,
+        lists_definitions_with_extreme_numbers,
+        refuses_oversized_update_options,
     );
 }
 
@@ -422,5 +424,25 @@ async fn analyzes_text(client: Client) {
         (json!({"text": "a ".repeat(10_001)}), "10000 tokens"),
     ] {
         client.assert_error("POST /analyzed/_analyze", body, 400, fragment).await;
+    }
+}
+
+async fn lists_definitions_with_extreme_numbers(client: Client) {
+    let body =
+        r#"{"mappings":{"_meta":{"n":1e999}},"aliases":{"extreme-view":{"filter":{"term":{"n":1e998}}}}}"#;
+    client.fetch_json("PUT /extreme", body).await;
+    // The test's JSON parser refuses such numbers too.
+    let listing = client.fetch_json("GET /extreme?filter_path=*.settings.index.retention", "").await;
+    assert_eq!(listing, json!({"extreme": {"settings": {"index": {"retention": "30d"}}}}));
+    assert_eq!(client.fetch_json("GET /extreme/_alias?filter_path=absent", "").await, json!({}));
+}
+
+async fn refuses_oversized_update_options(client: Client) {
+    let members = Vec::from_iter((0..2_000).map(|number| format!(r#""a{number}":null"#))).join(",");
+    for options in [members, format!(r#""_source":["{}"]"#, "a".repeat(300_000))] {
+        let lines = format!("{{\"update\":{{\"_id\":\"1\"}}}}\n{{{options},\"doc\":{{}}}}\n");
+        let response = client.fetch_json("POST /update-options/_bulk", lines).await;
+        let reason = response["items"][0]["update"]["error"]["reason"].to_string();
+        assert!(reason.contains("the update exceeds the limit"), "{reason}");
     }
 }
