@@ -1,16 +1,10 @@
-"""Every search through an alias fails if one index's filter does not fit another index's mapping.
+"""An alias's filter for one index need not fit another index's mapping.
 
 Trigger: the alias `failures` has the filter `status: "failed"` on an index where `status` is a keyword,
-and the filter `status >= 500` on an index where it is a number. Each filter is valid for its own index,
-but `match_all` gets a 400. So does a search of one filtered alias together with the other index.
-
-Cause: `combine_filters` (dunlin-searcher/src/filters.rs) folds all filters into one query with `_index`
-clauses, and `SearchPlan::compile` compiles the whole query against the mapping of every index.
+and the filter `status >= 500` on an index where it is a number. Each filter is valid for its own index.
 
 The control declares `status` as a keyword in both indexes.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

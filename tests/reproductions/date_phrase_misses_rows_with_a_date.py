@@ -1,15 +1,10 @@
-"""A search for a date in text misses a row if another value of the same field is a date.
+"""A search for a date in text finds a row also if another value of the same field is a date.
 
 Trigger: an undeclared array such as `"args": ["--since", "2026-05-05", "backup-2026-01-01.tar"]`, and a
-`match`, `match_phrase` or `query_string` for `2026-01-01`. The row contains those words, and is not found.
-
-Cause: `compile_undeclared` (dunlin-query/src/plan/predicate.rs) subtracts `Exists(IsoDates)` from the text
-match. That excludes whole rows, although only the values that are dates should be excluded.
+`match`, `match_phrase` or `query_string` for `2026-01-01`.
 
 The control replaces the other date with a word.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,15 +1,10 @@
-"""A field alias that is added to an existing mapping is acknowledged, but every search of it fails.
+"""A field alias that is added to an existing mapping can be searched.
 
 Trigger: `PUT /{index}/_mapping` with only `{"type": "alias", "path": "level"}`, where the index already
 declares `level`.
 
-Cause: `MappingParser::resolve_references` (dunlin-dsl/src/mapping/parse.rs) resolves the target within one
-JSON body and stores a failure as `unsupported_option`. Merging mappings does not resolve it again.
-
 The control repeats the declaration of the target in the body that declares the alias.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,15 +1,9 @@
-"""`fields`, `docvalue_fields` and `collapse` return no value for a dynamic template's multi-field.
+"""`fields`, `docvalue_fields` and `collapse` return the values of a dynamic template's multi-field.
 
-Trigger: a dynamic template gives strings the multi-field `raw`. Queries and aggregations on `host.raw`
-work, but a hit has no `fields` for it, so a collapsed hit lacks its key.
-
-Cause: `FieldLister::list_fields` (dunlin-dsl/src/response/source_walk.rs) ignores
-`FieldTemplate::multi_fields`.
+Trigger: a dynamic template gives strings the multi-field `raw`.
 
 The control declares the same multi-field in `properties`.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,10 +1,8 @@
 """`fields` and `docvalue_fields` must return a keyword's text if a dynamic template gives the field its type.
 
-With the options of the ECS template, a string that looks like a date is rewritten in UTC with milliseconds, and a
-value past `ignore_above` is returned. `--control` declares the field.
+The template has the options of ECS. Two strings look like dates, and one is past `ignore_above`.
+`--control` declares the field.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 

@@ -1,17 +1,10 @@
-"""A later catch-all dynamic template overrides an earlier one for numbers or dates.
+"""A later catch-all dynamic template leaves numbers and dates to an earlier one.
 
 Trigger: `dynamic_templates` is `long` to `long`, `date` to `date`, and then `path_match: "labels.*"` to
-`keyword`. Elasticsearch applies the first that matches. Dunlin makes the numbers and dates keywords:
-`range` and `sort` compare them as text with a 200, and metrics get a 400.
-
-Cause: `read_template_mapping` (dunlin-dsl/src/mapping/dynamic_template.rs) drops the earlier templates or
-turns them into `RuleEffect::Numbers`, which `Mapping::find_template_index` (dunlin-core/src/path_rules.rs)
-skips.
+`keyword`. Elasticsearch applies the first that matches.
 
 A 400 for the mapping passes too. The control limits the last template to `match_mapping_type: string`.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -1,10 +1,8 @@
 """A `range` on strings that a dynamic template maps to `keyword` must compare text, as the sort on them does.
 
-The template is that of ECS. With a bound that spells a number, every string that spells none is missed.
+The template is that of ECS. The bound spells a number, and the values do not.
 `--control` declares the field as a keyword.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 

@@ -1,17 +1,10 @@
-"""Unquoted numbers and booleans in a declared `text` field are not searched as words.
+"""Unquoted numbers and booleans in a declared `text` field are searched as words.
 
 Trigger: a document has `"message": 404` or `"args": ["retry", 404]` in a field declared as `text`.
-Elasticsearch indexes the word `404`. Dunlin finds it only if the whole query text is that number, so a
-`match` of several words, `prefix` and `wildcard` miss it. `docs/search.md` lists this only for undeclared
-fields.
-
-Cause: for `FieldClass::Text`, `compile_predicate` (dunlin-query/src/plan/predicate.rs) runs `compile_text`
-on string columns only, and `compile_scalars` parses the whole literal instead of each token.
+Elasticsearch indexes the word `404`.
 
 The control quotes the numbers.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

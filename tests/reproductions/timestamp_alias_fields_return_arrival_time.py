@@ -1,15 +1,9 @@
-"""If `@timestamp` is a field alias, `fields` and `docvalue_fields` return the arrival time instead of the
-target's value.
+"""If `@timestamp` is a field alias, `fields` and `docvalue_fields` return the target's value.
 
-Trigger: the mapping `"@timestamp": {"type": "alias", "path": "time"}`. Ranges, sorts and aggregations use
-`time`, so one hit has a sort value of 2020 and a `@timestamp` of today. OpenSearch returns 2020.
+Trigger: the mapping `"@timestamp": {"type": "alias", "path": "time"}`.
 `--control` names the alias `event_time`.
 
-Cause: crates/dunlin-dsl/src/response/fields.rs gives the name `@timestamp` the row's time without checking
-for an alias.
 """
-
-# Expected failure: always
 
 from typing import Any
 

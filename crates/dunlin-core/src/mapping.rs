@@ -83,6 +83,13 @@ impl FieldMapping {
         }
     }
 
+    /// The target of a field alias whose own JSON did not declare it.
+    fn get_unresolved_target(&self) -> Option<&String> {
+        self.source_path
+            .as_ref()
+            .filter(|_| self.unsupported_option.as_ref().is_some_and(|option| option.starts_with("path: ")))
+    }
+
     /// The `value` of a `constant_keyword`. It is stored in `unsupported_option`, so that the record keeps its layout.
     pub fn get_constant_value(&self) -> Option<&str> {
         self.unsupported_option
@@ -101,6 +108,23 @@ pub struct Mapping {
 }
 
 impl Mapping {
+    /// If `field` is an unresolved alias and this mapping declares its target, the field that reads that target.
+    pub fn resolve_alias(&self, field: &FieldMapping) -> Option<FieldMapping> {
+        let path = field.get_unresolved_target()?;
+        let mut target =
+            self.fields.get(path).filter(|target| target.get_unresolved_target().is_none())?.clone();
+        target.source_path.get_or_insert_with(|| path.clone());
+        Some(target)
+    }
+
+    /// An alias and its target may come from different templates or updates.
+    pub fn resolve_aliases(&mut self) {
+        let resolve_field =
+            |(name, field): (&String, _)| self.resolve_alias(field).map(|field| (name.clone(), field));
+        let aliases: Vec<_> = self.fields.iter().filter_map(resolve_field).collect();
+        self.fields.extend(aliases);
+    }
+
     /// The `format` declared for `@timestamp`, unless it is one of Elasticsearch's defaults. The default parser reads
     /// those, and is faster.
     pub fn get_timestamp_format(&self) -> Option<&str> {

@@ -38,7 +38,7 @@ pub enum RuleEffect {
     DefaultFields,
     /// The root's `date_detection`.
     DateDetection(bool),
-    /// A dynamic template that gives numbers a numeric type, and selects no string.
+    /// A dynamic template that selects no string, and keeps the kind of its values. It rounds the numbers that it selects.
     Numbers {
         field_type: FieldType,
         selects_integers: bool,
@@ -71,6 +71,12 @@ pub struct FieldTemplate {
 impl PathRule {
     fn is_template(&self) -> bool {
         matches!(self.effect, RuleEffect::TextStrings | RuleEffect::KeywordStrings | RuleEffect::Template(_))
+    }
+
+    /// Whether this is one of `dynamic_templates`. The rule of a `flattened` field is named after its pattern.
+    fn is_dynamic_template(&self) -> bool {
+        let is_flattened = self.name.ends_with(".*") && self.paths == std::slice::from_ref(&self.name);
+        (self.is_template() || matches!(self.effect, RuleEffect::Numbers { .. })) && !is_flattened
     }
 
     fn selects_path(&self, path: &str) -> bool {
@@ -110,9 +116,25 @@ impl Mapping {
     /// The declaration of `path`, or else the type that a dynamic template gives to all its values.
     pub fn find_field(&self, path: &str) -> Option<&FieldMapping> {
         self.fields.get(path).or_else(|| {
-            let template = self.find_template(path).filter(|_| path != crate::TIMESTAMP_FIELD)?;
-            (!template.is_for_strings_only).then_some(&template.field)
+            let rule =
+                &self.rules[self.find_template_index(path).filter(|_| path != crate::TIMESTAMP_FIELD)?];
+            (!self.is_for_strings_only(rule, path)).then_some(&rule.get_template()?.field)
         })
+    }
+
+    /// Whether the template `rule` leaves the types of the other values at `path`. One that makes every value text or
+    /// a keyword does so if an earlier template takes the numbers, dates or booleans.
+    pub fn is_for_strings_only(&self, rule: &PathRule, path: &str) -> bool {
+        let Some(FieldTemplate { field, is_for_strings_only, .. }) = rule.get_template() else { return true };
+        let mut earlier_rules =
+            self.rules.iter().take_while(|other| other.name != rule.name || !other.is_template());
+        *is_for_strings_only
+            || matches!(field.field_type, FieldType::Text | FieldType::Keyword)
+                && field.unsupported_option.is_none()
+                && rule.is_dynamic_template()
+                && earlier_rules.any(|other| {
+                    matches!(other.effect, RuleEffect::Numbers { .. }) && other.selects_path(path)
+                })
     }
 
     /// Whether a dynamic template makes the strings at the undeclared `path` keywords.

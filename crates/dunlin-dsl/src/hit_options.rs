@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dunlin_core::{Result, format_error};
 use dunlin_date::DateFormat;
-use dunlin_query::{Query, SortKey, TIMESTAMP_FIELD};
+use dunlin_query::{Query, SortKey};
 
 use crate::json::{Node, ObjectReader};
 use crate::query::QueryParser;
@@ -116,9 +116,9 @@ impl HitOptions {
         self.source.is_enabled() || !self.highlights.is_empty() || self.reads_fields_from_source()
     }
 
-    /// A row carries its timestamp, so that field needs no look at the source.
+    /// Also for `@timestamp`, which a mapping may declare as an alias of another field.
     pub fn reads_fields_from_source(&self) -> bool {
-        self.fields.iter().any(|request| request.format.field != TIMESTAMP_FIELD)
+        !self.fields.is_empty()
     }
 }
 

@@ -28,6 +28,10 @@ pub(crate) enum Conversion {
     Adjusted(Box<Self>, ValueOptions),
     /// Numbers and booleans.
     Scalars,
+    /// Numbers, without the strings that spell one.
+    PlainNumbers,
+    /// The text of numbers and booleans.
+    ScalarText,
     /// Strings.
     Strings,
     /// Strings that are not ISO 8601 dates.
@@ -125,8 +129,8 @@ impl Conversion {
             (Self::Raw | Self::RawWithDates { .. } | Self::Metric | Self::Keyword { .. }, _) => true,
             (Self::Mixed(_), _) => true,
             (Self::Adjusted(inner, _), _) => inner.accepts_some(value_type),
-            (_, ValueType::String) => *self != Self::Scalars,
-            (_, ValueType::Boolean) => matches!(self, Self::Scalars | Self::Boolean),
+            (_, ValueType::String) => !matches!(self, Self::Scalars | Self::PlainNumbers | Self::ScalarText),
+            (_, ValueType::Boolean) => matches!(self, Self::Scalars | Self::ScalarText | Self::Boolean),
             _ => !matches!(
                 self,
                 Self::Strings | Self::NonDateStrings | Self::IsoDates | Self::Ip | Self::Boolean
@@ -152,7 +156,7 @@ impl Conversion {
         if let Self::Adjusted(inner, options) = self {
             return inner.preserves_order() && options.integer_type.or(options.float_type).is_none();
         }
-        !matches!(self, Self::Keyword { .. } | Self::Date { format: Some(_), .. })
+        !matches!(self, Self::Keyword { .. } | Self::ScalarText | Self::Date { format: Some(_), .. })
     }
 
     /// Whether [`Self::narrow_floats`] converts values of `value_type`.
@@ -218,6 +222,7 @@ impl Conversion {
                 self.convert_string(&format_number(number), &mut value);
                 value
             }
+            (Self::ScalarText, _) => Value::String(format_number(number)),
             (Self::Adjusted(inner, options), _) => inner.convert_rounded_number(number, options),
             (Self::Mixed(_), _) => convert_raw_number(number),
             (_, Number::Boolean(_)) => Value::Missing,
@@ -235,7 +240,7 @@ impl Conversion {
         let float = number.to_f64().unwrap_or(0.0);
         match (self, &number) {
             (Self::Long, Value::Float(float)) => Value::from_float(float.trunc()),
-            (Self::Long | Self::Numbers | Self::Metric, _) => number,
+            (Self::Long | Self::Numbers | Self::PlainNumbers | Self::Metric, _) => number,
             (Self::Double, _) => Value::Float(float),
             (Self::Rounded(field_type), _) => Value::Float(field_type.round_float(float)),
             (Self::Float, _) => Value::Float(round_to_f32(float)),
@@ -302,7 +307,7 @@ impl Conversion {
                 }
                 Some(round_number(std::mem::replace(output, Value::Missing), options, false))
             }
-            Self::Scalars | Self::Timestamp { .. } => None,
+            Self::Scalars | Self::PlainNumbers | Self::ScalarText | Self::Timestamp { .. } => None,
             Self::Numbers | Self::Long | Self::Double | Self::Float | Self::Rounded(_) => parse_number(),
             Self::Metric => parse_date(false).or_else(|| Value::parse_scalar(text)),
             Self::IsoDates => parse_date(true),

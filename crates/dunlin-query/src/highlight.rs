@@ -5,6 +5,7 @@ use std::ops::Range;
 use dunlin_core::HashSet;
 
 use crate::SearchPlan;
+use crate::conversion::Conversion;
 use crate::phrase::{Phrase, TokenTest};
 use crate::plan::field::Source;
 use crate::plan::node::{Leaf, Node, SelectedFields};
@@ -44,6 +45,7 @@ impl Highlighter<'_> {
                     }
                 }
                 Leaf::Keyword { text: keyword, .. } if keyword == text => ranges.push(0..text.len()),
+                Leaf::Pattern(Conversion::ScalarText, _) => {}
                 Leaf::Pattern(_, matcher) if matcher.matches_term(text) => ranges.push(0..text.len()),
                 _ => {}
             }

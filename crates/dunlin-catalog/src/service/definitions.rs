@@ -100,6 +100,7 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
         }
         mapping_sources.extend(Some(definition.mapping_source.clone()).filter(|source| !source.is_empty()));
     }
+    mapping.resolve_aliases();
     Schema { mapping: Arc::new(mapping), mapping_sources }
 }
 
@@ -107,7 +108,9 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
 pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes) -> Result<Schema> {
     let mut mapping = Mapping::clone(&schema.mapping);
     mapping.merge_rules(addition);
+    mapping.resolve_aliases();
     for (path, field) in &addition.fields {
+        let field = &mapping.resolve_alias(field).unwrap_or_else(|| field.clone());
         let Some(mut declared) = mapping.fields.insert(path.clone(), field.clone()) else { continue };
         // Version 0.1.0 stored these types without their precision, and a client may send its mapping again.
         if let (FieldType::Float, FieldType::HalfFloat) | (FieldType::Double, FieldType::ScaledFloat { .. }) =
@@ -134,6 +137,7 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
             ));
         }
     }
+    mapping.resolve_aliases();
     let mut source_paths = addition.fields.values().filter_map(|field| field.source_path.as_deref());
     if let Some(path) =
         source_paths.find(|path| mapping.needs_tokens(path) && !schema.mapping.needs_tokens(path))

@@ -105,9 +105,13 @@ fn read_template_mapping(
     }
     let is_for_strings_only = keeps_types && field.unsupported_option.is_none();
     if is_for_strings_only && !selects_strings {
-        let [selects_integers, selects_floats] = ["long", "double"].map(|name| json_types.contains(&name));
-        let effect = RuleEffect::Numbers { field_type: field.field_type, selects_integers, selects_floats };
-        return Ok((type_name.is_some() && (selects_integers || selects_floats)).then_some(effect));
+        let [selects_integers, selects_floats] =
+            ["long", "double"].map(|name| type_name.is_some() && json_types.contains(&name));
+        return Ok(Some(RuleEffect::Numbers {
+            field_type: field.field_type,
+            selects_integers,
+            selects_floats,
+        }));
     }
     let remove_prefix = |(path, field): (String, _)| {
         Some((path.strip_prefix(FIELD_PATH)?.to_owned(), FieldMapping { source_path: None, ..field }))

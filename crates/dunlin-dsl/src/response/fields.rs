@@ -31,6 +31,8 @@ pub(super) struct FieldWriter<'a> {
     options: &'a HitOptions,
     fields: FieldLister<'a>,
     timestamp_selections: Vec<Rc<Selection<'a>>>,
+    /// False if the row's timestamp is the only value.
+    reads_source: bool,
     selections: PathCache<Rc<Selection<'a>>>,
     values: Vec<(Rc<Selection<'a>>, Value)>,
     date_text: String,
@@ -65,9 +67,14 @@ impl<'a> FieldWriter<'a> {
             }
         }
         let fields = FieldLister::new(mapping);
+        let timestamp_selections = select_fields(options, &fields, TIMESTAMP_FIELD);
         Ok(Self {
             options,
-            timestamp_selections: select_fields(options, &fields, TIMESTAMP_FIELD),
+            reads_source: options
+                .fields
+                .iter()
+                .any(|request| request.format.field != TIMESTAMP_FIELD || timestamp_selections.is_empty()),
+            timestamp_selections,
             fields,
             selections: PathCache::new(),
             values: Vec::new(),
@@ -82,7 +89,7 @@ impl<'a> FieldWriter<'a> {
                 .iter()
                 .map(|selection| (selection.clone(), selection.convert_time(row.metadata.timestamp))),
         );
-        if self.options.reads_fields_from_source() {
+        if self.reads_source {
             self.collect_values(index, row)?;
         }
         if self.values.is_empty() {
@@ -210,7 +217,7 @@ impl Selection<'_> {
     /// Without a requested format, a date in another spelling than ISO 8601 is returned as it was sent.
     fn is_formatted_as_date(&self, text: &str) -> bool {
         let has_format = self.request.format.date_format.is_some() && !self.field.is_dynamic_keyword;
-        is_iso_date(text)
+        (is_iso_date(text) && !self.field.options.has_text_dates)
             || (has_format && starts_like_date(text.as_bytes()) && parse_timestamp(text).is_some())
     }
 

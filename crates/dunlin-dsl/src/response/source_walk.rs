@@ -3,7 +3,8 @@
 use std::cell::OnceCell;
 
 use dunlin_core::{
-    FieldMapping, FieldType, HashMap, Mapping, Result, check_job_cancellation, is_job_cancelled,
+    FieldMapping, FieldType, HashMap, Mapping, Result, TIMESTAMP_FIELD, ValueOptions, check_job_cancellation,
+    is_job_cancelled,
 };
 
 use crate::json::DocumentCursor;
@@ -51,16 +52,30 @@ pub(super) struct PathField<'a> {
     pub declared: Option<&'a FieldMapping>,
     /// The `.keyword` subfield of an undeclared path, which only strings have.
     pub is_dynamic_keyword: bool,
+    /// The field is a multi-field of a dynamic template for strings, or `is_dynamic_keyword`.
+    has_only_strings: bool,
+    /// The options of an undeclared path.
+    pub options: ValueOptions,
 }
 
-impl PathField<'_> {
-    pub fn accepts_value(&self, value: Scalar) -> bool {
-        match self.declared {
-            Some(FieldMapping { field_type: FieldType::Keyword, ignore_above: Some(limit), .. }) => {
-                value.text.encode_utf16().nth(*limit as usize).is_none()
-            }
-            _ => value.is_string || !self.is_dynamic_keyword,
+impl<'a> PathField<'a> {
+    fn new(name: String, declared: Option<&'a FieldMapping>) -> Self {
+        Self {
+            name,
+            declared,
+            is_dynamic_keyword: false,
+            has_only_strings: false,
+            options: ValueOptions::default(),
         }
+    }
+
+    pub fn accepts_value(&self, value: Scalar) -> bool {
+        let ignore_above = match self.declared {
+            Some(field) => field.ignore_above.filter(|_| field.field_type == FieldType::Keyword),
+            None => self.options.ignore_above.filter(|_| value.is_string),
+        };
+        (value.is_string || !self.has_only_strings)
+            && ignore_above.is_none_or(|limit| value.text.encode_utf16().nth(limit as usize).is_none())
     }
 }
 
@@ -79,7 +94,7 @@ impl<'a> FieldLister<'a> {
 
     /// The path itself, then its multi-fields and aliases.
     pub fn list_fields(&self, path: &str) -> Vec<PathField<'a>> {
-        let is_declared = path == dunlin_core::TIMESTAMP_FIELD || self.mapping.fields.contains_key(path);
+        let is_declared = path == TIMESTAMP_FIELD || self.mapping.fields.contains_key(path);
         if self
             .mapping
             .find_excluding_option(path, is_declared)
@@ -88,14 +103,32 @@ impl<'a> FieldLister<'a> {
             return Vec::new();
         }
         let declared = self.mapping.find_field(path);
-        let mut fields = vec![PathField { name: path.to_owned(), declared, is_dynamic_keyword: false }];
-        if declared.is_none() && !self.mapping.has_keyword_strings(path) {
-            fields.push(PathField { name: format!("{path}.keyword"), declared, is_dynamic_keyword: true });
+        // An alias has its target's values, and not those at its own path.
+        let is_alias = declared.is_some_and(|field| field.source_path.is_some());
+        let is_dynamic = !is_declared && !matches!(path, "_id" | "_index" | "_version");
+        let options =
+            if is_dynamic { self.mapping.find_value_options(path) } else { ValueOptions::default() };
+        let mut fields = Vec::from_iter(
+            (!is_alias).then(|| PathField { options, ..PathField::new(path.to_owned(), declared) }),
+        );
+        let template = self.mapping.find_template(path).filter(|_| is_dynamic);
+        for (suffix, field) in template.into_iter().flat_map(|template| &template.multi_fields) {
+            fields.push(PathField {
+                has_only_strings: declared.is_none(),
+                ..PathField::new(format!("{path}{suffix}"), Some(field))
+            });
+        }
+        if declared.is_none()
+            && !self.mapping.has_keyword_strings(path)
+            && template.is_none_or(|template| !template.multi_fields.contains_key(".keyword"))
+        {
+            let field = PathField::new(format!("{path}.keyword"), None);
+            fields.push(PathField { is_dynamic_keyword: true, has_only_strings: true, options, ..field });
         }
         for &(name, field) in
             self.readers.get_or_init(|| self.group_readers()).get(path).into_iter().flatten()
         {
-            fields.push(PathField { name: name.clone(), declared: Some(field), is_dynamic_keyword: false });
+            fields.push(PathField::new(name.clone(), Some(field)));
         }
         fields
     }

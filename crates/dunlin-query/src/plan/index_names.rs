@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use dunlin_core::Result;
+use dunlin_core::{HashSet, Result};
 
 use super::Compiler;
 use super::field::FieldClass;
@@ -28,7 +28,59 @@ fn list_index_patterns(predicate: &Predicate) -> Vec<String> {
     }
 }
 
+/// The exact names that the first `filter` of `query` requires of `_index`. The filters of aliases are a union of such
+/// clauses. Only one of several `should` clauses is removed, since a required one may hold the search's time range.
+fn find_index_guard(query: &Query) -> Option<Vec<String>> {
+    let Query::Bool(query) = query else { return None };
+    let Query::Field(FieldQuery { fields, predicate, .. }) = query.filter.first()? else { return None };
+    let is_guard = matches!(&fields[..], [field] if field.pattern == "_index")
+        && matches!(predicate, Predicate::Term { is_case_insensitive: false, .. } | Predicate::Terms(_));
+    is_guard
+        .then(|| list_index_patterns(predicate))
+        .filter(|names| !names.iter().any(|name| name.contains('*')))
+}
+
+impl Query {
+    /// Appends the names of each optional clause that has an index guard.
+    fn collect_index_guards(&self, output: &mut Vec<Vec<String>>) {
+        let Self::Bool(query) = self else { return };
+        query.must.iter().chain(&query.filter).for_each(|clause| clause.collect_index_guards(output));
+        if query.should.len() > 1 {
+            output.extend(query.should.iter().filter_map(find_index_guard));
+        }
+    }
+
+    /// Removes the clauses of other indexes, which need not fit this one's mapping. `guard_results` is parallel to
+    /// [`SearchRequest::list_index_guards`].
+    pub(super) fn remove_guarded_clauses(&mut self, guard_results: &mut impl Iterator<Item = bool>) {
+        let Self::Bool(query) = self else { return };
+        query
+            .must
+            .iter_mut()
+            .chain(&mut query.filter)
+            .for_each(|clause| clause.remove_guarded_clauses(guard_results));
+        if query.should.len() > 1 {
+            for clause in &mut query.should {
+                if find_index_guard(clause).is_some() && guard_results.next() == Some(false) {
+                    *clause = Self::MatchNone;
+                }
+            }
+        }
+    }
+}
+
 impl SearchRequest {
+    /// For each clause of the query that is limited to some indexes, their names.
+    pub(super) fn list_index_guards(&self) -> Vec<HashSet<String>> {
+        let mut guards = Vec::new();
+        self.query.collect_index_guards(&mut guards);
+        let add_aliased_indexes = |names: Vec<String>| {
+            let aliased = self.aliased_indexes.iter().flatten().find(|(values, _)| *values == names);
+            names.into_iter().chain(aliased.into_iter().flat_map(|(_, names)| names.clone())).collect()
+        };
+        guards.into_iter().map(add_aliased_indexes).collect()
+    }
+
     /// The values of each clause on `_index`.
     pub fn list_index_clauses(&self) -> BTreeSet<Vec<String>> {
         let mut clauses = BTreeSet::new();

@@ -13,7 +13,8 @@ use super::Compiler;
 use super::field::{FieldClass, KEYWORD, Source, Usage, ValueField};
 use super::node::{BoolNode, Leaf, Node};
 use super::predicate::{
-    analyze_text, count_required_tokens, create_phrase_values_node, create_values_node, list_equal_values,
+    analyze_text, compares_numbers_as_text, compile_undeclared, count_required_tokens,
+    create_phrase_values_node, create_values_node, list_equal_values,
 };
 use crate::conversion::Conversion;
 use crate::{FragmentScope, InspectedPath, Literal, MatchOptions, Operator, Predicate, Value};
@@ -202,6 +203,12 @@ impl Compiler<'_> {
             && self.inspect_scalars(path)
         {
             return self.compile_scalar_words(options, &tokens, class);
+        }
+        if let FieldClass::Undeclared { options, .. } = class
+            && compares_numbers_as_text(predicate, class)
+            && self.inspect_strings(path)
+        {
+            return compile_undeclared(predicate, true, true, *options);
         }
         let literals = list_equal_values(predicate).unwrap_or_default();
         let has_scalars = literals.iter().any(|literal| Value::parse_scalar(&literal.text).is_some());

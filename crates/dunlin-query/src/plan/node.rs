@@ -226,6 +226,25 @@ impl Node {
         BoolNode { must: vec![self], must_not: vec![excluded], ..BoolNode::default() }.simplify()
     }
 
+    /// Replaces each phrase of a compiled predicate that is not negated.
+    pub fn map_phrases(self, map: &impl Fn(Phrase) -> Self) -> Self {
+        let map_all = |nodes: Vec<Self>| nodes.into_iter().map(|node| node.map_phrases(map)).collect();
+        match self {
+            Self::Leaf(leaf) => match *leaf {
+                Leaf::Phrase(phrase) => map(phrase),
+                leaf => leaf.into(),
+            },
+            Self::Bool(node) => {
+                let node = *node;
+                let (must, filter, should) = (map_all(node.must), map_all(node.filter), map_all(node.should));
+                Self::Bool(Box::new(BoolNode { must, filter, should, ..node }))
+            }
+            Self::ConstantScore(node) => node.map_phrases(map).apply_constant_score(),
+            Self::DisMax { nodes, tie_breaker } => Self::DisMax { nodes: map_all(nodes), tie_breaker },
+            node => node,
+        }
+    }
+
     pub fn apply_constant_score(self) -> Self {
         match self {
             Self::All(_) => Self::All(1.0),

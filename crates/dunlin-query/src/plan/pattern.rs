@@ -92,6 +92,7 @@ impl Compiler<'_> {
     fn list_template_classes<'r>(
         &mut self,
         rule: &'r PathRule,
+        pattern: &str,
         options: ValueOptions,
         predicate: &Predicate,
     ) -> Result<Vec<(&'r str, FieldClass)>> {
@@ -112,8 +113,9 @@ impl Compiler<'_> {
             RuleEffect::KeywordStrings => return Ok(vec![undeclared]),
             _ => return Ok(Vec::new()),
         };
-        let mut classes = Vec::from_iter(template.is_for_strings_only.then_some(undeclared));
-        let main_field = (!template.is_for_strings_only).then_some(("", &template.field));
+        let is_for_strings_only = self.resolver.get_mapping().is_for_strings_only(rule, pattern);
+        let mut classes = Vec::from_iter(is_for_strings_only.then_some(undeclared));
+        let main_field = (!is_for_strings_only).then_some(("", &template.field));
         let multi_fields = template.multi_fields.iter().map(|(suffix, field)| (suffix.as_str(), field));
         for (suffix, field) in main_field.into_iter().chain(multi_fields) {
             if check_pattern_field(&rule.name, field, predicate)? {
@@ -160,7 +162,7 @@ impl Compiler<'_> {
         options.hash(&mut self.resolver.hasher);
         let mut template_nodes = Vec::new();
         for rule in &rules {
-            let classes = self.list_template_classes(rule, options, predicate)?;
+            let classes = self.list_template_classes(rule, pattern, options, predicate)?;
             let compile_class = |(suffix, class): (&str, _)| {
                 Ok((suffix.to_owned(), self.compile_shared(predicate, class, &mut nodes)?))
             };

@@ -51,7 +51,7 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
             }
         }
         (FieldClass::Text { .. }, _) => Ok(Node::create_union(vec![
-            compile_text(predicate)?,
+            compile_text(predicate)?.map_phrases(&add_scalar_text),
             compile_scalars(predicate, ValueOptions::default()),
         ])),
         (FieldClass::Typed(conversion @ Conversion::Keyword { ignore_above }), _) => {
@@ -68,6 +68,25 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
             Ok(Node::create_union(vec![text, compile_predicate(range, class)?]))
         }
         (FieldClass::Typed(conversion), _) => compile_typed(predicate, conversion),
+        (FieldClass::Undeclared { options, .. }, Predicate::Range { lower, upper })
+            if compares_numbers_as_text(predicate, class) =>
+        {
+            let number_options = ValueOptions { has_text_dates: false, ignore_above: None, ..*options };
+            let range = read_range(&Conversion::Numbers.apply_options(number_options), lower, upper)?;
+            let (strings, dates) = match options.has_text_dates {
+                true => (Conversion::Strings, Node::None),
+                false => (
+                    Conversion::NonDateStrings,
+                    compile_typed(predicate, &Conversion::IsoDates).unwrap_or(Node::None),
+                ),
+            };
+            let string_options = ValueOptions { integer_type: None, float_type: None, ..*options };
+            Ok(Node::create_union(vec![
+                compile_keyword(predicate, &strings.apply_options(string_options), None)?,
+                create_values_node(&Conversion::PlainNumbers.apply_options(number_options), vec![range]),
+                dates,
+            ]))
+        }
         (FieldClass::Undeclared { has_keyword_strings, is_named, options }, _) => {
             compile_undeclared(predicate, *has_keyword_strings, *is_named, *options)
         }
@@ -205,6 +224,33 @@ pub(super) fn create_phrase_values_node(node: &Node, conversion: &Conversion) ->
         }
     });
     Node::create_union(nodes)
+}
+
+/// Matches `phrase` in strings, and in the text of plain numbers and booleans.
+fn add_scalar_text(phrase: Phrase) -> Node {
+    let may_start_scalar = |text: &str| {
+        text.starts_with(|first: char| first.is_ascii_digit())
+            || "true".starts_with(text)
+            || "false".starts_with(text)
+    };
+    let may_match_scalar = phrase.tests.iter().all(|test| match test {
+        TokenTest::Exact(token) => may_start_scalar(token),
+        TokenTest::Pattern(matcher) => may_start_scalar(matcher.get_prefix()),
+        // `compile_scalars` finds the whole value.
+        TokenTest::Fragment(_) => false,
+    });
+    let scalars = match may_match_scalar {
+        true => Leaf::Pattern(Conversion::ScalarText, TermMatcher::from_phrase(phrase.clone())).into(),
+        false => Node::None,
+    };
+    Node::create_union(vec![Leaf::Phrase(phrase).into(), scalars])
+}
+
+/// Matches `phrase` only in strings that are no dates.
+fn exclude_dates(phrase: Phrase) -> Node {
+    let text = Node::from(Leaf::Phrase(phrase));
+    let values = create_phrase_values_node(&text, &Conversion::NonDateStrings);
+    text.subtract_node(Node::from(Leaf::Exists(Conversion::IsoDates)).subtract_node(values))
 }
 
 /// Whether `text` is meant as a date, valid or not, as `now-30days`, `2020-02-30` and `2020-01||-1x` are.
@@ -398,7 +444,25 @@ fn compile_typed(predicate: &Predicate, conversion: &Conversion) -> Result<Node>
     Ok(create_values_node(conversion, ranges))
 }
 
-fn compile_undeclared(
+/// Whether `bound` is a number that is not meant as a date in epoch milliseconds or in the request's format.
+fn is_plain_number(bound: &RangeBound) -> bool {
+    let number = Value::parse_number(&bound.value.text).and_then(|number| number.to_f64());
+    bound.value.get_formatted_time().is_none()
+        && number.is_some_and(|number| !EPOCH_TERM_MAGNITUDES.contains(&number.abs()))
+}
+
+/// Whether `predicate` is a range of numbers that compares the keywords of an undeclared field as text.
+pub(super) fn compares_numbers_as_text(predicate: &Predicate, class: &FieldClass) -> bool {
+    let (Predicate::Range { lower, upper }, FieldClass::Undeclared { has_keyword_strings: true, .. }) =
+        (predicate, class)
+    else {
+        return false;
+    };
+    let is_number = |bound: &RangeBound| Value::parse_number(&bound.value.text).is_some();
+    lower.iter().chain(upper).all(is_number) && lower.iter().chain(upper).any(is_plain_number)
+}
+
+pub(super) fn compile_undeclared(
     predicate: &Predicate,
     has_keyword_strings: bool,
     is_named: bool,
@@ -488,7 +552,7 @@ fn compile_undeclared(
     let mut text = compile_strings()?;
     // The tokens of a date, such as its year, would match other dates.
     if !date_ranges.is_empty() && matches!(predicate, Predicate::Match(_) | Predicate::Phrase { .. }) {
-        text = text.subtract_node(Leaf::Exists(Conversion::IsoDates).into());
+        text = text.map_phrases(&exclude_dates);
     }
     Ok(Node::create_union(vec![
         text,

@@ -264,13 +264,27 @@ impl Oracle<'_> {
     }
 
     fn score_text(&self, document: &Document, field: &str, predicate: &Predicate) -> Option<f32> {
-        let terms = list_terms(document, field);
+        self.score_terms(document, field, predicate, list_terms(document, field))
+    }
+
+    /// Only `terms` can match, but all values count for the score.
+    fn score_terms(
+        &self,
+        document: &Document,
+        field: &str,
+        predicate: &Predicate,
+        terms: Vec<Vec<String>>,
+    ) -> Option<f32> {
+        let score_phrase = |phrase: &[String], is_prefix, slop| {
+            self.score_phrase(field, &terms, phrase, is_prefix, slop)?;
+            self.score_phrase(field, &list_terms(document, field), phrase, is_prefix, slop)
+        };
         match predicate {
             Predicate::Term { value, is_case_insensitive: false } => {
-                self.score_phrase(field, &terms, std::slice::from_ref(&value.text), false, 0)
+                score_phrase(std::slice::from_ref(&value.text), false, 0)
             }
             Predicate::Phrase { value, slop, is_prefix, .. } => {
-                self.score_phrase(field, &terms, &split_tokens(&value.text), *is_prefix, *slop)
+                score_phrase(&split_tokens(&value.text), *is_prefix, *slop)
             }
             Predicate::Match(options) => {
                 let tokens = split_tokens(&options.value.text);
@@ -283,9 +297,7 @@ impl Oracle<'_> {
                         .flatten()
                         .any(|term| matches_fuzzily(token, term, fuzziness))
                         .then_some(1.0),
-                    (is_prefix, _) => {
-                        self.score_phrase(field, &terms, std::slice::from_ref(token), is_prefix, 0)
-                    }
+                    (is_prefix, _) => score_phrase(std::slice::from_ref(token), is_prefix, 0),
                 };
                 let scores: Vec<f32> = tokens.iter().enumerate().filter_map(score_token).collect();
                 let required_count = match options.operator {
@@ -356,7 +368,9 @@ impl Oracle<'_> {
         let skips_tokens = !date_extents.is_empty()
             && !dates.is_empty()
             && matches!(predicate, Predicate::Match(_) | Predicate::Phrase { .. });
-        let text_score = self.score_text(document, field, predicate).filter(|_| !skips_tokens);
+        let texts = strings.iter().filter(|text| !skips_tokens || parse_date(text).is_none());
+        let text_score =
+            self.score_terms(document, field, predicate, texts.map(|text| split_tokens(text)).collect());
         combine_scores([text_score, (matches_date || matches_scalar).then_some(1.0)], 0.0)
     }
 

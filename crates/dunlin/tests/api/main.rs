@@ -14,6 +14,7 @@ mod dates;
 mod deletions;
 mod documents;
 mod field_kinds;
+mod field_types;
 mod mappings;
 mod paging;
 mod query_strings;

@@ -1,0 +1,107 @@
+//! Values of another JSON type than their field's, and fields that dynamic templates or aliases define.
+
+use serde_json::{Value, json};
+
+use crate::client::*;
+
+#[tokio::test]
+async fn reads_values_as_their_fields_do() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    run_cases!(
+        client,
+        tokenizes_scalars_of_text_fields,
+        compares_template_keywords_as_text,
+        applies_earlier_typed_templates,
+        resolves_aliases_across_mappings,
+        returns_timestamp_alias_without_source,
+    );
+}
+
+async fn create_index(client: &Client, index: &str, mappings: Value, sources: &[Value]) {
+    client.fetch_json(&format!("PUT /{index}"), json!({"mappings": mappings})).await;
+    let format_item = |(id, source)| format!("{}\n{source}\n", json!({"index": {"_id": id}}));
+    let body: String = sources.iter().enumerate().map(format_item).collect();
+    assert_eq!(client.fetch_json(&format!("POST /{index}/_bulk?refresh"), body).await["errors"], false);
+}
+
+async fn check_hits(client: &Client, index: &str, query: Value, expected_ids: &[u32]) {
+    let response = client.fetch_json(&format!("POST /{index}/_search"), json!({"query": query})).await;
+    let hits = response["hits"]["hits"].as_array().unwrap();
+    let mut ids: Vec<u32> = hits.iter().map(|hit| hit["_id"].as_str().unwrap().parse().unwrap()).collect();
+    ids.sort_unstable();
+    assert_eq!(ids, expected_ids, "{index}: {query}");
+}
+
+async fn tokenizes_scalars_of_text_fields(client: Client) {
+    let sources =
+        [json!(404), json!(true), json!(-1.5), json!("code 404")].map(|value| json!({"message": value}));
+    create_index(&client, "scalars", json!({"properties": {"message": {"type": "text"}}}), &sources).await;
+    for (query, expected_ids) in [
+        (json!({"match": {"message": "TRUE or 1.5"}}), &[1, 2][..]),
+        (json!({"wildcard": {"message": "*04"}}), &[0, 3]),
+        (json!({"query_string": {"query": "tr* 40?"}}), &[0, 1, 3]),
+        (json!({"match_phrase": {"message": "404 404"}}), &[]),
+    ] {
+        check_hits(&client, "scalars", query, expected_ids).await;
+    }
+    let search = json!({"query": {"prefix": {"message": "40"}}, "highlight": {"fields": {"message": {}}}, "sort": "_doc"});
+    let response = client.fetch_json("POST /scalars/_search", search).await;
+    assert_eq!(response["hits"]["hits"][1]["highlight"]["message"], json!(["code <em>404</em>"]));
+}
+
+async fn compares_template_keywords_as_text(client: Client) {
+    let templates = json!([{"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}}]);
+    let sources = [
+        json!({"quoted": "9", "plain": 9, "mixed": "9", "seen": "2026-01-02T03:04:05Z", "flag": true}),
+        json!({"quoted": "100", "plain": 100, "mixed": 100, "seen": "-", "file": "2026-12-05.log"}),
+    ];
+    create_index(&client, "ranges", json!({"dynamic_templates": templates}), &sources).await;
+    for (range, expected_ids) in [
+        (json!({"quoted": {"gte": 50}}), &[0][..]),
+        (json!({"plain": {"gte": 50}}), &[1]),
+        (json!({"mixed": {"gte": 50}}), &[1]),
+        (json!({"flag": {"lt": 50}}), &[]),
+        (json!({"seen": {"lt": 1_800_000_000_000_u64}}), &[0]),
+        (json!({"file": {"gte": "2026-12-04.log"}}), &[1]),
+    ] {
+        check_hits(&client, "ranges", json!({"range": range}), expected_ids).await;
+    }
+}
+
+async fn applies_earlier_typed_templates(client: Client) {
+    let templates = json!([
+        {"counts": {"match": "*_count", "match_mapping_type": "long", "mapping": {"type": "long"}}},
+        {"labels": {"path_match": "labels.*", "mapping": {"type": "keyword"}}},
+    ]);
+    let sources = [9, 100].map(|number| json!({"labels": {"retry_count": number, "build": number}}));
+    create_index(&client, "typed", json!({"dynamic_templates": templates}), &sources).await;
+    check_hits(&client, "typed", json!({"range": {"labels.retry_count": {"gte": 50}}}), &[1]).await;
+    check_hits(&client, "typed", json!({"range": {"labels.build": {"gte": 50}}}), &[0]).await;
+}
+
+async fn resolves_aliases_across_mappings(client: Client) {
+    let target = json!({"properties": {"status": {"type": "long"}}});
+    let alias = json!({"properties": {"code": {"type": "alias", "path": "status"}}});
+    let template = json!({"index_patterns": ["alias-composed"], "template": {"mappings": target}});
+    client.fetch_json("PUT /_index_template/alias-target", template).await;
+    for (index, mappings, updates) in [
+        ("alias-composed", &alias, vec![]),
+        ("alias-last", &target, vec![&alias, &alias]),
+        ("alias-first", &alias, vec![&target, &alias]),
+    ] {
+        create_index(&client, index, mappings.clone(), &[json!({"status": 9}), json!({"status": 100})]).await;
+        for update in updates {
+            client.fetch_json(&format!("PUT /{index}/_mapping"), update.clone()).await;
+        }
+        check_hits(&client, index, json!({"range": {"code": {"gte": 50}}}), &[1]).await;
+    }
+}
+
+async fn returns_timestamp_alias_without_source(client: Client) {
+    let properties = json!({"@timestamp": {"type": "alias", "path": "time"}, "time": {"type": "date"}});
+    let time = "2020-01-02T03:04:05.000Z";
+    create_index(&client, "time-alias", json!({"properties": properties}), &[json!({"time": time})]).await;
+    let search = json!({"_source": false, "fields": ["@timestamp"]});
+    let response = client.fetch_json("POST /time-alias/_search", search).await;
+    assert_eq!(response["hits"]["hits"][0]["fields"], json!({"@timestamp": [time]}));
+}

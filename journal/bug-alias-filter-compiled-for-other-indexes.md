@@ -1,0 +1,8 @@
+# An alias's filter was compiled for the other indexes of the search
+
+- **Found by** an independent model's test of queries.
+- **Symptom.** With `status: "failed"` on one index and `status >= 500` on another, every search of the alias got a 400.
+- **Cause.** The filters are folded into one union with `_index` clauses, and each index compiled all of it.
+- **Fix.** Before a group of indexes is compiled, the optional clauses whose `_index` filter excludes it are removed. That also applies to a user's own union.
+- **Cost.** By design, indexes with one mapping and different filters have separate plans.
+- **Test.** `tests/reproductions/alias_filter_compiled_for_other_indexes.py`.
