@@ -187,7 +187,7 @@ impl TimeParser {
         let server_time = server_time?;
         let own_time = if is_utc || text.parse::<f64>().is_ok() {
             server_time
-        } else if let Ok(pieces) = Pieces::parse(text)
+        } else if let Ok(pieces) = Pieces::parse(&text.replacen('/', "-", 2))
             && pieces.offset().is_none()
         {
             self.convert_local_time(Offset::UTC.to_datetime(server_time), &self.arguments.time_zone)?
@@ -321,28 +321,19 @@ fn follows_time(time: Timestamp, previous_time: Option<Timestamp>) -> bool {
 
 /// Whether `line` starts with a right-aligned level, such as ` INFO`, which is no indentation.
 pub fn has_padded_level(line: &str) -> bool {
-    let Some(word) = line.strip_prefix(' ').and_then(|rest| rest.split([' ', ':']).next()) else {
+    let Some(word) =
+        line.strip_prefix(' ').and_then(|rest| rest.trim_start_matches(' ').split([' ', ':']).next())
+    else {
         return false;
     };
     !word.contains(char::is_lowercase) && LEVEL_NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
 }
 
-/// Writes `time` as JSON that replaces `old_value`, with the epoch unit or the ISO 8601 offset of that value.
+/// Writes `time` as JSON that replaces `old_value`, with the ISO 8601 offset of that value.
 pub fn format_timestamp_value(time: Timestamp, old_value: &str) -> String {
-    let whole_units = old_value.split('.').next().and_then(|digits| digits.parse::<u64>().ok());
-    match whole_units.and_then(u64::checked_ilog10) {
-        Some(18) => time.as_nanosecond().to_string(),
-        Some(exponent @ (9 | 12 | 15)) => {
-            let (width, unit) = (18 - exponent as usize, 10_i128.pow(18 - exponent));
-            format!("{}.{:0width$}", time.as_nanosecond() / unit, time.as_nanosecond() % unit)
-        }
-        _ => match Pieces::parse(old_value.trim_matches('"'))
-            .ok()
-            .and_then(|pieces| pieces.to_numeric_offset())
-        {
-            Some(offset) if !offset.is_zero() => format!("\"{}\"", time.display_with_offset(offset)),
-            _ => format!("\"{time}\""),
-        },
+    match Pieces::parse(old_value.trim_matches('"')).ok().and_then(|pieces| pieces.to_numeric_offset()) {
+        Some(offset) if !offset.is_zero() => format!("\"{}\"", time.display_with_offset(offset)),
+        _ => format!("\"{time}\""),
     }
 }
 

@@ -211,6 +211,10 @@ impl RecordReader {
                 "have no recognized time, and got the current time; --time-format or --time-field reads other formats",
             ),
             (
+                self.times.unread_count,
+                "have a time member in an unknown format, and got the previous line's time; pass --time-format",
+            ),
+            (
                 self.parser.history.unknown_zone_count,
                 "have a zone abbreviation that is ambiguous or unknown, and were read in --time-zone, which has another",
             ),
@@ -305,6 +309,9 @@ impl RecordReader {
         }
         .unzip();
         self.check_override(time.is_some())?;
+        let has_time_member = || TIME_FIELDS.iter().any(|path| find_member(&members, path).is_some());
+        self.times.unread_count +=
+            u64::from(time.is_none() && self.times.last_time.is_some() && has_time_member());
         let body = &json.trim_start()[1..];
         if let Some(time_key) = time_key.filter(|_| stored_value.is_none())
             && let Some(log) = find_member(&members, "log")
@@ -338,7 +345,11 @@ impl RecordReader {
         };
         let time =
             if self.parser.arguments.no_parse_time { own_time } else { self.assign_time(Some(own_time)) };
-        (time != server_time).then(|| format_timestamp_value(time, value))
+        // The mapping's `format` may read any other spelling differently, so a tie alone must not replace one.
+        let is_unambiguous =
+            decode_value(value).parse::<Timestamp>().is_ok() && value.as_bytes().get(5) == Some(&b'-');
+        (own_time != server_time || is_unambiguous && time != own_time)
+            .then(|| format_timestamp_value(time, value))
     }
 
     /// Fails if a flag says where or how the time is written, and none was found.

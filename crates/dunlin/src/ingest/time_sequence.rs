@@ -21,6 +21,8 @@ pub struct TimeSequence {
     last_read_time: Timestamp,
     /// The records that got the current time, since neither they nor an earlier one stated a time.
     pub undated_count: u64,
+    /// The JSON records that got an earlier record's time, since their own could not be read.
+    pub unread_count: u64,
 }
 
 impl TimeSequence {

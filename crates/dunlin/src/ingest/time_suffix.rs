@@ -105,7 +105,13 @@ fn read_meridiem<'a>(fields: &mut BrokenDownTime, text: &'a str, may_have_host: 
 
 fn read_year(text: &str) -> Option<i16> {
     let (digits, rest) = split_digits(text.trim_start_matches(' '));
-    digits.parse().ok().filter(|year| PLAUSIBLE_YEARS.contains(year) && !continues_word(rest))
+    let is_ipv6_group = rest
+        .strip_prefix(':')
+        .is_some_and(|rest| rest.starts_with(|next: char| next == ':' || next.is_ascii_hexdigit()));
+    digits
+        .parse()
+        .ok()
+        .filter(|year| PLAUSIBLE_YEARS.contains(year) && !continues_word(rest) && !is_ipv6_group)
 }
 
 /// Reads a zone after an optional space, and returns the rest too.
