@@ -53,6 +53,11 @@ struct Signal {
     median_ratio: f32,
 }
 
+const REFUSAL_SIGNAL_NAME: &str = "refused fraction";
+/// Refusals make an outlier only if they occurred in this many of the last 8 samples. A healthy owner refuses a hot index
+/// for about 5 s until the index has more shards, and shedding its other shards would not shorten that.
+const REFUSAL_SAMPLE_COUNT: u32 = 4;
+
 const SIGNALS: [Signal; 5] = [
     Signal {
         name: "event loop lag in seconds, with idle CPU",
@@ -83,7 +88,7 @@ const SIGNALS: [Signal; 5] = [
         median_ratio: 2.5,
     },
     Signal {
-        name: "refused fraction",
+        name: REFUSAL_SIGNAL_NAME,
         symptom: Symptom::Backlog,
         get_value: |sample| Some(sample.load.refused_fraction),
         slow_value: 0.05,
@@ -119,6 +124,8 @@ struct HealthRecord {
     outlier_bits: u8,
     /// The same for the samples in which an indexer's symptom was a stall.
     stall_bits: u8,
+    /// The same for the samples whose only outlying signal was the refused fraction.
+    refusal_bits: u8,
     /// The same for `PERSISTENT_SIGNAL`, and its smoothed value.
     persistent_bits: u16,
     timer_lag_seconds: f32,
@@ -197,10 +204,16 @@ impl OutlierDetector {
             let mut record = old_records.remove(&id).unwrap_or(HealthRecord {
                 outlier_bits: 0,
                 stall_bits: 0,
+                refusal_bits: 0,
                 persistent_bits: 0,
                 timer_lag_seconds: 0.0,
                 symptom: None,
                 reset_time: now,
+            });
+            let is_refusal = cause.is_some_and(|(signal, ..)| signal.name == REFUSAL_SIGNAL_NAME);
+            record.refusal_bits = record.refusal_bits << 1 | u8::from(is_refusal);
+            let cause = cause.filter(|_| {
+                !is_refusal || is_ejected || record.refusal_bits.count_ones() >= REFUSAL_SAMPLE_COUNT
             });
             let persistent_cause = record
                 .add_timer_lag(sample, median_timer_lag, median_utilization)
@@ -309,6 +322,21 @@ mod tests {
         assert!(tier.run_samples(1, 0) == 1 && !tier.members[0].is_slow);
         tier.run_samples(2_400, 0);
         assert_eq!(tier.members[0].ejection_count, 0);
+    }
+
+    #[test]
+    fn ejects_for_refusals_alone_only_after_eight_samples() {
+        let mut tier = Tier::new(Role::Indexer, 6, 0.5);
+        let loads =
+            [0.5, 0.0].map(|refused_fraction| LoadReport { refused_fraction, ..LoadReport::default() });
+        for sample_count in 1..=8 {
+            let samples = tier.members.iter_mut().map(|member| {
+                let load = &loads[usize::from(member.id.0 > 0)];
+                HealthSample { member, cpu_utilization: 0.5, delays: NodeDelays::default(), load }
+            });
+            tier.detector.update_ejections(&mut samples.collect::<Vec<_>>(), tier.now);
+            assert_eq!(tier.members[0].is_ejected, sample_count == 8);
+        }
     }
 
     #[test]
