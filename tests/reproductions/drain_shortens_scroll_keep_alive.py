@@ -1,17 +1,10 @@
-"""A point in time (or scroll) expires long before its keep-alive, after one of its searchers got SIGTERM.
+"""A point in time (or scroll) keeps its extended keep-alive after one of its searchers got SIGTERM.
 
 Trigger: a point in time is opened with a keep-alive of 10 s. One holder starts to drain. During the drain
-the client extends the keep-alive to 10 minutes, and gets a 200. 12 s later the point in time is gone.
-
-Cause: `Searcher::drain` in dunlin-searcher/src/searcher.rs calls `hand_over_points_in_time` twice. After
-the first call the other holder no longer lists the draining node, so it sends no `Extend` to it. The
-second call sends that node's outdated expiry, and `Store` in `change_points_in_time` (point_in_time.rs)
-replaces the later expiry with it.
+the client extends the keep-alive to 10 minutes, and gets a 200. It uses the point in time 13 s later.
 
 With `--control` no searcher is stopped.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import time

@@ -1,15 +1,10 @@
-"""A session header from another cluster gets a 503, not a 400, on a scroll, `_pit` and `_delete_by_query`.
+"""A session header from another cluster gets a 400 on a scroll, `_pit` and `_delete_by_query`.
 
 Trigger: a client keeps its token while the cluster is replaced. A 503 tells it to retry, which never
 succeeds.
 
-Cause: `SearcherNode::open_point_in_time` in dunlin-searcher/src/point_in_time.rs turns every failure of a
-view into `Unavailable`, whatever its kind.
-
 With `--control` only the plain `_search` is sent.
 """
-
-# Expected failure: always
 
 from typing import Any
 

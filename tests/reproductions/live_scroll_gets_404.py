@@ -3,15 +3,8 @@
 Two triggers, after each of which the same request succeeds again:
 1. An indexer restarts, and gets the request as soon as it accepts connections. No searcher has any fault.
 2. Both searchers are paused for 4 s. A partition of 3 s between them and the coordinator has the same
-effect. The page gets the permanent 404 "has expired, was closed or was lost", on which clients abort.
-Other searches just wait.
-
-Cause: `SearchClient::locate_holders` (dunlin-searcher/src/client.rs) asks only the members that this node
-knows, and reports `NotFound` if all of those answer, also if there is none. A starting node knows no
-member, and the coordinator removes a searcher after 2 s of silence.
+effect. Clients abort on a 404, so the page must wait or get a 503.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import sys

@@ -1,17 +1,10 @@
-"""A scroll gets the permanent 404 "expired, was closed or was lost" while its searchers are only paused.
+"""A scroll gets a 503, not a 404, while its searchers are paused.
 
 Trigger: the searchers that hold a scroll pause for about 7 s, which removes them from the membership. The
-same request succeeds after they resume, but a client has then already abandoned its export, since only a
-503 means "retry".
-
-Cause: `SearchClient::locate_holders` in dunlin-searcher/src/client.rs asks only current members. With no
-possible holder left to ask, `answers.iter().all(..)` is true, and it reports `NotFound` although no holder
-said so.
+same request succeeds after they resume. A client abandons its export on a 404.
 
 With `--control` the searcher is not paused.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import time

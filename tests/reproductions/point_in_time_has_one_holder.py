@@ -3,12 +3,7 @@
 Trigger: one of two searchers is paused for 1 s while points in time are opened. 10 s after it resumed, the
 other is killed.
 The control has no pause.
-
-Cause: `SearcherNode::open_point_in_time` (dunlin-searcher/src/point_in_time.rs) skips a suspect replica
-and ignores a failed `Store`, and nothing ever adds a second holder later.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import sys

@@ -4,19 +4,11 @@ Trigger: searchers are drained and restarted one at a time, oldest first, every 
 point in time is open whose segments a merge has replaced. The control restarts one searcher every 100 s. A
 run takes 7.5 minutes.
 
-Cause: each handover sends `ChangePointInTimeRequest::Store` to both new holders, and
-`change_points_in_time` (dunlin-searcher/src/point_in_time.rs) then restarts the renewal task, also on the
-holder that stays. That task, `ViewCache::renew_leases` (dunlin-views/src/views.rs), sleeps 60 s before its
-first renewal. So handovers less than 60 s apart suppress every renewal, and the shard's owner deletes the
-objects after 5.5 minutes.
-
-With `--store-outage`, the trigger is an outage of 6 minutes instead. Renewals then fail in
-`Shard::renew_leases` (dunlin-indexer/src/shard/view.rs) while `ObjectTable::get_served_time` keeps
-running, so the deletion begins in the outage.
+With `--store-outage`, the trigger is an outage of 6 minutes instead, in which no lease can be renewed.
 """
 
-# Expected failure: depends on timing
 # Duration: 450 s
+# Variants: --store-outage
 
 import signal
 import sys

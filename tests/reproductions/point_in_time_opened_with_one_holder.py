@@ -1,17 +1,11 @@
-"""A point in time (or scroll) is lost with a single searcher, because it was opened with only one holder.
+"""A point in time (or scroll) that is opened while a searcher hangs survives the loss of another one.
 
 Trigger: one of three searchers hangs (SIGSTOP) while points in time are opened, and is then restarted.
 Both other searchers were healthy throughout. With the cluster green again, one of them is killed. A plain
 SIGKILL just before the opening has the same effect on fewer points in time.
 
-Cause: `SearcherNode::open_point_in_time` in dunlin-searcher/src/point_in_time.rs ignores the result of the
-`Store` call to the second holder. It tries no other searcher, reports no error, and never repairs the
-copy.
-
 With `--control` the points in time are opened 10 s after the SIGSTOP, when the failure has been detected.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import threading

@@ -1,15 +1,11 @@
-"""20 keys within their default limit stop the scrolls of all other keys, on any number of searchers.
+"""20 keys within their default limit leave capacity for the scrolls of other keys.
 
 Trigger: two searchers have run for 25 s longer than four others. 20 API keys each open their default limit
 of 100 points in time. Another key, which has none, then opens a scroll, searches with a large response and
 deletes by query.
-Cause: dunlin-searcher/src/point_in_time.rs, `rank_holders`, puts every point in time on the oldest
-searchers, both copies count toward `MAX_POINT_IN_TIME_COUNT` (2,000), and peers.rs, `run_hedged`, stops at
-the second refusal. The younger searchers hold none. No document states this limit.
 Control: 15 keys.
 """
 
-# Expected failure: depends on timing
 # Duration: 100 s
 
 import time

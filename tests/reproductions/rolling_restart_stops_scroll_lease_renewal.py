@@ -1,17 +1,11 @@
-"""The objects of an open scroll are deleted during a rolling update of the searchers.
+"""The objects of an open scroll stay in the store during a rolling update of the searchers.
 
 Trigger: a scroll is open and in use, its segments are merged, and one searcher is replaced (SIGTERM) every
-25 s for about 6 minutes. The scroll is handed over each time, but its later pages get 503.
-
-Cause: `ViewCache::renew_leases` in dunlin-views/src/views.rs sleeps 60 s before its first renewal. Each
-handover sends `Store` to both holders, and `change_points_in_time` in dunlin-searcher/src/point_in_time.rs
-then replaces the renewal task, also on the holder that stays. With a handover at least once a minute, no
-renewal is ever sent.
+25 s for about 6 minutes. The scroll is handed over each time.
 
 With `--control` no searcher is replaced. The test takes about 7 minutes.
 """
 
-# Expected failure: depends on timing
 # Duration: 420 s
 
 import signal

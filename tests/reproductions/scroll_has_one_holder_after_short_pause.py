@@ -1,15 +1,10 @@
-"""A scroll that was opened during a 1 s pause of one searcher does not survive the later loss of the other.
+"""A scroll that was opened during a 1 s pause of one searcher survives the later loss of the other.
 
 Trigger: two searchers. One is paused for 1 s while the scroll opens, and is healthy for 5 s before the
-other is killed. The next page gets a 404, although only one searcher was lost.
-
-Cause: `SearcherNode::open_point_in_time` (crates/dunlin-searcher/src/point_in_time.rs) skips a suspect
-replica, and ignores the result of `call_unless_unresponsive`. Nothing adds the second copy later.
+other is killed.
 
 `--control` omits the pause.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import threading

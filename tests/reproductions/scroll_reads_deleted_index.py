@@ -1,16 +1,10 @@
-"""An open scroll or point in time keeps returning the documents of an index whose deletion was acknowledged.
+"""An open scroll or point in time returns no document of an index whose deletion was acknowledged.
 
-Trigger: open a scroll and a point in time, delete the index, and use both. Each use extends the
-keep-alive, so the documents stay readable, and in the bucket, without a limit. Elasticsearch frees the
+Trigger: open a scroll and a point in time, delete the index, and use both. Elasticsearch frees the
 contexts of a deleted index.
-
-Cause: `SearcherNode::run_root_request` in dunlin-searcher/src/root.rs searches a pinned snapshot without
-any check of its indexes, and the deletion of an index closes no point in time.
 
 With `--control` the index is not deleted, and both must return hits.
 """
-
-# Expected failure: depends on timing
 
 import time
 from typing import Any

@@ -60,6 +60,8 @@ pub struct SearchOptions {
     pub max_source_bytes: Option<usize>,
     /// Hits of an earlier search of the same point in time. They are appended to the result, and so are fetched.
     pub known_hits: Vec<Hit>,
+    /// The point in time that is opened serves one request, which a concurrent deletion of an index does not fail.
+    pub is_request_scoped: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -74,6 +76,7 @@ pub struct SearchCall {
 pub struct PointInTime {
     /// URL-safe text that any node accepts.
     pub id: String,
+    pub indexes: Vec<Arc<IndexMetadata>>,
     pub shard_count: u32,
     pub session: SessionToken,
 }

@@ -16,14 +16,17 @@ use dunlin_views::{Resolved, StaleIndex};
 use futures::future::join_all;
 
 use crate::config::RECENT_SPAN;
+use crate::departures::DepartureTracker;
 use crate::filters::{add_filter, combine_filters, match_any};
+use crate::holder_lookup::MAX_SUCCESSOR_COUNT;
 use crate::messages::{
-    ChangePointInTimeRequest, OpenPointInTimeRequest, RootRequest, RootResponse, RootTarget,
+    ChangePointInTimeRequest, OpenPointInTimeRequest, OpenPointInTimeResponse, RootRequest, RootResponse,
+    RootTarget,
 };
 use crate::node::SearcherNode;
 use crate::peers::{AttemptError, Hedging, Peers};
 use crate::pinned::PointInTimeId;
-use crate::point_in_time::{create_missing_error, rank_holders, validate_keep_alive};
+use crate::point_in_time::{rank_holders, validate_keep_alive};
 use crate::routing::compute_time_range;
 use crate::routing::{can_search_by_shard, hash_search_shape, select_root_unit};
 use crate::tasks::{TaskDescription, TasksRequest, send_tasks_request};
@@ -35,8 +38,6 @@ use crate::{
 
 /// Each resolution after the first follows a concurrent change of an index.
 const MAX_RESOLUTION_COUNT: usize = 16;
-/// The searchers that are asked for a point in time whose first holders are gone.
-const MAX_SUCCESSOR_COUNT: usize = 64;
 /// A search that calls this many shards is wide. Its root caches nothing, and a second root would repeat every call. So
 /// the searcher that receives it is its root, unless that is much busier than a replica.
 const MIN_WIDE_SHARD_COUNT: usize = 4;
@@ -51,7 +52,8 @@ pub struct SearchClient {
     /// The highest version that shards have reported for each recently changed index.
     logged_versions: Arc<BoundedCache<IndexUuid, u64>>,
     /// The holders of points in time that were handed over.
-    located_holders: Arc<BoundedCache<u64, Vec<NodeId>>>,
+    pub(crate) located_holders: Arc<BoundedCache<u64, Vec<NodeId>>>,
+    pub(crate) departures: Arc<DepartureTracker>,
     /// Dangling on an indexer.
     local_node: Weak<SearcherNode>,
 }
@@ -77,6 +79,7 @@ impl SearchClient {
         local_node: Weak<SearcherNode>,
     ) -> Self {
         Self {
+            departures: Arc::new(DepartureTracker::start(peers.clone())),
             peers,
             catalog,
             logged_versions: Arc::new(create_cache(1 << 18, |_| 0)),
@@ -393,42 +396,6 @@ impl SearchClient {
         }
     }
 
-    /// The searchers that may hold `id`: those that it names, and those to which they would hand it over.
-    fn list_possible_holders(&self, id: &PointInTimeId) -> Vec<Arc<Member>> {
-        let topology = self.peers.topology.get_topology();
-        let successors = rank_holders(&topology, id.number).into_iter().take(MAX_SUCCESSOR_COUNT);
-        let successors = successors.filter(|member| !id.holders.contains(&member.id)).cloned();
-        self.list_members(&id.holders).into_iter().chain(successors).collect()
-    }
-
-    pub(crate) fn list_members(&self, nodes: &[NodeId]) -> Vec<Arc<Member>> {
-        let state = self.peers.membership.get_state();
-        nodes.iter().filter_map(|node| state.get_member(*node).cloned()).collect()
-    }
-
-    /// Asks for the current holders of `id`. Fails with `NotFound` only if every possible one answers.
-    pub(crate) async fn locate_holders(&self, id: &PointInTimeId) -> Result<Vec<Arc<Member>>, AttemptError> {
-        let request = ChangePointInTimeRequest::Extend { number: id.number, keep_alive: Duration::ZERO };
-        let mut members = self.list_possible_holders(id);
-        let answers =
-            join_all(members.iter().map(|member| self.peers.call_unless_unresponsive(member, &request)))
-                .await;
-        let mut is_held =
-            answers.iter().map(|numbers| numbers.as_ref().is_some_and(|numbers| !numbers.is_empty()));
-        members.retain(|_| is_held.next() == Some(true));
-        if !members.is_empty() {
-            self.located_holders.insert(id.number, members.iter().map(|member| member.id).collect());
-            return Ok(members);
-        }
-        Err(match answers.iter().all(Option::is_some) {
-            true => create_missing_error(id.number).into(),
-            false => AttemptError::Transport(format_error!(
-                Unavailable,
-                "a searcher that may hold the point in time does not answer"
-            )),
-        })
-    }
-
     async fn search_point_in_time(
         &self,
         id: &str,
@@ -485,19 +452,15 @@ impl SearchClient {
                 filter,
                 session,
                 keep_alive,
+                tenant: options.tenant.clone(),
+                is_request_scoped: options.is_request_scoped,
             };
-            let attempt = async || {
-                let holders =
-                    self.order_candidates(rank_holders(&self.peers.topology.get_topology(), number), 1);
-                self.peers
-                    .run_hedged(&holders, Hedging::Never, |holder| self.peers.call_peer(holder, &request))
-                    .await
-            };
-            match self.retry_until_answered(attempt).await? {
+            match self.retry_until_answered(|| self.offer_point_in_time(&request)).await? {
                 Resolved::Current(opened) => {
                     Box::pin(self.catalog.wait_for_deletions(&omitted_indexes)).await?;
                     return Ok(PointInTime {
                         id: opened.id.encode()?,
+                        indexes: request.indexes,
                         shard_count: opened.shard_count,
                         session: opened.session,
                     });
@@ -509,6 +472,29 @@ impl SearchClient {
             }
         }
         Err(format_error!(Unavailable, "the indexes changed {MAX_RESOLUTION_COUNT} times during the request"))
+    }
+
+    /// Sends `request` to the first searcher that answers and has capacity.
+    async fn offer_point_in_time(
+        &self,
+        request: &OpenPointInTimeRequest,
+    ) -> Result<Resolved<OpenPointInTimeResponse>, AttemptError> {
+        let topology = self.peers.topology.get_topology();
+        let mut candidates: Vec<_> = rank_holders(&topology, request.number).into_iter().cloned().collect();
+        candidates.sort_by_cached_key(|member| self.peers.is_suspect(member.id));
+        let capacity_error = std::sync::OnceLock::new();
+        let call_candidate = async |member| {
+            // `run_hedged` continues after any number of transport errors, but stops at the second refusal.
+            self.peers
+                .call_peer(member, request)
+                .await?
+                .map_err(|error| AttemptError::Transport(capacity_error.get_or_init(|| error).clone()))
+        };
+        let result = self.peers.run_hedged(&candidates, Hedging::Never, call_candidate).await;
+        match (result, capacity_error.get()) {
+            (Err(AttemptError::Transport(_)), Some(error)) => Err(error.clone().into()),
+            (result, _) => result,
+        }
     }
 
     /// Lists or cancels the running searches of the searcher `node`, or of every searcher.
@@ -523,13 +509,19 @@ impl SearchClient {
     /// Returns whether the point in time was open.
     pub async fn close_point_in_time(&self, id: &str) -> Result<bool> {
         let id = PointInTimeId::decode(id)?;
-        Ok(self
-            .change_points_in_time(
-                &self.list_possible_holders(&id),
-                ChangePointInTimeRequest::Close { number: id.number },
-            )
-            .await
-            > 0)
+        let mut members = self.list_possible_holders(&id);
+        members.truncate(id.holders.len() + MAX_SUCCESSOR_COUNT);
+        let request = || ChangePointInTimeRequest::Close { number: id.number };
+        if self.change_points_in_time(&members, request()).await > 0 {
+            return Ok(true);
+        }
+        self.departures.close_on_rejoin(id.number);
+        // Fails if no searcher has recorded the closing while a holder may still exist.
+        match self.retry_until_answered(|| self.locate_holders(&id)).await {
+            Ok(holders) => Ok(self.change_points_in_time(&holders, request()).await > 0),
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the number of points in time that were open.

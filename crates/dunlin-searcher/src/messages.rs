@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fill::SegmentSource;
 use crate::peers::Reply;
-use crate::pinned::{PinnedSnapshot, PointInTimeId};
+use crate::pinned::{EndCause, PinnedSnapshot, PointInTimeId};
 use crate::scroll_state::{ScrollState, ScrollValueKey};
 use crate::units::SegmentPlacement;
 use crate::{HitContent, HitRow, SearchOptions, SearchResponse};
@@ -145,6 +145,8 @@ pub(crate) struct OpenPointInTimeRequest {
     pub filter: Option<Query>,
     pub session: SessionToken,
     pub keep_alive: Duration,
+    pub tenant: Option<String>,
+    pub is_request_scoped: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -154,25 +156,43 @@ pub(crate) struct OpenPointInTimeResponse {
     pub session: SessionToken,
 }
 
-declare_rpc!(307, OpenPointInTimeRequest => Reply<Resolved<OpenPointInTimeResponse>>);
+// The inner error means that the searcher has no capacity for the snapshot, which another one may have.
+declare_rpc!(307, OpenPointInTimeRequest => Reply<Result<Resolved<OpenPointInTimeResponse>>>);
+
+/// From one holder to another. It is merged into a copy that the receiver already has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StorePointInTimeRequest {
+    pub number: u64,
+    pub snapshot: Arc<PinnedSnapshot>,
+    pub sender: NodeId,
+    pub other_holders: Vec<NodeId>,
+    pub keep_alive: Duration,
+    pub scroll_state: ScrollState,
+    /// Whether the shards' owners have just returned the snapshot, so that its leases need no renewal yet.
+    pub is_new: bool,
+}
+
+// Fails with `NotFound` if the point in time was closed.
+declare_rpc!(322, StorePointInTimeRequest => Reply<()>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindPointInTimeRequest {
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CopyStatus {
+    Held,
+    Ended(EndCause),
+    Unknown,
+}
+
+declare_rpc!(323, FindPointInTimeRequest => Reply<CopyStatus>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ChangePointInTimeRequest {
-    /// From one holder to another. Replaces what the receiver holds under `number`.
-    Store {
-        number: u64,
-        snapshot: Arc<PinnedSnapshot>,
-        holders: Vec<NodeId>,
-        keep_alive: Duration,
-        scroll_state: ScrollState,
-    },
-    Extend {
-        number: u64,
-        keep_alive: Duration,
-    },
-    Close {
-        number: u64,
-    },
+    Extend { number: u64, keep_alive: Duration, sender: NodeId },
+    Close { number: u64 },
     CloseAll,
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dunlin_cache::BoundedCache;
+use dunlin_catalog::CatalogClient;
 use dunlin_cluster::Member;
 use dunlin_core::{Environment, IndexUuid, Result, SegmentId, SequenceNumber};
 use dunlin_protocol::Rpc;
@@ -16,7 +17,7 @@ use crate::fan_out::FanOut;
 use crate::load_meter::LoadMeter;
 use crate::metrics::SearchMetrics;
 use crate::peers::{AttemptError, Peers, Reply};
-use crate::pinned::PointsInTime;
+use crate::pinned::{EndCause, PointsInTime};
 use crate::reading::SegmentReads;
 use crate::running::SearchTasks;
 
@@ -49,6 +50,9 @@ pub(crate) struct SearcherNode {
     pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
     pub load_meter: LoadMeter,
     pub points_in_time: PointsInTime,
+    /// Changes only under the lock of `points_in_time`.
+    pub ended_points_in_time: BoundedCache<u64, EndCause>,
+    pub catalog: CatalogClient,
     pub metrics: SearchMetrics,
 }
 

@@ -1,5 +1,6 @@
 //! The id of a point in time, and the snapshot that its holders keep.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -41,6 +42,8 @@ pub(crate) struct PinnedSnapshot {
     pub indexes: Vec<Arc<IndexMetadata>>,
     pub snapshot: Snapshot,
     pub filter: Option<Query>,
+    pub tenant: Option<String>,
+    pub is_request_scoped: bool,
 }
 
 impl PinnedSnapshot {
@@ -55,10 +58,28 @@ impl PinnedSnapshot {
 
 pub(crate) struct HeldPointInTime {
     pub pinned: Arc<PinnedSnapshot>,
-    pub holders: Vec<NodeId>,
+    /// The other searchers that may have a copy, each with a time until which it is known to keep it.
+    pub other_holders: BTreeMap<NodeId, MonotonicTime>,
     pub expiry_time: MonotonicTime,
     pub scroll_state: ScrollState,
+    /// The number of writes to `scroll_state`, and how many of them another holder has confirmed.
+    pub write_count: u64,
+    pub copied_write_count: u64,
     pub _renewal: TaskGuard,
 }
 
-pub(crate) type PointsInTime = Mutex<HashMap<u64, HeldPointInTime>>;
+impl HeldPointInTime {
+    pub(crate) fn record_holder(&mut self, holder: NodeId, expiry_time: MonotonicTime) {
+        let known_time = self.other_holders.entry(holder).or_default();
+        *known_time = expiry_time.max(*known_time);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EndCause {
+    /// A holder with a later expiry time may store the copy again.
+    Expired,
+    Closed,
+}
+
+pub(crate) type PointsInTime = Arc<Mutex<HashMap<u64, HeldPointInTime>>>;

@@ -1,20 +1,23 @@
 //! Points in time: snapshots of committed segments that two long-lived searchers hold and renew.
 //!
-//! The id names both holders, so any node can route to one. A draining holder passes its copy to the
-//! oldest other searchers, where clients then look for it. If both are lost, searches fail with `NotFound`.
+//! The id names the first holders, so any node can route to one. `point_in_time_copies` replaces a holder that
+//! drains or is lost, and `holder_lookup` finds the replacement.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_cluster::{Member, MemberStatus, Role};
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{Error, Result, Timestamp, format_error};
+use dunlin_core::{Error, ErrorKind, HashMap, Result, Timestamp, format_error};
 use dunlin_protocol::ViewRequirement;
 use dunlin_views::{Resolved, SnapshotRequest};
 
-use crate::messages::{ChangePointInTimeRequest, OpenPointInTimeRequest, OpenPointInTimeResponse};
+use crate::messages::{
+    ChangePointInTimeRequest, CopyStatus, OpenPointInTimeRequest, OpenPointInTimeResponse,
+    StorePointInTimeRequest,
+};
 use crate::node::SearcherNode;
-use crate::pinned::{HeldPointInTime, PinnedSnapshot, PointInTimeId};
+use crate::pinned::{EndCause, HeldPointInTime, PinnedSnapshot, PointInTimeId};
 use crate::scroll_state::ScrollState;
 use crate::topology::Topology;
 use crate::units::mix_hashes;
@@ -24,6 +27,9 @@ pub const MAX_KEEP_ALIVE: Duration = Duration::from_secs(86_400);
 const MAX_POINT_IN_TIME_COUNT: usize = 2_000;
 /// Per holder, over all its points in time: about 200 MB if they share no entry.
 const MAX_PINNED_SEGMENT_COUNT: usize = 1_000_000;
+/// Past those limits, a holder accepts as much again from tenants that stay within these.
+const MAX_RESERVED_COUNT_PER_TENANT: usize = 10;
+const MAX_RESERVED_SEGMENTS_PER_TENANT: usize = MAX_PINNED_SEGMENT_COUNT / 10;
 /// Searchers that joined within this time of one another count as equally old.
 const GENERATION_GAP: Duration = Duration::from_secs(20);
 
@@ -61,14 +67,83 @@ pub(crate) fn rank_holders(topology: &Topology, number: u64) -> Vec<&Arc<Member>
     members
 }
 
+/// Fails if a holder of `held` has no capacity for `snapshot`. A tenant's request-scoped snapshots are counted apart
+/// from its scrolls, so that those cannot block its streamed searches.
+fn check_capacity(held: &HashMap<u64, HeldPointInTime>, snapshot: &PinnedSnapshot) -> Result<()> {
+    let snapshots = held.values().map(|held| &*held.pinned).chain([snapshot]);
+    let add_usage = |(count, segment_count), pinned: &PinnedSnapshot| {
+        (count + 1, segment_count + pinned.count_segments())
+    };
+    let (count, segment_count) = snapshots.clone().fold((0, 0), add_usage);
+    let (tenant_count, tenant_segment_count) = snapshots
+        .filter(|other| {
+            other.tenant == snapshot.tenant && other.is_request_scoped == snapshot.is_request_scoped
+        })
+        .fold((0, 0), add_usage);
+    let may_use_reserve = tenant_count <= MAX_RESERVED_COUNT_PER_TENANT
+        && tenant_segment_count <= MAX_RESERVED_SEGMENTS_PER_TENANT;
+    let factor = if may_use_reserve { 2 } else { 1 };
+    let (max_count, max_segment_count) =
+        (MAX_POINT_IN_TIME_COUNT * factor, MAX_PINNED_SEGMENT_COUNT * factor);
+    if count > max_count || segment_count > max_segment_count {
+        return Err(format_error!(
+            Overloaded,
+            "the searcher would hold {count} points in time with {segment_count} segments (the limits are \
+             {max_count} and {max_segment_count}); close some"
+        ));
+    }
+    Ok(())
+}
+
+/// Renews the leases of `pinned`, and closes it once one of its indexes or objects is deleted.
+async fn maintain_snapshot(node: Weak<SearcherNode>, number: u64, pinned: Arc<PinnedSnapshot>, is_new: bool) {
+    let Some((environment, views)) =
+        node.upgrade().map(|node| (node.environment.clone(), node.views.clone()))
+    else {
+        return;
+    };
+    // The last renewal of a copy from another holder may be of any age.
+    let mut delay = if is_new { views.get_renewal_delay(&[]) } else { Duration::ZERO };
+    loop {
+        environment.sleep(delay).await;
+        let errors = views.send_lease_renewals(&pinned.snapshot).await;
+        delay = views.get_renewal_delay(&errors);
+        let Some(node) = node.upgrade() else { return };
+        if errors.iter().any(|error| error.kind == ErrorKind::SegmentUnavailable) {
+            return node.close_all_copies(number);
+        }
+        // After a failure, the next round repeats the check.
+        drop(node.check_pinned_indexes(number, &pinned, None).await);
+    }
+}
+
 impl SearcherNode {
+    /// The inner error is that of `check_capacity`.
     pub(crate) async fn open_point_in_time(
-        &self,
+        self: &Arc<Self>,
         request: &OpenPointInTimeRequest,
-    ) -> Result<Resolved<OpenPointInTimeResponse>> {
-        let OpenPointInTimeRequest { number, indexes, filter, session, keep_alive } = request;
+    ) -> Result<Result<Resolved<OpenPointInTimeResponse>>> {
+        let OpenPointInTimeRequest {
+            number,
+            indexes,
+            filter,
+            session,
+            keep_alive,
+            tenant,
+            is_request_scoped,
+        } = request;
         let (number, keep_alive) = (*number, *keep_alive);
         let _ticket = self.scheduler.admit_search(number)?;
+        let mut pinned = PinnedSnapshot {
+            indexes: indexes.clone(),
+            snapshot: Default::default(),
+            filter: filter.clone(),
+            tenant: tenant.clone(),
+            is_request_scoped: *is_request_scoped,
+        };
+        if let Err(error) = check_capacity(&self.points_in_time.lock(), &pinned) {
+            return Ok(Err(error));
+        }
         let snapshot_request = SnapshotRequest {
             indexes,
             start_time: Timestamp::MIN,
@@ -80,150 +155,146 @@ impl SearcherNode {
         };
         let snapshot = match self.views.acquire_snapshot(snapshot_request).await {
             Resolved::Current(snapshot) => snapshot,
-            Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
+            Resolved::Stale(indexes) => return Ok(Ok(Resolved::Stale(indexes))),
         };
         if let Some((shard, error)) =
             snapshot.parts.iter().find_map(|part| Some((part.shard, part.failure.as_ref()?)))
         {
-            return Err(format_error!(Unavailable, "cannot open a point in time on shard {shard}: {error}"));
+            let kind = if error.kind.is_transient() { ErrorKind::Unavailable } else { error.kind };
+            return Err(Error::new(kind, format!("cannot open a point in time on shard {shard}: {error}")));
         }
         // A hedged request opens another snapshot, which must not share this one's number.
         let number = mix_hashes(number, self.environment.generate_random_u64());
-        let topology = self.peers.topology.get_topology();
-        let is_usable =
-            |member: &&Arc<Member>| !self.peers.is_local(member) && !self.peers.is_suspect(member.id);
-        let replica = rank_holders(&topology, number).into_iter().find(is_usable);
-        let holders: Vec<_> =
-            [&self.local_member].into_iter().chain(replica).map(|member| member.id).collect();
         let (shard_count, mut session) = (snapshot.parts.len() as u32, session.clone());
         session.merge_token(&snapshot.sequences);
-        let pinned = PinnedSnapshot { indexes: indexes.clone(), snapshot, filter: filter.clone() };
-        let change = ChangePointInTimeRequest::Store {
+        pinned.snapshot = snapshot;
+        let request = StorePointInTimeRequest {
             number,
             snapshot: Arc::new(pinned),
-            holders: holders.clone(),
+            sender: self.local_member.id,
+            other_holders: Vec::new(),
             keep_alive,
             scroll_state: ScrollState::default(),
+            is_new: true,
         };
-        self.change_points_in_time(&change)?;
-        if let Some(replica) = replica {
-            self.peers.call_unless_unresponsive(replica, &change).await;
+        if let Err(error) = self.store_point_in_time(&request) {
+            return Ok(Err(error));
         }
-        Ok(Resolved::Current(OpenPointInTimeResponse {
-            id: PointInTimeId { number, holders },
-            shard_count,
-            session,
-        }))
+        let mut holders = self.send_copies(number, 1, true).await;
+        holders.insert(0, self.local_member.id);
+        let id = PointInTimeId { number, holders };
+        Ok(Ok(Resolved::Current(OpenPointInTimeResponse { id, shard_count, session })))
     }
 
-    /// Returns the snapshot, and extends its life on both holders.
+    /// Returns the snapshot, and extends its life on all holders.
     pub(crate) fn use_point_in_time(
         &self,
         number: u64,
         keep_alive: Option<Duration>,
     ) -> Result<Arc<PinnedSnapshot>> {
-        let held =
-            self.points_in_time.lock().get(&number).map(|held| (held.pinned.clone(), held.holders.clone()));
-        let (pinned, holders) = held.ok_or_else(|| create_missing_error(number))?;
+        let pinned = self.points_in_time.lock().get(&number).map(|held| held.pinned.clone());
+        let pinned = pinned.ok_or_else(|| create_missing_error(number))?;
         if let Some(keep_alive) = keep_alive {
-            self.change_points_in_time(&ChangePointInTimeRequest::Extend { number, keep_alive })?;
-            let state = self.peers.membership.get_state();
-            for holder in holders
-                .iter()
-                .filter_map(|node| state.get_member(*node))
-                .filter(|member| !self.peers.is_local(member))
-            {
-                let (peers, holder) = (self.peers.clone(), holder.clone());
-                self.environment.spawn_task(async move {
-                    peers
-                        .call_unless_unresponsive(
-                            &holder,
-                            &ChangePointInTimeRequest::Extend { number, keep_alive },
-                        )
-                        .await;
-                });
-            }
+            self.extend_all_copies(number, keep_alive);
         }
         Ok(pinned)
     }
 
-    pub(crate) fn change_points_in_time(&self, change: &ChangePointInTimeRequest) -> Result<Vec<u64>> {
-        let now = self.environment.get_monotonic_time();
-        let mut held = self.points_in_time.lock();
-        Ok(match change {
-            ChangePointInTimeRequest::Store { number, snapshot, holders, keep_alive, scroll_state } => {
-                let mut scroll_state = scroll_state.clone();
-                if let Some(previous) = held.remove(number) {
-                    scroll_state.merge_state(previous.scroll_state);
-                }
-                let segment_count: usize = held.values().map(|held| held.pinned.count_segments()).sum();
-                if held.len() >= MAX_POINT_IN_TIME_COUNT
-                    || segment_count + snapshot.count_segments() > MAX_PINNED_SEGMENT_COUNT
-                {
-                    return Err(format_error!(
-                        Overloaded,
-                        "the searcher holds {} points in time with {segment_count} segments (the limits are \
-                         {MAX_POINT_IN_TIME_COUNT} and {MAX_PINNED_SEGMENT_COUNT}); close some",
-                        held.len()
-                    ));
-                }
-                let (views, pinned) = (self.views.clone(), snapshot.clone());
-                let renewal = async move { match views.renew_leases(&pinned.snapshot).await {} };
-                let _renewal = self.environment.spawn_guarded_task(renewal);
-                held.insert(
-                    *number,
-                    HeldPointInTime {
-                        pinned: snapshot.clone(),
-                        holders: holders.clone(),
-                        expiry_time: now + *keep_alive,
-                        scroll_state,
-                        _renewal,
-                    },
-                );
-                vec![*number]
-            }
-            ChangePointInTimeRequest::Extend { number, keep_alive } => {
-                let extend =
-                    |held: &mut HeldPointInTime| held.expiry_time = held.expiry_time.max(now + *keep_alive);
-                held.get_mut(number).map(extend).map(|()| *number).into_iter().collect()
-            }
-            ChangePointInTimeRequest::Close { number } => {
-                held.remove(number).map(|_| *number).into_iter().collect()
-            }
-            ChangePointInTimeRequest::CloseAll => held.drain().map(|(number, _)| number).collect(),
-        })
+    /// Closes the point in time and fails with `NotFound` if one of its indexes was deleted.
+    pub(crate) async fn check_pinned_indexes(
+        &self,
+        number: u64,
+        pinned: &PinnedSnapshot,
+        timeout: Option<Duration>,
+    ) -> Result<()> {
+        if pinned.is_request_scoped {
+            return Ok(());
+        }
+        let timeout = timeout.unwrap_or(VIEW_TIMEOUT).min(VIEW_TIMEOUT);
+        let deleted_indexes =
+            self.views.list_deleted_indexes(&pinned.indexes, timeout).await.map_err(|error| {
+                format_error!(
+                    Unavailable,
+                    "cannot confirm that the indexes of point in time {number:016x} exist: {error}"
+                )
+            })?;
+        let Some(index) = deleted_indexes.first() else { return Ok(()) };
+        self.catalog.wait_for_deletions(&deleted_indexes).await?;
+        self.close_all_copies(number);
+        Err(format_error!(NotFound, "index [{}] of point in time {number:016x} was deleted", index.name))
     }
 
-    /// Gives each point in time two holders other than this node, which keeps its own copy.
-    pub(crate) async fn hand_over_points_in_time(&self) {
-        let (now, topology) = (self.environment.get_monotonic_time(), self.peers.topology.get_topology());
-        let create_change = |(&number, held): (&u64, &HeldPointInTime)| {
-            let mut members = rank_holders(&topology, number);
-            members.retain(|member| !self.peers.is_local(member) && !self.peers.is_suspect(member.id));
-            members.sort_by_key(|member| (!member.is_ready(), !held.holders.contains(&member.id)));
-            members.truncate(2);
-            let (snapshot, holders) = (held.pinned.clone(), members.iter().map(|member| member.id).collect());
-            (
-                members,
-                ChangePointInTimeRequest::Store {
-                    number,
-                    snapshot,
-                    holders,
-                    keep_alive: held.expiry_time - now,
-                    scroll_state: held.scroll_state.clone(),
-                },
-            )
-        };
-        let changes: Vec<_> = self.points_in_time.lock().iter().map(create_change).collect();
-        for (members, change) in &changes {
-            for member in members {
-                self.peers.call_unless_unresponsive(member, change).await;
+    pub(crate) fn store_point_in_time(self: &Arc<Self>, request: &StorePointInTimeRequest) -> Result<()> {
+        let StorePointInTimeRequest {
+            number,
+            snapshot,
+            sender,
+            other_holders,
+            keep_alive,
+            scroll_state,
+            is_new,
+        } = request;
+        let (number, now) = (*number, self.environment.get_monotonic_time());
+        let mut points_in_time = self.points_in_time.lock();
+        if self.ended_points_in_time.get(&number) == Some(EndCause::Closed) {
+            return Err(create_missing_error(number));
+        }
+        if !points_in_time.contains_key(&number) {
+            check_capacity(&points_in_time, snapshot)?;
+        }
+        let held = points_in_time.entry(number).or_insert_with(|| {
+            let maintenance = maintain_snapshot(Arc::downgrade(self), number, snapshot.clone(), *is_new);
+            HeldPointInTime {
+                pinned: snapshot.clone(),
+                other_holders: Default::default(),
+                expiry_time: now,
+                scroll_state: ScrollState::default(),
+                write_count: 0,
+                copied_write_count: 0,
+                _renewal: self.environment.spawn_guarded_task(maintenance),
+            }
+        });
+        held.expiry_time = held.expiry_time.max(now + *keep_alive);
+        held.scroll_state.merge_state(scroll_state.clone());
+        other_holders.iter().for_each(|holder| held.record_holder(*holder, now));
+        held.record_holder(*sender, now + *keep_alive);
+        held.other_holders.remove(&self.local_member.id);
+        Ok(())
+    }
+
+    pub(crate) fn find_point_in_time(&self, number: u64) -> CopyStatus {
+        match self.points_in_time.lock().contains_key(&number) {
+            true => CopyStatus::Held,
+            false => self.ended_points_in_time.get(&number).map_or(CopyStatus::Unknown, CopyStatus::Ended),
+        }
+    }
+
+    pub(crate) fn change_points_in_time(&self, change: &ChangePointInTimeRequest) -> Vec<u64> {
+        let now = self.environment.get_monotonic_time();
+        let mut points_in_time = self.points_in_time.lock();
+        let record_closing = |number: &u64| self.ended_points_in_time.insert(*number, EndCause::Closed);
+        match change {
+            ChangePointInTimeRequest::Extend { number, keep_alive, sender } => {
+                let Some(held) = points_in_time.get_mut(number) else { return Vec::new() };
+                held.expiry_time = held.expiry_time.max(now + *keep_alive);
+                held.record_holder(*sender, now + *keep_alive);
+                vec![*number]
+            }
+            ChangePointInTimeRequest::Close { number } => {
+                // A copy may be on its way to this searcher.
+                record_closing(number);
+                points_in_time.remove(number).map(|_| *number).into_iter().collect()
+            }
+            ChangePointInTimeRequest::CloseAll => {
+                points_in_time.drain().map(|(number, _)| number).inspect(record_closing).collect()
             }
         }
     }
 
     pub(crate) fn remove_expired_points_in_time(&self) {
         let now = self.environment.get_monotonic_time();
-        self.points_in_time.lock().retain(|_, held| held.expiry_time > now);
+        for (number, _) in self.points_in_time.lock().extract_if(|_, held| held.expiry_time <= now) {
+            self.ended_points_in_time.insert(number, EndCause::Expired);
+        }
     }
 }

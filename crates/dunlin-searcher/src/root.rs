@@ -86,6 +86,10 @@ impl SearcherNode {
             RootTarget::Indexes(indexes) => (indexes, &call.request, None),
             RootTarget::PointInTime { number, keep_alive } => {
                 pinned = self.use_point_in_time(*number, *keep_alive)?;
+                // A fetch of known hits continues a search that has passed this check.
+                if call.options.known_hits.is_empty() {
+                    Box::pin(self.check_pinned_indexes(*number, &pinned, call.options.timeout)).await?;
+                }
                 pinned_request = Arc::new(pinned.apply_filter(&call.request));
                 (&pinned.indexes, &pinned_request, Some(&pinned.snapshot))
             }

@@ -1,13 +1,14 @@
 //! Both sides of the calls that read and change a scroll's state on its holders, and ask whether they still hold it.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use dunlin_core::{Result, format_error};
 use futures::future::join_all;
 
 use crate::SearchClient;
-use crate::messages::{ChangePointInTimeRequest, ScrollOperation, ScrollStateRequest, ScrollStateResponse};
+use crate::holder_lookup::HolderLookup;
+use crate::messages::{
+    CopyStatus, FindPointInTimeRequest, ScrollOperation, ScrollStateRequest, ScrollStateResponse,
+};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::pinned::PointInTimeId;
@@ -23,7 +24,7 @@ const MAX_STATE_BYTES: usize = 256 << 20;
 pub enum PointInTimeStatus {
     /// It is held, or a searcher that may hold it does not answer.
     Open,
-    /// The holders that its id names report that it has expired or was closed.
+    /// Its holders report that it has expired or was closed.
     Closed,
     /// No member holds it, but a holder has left the cluster and may rejoin with it.
     Unreachable,
@@ -35,6 +36,7 @@ impl SearcherNode {
         let mut points_in_time = self.points_in_time.lock();
         let held = points_in_time.get(&number).ok_or_else(|| create_missing_error(number))?;
         let (mut state, mut read_value) = (held.scroll_state.clone(), None);
+        let is_write = matches!(operation, ScrollOperation::Write { .. });
         match operation {
             ScrollOperation::Read(key) => read_value = state.values.get(&key).cloned(),
             ScrollOperation::AddFirstIdUses(count) => {
@@ -60,7 +62,10 @@ impl SearcherNode {
         }
         let response =
             ScrollStateResponse { value: read_value, first_id_use_count: state.first_id_use_count };
-        points_in_time.entry(number).and_modify(|held| held.scroll_state = state);
+        points_in_time.entry(number).and_modify(|held| {
+            held.scroll_state = state;
+            held.write_count += u64::from(is_write);
+        });
         Ok(response)
     }
 }
@@ -113,18 +118,17 @@ impl SearchClient {
     /// Neither extends nor closes the point in time.
     pub async fn fetch_point_in_time_status(&self, id: &str) -> Result<PointInTimeStatus> {
         let id = PointInTimeId::decode(id)?;
-        let request = ChangePointInTimeRequest::Extend { number: id.number, keep_alive: Duration::ZERO };
-        let holders = self.list_members(&id.holders);
-        for holder in &holders {
-            let numbers = self.peers.call_unless_unresponsive(holder, &request).await;
-            if numbers.is_none_or(|numbers| !numbers.is_empty()) {
+        let request = FindPointInTimeRequest { number: id.number };
+        for holder in self.list_members(&id.holders) {
+            let status = self.peers.call_unless_unresponsive(&holder, &request).await;
+            if status.is_none_or(|status| status == CopyStatus::Held) {
                 return Ok(PointInTimeStatus::Open);
             }
         }
-        Ok(match self.locate_holders(&id).await {
-            Ok(_) | Err(AttemptError::Transport(_)) => PointInTimeStatus::Open,
-            Err(_) if holders.len() == id.holders.len() => PointInTimeStatus::Closed,
-            Err(_) => PointInTimeStatus::Unreachable,
+        Ok(match self.find_holders(&id).await {
+            HolderLookup::Found(_) | HolderLookup::Unanswered => PointInTimeStatus::Open,
+            HolderLookup::Ended => PointInTimeStatus::Closed,
+            HolderLookup::Absent => PointInTimeStatus::Unreachable,
         })
     }
 }

@@ -95,7 +95,13 @@ impl SearcherNode {
             node.open_point_in_time(&request).await
         });
         self.register_handler(server, |node, request: ChangePointInTimeRequest| async move {
-            node.change_points_in_time(&request)
+            Ok(node.change_points_in_time(&request))
+        });
+        self.register_handler(server, |node, request: StorePointInTimeRequest| async move {
+            node.store_point_in_time(&request)
+        });
+        self.register_handler(server, |node, request: FindPointInTimeRequest| async move {
+            Ok(node.find_point_in_time(request.number))
         });
         self.register_handler(server, |node, request: crate::messages::ScrollStateRequest| async move {
             Ok(node.serve_scroll_state(request))
@@ -163,7 +169,7 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
 pub struct Searcher {
     node: Arc<SearcherNode>,
     client: SearchClient,
-    _tasks: [TaskGuard; 2],
+    _tasks: [TaskGuard; 3],
 }
 
 impl Searcher {
@@ -207,6 +213,8 @@ impl Searcher {
             fan_outs: create_cache(1 << 20, |_| 128),
             load_meter: LoadMeter::default(),
             points_in_time: PointsInTime::default(),
+            ended_points_in_time: create_cache(1 << 20, |_| 0),
+            catalog: catalog.clone(),
             metrics: SearchMetrics::new(environment),
             peers: peers.clone(),
             config,
@@ -217,6 +225,7 @@ impl Searcher {
         let _tasks = [
             environment.spawn_guarded_task(run_periodic_work(node.clone())),
             environment.spawn_guarded_task(LocalReplicas::run_tasks(node.clone())),
+            environment.spawn_guarded_task(node.clone().run_copy_repairs()),
         ];
         Self { _tasks, node, client }
     }

@@ -141,8 +141,8 @@ pub enum RequestKind {
     Get,
     Search,
     OpenPointInTime,
-    /// With the time at which it was opened.
-    SearchPointInTime(Duration),
+    /// With the time at which it was opened, and the temporary index that it includes.
+    SearchPointInTime(Duration, Option<IndexUuid>),
     Administration,
 }
 

@@ -71,7 +71,7 @@ pub fn run_seed(seed: u64, scenario: Option<Scenario>) -> Report {
     let log = cluster.store.log.lock();
     report.violations.extend(check_history(&history, &cluster.settings, log.corrupted_read_count > 0));
     report.violations.extend(run.calm_spans.lock().iter().flat_map(|span| {
-        check_progress(history.requests.iter().filter(|request| !run.is_exempt(request)), *span)
+        check_progress(&history, history.requests.iter().filter(|request| !run.is_exempt(request)), *span)
     }));
     report.violations.sort_by_key(|violation| violation.promise);
     for request in &history.requests {

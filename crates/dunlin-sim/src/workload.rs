@@ -546,6 +546,11 @@ impl Workload {
         };
         self.tokens.lock()[session].merge_token(&opened.session);
         (search.view_time, search.sequences) = (span.end, opened.session);
+        let temporary_index = opened
+            .indexes
+            .iter()
+            .find(|index| index.name.starts_with(TEMPORARY_PREFIX))
+            .map(|index| index.uuid);
         for _ in 0..search_count {
             executor
                 .sleep(self.cluster.settings.indexer.view_lease.mul_f64(executor.draw_f64(0.0..1.0)))
@@ -559,7 +564,12 @@ impl Workload {
                 SearchOptions::default(),
                 self.choose_hit_limit(),
             );
-            self.run_search(RequestKind::SearchPointInTime(span.start), search.clone(), call).await;
+            self.run_search(
+                RequestKind::SearchPointInTime(span.start, temporary_index),
+                search.clone(),
+                call,
+            )
+            .await;
         }
         let close =
             |clients: NodeClients| async move { clients.search.close_point_in_time(&opened.id).await };

@@ -12,8 +12,8 @@ use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_cluster::{Membership, RpcServer};
 use dunlin_core::limits::{OWNERSHIP_LEASE, VIEW_TIMEOUT};
 use dunlin_core::{
-    Environment, Error, HashSet, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, SessionToken,
-    ShardId, Timestamp, format_error,
+    Environment, Error, ErrorKind, HashSet, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber,
+    SessionToken, ShardId, Timestamp, format_error,
 };
 use dunlin_protocol::{
     IndexMetadata, IndexView, IndexViewRequest, InvalidateLeaseRequest, ReadLeaseRequest, RenewLeaseRequest,
@@ -458,22 +458,64 @@ impl ViewCache {
     /// Keeps the objects of `snapshot` in the store for as long as the future is polled. A failed renewal
     /// is not reported: if an object is then deleted, reading it fails.
     pub async fn renew_leases(&self, snapshot: &Snapshot) -> std::convert::Infallible {
-        let environment = &self.environment;
+        let mut errors = Vec::new();
         loop {
-            environment.sleep(self.view_lease / 5).await;
-            let mut shards = BTreeMap::<ShardId, Vec<_>>::new();
-            for entry in snapshot.parts.iter().flat_map(|part| part.segments.iter()) {
-                if let SegmentLocation::Committed { object, .. } = entry.location {
-                    shards.entry(entry.summary.id.shard).or_default().push(object);
-                }
+            self.environment.sleep(self.get_renewal_delay(&errors)).await;
+            errors = self.send_lease_renewals(snapshot).await;
+        }
+    }
+
+    /// The time from a renewal that ended with `errors` to the next.
+    pub fn get_renewal_delay(&self, errors: &[Error]) -> Duration {
+        let can_retry = errors.iter().any(|error| error.kind != ErrorKind::SegmentUnavailable);
+        self.view_lease / if can_retry { 60 } else { 5 }
+    }
+
+    /// Returns the error of each shard that failed. `SegmentUnavailable` means that an object is being deleted.
+    pub async fn send_lease_renewals(&self, snapshot: &Snapshot) -> Vec<Error> {
+        let mut shards = BTreeMap::<ShardId, Vec<_>>::new();
+        for entry in snapshot.parts.iter().flat_map(|part| part.segments.iter()) {
+            if let SegmentLocation::Committed { object, .. } = entry.location {
+                shards.entry(entry.summary.id.shard).or_default().push(object);
             }
-            let deadline = environment.get_monotonic_time() + VIEW_TIMEOUT;
-            let renewals = shards.into_iter().map(|(shard, mut objects)| async move {
-                objects.sort_unstable();
-                objects.dedup();
-                self.membership.call_shard_owner(shard, &RenewLeaseRequest { shard, objects }, deadline).await
-            });
-            join_all(renewals).await;
+        }
+        let deadline = self.environment.get_monotonic_time() + VIEW_TIMEOUT;
+        let renewals = shards.into_iter().map(|(shard, mut objects)| async move {
+            objects.sort_unstable();
+            objects.dedup();
+            self.membership.call_shard_owner(shard, &RenewLeaseRequest { shard, objects }, deadline).await
+        });
+        join_all(renewals).await.into_iter().filter_map(Result::err).collect()
+    }
+
+    /// Returns those of `indexes` whose deletion has begun. Every shard of an index logs its deletion before that is
+    /// acknowledged, so only the first is asked.
+    pub async fn list_deleted_indexes(
+        self: &Arc<Self>,
+        indexes: &[Arc<IndexMetadata>],
+        timeout: Duration,
+    ) -> Result<Vec<Arc<IndexMetadata>>> {
+        let create_probe = |index: &Arc<IndexMetadata>| {
+            let shards = index.shards.iter().copied().take(1).collect();
+            // With this version, only a deletion makes the entry stale.
+            Arc::new(IndexMetadata { version: u64::MAX, shards, ..IndexMetadata::clone(index) })
+        };
+        let request = SnapshotRequest {
+            indexes: &indexes.iter().map(create_probe).collect::<Vec<_>>(),
+            start_time: Timestamp::MAX,
+            session: &SessionToken::default(),
+            requirement: ViewRequirement::Recent,
+            timeout,
+            allows_unconfirmed_views: false,
+            may_use_lease: true,
+        };
+        match self.acquire_snapshot(request).await {
+            Resolved::Current(snapshot) => {
+                snapshot.parts.into_iter().find_map(|part| part.failure).map_or(Ok(Vec::new()), Err)
+            }
+            Resolved::Stale(stale) => {
+                Ok(stale.iter().map(|entry| indexes[entry.index as usize].clone()).collect())
+            }
         }
     }
 }

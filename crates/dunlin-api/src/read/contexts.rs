@@ -11,7 +11,7 @@ use dunlin_catalog::ResourceCondition;
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::{Environment, Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_node::NodeClients;
-use dunlin_searcher::{PointInTime, PointInTimeStatus, SearchTarget};
+use dunlin_searcher::{PointInTime, PointInTimeStatus, SearchOptions, SearchTarget};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -200,7 +200,10 @@ impl SearchContext {
         let token = request.api.pending_openings.admit_opening(&namespace, limit);
         let token = token.ok_or_else(|| create_limit_error(request))?;
         let (environment, clients) = (request.api.environment.clone(), request.api.get_clients()?.clone());
-        let options = request.create_search_options();
+        let options = SearchOptions {
+            is_request_scoped: kind == ContextKind::Internal,
+            ..request.create_search_options()
+        };
         let task = tokio::spawn(async move {
             let _token = token;
             let initial_keep_alive = keep_alive.max(MIN_INITIAL_KEEP_ALIVE);

@@ -80,7 +80,8 @@ impl SearchPage {
             }
             _ => {
                 let admission_token = Some(request.principal.admit_streamed_search()?);
-                let (options, keep_alive) = (call.options.clone(), compute_keep_alive(request));
+                let options = SearchOptions { is_request_scoped: true, ..call.options.clone() };
+                let keep_alive = compute_keep_alive(request);
                 let id = client.open_point_in_time(call.target, options, keep_alive).await?.id;
                 call.target = SearchTarget::PointInTime { id: id.clone(), keep_alive: None };
                 SourceFetcher { client, point_in_time_id: id, admission_token }

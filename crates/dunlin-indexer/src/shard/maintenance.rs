@@ -18,7 +18,7 @@ use crate::format::entry::{Key, Segment};
 use crate::format::format_object_key;
 use crate::state::ShardState;
 use crate::state::index::LiveSegment;
-use crate::state::objects::ObjectTable;
+use crate::state::objects::{ObjectTable, TICKS_PER_VIEW_LEASE};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
@@ -73,6 +73,21 @@ pub(super) struct GarbageCollector<'a> {
 
 impl GarbageCollector<'_> {
     pub(super) async fn run_maintenance(&self, serving_time: MonotonicTime) {
+        // These are concurrent because a maintenance round can wait for the store for minutes.
+        futures::join!(self.measure_served_time(), self.run_maintenance_rounds(serving_time));
+    }
+
+    async fn measure_served_time(&self) {
+        let node = &self.shard.node;
+        loop {
+            node.environment.sleep(node.config.view_lease / TICKS_PER_VIEW_LEASE).await;
+            let now = node.get_time();
+            let can_renew_leases = self.shard.check_lease(now).is_ok();
+            self.history.objects.lock().advance_served_time(now, can_renew_leases);
+        }
+    }
+
+    async fn run_maintenance_rounds(&self, serving_time: MonotonicTime) {
         let node = &self.shard.node;
         let report_result = |activity, result: Result<()>| {
             result

@@ -6,7 +6,8 @@
 //!
 //! Waits are measured in the shard's served time and recorded by the next commit, so a successor continues
 //! them. It restarts only a wait that no head records. A renewal that extends a recorded wait is therefore
-//! confirmed only by a commit.
+//! confirmed only by a commit. The served time stops while the owner is paused or cannot confirm its ownership, since
+//! no reader can renew a lease then.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +20,9 @@ use crate::IndexerConfig;
 use crate::format::entry::{Change, Key, ObjectWait, Segment, Sparseness, Value};
 use crate::format::head::Head;
 use crate::format::manifest::Manifest;
+
+/// The frequency of calls of [`ObjectTable::advance_served_time`].
+pub(crate) const TICKS_PER_VIEW_LEASE: u32 = 60;
 
 struct BundleUsage {
     byte_count: u64,
@@ -76,8 +80,11 @@ pub(crate) struct ObjectTable {
     snapshot_count: u64,
     confirmed_count: u64,
     commit_time: MonotonicTime,
-    /// The served time at which this ownership began, and its own time then.
-    start_times: (Duration, MonotonicTime),
+    ownership_start_time: MonotonicTime,
+    /// The served time at the last call of `advance_served_time`, and the time of that call.
+    last_tick: (Duration, MonotonicTime),
+    /// The served time advances by at most this much after `last_tick`.
+    max_tick_duration: Duration,
     /// Every object below this one, and every split object of its epoch, is in the table or will never be in a head.
     first_undecided_object: ObjectId,
 }
@@ -102,7 +109,9 @@ impl ObjectTable {
             snapshot_count: 0,
             confirmed_count: 0,
             commit_time: serving_time,
-            start_times: (head.served_time, serving_time),
+            ownership_start_time: serving_time,
+            last_tick: (head.served_time, serving_time),
+            max_tick_duration: config.get_deletion_delay() / TICKS_PER_VIEW_LEASE * 2,
             first_undecided_object,
         };
         let mut changes = ObjectChanges::default();
@@ -126,7 +135,13 @@ impl ObjectTable {
     }
 
     pub(crate) fn get_served_time(&self, now: MonotonicTime) -> Duration {
-        self.start_times.0.saturating_add(now - self.start_times.1)
+        self.last_tick.0.saturating_add((now - self.last_tick.1).min(self.max_tick_duration))
+    }
+
+    /// Discards the time since the previous call unless `can_renew_leases`. That only lengthens waits.
+    pub(crate) fn advance_served_time(&mut self, now: MonotonicTime, can_renew_leases: bool) {
+        let served_time = if can_renew_leases { self.get_served_time(now) } else { self.last_tick.0 };
+        self.last_tick = (served_time, now.max(self.last_tick.1));
     }
 
     /// Whether the shard has to commit, so that a successor knows how long objects have waited. An idle shard does
@@ -136,7 +151,7 @@ impl ObjectTable {
             !self.sparse_bundles.is_empty() || self.garbage.values().any(|garbage| !garbage.is_page);
         has_waits
             && (!self.changed_objects.is_empty()
-                || now - self.commit_time >= self.commit_time - self.start_times.1)
+                || now - self.commit_time >= self.commit_time - self.ownership_start_time)
     }
 
     /// The manifest's changes for a commit that begins now.

@@ -419,3 +419,26 @@ async fn corrupt_segment_fails_only_its_index_and_only_until_it_is_restored() {
     cluster.restart_all_nodes().await;
     assert_eq!(cluster.list_documents(&index).await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn keeps_objects_through_a_pause_or_outage_longer_than_the_lease() {
+    for is_pause in [true, false] {
+        let (cluster, index) = (Cluster::start(1, 1, create_short_config()).await, create_index(1, 1));
+        write_segments(&cluster, &index, 0..3).await;
+        let view = cluster.get_view(&create_view_request(&index, ViewRequirement::Committed)).await;
+        let (renewal, owner) = (create_renewal(&view), cluster.get_node(0));
+        write_segments(&cluster, &index, 3..30).await;
+        cluster.sleep_seconds(20.0).await;
+        cluster.call_owner(ShardId(1), &renewal).await.unwrap();
+        owner.host.set_paused(is_pause);
+        owner.backend.set_rule(move |_, _| (!is_pause).then_some(Fault::Lose));
+        cluster.sleep_seconds(100.0).await;
+        owner.host.set_paused(false);
+        owner.backend.set_rule(|_, _| None);
+        cluster.sleep_seconds(20.0).await;
+        cluster.call_owner(ShardId(1), &renewal).await.unwrap();
+        assert_eq!(cluster.read_documents(&index, get_full_list(&view)).await.unwrap().len(), 3);
+        cluster.sleep_seconds(200.0).await;
+        assert_eq!(cluster.call_node(0, &renewal).await.unwrap_err().kind, ErrorKind::SegmentUnavailable);
+    }
+}

@@ -185,3 +185,77 @@ async fn distinguishes_a_closed_point_in_time_from_one_whose_holders_left() {
     cluster.sleep_millis(100).await;
     assert_eq!(cluster.client.fetch_point_in_time_status(&ids[0]).await.unwrap(), Open);
 }
+
+async fn search_for_error_kind(cluster: &TestCluster, id: &str) -> Option<ErrorKind> {
+    cluster.client.search(create_pinned_call(id)).await.err().map(|error| error.kind)
+}
+
+#[tokio::test(start_paused = true)]
+async fn renews_its_lease_during_frequent_handovers() {
+    let mut cluster = TestCluster::start(3, SearcherConfig::default()).await;
+    open_points_in_time(&mut cluster, 1).await;
+    for searcher_index in 0..9 {
+        cluster.get_searcher_node(searcher_index).member.status = MemberStatus::Draining;
+        cluster.publish_state(NodeId(0));
+        cluster.searchers[searcher_index].drain().await;
+        cluster.get_searcher_node(searcher_index).server.stop();
+        cluster.add_searchers(1).await;
+        cluster.sleep_millis(3_000).await;
+    }
+    // Less than one renewal interval has passed, so only a receiver of a copy can have renewed.
+    assert!(!cluster.owner.lock().renewals.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_each_lost_holder_with_the_scroll_state() {
+    let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
+    let (id, key) = (&open_points_in_time(&mut cluster, 1).await[0], dunlin_searcher::ScrollValueKey::Search);
+    cluster.client.write_scroll_value(id, None, key, "search".into()).await.unwrap();
+    for searcher_index in 0..4 {
+        cluster.add_searchers(1).await;
+        cluster.sleep_millis(3_000).await;
+        let node = cluster.get_searcher_node(searcher_index);
+        node.server.stop();
+        node.member.status = MemberStatus::Joining;
+        cluster.publish_state(NodeId(0));
+        assert_eq!(search_for_error_kind(&cluster, id).await, None);
+        assert_eq!(cluster.client.read_scroll_value(id, key).await.unwrap().unwrap(), "search");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn is_unavailable_while_its_holders_may_rejoin_and_stays_lost_afterwards() {
+    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    let ids = open_points_in_time(&mut cluster, 3).await;
+    let holders = cluster.nodes.split_off(2);
+    cluster.publish_state(NodeId(0));
+    assert_eq!(search_for_error_kind(&cluster, &ids[0]).await, Some(ErrorKind::Unavailable));
+    assert_eq!(cluster.client.close_point_in_time(&ids[1]).await.unwrap_err().kind, ErrorKind::Unavailable);
+    cluster.sleep_millis(30_000).await;
+    assert_eq!(search_for_error_kind(&cluster, &ids[0]).await, Some(ErrorKind::NotFound));
+    cluster.nodes.extend(holders);
+    cluster.publish_state(NodeId(0));
+    cluster.sleep_millis(100).await;
+    for (id, expected) in ids.iter().zip([Some(ErrorKind::NotFound), Some(ErrorKind::NotFound), None]) {
+        assert_eq!(search_for_error_kind(&cluster, id).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uses_newer_searchers_and_reserves_capacity_for_other_tenants() {
+    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    cluster.add_searchers(2).await;
+    let index = create_index(1, &[1]);
+    cluster.add_segment(&index, 1, 70, Residence::StoreOnly).await;
+    let open = |tenant: &str, is_request_scoped| {
+        let options =
+            SearchOptions { tenant: Some(tenant.to_owned()), is_request_scoped, ..Default::default() };
+        cluster.client.open_point_in_time(create_call(&[&index]).target, options, KEEP_ALIVE * 10)
+    };
+    for _ in 0..4_000 {
+        open("first", false).await.unwrap();
+    }
+    assert_eq!(open("first", false).await.unwrap_err().kind, ErrorKind::Overloaded);
+    open("first", true).await.unwrap();
+    open("second", false).await.unwrap();
+}

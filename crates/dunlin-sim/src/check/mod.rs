@@ -125,12 +125,31 @@ pub fn check_history(history: &History, settings: &Settings, has_corruption: boo
     checker.violations
 }
 
-/// Every request that was sent within `span` must have succeeded, except on a point in time from before it.
-pub fn check_progress<'a>(requests: impl Iterator<Item = &'a Request>, span: Span) -> Vec<Violation> {
+/// Every request that was sent within `span` must have succeeded, except on a point in time from before it, and
+/// except for `NotFound` on one whose index was being deleted.
+pub fn check_progress<'a>(
+    history: &History,
+    requests: impl Iterator<Item = &'a Request>,
+    span: Span,
+) -> Vec<Violation> {
     let is_covered = |request: &&Request| {
         let is_old_view =
-            matches!(request.kind, RequestKind::SearchPointInTime(open_time) if open_time < span.start);
-        span.start <= request.span.start && request.span.end < span.end && !is_old_view
+            matches!(request.kind, RequestKind::SearchPointInTime(open_time, _) if open_time < span.start);
+        let is_closed_by_deletion = match (request.kind, &request.result) {
+            (RequestKind::SearchPointInTime(_, Some(index)), Some(Err(error)))
+                if error.kind == ErrorKind::NotFound =>
+            {
+                history
+                    .index_deletions
+                    .iter()
+                    .any(|deletion| deletion.index == index && deletion.span.start < request.span.end)
+            }
+            _ => false,
+        };
+        span.start <= request.span.start
+            && request.span.end < span.end
+            && !is_old_view
+            && !is_closed_by_deletion
     };
     let failures = requests.filter(is_covered).filter(|request| request.result != Some(Ok(())));
     let describe_failure = |Request { kind, process, span: Span { start, end }, result }: &Request| {
@@ -172,9 +191,18 @@ impl Checker<'_> {
 
     fn check_error_kinds(&mut self, has_corruption: bool) {
         for Request { kind, span, result, .. } in &self.history.requests {
+            if let (RequestKind::SearchPointInTime(_, Some(index)), Some(Ok(()))) = (kind, result)
+                && self.was_index_deleted(*index, span.start)
+            {
+                self.violations.push(format_violation!(
+                    NoDefect,
+                    "{kind:?} at {:.3?} read a deleted index",
+                    span.start
+                ));
+            }
             let Some(Err(error)) = result else { continue };
             let is_lost_point_in_time =
-                error.kind == ErrorKind::NotFound && matches!(kind, RequestKind::SearchPointInTime(_));
+                error.kind == ErrorKind::NotFound && matches!(kind, RequestKind::SearchPointInTime(..));
             let is_named_corruption =
                 has_corruption && error.kind == ErrorKind::Corrupt && error.message.contains("data-");
             if !error.kind.is_transient() && !is_lost_point_in_time && !is_named_corruption {
