@@ -1,13 +1,7 @@
-"""After an acknowledged `PUT _mapping` with `dynamic_templates: []`, `_mapping` lists none, but the old one
-applies.
-
-Cause: `Mapping::merge_rules` (dunlin-core/src/path_rules.rs) only adds or replaces rules by name, while
-`Description::merge_definition` (dunlin-dsl/src/mapping/describe.rs) shows the last list that was sent.
+"""After a `PUT _mapping` with `dynamic_templates: []`, `_mapping` lists none, and none applies.
 
 With --control the index never has the template.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -142,17 +142,20 @@ impl Mapping {
         self.find_template_index(path).is_some_and(|index| self.rules[index].has_keyword_strings())
     }
 
+    /// The index in `rules` and the type of the dynamic template for the integers, or the other numbers, at `path`.
+    pub fn find_number_template(&self, path: &str, is_integer: bool) -> Option<(usize, FieldType)> {
+        self.rules.iter().enumerate().find_map(|(index, rule)| {
+            let RuleEffect::Numbers { field_type, selects_integers, selects_floats } = rule.effect else {
+                return None;
+            };
+            let selects_type = if is_integer { selects_integers } else { selects_floats };
+            (selects_type && rule.selects_path(path)).then_some((index, field_type))
+        })
+    }
+
     /// The options of the undeclared `path`.
     pub fn find_value_options(&self, path: &str) -> ValueOptions {
-        let find_number_type = |is_integer: bool| {
-            self.rules.iter().find_map(|rule| {
-                let RuleEffect::Numbers { field_type, selects_integers, selects_floats } = rule.effect else {
-                    return None;
-                };
-                let selects_type = if is_integer { selects_integers } else { selects_floats };
-                (selects_type && rule.selects_path(path)).then_some(field_type)
-            })
-        };
+        let find_number_type = |is_integer| Some(self.find_number_template(path, is_integer)?.1);
         ValueOptions {
             has_text_dates: self.rules.iter().any(|rule| rule.effect == RuleEffect::DateDetection(false)),
             ignore_above: self
@@ -194,6 +197,10 @@ impl Mapping {
                 None => self.rules.push(rule.clone()),
             }
         }
+    }
+
+    pub fn remove_dynamic_templates(&mut self) {
+        self.rules.retain(|rule| !rule.is_dynamic_template());
     }
 
     /// The fields of a query that names none, each with an optional `^boost`. `None` is every field.

@@ -27,7 +27,8 @@ mod value_format;
 pub use lifecycle::{parse_policy_retention, round_up_to_seconds, validate_lifecycle_policy};
 pub use literal::parse_duration;
 pub use mapping::{
-    FieldCapsRequest, FieldCapsWriter, IndexFields, parse_field_caps, parse_mapping, write_mapping,
+    FieldCapsRequest, FieldCapsWriter, IndexFields, parse_field_caps, parse_mapping, strip_dynamic_templates,
+    write_mapping,
 };
 pub use multi_search::{MultiSearchItem, parse_multi_search};
 pub use parameters::{Parameters, find_parameter, is_search_parameter, read_flag, split_list};

@@ -134,13 +134,17 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
     };
     source = indexes.first().and_then(find_equal_source).map_or(source, Vec::from);
     let uuids = list_uuids(&indexes);
-    if !mapping.rules.is_empty() {
+    let replaces_templates = dunlin_dsl::strip_dynamic_templates(&source).is_some();
+    if !mapping.rules.is_empty() || replaces_templates {
         let memory = request.reserve_memory(0)?;
         let indexes =
             Box::pin(list_fields(request, indexes, &dunlin_query::Query::MatchAll, &memory)).await?;
         for group in group_by_mapping(&indexes) {
             if find_equal_source(&group[0].description).is_none() {
                 let mut updated = Mapping::clone(&group[0].description.metadata.mapping);
+                if replaces_templates {
+                    updated.remove_dynamic_templates();
+                }
                 updated.merge_rules(&mapping);
                 group.iter().try_for_each(|index| check_stored_fields(index, &mapping, &updated))?;
             }

@@ -107,6 +107,15 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
 /// The schema of an existing index after a mapping update. Refuses what its segments could not answer.
 pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes) -> Result<Schema> {
     let mut mapping = Mapping::clone(&schema.mapping);
+    let mut mapping_sources = schema.mapping_sources.clone();
+    // As in Elasticsearch, an update's list replaces the index's. A mapping that is sent again removes nothing.
+    if !mapping_sources.contains(source) && dunlin_dsl::strip_dynamic_templates(source).is_some() {
+        mapping.remove_dynamic_templates();
+        for earlier in &mut mapping_sources {
+            *earlier = dunlin_dsl::strip_dynamic_templates(earlier).map_or(earlier.clone(), Bytes::from);
+        }
+        mapping_sources.retain(|earlier| earlier.as_ref() != b"{}");
+    }
     mapping.merge_rules(addition);
     mapping.resolve_aliases();
     for (path, field) in &addition.fields {
@@ -147,7 +156,6 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
             "a text multi-field cannot be added to [{path}], whose stored values have no tokens"
         ));
     }
-    let mut mapping_sources = schema.mapping_sources.clone();
     if !source.is_empty() {
         mapping_sources.retain(|earlier| earlier != source);
         mapping_sources.push(source.clone());

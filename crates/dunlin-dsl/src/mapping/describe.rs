@@ -53,9 +53,15 @@ pub(super) fn get_type_name<'a>(definition: &Definition<'a>) -> &'a str {
 pub(super) fn find_definition<'a, 'b>(
     fields: &'b Fields<'a>,
     definition: &'b Definition<'a>,
-) -> Option<&'b Definition<'a>> {
-    let Some(path) = definition.get("path") else { return Some(definition) };
-    fields.get(Node::from_root(path).find_text()?).map(|target| &**target)
+) -> Option<Cow<'b, Definition<'a>>> {
+    let Some(path) = definition.get("path") else { return Some(Cow::Borrowed(definition)) };
+    let path = Node::from_root(path).read_text().ok()?;
+    if let Some(target) = fields.get(path) {
+        return Some(Cow::Borrowed(target));
+    }
+    let (parent, name) = path.rsplit_once('.')?;
+    let target = Node::from_root(fields.get(parent)?.get("fields")?).read_object().ok()?.take_node(name)?;
+    Some(Cow::Owned(target.read_members().ok()?.into_iter().map(|(key, node)| (key, node.value)).collect()))
 }
 
 /// Calls `visit` with the position, the declarations and the undeclared fields of each of `indexes`. They all have the
@@ -114,7 +120,12 @@ pub(super) fn visit_descriptions(
             let Some(index) = has_kind.iter().position(|&has_kind| has_kind) else { continue };
             let rule_index = templates
                 .find_template_index(path)
-                .filter(|_| kinds.has_strings || templates.find_field(path).is_some());
+                .filter(|_| kinds.has_strings || templates.find_field(path).is_some())
+                .or_else(|| {
+                    let is_numeric =
+                        !kinds.has_strings && !kinds.has_dates && (kinds.has_floats || kinds.has_integers);
+                    Some(templates.find_number_template(path, !kinds.has_floats).filter(|_| is_numeric)?.0)
+                });
             let create_definition = || {
                 let rule = rule_index.map(|index| &templates.rules[index]);
                 if let Some(mut definition) =

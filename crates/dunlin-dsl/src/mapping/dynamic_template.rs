@@ -6,11 +6,23 @@
 use dunlin_core::{FieldMapping, FieldTemplate, FieldType, PathRule, Result, RuleEffect};
 
 use super::parse::parse_field;
-use crate::json::{Json, Node};
+use super::unwrap_mapping_type;
+use crate::json::{Json, JsonWriter, Node};
 
 const SCALAR_TYPES: [&str; 5] = ["string", "long", "double", "boolean", "date"];
 /// The path at which a template's `mapping` is parsed.
 const FIELD_PATH: &str = "{name}";
+
+/// The mapping `source` without its `dynamic_templates`, or `None` if it has no such list.
+pub fn strip_dynamic_templates(source: &[u8]) -> Option<Vec<u8>> {
+    let tree = Json::parse(source).ok()?;
+    let mut members = unwrap_mapping_type(Node::from_root(&tree)).ok()?.read_members().ok()?;
+    members.remove(members.iter().position(|(key, node)| *key == "dynamic_templates" && !node.is_null())?);
+    let members = members.into_iter().map(|(key, node)| (key.into(), node.value.clone()));
+    let mut output = Vec::new();
+    JsonWriter { output: &mut output }.write_tree(&Json::Object(members.collect()));
+    Some(output)
+}
 
 /// `None` for a template that changes nothing.
 pub(super) fn read_dynamic_template(name: &str, definition: Node) -> Result<Option<PathRule>> {

@@ -317,7 +317,7 @@ fn visit_fields(
 ) -> Result<()> {
     for (path, definition) in fields {
         match find_definition(fields, definition) {
-            Some(target) => add_field(path, describe_capability(target), Rank::Field)?,
+            Some(target) => add_field(path, describe_capability(&target), Rank::Field)?,
             None => add_field(path, describe_capability(definition), Rank::Fallback)?,
         }
         for (name, subfield) in definition

@@ -7,6 +7,7 @@ mod options;
 mod parse;
 
 pub use describe::{IndexFields, write_mapping};
+pub use dynamic_template::strip_dynamic_templates;
 pub use field_caps::{FieldCapsRequest, FieldCapsWriter, parse_field_caps};
 pub use parse::parse_mapping;
 

@@ -52,7 +52,7 @@ const UNSUPPORTED_TYPES: [&str; 13] = [
     "token_count",
 ];
 
-/// Parses `{"properties": ...}`, which may be empty. An alias must name a field of the same JSON.
+/// Parses `{"properties": ...}`, which may be empty. [`Mapping::resolve_aliases`] finds targets in another JSON.
 pub fn parse_mapping(json: &[u8]) -> Result<Mapping> {
     let tree = Json::parse(json)?;
     let mut parser = MappingParser::default();

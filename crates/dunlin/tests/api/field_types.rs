@@ -14,6 +14,8 @@ async fn reads_values_as_their_fields_do() {
         applies_earlier_typed_templates,
         resolves_aliases_across_mappings,
         returns_timestamp_alias_without_source,
+        replaces_dynamic_templates,
+        describes_number_templates_and_aliases,
     );
 }
 
@@ -104,4 +106,35 @@ async fn returns_timestamp_alias_without_source(client: Client) {
     let search = json!({"_source": false, "fields": ["@timestamp"]});
     let response = client.fetch_json("POST /time-alias/_search", search).await;
     assert_eq!(response["hits"]["hits"][0]["fields"], json!({"@timestamp": [time]}));
+}
+
+async fn replaces_dynamic_templates(client: Client) {
+    let create_template = |name: &str| json!({name: {"match": name, "mapping": {"type": "keyword"}}});
+    let create_mapping = |names: &[&str]| json!({"dynamic_templates": Vec::from_iter(names.iter().map(|name| create_template(name)))});
+    let mut mappings = create_mapping(&["host", "user"]);
+    mappings["properties"] = json!({"labels": {"type": "flattened"}});
+    create_index(&client, "replaced", mappings, &[json!({"host": "web 1", "labels": {"team": "a b"}})]).await;
+    client.assert_error("PUT /replaced/_mapping", &create_mapping(&[]), 400, "existing field [host]").await;
+    client.fetch_json("PUT /replaced/_mapping", create_mapping(&["host"])).await;
+    client.fetch_json("PUT /replaced/_doc/1?refresh", json!({"user": "ann lee"})).await;
+    check_hits(&client, "replaced", json!({"match": {"user": "ann"}}), &[1]).await;
+    check_hits(&client, "replaced", json!({"query_string": {"query": "host:web labels.team:a"}}), &[]).await;
+    let mappings = &client.fetch_json("GET /replaced/_mapping", "").await["replaced"]["mappings"];
+    assert_eq!(mappings["dynamic_templates"], json!([create_template("host")]));
+    assert_eq!(mappings["properties"]["user"]["type"], "text");
+    assert_eq!(mappings["properties"]["labels"]["type"], "flattened");
+}
+
+async fn describes_number_templates_and_aliases(client: Client) {
+    let template = json!({"match": "*_ratio", "match_mapping_type": "long", "mapping": {"type": "float"}});
+    let properties = json!({
+        "message": {"type": "text", "fields": {"raw": {"type": "keyword"}}},
+        "line": {"type": "alias", "path": "message.raw"},
+    });
+    let mappings = json!({"properties": properties, "dynamic_templates": [{"ratios": template}]});
+    create_index(&client, "described", mappings, &[json!({"load_ratio": 1, "bytes": 1})]).await;
+    let response = client.fetch_json("GET /described/_field_caps?fields=*", "").await;
+    for (name, type_name) in [("load_ratio", "float"), ("bytes", "long"), ("line", "keyword")] {
+        assert_eq!(response["fields"][name][type_name]["aggregatable"], true, "{name}: {response}");
+    }
 }
