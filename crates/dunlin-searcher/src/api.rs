@@ -21,6 +21,8 @@ pub struct IndexExpression {
     pub options: ResolveOptions,
     /// Restricts every resolution of `text`. `None` allows every name.
     pub scope: Option<Arc<NameScope>>,
+    /// An expensive resolution queues only behind those of the same tenant.
+    pub tenant: u64,
     pub parse_alias_filter: AliasFilterParser,
 }
 

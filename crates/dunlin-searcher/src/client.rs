@@ -168,7 +168,7 @@ impl SearchClient {
     }
 
     async fn resolve_target(&self, target: &SearchTarget) -> Result<Vec<SearchIndex>> {
-        let IndexExpression { text, options, scope, parse_alias_filter } = match target {
+        let IndexExpression { text, options, scope, tenant, parse_alias_filter } = match target {
             SearchTarget::Expression(expression) => expression,
             SearchTarget::Indexes(indexes) => return Ok(indexes.clone()),
             SearchTarget::PointInTime { .. } => {
@@ -187,7 +187,7 @@ impl SearchClient {
                 filter: (!filters.is_empty()).then(|| match_any(filters)),
             })
         };
-        let catalog = self.catalog.with_scope(scope.clone());
+        let catalog = self.catalog.with_scope(scope.clone()).with_tenant(*tenant);
         catalog.resolve_expression(text, *options).await?.iter().map(create_index).collect()
     }
 

@@ -48,6 +48,7 @@ pub fn create_target(expression: &str) -> SearchTarget {
         text: expression.to_owned(),
         options,
         scope: None,
+        tenant: 0,
         parse_alias_filter,
     })
 }

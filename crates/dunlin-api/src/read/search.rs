@@ -41,6 +41,7 @@ impl Request<'_> {
             text,
             options,
             scope,
+            tenant: self.get_tenant(),
             parse_alias_filter: dunlin_dsl::parse_query,
         }))
     }

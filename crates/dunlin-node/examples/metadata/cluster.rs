@@ -53,6 +53,7 @@ impl RunningNode {
             text: expression.to_owned(),
             options: ResolveOptions::default(),
             scope: None,
+            tenant: 0,
             parse_alias_filter: |_, _| Err(format_error!(Unsupported, "the benchmark has no alias")),
         });
         let call = SearchCall { target, request, options: Default::default() };
