@@ -10,5 +10,7 @@
   At most half of a tier is cut off. Probes continue after the work has moved, and each relapse doubles the delay of the return.
 - **Rejected.** Blaming the target of any report: one searcher with a broken route would empty every indexer in turn.
 - **Cost, by design.** No message in a healthy cluster. Heartbeats and members have new fields.
+- **Measured, in simulation.** On 0.3.0, `owner-unreachable`, `link-fails` and `uploads-fail` each fail 10 of 10 seeds. One load run each of `narrow-store`, `ingest-flood`,
+  `stalls`, `all-indexers-slow` and `slow-data-prefix` cut off and isolated nobody.
 - **Not covered.** Links between searchers, which hedging already avoids, and the leader's own links.
 - **Test.** `tests/reproductions/unreachable_indexer_keeps_its_shards.py`, the scenarios `owner-unreachable` and `link-fails`, and `lasting_faults.rs` in `dunlin-cluster`.

@@ -168,6 +168,8 @@ pub struct LoadReport {
     /// Indexers: no store request has succeeded for about 2 s, although some were sent, or `has_failing_uploads` holds.
     /// A searcher's membership sets it after a failed probe.
     pub is_store_unreachable: bool,
+    /// Indexers: the store has throttled a probe in the last 2 s.
+    pub is_store_throttling: bool,
     /// Indexers: reads succeed, but every log upload has failed for some seconds.
     pub has_failing_uploads: bool,
     /// Work waiting for a core, as a multiple of the tolerable amount. At 1.0 and above the node is overloaded.

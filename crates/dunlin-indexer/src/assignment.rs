@@ -315,7 +315,9 @@ impl Supervisor {
             has_failing_uploads: !has_failing_probes && self.has_failing_uploads(),
             queue_pressure: node.uncommitted_bytes.get_bytes() as f32
                 / node.config.max_uncommitted_bytes as f32,
-            refused_fraction: self.refused_fraction,
+            is_store_throttling: now - self.log.get_last_throttle_time() < STORE_OUTAGE_THRESHOLD,
+            // In a store outage only the indexers that get writes refuse any, and they are no outliers.
+            refused_fraction: if has_failing_probes { 0.0 } else { self.refused_fraction },
             unanswered_fraction: 0.0,
             log_upload_duration: self.log.get_upload_duration(),
         });

@@ -57,6 +57,10 @@ async fn probe_seal(stream: &Stream, stripe: usize, start_time: MonotonicTime) {
     match stream.store.get_backend().get_object(&layout::format_seal_key(stream.id, stripe), None).await {
         Err(BackendError::NotFound) => stream.record_confirmation(stripe, start_time),
         Ok(_) => stream.mark_fenced("found its seal marker"),
+        Err(BackendError::Throttled) => {
+            let throttle_time = &mut stream.state.lock().throttle_time;
+            *throttle_time = start_time.max(*throttle_time);
+        }
         Err(error) => tracing::debug!(stream = %stream.id, %error, "cannot read the seal marker"),
     }
 }

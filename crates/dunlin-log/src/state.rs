@@ -84,6 +84,8 @@ pub(crate) struct WriterState {
     last_uploads: VecDeque<SlotUpload>,
     /// By stripe, the start of the latest probe that found no seal marker.
     pub probe_times: [MonotonicTime; STRIPE_COUNT],
+    /// The start of the latest probe that the store throttled.
+    pub throttle_time: MonotonicTime,
     pub confirmed: SlotExtent,
     /// Every slot that raised `confirmed` and is not truncated, ascending.
     chain: VecDeque<SlotExtent>,

@@ -315,6 +315,11 @@ impl LogWriter {
         self.stream.get_last_confirmation_time()
     }
 
+    /// The start of the latest probe that the store throttled.
+    pub fn get_last_throttle_time(&self) -> MonotonicTime {
+        self.stream.state.lock().throttle_time
+    }
+
     pub fn is_fenced(&self) -> bool {
         self.stream.is_fenced()
     }

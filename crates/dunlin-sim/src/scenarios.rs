@@ -56,6 +56,8 @@ pub enum Scenario {
     OwnerUnreachable,
     /// One searcher, with a tiny cache like the others, cannot reach the store for 2 minutes.
     SearcherLosesStore,
+    /// The whole store stalls, throttles and fails in turn, for 20 s each. No node may be blamed for it.
+    StoreDegraded,
 }
 
 impl Scenario {
@@ -114,6 +116,7 @@ impl Scenario {
                 inject_fault(cluster, Fault::CrashOfEveryCoordinator, OUTAGE_DURATION).await
             }
             Self::StoreOutage => return run_outage(run).await,
+            Self::StoreDegraded => return run_degraded_store(run).await,
             Self::UploadsFail | Self::LinkFails | Self::OwnerUnreachable | Self::SearcherLosesStore => {
                 return run_lasting_fault(run, self).await;
             }
@@ -222,6 +225,36 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
             ));
         }
     }
+}
+
+async fn run_degraded_store(run: &Run) {
+    let (cluster, executor) = (&run.cluster, &run.cluster.executor);
+    run.end_calm_span();
+    let inject_faults = async {
+        for fault in [Fault::StoreStall, Fault::StoreThrottling, Fault::StoreOutage] {
+            inject_fault(cluster, fault, Duration::from_secs(20)).await;
+            executor.sleep_seconds(15.0).await;
+        }
+    };
+    let owners = cluster.list_owner_machines();
+    let wait_for_blame = async {
+        let is_ready = |role| cluster.list_nodes(Some(role)).iter().all(|node| node.is_ready());
+        // The list is empty while no leader can write to the store.
+        let is_unmoved = || cluster.list_owner_machines().iter().all(|owner| owners.contains(owner));
+        while is_unmoved() && is_ready(Role::Indexer) && is_ready(Role::Searcher) {
+            executor.sleep_seconds(0.2).await;
+        }
+    };
+    futures::join!(inject_faults, async {
+        if executor.run_with_timeout(Duration::from_secs(105), wait_for_blame).await.is_some() {
+            let time = executor.get_time();
+            run.add_violation(format_violation!(
+                Progress,
+                "a shard moved or a node was not ready at {time:.1?}"
+            ));
+        }
+    });
+    run.start_calm_span();
 }
 
 async fn run_growth(run: &Run) {

@@ -48,6 +48,14 @@ fn keeps_promises_and_serves_in_every_scenario() {
     }
 }
 
+/// Before their fixes, seeds 28 to 30 ejected an indexer for its refusals, and seed 76 isolated a throttled one.
+#[test]
+fn keeps_shards_in_place_while_the_whole_store_is_degraded() {
+    for seed in [28, 29, 30, 76] {
+        run_checked_seed(seed, Some(Scenario::StoreDegraded));
+    }
+}
+
 #[test]
 fn seed_replays_exactly() {
     let reports = [40, 41, 42].map(|seed| run_seed(seed, None));

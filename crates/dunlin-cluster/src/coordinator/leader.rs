@@ -44,6 +44,8 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_millis(250);
 const RECORD_LIFETIME: Duration = Duration::from_secs(4);
 /// An indexer is isolated from the store once the evidence has held for this long.
 const STORE_ISOLATION_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The same while the store throttles it. Under heavy throttling any indexer may miss a few seconds of probes by chance.
+const THROTTLED_STORE_ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same for a searcher, whose probes take longer to notice the end of a store outage.
 const SEARCHER_STORE_ISOLATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// An indexer that is isolated for its uploads a second time stays so for this long, and twice as long after each
@@ -631,6 +633,8 @@ impl Leader {
         for tracker in self.trackers.values_mut().filter(|tracker| tracker.member.role == role) {
             let Some(member) = self.state.members.get_mut(&tracker.member.id) else { continue };
             let has_failing_uploads = tracker.load.has_failing_uploads;
+            let timeout =
+                if tracker.load.is_store_throttling { THROTTLED_STORE_ISOLATION_TIMEOUT } else { timeout };
             let is_suspect = is_store_healthy
                 && (has_uploading_successor || !has_failing_uploads)
                 && tracker.store_failure_time.is_some_and(|time| time < self.renewal_time);
