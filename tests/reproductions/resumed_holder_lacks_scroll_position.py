@@ -5,8 +5,6 @@ Trigger: the sort values exceed 2 KiB, a page is read during the pause, and the 
 `--control` uses short sort values, with the same faults.
 """
 
-# Expected failure: depends on timing
-
 import signal
 import time
 from typing import Any

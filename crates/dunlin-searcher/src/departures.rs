@@ -88,6 +88,12 @@ impl DepartureTracker {
         Self { peers, departures, _task }
     }
 
+    pub(crate) fn has_recent_departure(&self) -> bool {
+        let (now, departures) = (self.peers.environment.get_monotonic_time(), &mut *self.departures.lock());
+        departures.update_members(&self.peers);
+        departures.absent_searchers.values().any(|(_, time)| now - *time < ABSENCE_TIMEOUT)
+    }
+
     /// Closes point in time `number` on each absent searcher that rejoins.
     pub(crate) fn close_on_rejoin(&self, number: u64) {
         self.departures.lock().record_loss(number);

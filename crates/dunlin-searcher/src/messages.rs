@@ -215,6 +215,8 @@ pub(crate) enum ScrollOperation {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ScrollStateResponse {
     pub value: Option<Bytes>,
+    /// Whether the holder has dropped the requested value, or would have, for later ones.
+    pub is_replaced: bool,
     pub first_id_use_count: u32,
 }
 

@@ -5,12 +5,12 @@ use dunlin_core::{Result, format_error};
 use futures::future::join_all;
 
 use crate::SearchClient;
-use crate::holder_lookup::HolderLookup;
+use crate::holder_lookup::{HolderLookup, MAX_SUCCESSOR_COUNT};
 use crate::messages::{
     CopyStatus, FindPointInTimeRequest, ScrollOperation, ScrollStateRequest, ScrollStateResponse,
 };
 use crate::node::SearcherNode;
-use crate::peers::AttemptError;
+use crate::peers::{AttemptError, PingRequest};
 use crate::pinned::PointInTimeId;
 use crate::point_in_time::create_missing_error;
 use crate::scroll_state::{ScrollState, ScrollValueKey};
@@ -37,6 +37,7 @@ impl SearcherNode {
         let held = points_in_time.get(&number).ok_or_else(|| create_missing_error(number))?;
         let (mut state, mut read_value) = (held.scroll_state.clone(), None);
         let is_write = matches!(operation, ScrollOperation::Write { .. });
+        let is_replaced = matches!(operation, ScrollOperation::Read(key) if state.is_replaced(key));
         match operation {
             ScrollOperation::Read(key) => read_value = state.values.get(&key).cloned(),
             ScrollOperation::AddFirstIdUses(count) => {
@@ -60,8 +61,11 @@ impl SearcherNode {
                 }
             }
         }
-        let response =
-            ScrollStateResponse { value: read_value, first_id_use_count: state.first_id_use_count };
+        let response = ScrollStateResponse {
+            value: read_value,
+            is_replaced,
+            first_id_use_count: state.first_id_use_count,
+        };
         points_in_time.entry(number).and_modify(|held| {
             held.scroll_state = state;
             held.write_count += u64::from(is_write);
@@ -85,7 +89,25 @@ impl SearchClient {
     /// Returns `None` for a position that two later ones have replaced.
     pub async fn read_scroll_value(&self, id: &str, key: ScrollValueKey) -> Result<Option<Bytes>> {
         let responses = self.send_scroll_operation(id, ScrollOperation::Read(key)).await?;
-        Ok(responses.into_iter().find_map(|response| response.value))
+        let is_replaced = responses.iter().any(|response| response.is_replaced);
+        let value = responses.into_iter().find_map(|response| response.value);
+        // The holders that answered may have missed the write.
+        if value.is_none() && !is_replaced && self.has_unreachable_searcher(id).await? {
+            return Err(format_error!(
+                Unavailable,
+                "a searcher that may hold the scroll's state does not answer"
+            ));
+        }
+        Ok(value)
+    }
+
+    async fn has_unreachable_searcher(&self, id: &str) -> Result<bool> {
+        let members = self.list_possible_holders(&PointInTimeId::decode(id)?);
+        let pings = members
+            .iter()
+            .take(MAX_SUCCESSOR_COUNT)
+            .map(|member| self.peers.call_unless_unresponsive(member, &PingRequest));
+        Ok(self.departures.has_recent_departure() || join_all(pings).await.contains(&None))
     }
 
     /// Adds `count` to the number of pages that were returned for the scroll's first id, and returns the sum.

@@ -28,6 +28,11 @@ impl ScrollState {
         self.values.values().map(Bytes::len).sum()
     }
 
+    pub fn is_replaced(&self, key: ScrollValueKey) -> bool {
+        key != ScrollValueKey::Search
+            && self.values.keys().filter(|other| **other > key).count() >= MAX_POSITION_COUNT
+    }
+
     /// A handover may arrive after a later write to the receiver.
     pub fn merge_state(&mut self, other: Self) {
         self.tenant = self.tenant.take().or(other.tenant);

@@ -259,3 +259,22 @@ async fn uses_newer_searchers_and_reserves_capacity_for_other_tenants() {
     open("first", true).await.unwrap();
     open("second", false).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn value_that_a_holder_missed_is_unavailable_until_it_is_copied() {
+    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    let (id, key) =
+        (&open_points_in_time(&mut cluster, 1).await[0], dunlin_searcher::ScrollValueKey::Position(1));
+    let outdated_holder = cluster.nodes.remove(3);
+    cluster.publish_state(NodeId(0));
+    cluster.client.write_scroll_value(id, None, key, "position".into()).await.unwrap();
+    let current_holder = std::mem::replace(&mut cluster.nodes[2], outdated_holder);
+    cluster.publish_state(NodeId(0));
+    assert_eq!(cluster.client.read_scroll_value(id, key).await.unwrap_err().kind, ErrorKind::Unavailable);
+    cluster.nodes.push(current_holder);
+    cluster.publish_state(NodeId(0));
+    cluster.sleep_millis(3_000).await;
+    cluster.nodes.pop().unwrap().server.stop();
+    cluster.publish_state(NodeId(0));
+    assert_eq!(cluster.client.read_scroll_value(id, key).await.unwrap().unwrap(), "position");
+}
