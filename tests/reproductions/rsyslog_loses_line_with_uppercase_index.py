@@ -1,27 +1,30 @@
-"""A line that rsyslog sends to an index name with an uppercase letter is stored, since rsyslog reads no item error.
+"""A line that rsyslog sends to an invalid index name is stored, since rsyslog reads no item error.
 
-Trigger: a dynamic index name from a program's name, such as `CRON`. The control's name is lowercase.
-
-Cause: `store_invalid_lines` (crates/dunlin-api/src/write/invalid_lines.rs) repairs documents, not names.
+Trigger: dynamic index names from programs' names, such as `CRON`. The control sends the repaired names.
+An alias with an uppercase letter keeps its lines, and an invalid document under an invalid name is stored too.
 """
 
-# Expected failure: always
+from typing import Any
 
 from known_support import KnownCluster, count_documents, send_http
 from local_cluster import encode_bulk
 from script_support import run_script
 
 RSYSLOG_HEADERS = {"User-Agent": None, "Accept": "*/*", "Content-Type": "application/json; charset=utf-8"}
+REPAIRED_NAMES = {"logs-CRON": "logs-cron", "logs-postfix/smtpd": "logs-postfix_smtpd", "-bash": "bash"}
 
 
-def check_behaviour(is_control: bool) -> tuple[int, int]:
+def check_behaviour(is_control: bool) -> tuple[Any, Any]:
     with KnownCluster() as cluster:
         port = cluster.get_node("indexer").port
-        body = encode_bulk(
-            [{"index": {"_index": "logs-cron" if is_control else "logs-CRON"}}, {"message": "a"}]
-        )
-        send_http(port, "POST", "/_bulk", body, RSYSLOG_HEADERS)
-        return 1, count_documents(port, "logs-*")
+        send_http(port, "PUT", "/aliased", b'{"aliases": {"Current": {}}}', RSYSLOG_HEADERS)
+        lines: list[dict[str, Any]] = []
+        for name in [*(REPAIRED_NAMES.values() if is_control else REPAIRED_NAMES), "Current"]:
+            action = {"index": {"_index": name}}
+            lines += [action, {"message": "a"}, action, {"@timestamp": "invalid"}]
+        send_http(port, "POST", "/_bulk", encode_bulk(lines), RSYSLOG_HEADERS)
+        expected = {name: 2 for name in [*REPAIRED_NAMES.values(), "aliased"]} | {"*": 8}
+        return expected, {name: count_documents(port, name) for name in expected}
 
 
 run_script(check_behaviour)

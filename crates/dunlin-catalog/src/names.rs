@@ -7,6 +7,7 @@ use crate::NameScope;
 use crate::limits::{MAX_PATTERN_BYTES, MAX_SCOPE_COMPARISON_COUNT, MAX_TERM_COUNT};
 
 const FORBIDDEN_CHARACTERS: [char; 12] = [' ', '"', '*', '\\', '<', '|', ',', '>', '/', '?', '#', ':'];
+const FORBIDDEN_PREFIXES: [char; 3] = ['_', '-', '+'];
 
 fn find_name_defect(name: &str) -> Option<String> {
     if name.is_empty() {
@@ -15,13 +16,24 @@ fn find_name_defect(name: &str) -> Option<String> {
         Some(format!("name is too long, ({} > {MAX_INDEX_NAME_BYTES})", name.len()))
     } else if name == "." || name == ".." {
         Some("must not be '.' or '..'".to_owned())
-    } else if name.starts_with(['_', '-', '+']) {
+    } else if name.starts_with(FORBIDDEN_PREFIXES) {
         Some("must not start with '_', '-', or '+'".to_owned())
     } else {
-        let is_forbidden =
-            |character: &char| FORBIDDEN_CHARACTERS.contains(character) || character.is_control();
-        name.chars().find(is_forbidden).map(|character| format!("must not contain {character:?}"))
+        let character = name.chars().find(|&character| is_forbidden_character(character))?;
+        Some(format!("must not contain {character:?}"))
     }
+}
+
+fn is_forbidden_character(character: char) -> bool {
+    FORBIDDEN_CHARACTERS.contains(&character) || character.is_control()
+}
+
+/// `name` in lowercase, with `_` for each forbidden character, without a forbidden prefix, and truncated to the limit.
+/// The result is still invalid if it is empty, `.` or `..`.
+pub fn repair_index_name(name: &str) -> String {
+    let name = name.to_lowercase().replace(is_forbidden_character, "_");
+    let name = name.trim_start_matches(FORBIDDEN_PREFIXES);
+    name[..name.floor_char_boundary(MAX_INDEX_NAME_BYTES)].to_owned()
 }
 
 /// The start of `name`, so that an error does not repeat a huge one.

@@ -246,7 +246,7 @@ pub(super) fn reserve_write_memory(request: &Request, action_count: usize) -> Re
 }
 
 /// Whether `item` leaves every stored document unchanged.
-fn is_append(item: &WriteItem) -> bool {
+pub(super) fn is_append(item: &WriteItem) -> bool {
     matches!((&item.action, &item.id), (ItemAction::Create, _) | (ItemAction::Index, None))
         && item.condition == WriteCondition::None
 }
