@@ -40,10 +40,7 @@ fn only_shards_of_slow_indexers_move_and_each_moves_once() {
     let report = check_moves_from_slow_indexers("--line-rate 1500 --bulk-rate 100");
     // The largest index starts on one shard with 13% of the lines, and is refused until it gains shards.
     assert!(report.error_counts.keys().all(|error| error.contains("refuses writes")), "{report}");
-    // Depending on the seed, those refusals end in the first window or early in the second.
-    let failure_counts: Vec<_> = report.windows.iter().map(|window| window.bulks.count_failures()).collect();
-    assert!(failure_counts[0] + failure_counts[1] < report.windows[0].bulks.0.len() / 3, "{report}");
-    assert!(failure_counts[2..].iter().all(|&count| count == 0), "{report}");
+    assert!(report.windows[1..].iter().all(|window| window.bulks.count_failures() == 0), "{report}");
 }
 
 #[test]
