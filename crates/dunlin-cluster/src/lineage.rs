@@ -7,6 +7,7 @@
 mod guarded_backend;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use dunlin_core::{Error, Result, format_error};
 use dunlin_store::layout::COORDINATOR_KEY;
@@ -26,11 +27,22 @@ struct SharedState {
     known_version: Mutex<Option<RecordVersion>>,
     divergence: Mutex<Option<Error>>,
     diverged: Notify,
+    /// Whether a proof has shown that this node shares the leader record's store with a leader, but not every other
+    /// store, and none has succeeded since. The node's copy then lacks that cluster's writes.
+    has_copied_store: AtomicBool,
 }
 
 impl Lineage {
     pub(crate) fn get_known_version(&self) -> Option<RecordVersion> {
         *self.0.known_version.lock()
+    }
+
+    pub(crate) fn has_copied_store(&self) -> bool {
+        self.0.has_copied_store.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_copied_store(&self, has_copied_store: bool) {
+        self.0.has_copied_store.store(has_copied_store, Ordering::Relaxed);
     }
 
     /// The write that `version` denotes must have taken effect in this node's bucket.
@@ -96,6 +108,12 @@ impl Lineage {
             Ok(format_error!(Unavailable, "the leader renewed [{COORDINATOR_KEY}] during its replacement"))
         };
         replace_record.await.unwrap_or_else(|error| error)
+    }
+
+    /// Makes this node alone diverge. It is for a caller that has found one of its stores not to be the cluster's.
+    pub fn record_divergence(&self, cause: Error) {
+        self.0.divergence.lock().get_or_insert(cause);
+        self.0.diverged.notify_waiters();
     }
 
     fn get_divergence(&self) -> Option<Error> {

@@ -110,6 +110,7 @@ impl Membership {
         };
         let membership =
             Self::create_membership(environment, server.get_client(), member, config.lineage, false);
+        bucket_proof::register_proof_handler(server, store.clone());
         let link = membership.link.clone();
         *membership.tasks.lock() = vec![
             environment.spawn_guarded_task(link.clone().discover_leader(store.clone())),

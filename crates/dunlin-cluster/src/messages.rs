@@ -221,8 +221,11 @@ pub(crate) struct RenewRecordRequest(pub u64);
 
 declare_rpc!(23, RenewRecordRequest => RecordVersion);
 
-/// From a starting node: whether each of the coordinator's stores has this key.
+/// From a starting node: whether the receiver's store at `store_index` of `--store` has `key`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FindObjectRequest(pub String);
+pub(crate) struct FindObjectRequest {
+    pub store_index: usize,
+    pub key: String,
+}
 
 declare_rpc!(24, FindObjectRequest => bool);

@@ -1,8 +1,9 @@
 //! Assembles one node from its parts. It knows no HTTP, so a real process and a simulated one share it.
 
 mod metric_totals;
+mod store_checks;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_cache::{ByteCache, CacheConfig, CacheDisk};
@@ -15,9 +16,10 @@ use dunlin_core::{Environment, Error, NodeId, Result, TaskGuard};
 use dunlin_indexer::{Indexer, IndexerConfig};
 use dunlin_router::Router;
 use dunlin_searcher::{SearchClient, Searcher, SearcherConfig};
-use dunlin_store::{MissingListAction, Store, StoreBackend};
+use dunlin_store::{GatedBackend, MissingListAction, Store, StoreBackend};
 use dunlin_usage::UsageService;
 pub use metric_totals::MetricTotalsRequest;
+use store_checks::StoreChecks;
 
 const STORE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -59,6 +61,8 @@ pub struct Node {
     environment: Environment,
     role: Role,
     store: Store,
+    gate: Arc<GatedBackend>,
+    deferred_store_checks: OnceLock<Vec<TaskGuard>>,
     server: RpcServer,
     membership: Membership,
     service: RoleService,
@@ -75,9 +79,10 @@ impl Node {
     ) -> Result<Self> {
         let NodeConfig { role, http_address, .. } = config;
         let (node_id, lineage) = (NodeId(environment.generate_random_u64()), Lineage::default());
+        let gate = Arc::new(GatedBackend::new(resources.store_backend));
         let store_backend = match role {
-            Role::Indexer => lineage.guard_backend(environment, resources.store_backend),
-            Role::Coordinator | Role::Searcher => resources.store_backend,
+            Role::Indexer => lineage.guard_backend(environment, gate.clone()),
+            Role::Coordinator | Role::Searcher => gate.clone(),
         };
         let store = Store::new(environment.clone(), store_backend);
         let rpc_config = RpcConfig { node_id: Some(node_id), ..config.rpc };
@@ -139,6 +144,8 @@ impl Node {
             environment: environment.clone(),
             role,
             store,
+            gate,
+            deferred_store_checks: OnceLock::new(),
             server,
             membership,
             service,
@@ -172,8 +179,20 @@ impl Node {
                 Role::Coordinator | Role::Searcher => Ok(()),
             }
         };
-        futures::future::try_join(check_writes, self.repeat_check(|| self.store.check_store_list(action)))
-            .await?;
+        let check_list = self.repeat_check(|| self.store.check_store_list(action));
+        let ((), list) = futures::future::try_join(check_writes, check_list).await?;
+        // A coordinator uses only `meta/`.
+        if self.role != Role::Coordinator {
+            let checks = StoreChecks {
+                environment: self.environment.clone(),
+                role: self.role,
+                store: self.store.clone(),
+                gate: self.gate.clone(),
+                membership: self.membership.clone(),
+                list,
+            };
+            let _ = self.deferred_store_checks.set(checks.check_stores().await?);
+        }
         self.membership.set_status(MemberStatus::Ready);
         let node_id = self.membership.get_node_id();
         self.membership
@@ -188,7 +207,7 @@ impl Node {
         self.membership.get_lineage().wait_for_divergence().await
     }
 
-    async fn repeat_check<F: Future<Output = Result<()>>>(&self, run_check: impl Fn() -> F) -> Result<()> {
+    async fn repeat_check<T, F: Future<Output = Result<T>>>(&self, run_check: impl Fn() -> F) -> Result<T> {
         loop {
             match run_check().await {
                 Err(error) if error.kind.is_transient() => tracing::warn!(%error, "waiting for the store"),

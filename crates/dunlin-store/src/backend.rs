@@ -96,6 +96,14 @@ impl fmt::Display for BackendError {
 
 impl std::error::Error for BackendError {}
 
+/// The keys that a request accesses.
+#[derive(Clone, Copy, Debug)]
+pub enum KeySelection<'a> {
+    Key(&'a str),
+    Keys(&'a [String]),
+    Prefix(&'a str),
+}
+
 /// Calls have no timeout of their own: the caller drops the future.
 #[async_trait]
 pub trait StoreBackend: Send + Sync + 'static {
@@ -116,5 +124,10 @@ pub trait StoreBackend: Send + Sync + 'static {
     /// If keys are spread over several stores, a backend for each store alone, in order. Otherwise none.
     fn list_endpoints(&self) -> Vec<Arc<dyn StoreBackend>> {
         Vec::new()
+    }
+
+    /// The distinct indexes in `--store` of the stores to which a request for `keys` is sent.
+    fn locate_endpoints(&self, _keys: KeySelection<'_>) -> Vec<usize> {
+        vec![0]
     }
 }

@@ -6,17 +6,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Error, ErrorKind, Result, format_error};
-use futures::future::join_all;
+use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
 
 use crate::layout::{CHECKS_PREFIX, ParsedKey, format_check_key, parse_key};
-use crate::{BackendError, ETag, PutCondition, Store, StoreBackend};
+use crate::{BackendError, ETag, ObjectMetadata, PutCondition, Store, StoreBackend};
 
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The age at which the object of an interrupted check is deleted by another check.
-const ABANDONED_AGE_SECONDS: u64 = 600;
+/// The age at which the object of an interrupted check is deleted by another check. It is measured by the store's clock,
+/// since a node whose clock is ahead would delete the object of a running check.
+const ABANDONED_AGE_NANOS: i64 = 600_000_000_000;
 
 fn convert_check_error(error: BackendError, action: &str) -> Error {
     let kind = if error.is_retryable() { ErrorKind::Unavailable } else { ErrorKind::InvalidArgument };
@@ -24,36 +24,43 @@ fn convert_check_error(error: BackendError, action: &str) -> Error {
 }
 
 impl Store {
-    /// Fails with `Unsupported` if a store ignores `If-None-Match` or `If-Match` or does not list a new object, with
-    /// `InvalidArgument` if it rejects the credentials or the bucket, and with a transient kind if it cannot be reached.
-    /// It takes three round trips; its object is deleted by a fourth. Only nodes that write need it.
+    /// Checks the store of the leader record, as [`Self::check_store_writes`] does.
     pub async fn check_conditional_writes(&self) -> Result<()> {
-        let endpoints = self.get_backend().list_endpoints();
-        if endpoints.is_empty() {
-            return self.check_endpoint(&**self.get_backend()).await;
-        }
-        let results = join_all(endpoints.iter().map(|endpoint| self.check_endpoint(&**endpoint))).await;
-        (1..).zip(results).try_for_each(|(position, result)| {
-            result.map_err(|error| error.add_context(format_args!("URL {position} of --store")))
+        self.check_store_writes(self.get_record_store_index()).await
+    }
+
+    /// Fails with `Unsupported` if the store at `index` ignores `If-None-Match` or `If-Match` or does not list a new
+    /// object, with `InvalidArgument` if it rejects the credentials or the bucket, and with a transient kind if it cannot
+    /// be reached. It takes three round trips; its object is deleted by a fourth. Only nodes that write need it.
+    pub async fn check_store_writes(&self, index: usize) -> Result<()> {
+        let endpoints = self.list_store_backends();
+        self.check_endpoint(&*endpoints[index]).await.map_err(|error| match endpoints.len() {
+            1 => error,
+            _ => error.add_context(format_args!("URL {} of --store", index + 1)),
         })
     }
 
     async fn check_endpoint(&self, backend: &dyn StoreBackend) -> Result<()> {
         let environment = self.get_environment();
-        let unix_seconds = environment.get_wall_time().max(0) as u64 / 1_000_000_000;
         let mut keys = Vec::new();
         let run_attempts = async {
+            let mut transient_error = None;
             loop {
-                let key = format_check_key(unix_seconds, environment.generate_random_u64());
+                let key = self.generate_check_key();
                 keys.push(key.clone());
                 let result =
                     environment.run_with_timeout(ATTEMPT_TIMEOUT, Self::run_check(backend, &key)).await;
-                let result = result.unwrap_or_else(|| {
-                    Err(format_error!(Unavailable, "the store did not answer within {ATTEMPT_TIMEOUT:?}"))
-                });
-                // Every failure is retried: a node whose clock is ahead may have deleted `key`.
-                if result.is_ok() || keys.len() as u32 == MAX_ATTEMPT_COUNT {
-                    return result;
+                let error = match result {
+                    Some(Ok(store_time)) => return Ok(store_time),
+                    Some(Err(error)) => error,
+                    None => format_error!(Unavailable, "the store did not answer within {ATTEMPT_TIMEOUT:?}"),
+                };
+                // Only a failure of every attempt is permanent: `key` may have been deleted during a pause of this node.
+                if error.kind.is_transient() {
+                    transient_error = Some(error.clone());
+                }
+                if keys.len() as u32 == MAX_ATTEMPT_COUNT {
+                    return Err(transient_error.unwrap_or(error));
                 }
                 environment.sleep(RETRY_DELAY).await;
             }
@@ -62,19 +69,27 @@ impl Store {
             run_attempts,
             environment.run_with_timeout(ATTEMPT_TIMEOUT, backend.list_page(CHECKS_PREFIX, None))
         );
-        let is_abandoned = |key: &String| {
-            matches!(parse_key(key), Some(ParsedKey::Check { unix_seconds: start, .. })
-                if unix_seconds.saturating_sub(start) > ABANDONED_AGE_SECONDS)
+        let is_abandoned = |object: &ObjectMetadata| {
+            matches!(parse_key(&object.key), Some(ParsedKey::Check { .. }))
+                && matches!(result, Ok(time) if time.saturating_sub(object.last_modified) > ABANDONED_AGE_NANOS)
         };
         let objects = page.and_then(|page| page.ok()).into_iter().flat_map(|page| page.objects);
-        keys.extend(objects.map(|object| object.key).filter(is_abandoned));
+        keys.extend(objects.filter(is_abandoned).map(|object| object.key));
         // A later check deletes whatever this one cannot.
         keys.truncate(crate::MAX_KEYS_PER_REQUEST);
         environment.run_with_timeout(Duration::from_secs(2), backend.delete_objects(&keys)).await;
-        result
+        result.map(drop)
     }
 
-    async fn run_check(backend: &dyn StoreBackend, key: &str) -> Result<()> {
+    /// A new key for a temporary object. If its writer does not delete it, a later check does.
+    pub fn generate_check_key(&self) -> String {
+        let environment = self.get_environment();
+        let unix_seconds = environment.get_wall_time().max(0) as u64 / 1_000_000_000;
+        format_check_key(unix_seconds, environment.generate_random_u64())
+    }
+
+    /// Returns the time of its last write, by the store's clock.
+    async fn run_check(backend: &dyn StoreBackend, key: &str) -> Result<Timestamp> {
         let put_version = async |version: u8, condition| match backend
             .put_object(key, vec![Bytes::from(vec![version])], condition)
             .await
@@ -118,12 +133,12 @@ impl Store {
         let page = page.map_err(|error| {
             convert_check_error(error, &format!("list [{key}], which needs s3:ListBucket"))
         })?;
-        if !page.objects.iter().any(|object| object.key == key) {
-            return Err(format_error!(
+        let object = page.objects.iter().find(|object| object.key == key);
+        object.map(|object| object.last_modified).ok_or_else(|| {
+            format_error!(
                 Unsupported,
                 "the store does not list the new object [{key}]; Dunlin needs consistent listings to replay the log"
-            ));
-        }
-        Ok(())
+            )
+        })
     }
 }

@@ -7,6 +7,7 @@ mod backend;
 mod budget;
 mod check;
 mod credentials;
+mod gated_backend;
 mod latency;
 pub mod layout;
 mod memory;
@@ -23,11 +24,12 @@ mod store;
 mod store_list;
 
 pub use backend::{
-    BackendError, BackendResult, ETag, ListPage, MAX_KEYS_PER_REQUEST, ObjectMetadata, PutCondition,
-    StoreBackend, StoredObject,
+    BackendError, BackendResult, ETag, KeySelection, ListPage, MAX_KEYS_PER_REQUEST, ObjectMetadata,
+    PutCondition, StoreBackend, StoredObject,
 };
 pub use budget::ReadPriority;
+pub use gated_backend::GatedBackend;
 pub use memory::{LatencyProfile, MemoryBackend};
 pub use s3::{ACCESS_KEY_ID, S3Backend, is_loopback_url};
 pub use store::{CreateOutcome, ReadOptions, Store, SwapOutcome};
-pub use store_list::MissingListAction;
+pub use store_list::{MissingListAction, StoreList};

@@ -85,6 +85,10 @@ impl StoreBackend for MeteredBackend {
         let add_metrics = |backend| Arc::new(Self { backend, ..self.clone() }) as Arc<dyn StoreBackend>;
         self.backend.list_endpoints().into_iter().map(add_metrics).collect()
     }
+
+    fn locate_endpoints(&self, keys: crate::KeySelection<'_>) -> Vec<usize> {
+        self.backend.locate_endpoints(keys)
+    }
 }
 
 pub(crate) fn count_bytes(body: &[Bytes]) -> u64 {

@@ -332,6 +332,19 @@ impl StoreBackend for S3Backend {
         };
         self.endpoints.iter().filter(|_| self.endpoints.len() > 1).map(create_backend).collect()
     }
+
+    fn locate_endpoints(&self, keys: KeySelection<'_>) -> Vec<usize> {
+        match keys {
+            KeySelection::Prefix(prefix) if !self.is_on_one_endpoint(prefix) => {
+                (0..self.endpoints.len()).collect()
+            }
+            KeySelection::Key(key) | KeySelection::Prefix(key) => vec![self.get_endpoint_index(key)],
+            KeySelection::Keys(keys) => {
+                let indexes = keys.iter().map(|key| self.get_endpoint_index(key));
+                indexes.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+            }
+        }
+    }
 }
 
 #[cfg(test)]

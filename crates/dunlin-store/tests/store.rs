@@ -77,6 +77,16 @@ fn create_store(faults: impl IntoIterator<Item = Fault>) -> (Store, Arc<Scripted
     (Store::new(Environment::create_seeded(1), backend.clone()), backend)
 }
 
+fn create_store_with_clock(
+    faults: impl IntoIterator<Item = Fault>,
+) -> (Store, Arc<ScriptedBackend>, Environment) {
+    let environment = Environment::create_seeded(1);
+    let memory = MemoryBackend::new().with_clock(environment.clone());
+    let backend = Arc::new(ScriptedBackend { memory, ..Default::default() });
+    backend.faults.lock().extend(faults);
+    (Store::new(environment.clone(), backend.clone()), backend, environment)
+}
+
 fn create_cloud_store(environment: &Environment, memory: &MemoryBackend) -> Store {
     Store::new(environment.clone(), Arc::new(memory.with_latency(environment.clone(), LatencyProfile::CLOUD)))
 }
@@ -272,14 +282,32 @@ async fn cancelled_reads_release_their_permits() {
 
 #[tokio::test(start_paused = true)]
 async fn start_up_check_refuses_a_store_that_ignores_conditions() {
-    let (store, backend) = create_store([Fault::LoseResponse]);
+    let (store, backend, environment) = create_store_with_clock([Fault::LoseResponse]);
     backend.memory.put_object(&format_check_key(5, 5), vec![], PutCondition::None).await.unwrap();
+    environment.sleep(Duration::from_secs(602)).await;
     store.check_conditional_writes().await.unwrap();
     assert_eq!(backend.memory.list_keys(), [""; 0]);
 
     let (store, backend) = create_store((0..100).map(|_| Fault::IgnoreCondition));
     assert_eq!(store.check_conditional_writes().await.unwrap_err().kind, ErrorKind::Unsupported);
     assert_eq!(backend.memory.list_keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_up_check_keeps_the_new_object_of_a_node_whose_clock_is_behind() {
+    let (store, backend, _) = create_store_with_clock([]);
+    let key = format_check_key(5, 5);
+    backend.memory.put_object(&key, vec![], PutCondition::None).await.unwrap();
+    store.check_conditional_writes().await.unwrap();
+    assert_eq!(backend.memory.list_keys(), [key]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_up_check_does_not_refuse_a_store_after_one_conclusive_attempt() {
+    let throttled = || Fault::Fail(BackendError::Throttled);
+    let (store, backend) = create_store([throttled(), throttled()]);
+    *backend.listing.lock() = Some(Ok(ListPage { objects: Vec::new(), is_truncated: false }));
+    assert_eq!(store.check_conditional_writes().await.unwrap_err().kind, ErrorKind::Unavailable);
 }
 
 #[tokio::test(start_paused = true)]

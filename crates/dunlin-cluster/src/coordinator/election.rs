@@ -84,6 +84,10 @@ impl SharedState {
         let start_time = self.environment.get_monotonic_time();
         let current = self.membership.get_lineage().read_record(&self.store).await?;
         let end_time = self.environment.get_monotonic_time();
+        // The running nodes would follow this leader, which would then admit the indexers that list its copy.
+        if self.membership.get_lineage().has_copied_store() {
+            return Ok(None);
+        }
         let mut claim = LeaderRecord {
             location: LeaderLocation { term: 1, address: self.get_address().clone() },
             leader: self.membership.get_node_id(),

@@ -27,8 +27,7 @@ use tokio::sync::Notify;
 use self::leader::Leader;
 use crate::leader_record::RecordVersion;
 use crate::messages::{
-    AutoscalingRequest, FindObjectRequest, HeartbeatRequest, HeartbeatResponse, LeaveRequest,
-    RenewRecordRequest,
+    AutoscalingRequest, HeartbeatRequest, HeartbeatResponse, LeaveRequest, RenewRecordRequest,
 };
 use crate::{Membership, Role, RpcServer};
 
@@ -142,11 +141,6 @@ impl Coordinator {
         });
         let state = shared.clone();
         server.register_handler(move |RenewRecordRequest(counter)| state.clone().wait_for_renewal(counter));
-        let store = shared.store.clone();
-        server.register_handler(move |FindObjectRequest(key)| {
-            let store = store.clone();
-            async move { store.is_in_every_store(&key).await }
-        });
         Self { task: environment.spawn_guarded_task(shared.clone().run_elections()), shared }
     }
 

@@ -2,8 +2,10 @@
 //!
 //! A log upload succeeds in any bucket, and a restored head may refer to objects that the indexer is about to delete.
 //! Invariant: after such an interruption no request is sent, and no response is delivered, until a later read of the
-//! leader record has confirmed the [`Lineage`]. Without an interruption it adds no request.
+//! leader record has confirmed the [`Lineage`]. Without an interruption it adds no request. If only one of several stores
+//! was down, that holds for the requests to that store, so the log outlasts an outage of the record's store.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +14,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_core::{Environment, MonotonicTime};
 use dunlin_store::layout::COORDINATOR_KEY;
-use dunlin_store::{BackendError, BackendResult, ETag, ListPage, PutCondition, StoreBackend, StoredObject};
+use dunlin_store::{
+    BackendError, BackendResult, ETag, KeySelection, ListPage, PutCondition, StoreBackend, StoredObject,
+};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -20,9 +24,9 @@ use super::Lineage;
 
 /// An indexer probes its log every 200 ms, so it was paused if no request has started or ended for this long.
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(700);
-/// The store was down if it has not responded for this long. It exceeds the latency at which an indexer still serves.
+/// Every store was down if none has responded for this long. It exceeds the latency at which an indexer still serves.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
-/// The same if a connection has failed too, as when the store restarts.
+/// One store was down if it has not responded for this long and a connection to it has failed, as when it restarts.
 const MIN_DISCONNECTION_DURATION: Duration = Duration::from_millis(300);
 /// Reads of the record overlap, so that a stalled one delays nothing for long.
 const READ_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,17 +46,51 @@ struct GuardState {
     response_time: MonotonicTime,
     /// When an interruption was detected, until a read that started no earlier confirms the lineage.
     interruption_time: Option<MonotonicTime>,
+    /// By index in `--store`.
+    stores: BTreeMap<usize, StoreState>,
     next_read_time: MonotonicTime,
     /// The failure of the last read, which the waiting requests share.
     read_error: Option<BackendError>,
 }
 
+#[derive(Default)]
+struct StoreState {
+    response_time: MonotonicTime,
+    /// As `GuardState::interruption_time`, for the requests to this store alone.
+    interruption_time: Option<MonotonicTime>,
+}
+
 impl GuardState {
-    fn record_activity(&mut self, now: MonotonicTime, min_outage_duration: Duration) {
+    fn record_activity(&mut self, now: MonotonicTime) {
         if now - std::mem::replace(&mut self.activity_time, now) > MIN_PAUSE_DURATION {
             self.interruption_time = Some(now);
-        } else if now - self.response_time > min_outage_duration {
+        } else if now - self.response_time > MIN_OUTAGE_DURATION {
             self.interruption_time.get_or_insert(now);
+        }
+    }
+
+    fn record_response(&mut self, now: MonotonicTime, store_indexes: &[usize]) {
+        self.response_time = now;
+        store_indexes.iter().for_each(|&index| self.stores.entry(index).or_default().response_time = now);
+    }
+
+    fn record_disconnection(&mut self, now: MonotonicTime, store_index: usize) {
+        let store = self.stores.entry(store_index).or_default();
+        if now - store.response_time > MIN_DISCONNECTION_DURATION {
+            store.interruption_time.get_or_insert(now);
+        }
+    }
+
+    fn is_interrupted(&self, store_indexes: &[usize]) -> bool {
+        let mut stores = store_indexes.iter().filter_map(|index| self.stores.get(index));
+        self.interruption_time.is_some() || stores.any(|store| store.interruption_time.is_some())
+    }
+
+    /// Ends the interruptions that were detected no later than `end_time`.
+    fn end_interruptions(&mut self, end_time: MonotonicTime) {
+        let store_times = self.stores.values_mut().map(|store| &mut store.interruption_time);
+        for time in store_times.chain([&mut self.interruption_time]) {
+            time.take_if(|time| *time <= end_time);
         }
     }
 }
@@ -75,40 +113,45 @@ impl Lineage {
 }
 
 impl GuardedBackend {
-    async fn run_request<T>(&self, request: impl Future<Output = BackendResult<T>>) -> BackendResult<T> {
-        self.wait_for_confirmation().await?;
+    async fn run_request<T>(
+        &self,
+        keys: KeySelection<'_>,
+        request: impl Future<Output = BackendResult<T>>,
+    ) -> BackendResult<T> {
+        let store_indexes = self.backend.locate_endpoints(keys);
+        self.wait_for_confirmation(&store_indexes).await?;
         let result = request.await;
         let is_response =
             matches!(result, Ok(_) | Err(BackendError::NotFound | BackendError::PreconditionFailed));
         {
             let (mut state, now) = (self.state.lock(), self.environment.get_monotonic_time());
-            let is_disconnected = matches!(result, Err(BackendError::Unreachable(_)));
-            state.record_activity(
-                now,
-                if is_disconnected { MIN_DISCONNECTION_DURATION } else { MIN_OUTAGE_DURATION },
-            );
-            if is_response {
-                state.response_time = now;
+            state.record_activity(now);
+            match (&result, &store_indexes[..]) {
+                // The failure of a request to several stores does not tell which one is down.
+                (Err(BackendError::Unreachable(_)), &[index]) => state.record_disconnection(now, index),
+                _ if is_response => state.record_response(now, &store_indexes),
+                _ => {}
             }
         }
-        while is_response && self.wait_for_confirmation().await.is_err() {}
+        while is_response && self.wait_for_confirmation(&store_indexes).await.is_err() {}
         result
     }
 
     /// Fails if a read of the record does.
-    async fn wait_for_confirmation(&self) -> BackendResult<()> {
+    async fn wait_for_confirmation(&self, store_indexes: &[usize]) -> BackendResult<()> {
         loop {
             let read_ended = self.read_ended.notified();
             let now = self.environment.get_monotonic_time();
             let is_read_due = {
                 let mut state = self.state.lock();
-                state.record_activity(now, MIN_OUTAGE_DURATION);
+                state.record_activity(now);
                 if self.lineage.get_known_version().is_none() {
-                    (state.interruption_time, state.response_time) = (None, now);
+                    state.end_interruptions(now);
+                    state.record_response(now, store_indexes);
                 } else if self.lineage.get_divergence().is_some() {
                     state.interruption_time = Some(now);
                 }
-                if state.interruption_time.is_none() {
+                if !state.is_interrupted(store_indexes) {
                     return Ok(());
                 }
                 let is_read_due = now >= state.next_read_time;
@@ -144,11 +187,11 @@ impl GuardedBackend {
             result.map_err(|error| BackendError::Unreachable(error.message))
         });
         let (mut state, now) = (self.state.lock(), self.environment.get_monotonic_time());
-        state.record_activity(now, MIN_OUTAGE_DURATION);
+        state.record_activity(now);
         state.read_error = result.err();
         if state.read_error.is_none() {
-            state.interruption_time.take_if(|time| *time <= start_time);
-            state.response_time = now;
+            state.end_interruptions(start_time);
+            state.record_response(now, &self.backend.locate_endpoints(KeySelection::Key(COORDINATOR_KEY)));
         }
         self.read_ended.notify_waiters();
     }
@@ -158,23 +201,31 @@ impl GuardedBackend {
 impl StoreBackend for GuardedBackend {
     async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
         let request = self.backend.get_object(key, range);
-        if key == COORDINATOR_KEY { request.await } else { self.run_request(request).await }
+        if key == COORDINATOR_KEY {
+            request.await
+        } else {
+            self.run_request(KeySelection::Key(key), request).await
+        }
     }
 
     async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
-        self.run_request(self.backend.put_object(key, body, condition)).await
+        self.run_request(KeySelection::Key(key), self.backend.put_object(key, body, condition)).await
     }
 
     async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
-        self.run_request(self.backend.list_page(prefix, start_after)).await
+        self.run_request(KeySelection::Prefix(prefix), self.backend.list_page(prefix, start_after)).await
     }
 
     async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
-        self.run_request(self.backend.delete_objects(keys)).await
+        self.run_request(KeySelection::Keys(keys), self.backend.delete_objects(keys)).await
     }
 
     /// Only the start-up checks use them.
     fn list_endpoints(&self) -> Vec<Arc<dyn StoreBackend>> {
         self.backend.list_endpoints()
+    }
+
+    fn locate_endpoints(&self, keys: KeySelection<'_>) -> Vec<usize> {
+        self.backend.locate_endpoints(keys)
     }
 }

@@ -3,7 +3,9 @@
 //! A copy of a bucket has every stored id, and its record names the leader of the original. So only a new write proves
 //! anything: the node must read a record that the leader wrote after the node's first read. A replica that is updated
 //! within a round trip could pass that, and so could a list with a copy of any store but the record's. So a node that
-//! writes also puts a new object in each store, which the leader must find.
+//! writes also puts a new object in each store, which the leader must find. A store that is down does not delay
+//! this proof. An indexer proves each store but the record's again before it becomes ready, and to running indexers
+//! too, since a coordinator that started when there was no leader has proved nothing.
 //!
 //! Invariant: a node calls no other method before the proof. Later leaders need none, since the [`crate::Lineage`]
 //! links their records to this one, and every other address comes from a leader and names one process.
@@ -12,17 +14,45 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::{Result, format_error};
-use dunlin_store::layout::{COORDINATOR_KEY, format_check_key};
+use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{PutCondition, Store};
-use futures::future::try_join_all;
+use futures::future::{join_all, select_ok};
 
-use super::{DISCOVERY_INTERVAL, Link};
+use super::{DISCOVERY_INTERVAL, Link, Membership};
 use crate::leader_record::LeaderRecord;
 use crate::messages::{FindObjectRequest, RenewRecordRequest};
-use crate::{Address, Role};
+use crate::{Address, Role, RpcServer};
 
 /// Of each step. One that takes longer is repeated by the next proof.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Of a running indexer's answer. One that is paused or has ended gives none.
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PEER_COUNT: usize = 3;
+
+pub(super) fn register_proof_handler(server: &RpcServer, store: Store) {
+    server.register_handler(move |FindObjectRequest { store_index, key }| {
+        let store = store.clone();
+        async move { store.is_in_store(store_index, &key).await }
+    });
+}
+
+impl Membership {
+    /// Whether the leader finds an object that this node writes to the store at `store_index`, and so does the first of
+    /// the longest-running indexers to answer, if any does. It first waits for a leader's state.
+    pub async fn is_store_shared(&self, store: &Store, store_index: usize) -> Result<bool> {
+        let state = self.wait_until(|state| state.leader.is_some()).await;
+        let link = &self.link;
+        let leader =
+            link.get_leader().ok_or_else(|| format_error!(Unavailable, "no coordinator is known"))?;
+        let mut peers: Vec<_> = state
+            .list_members(Role::Indexer)
+            .filter(|peer| peer.is_ready() && peer.id != link.node_id)
+            .collect();
+        peers.sort_by_key(|peer| peer.join_number);
+        let peers: Vec<_> = peers.iter().take(MAX_PEER_COUNT).map(|peer| &peer.rpc_address).collect();
+        link.is_write_visible(store, store_index, &leader.address, &peers).await
+    }
+}
 
 impl Link {
     /// Returns the record whose leader to follow, or `None` if another leader was elected meanwhile.
@@ -35,21 +65,37 @@ impl Link {
         let prove = async {
             let version =
                 self.client.call(address, &RenewRecordRequest(record.counter), STEP_TIMEOUT).await?;
-            let check_writes = async {
-                if self.role == Role::Searcher {
-                    Ok(true)
-                } else {
-                    self.is_write_visible(store, address).await
-                }
-            };
-            let (current, is_write_visible) = futures::join!(self.lineage.read_record(store), check_writes);
-            match (current?, is_write_visible?) {
-                (Some((current, _)), true) if current.descends_from(version) => Ok(Some(current)),
-                _ => Err(format_error!(
+            let store_count = if self.role == Role::Searcher { 0 } else { store.list_store_backends().len() };
+            let checks: Vec<_> = (0..store_count)
+                .map(|index| {
+                    store.limit_optional_request(index, self.is_write_visible(store, index, address, &[]))
+                })
+                .collect();
+            let (current, results) = futures::join!(self.lineage.read_record(store), join_all(checks));
+            let is_record_store_shared =
+                results.get(store.get_record_store_index()).cloned().unwrap_or(Ok(true));
+            let create_refusal = |detail: &str| {
+                format_error!(
                     Unavailable,
-                    "[{COORDINATOR_KEY}] names the coordinator at {address}, which uses another bucket; \
-                     this node waits for a coordinator of its own --store"
-                )),
+                    "[{COORDINATOR_KEY}] names the coordinator at {address}, which uses another bucket{detail}"
+                )
+            };
+            match (current?, is_record_store_shared?) {
+                (Some((current, _)), true) if current.descends_from(version) => {
+                    if let Some(index) = results.iter().position(|result| *result == Ok(false)) {
+                        self.lineage.set_copied_store(true);
+                        return Err(create_refusal(&format!(
+                            " for URL {} of --store; this node neither joins nor stands for election. \
+                             To move a store, stop every node, copy it, and start them with its new URL",
+                            index + 1
+                        )));
+                    }
+                    if results.iter().all(Result::is_ok) {
+                        self.lineage.set_copied_store(false);
+                    }
+                    Ok(Some(current))
+                }
+                _ => Err(create_refusal("; this node waits for a coordinator of its own --store")),
             }
         };
         // A call to a leader that is paused or cut off ends long after the election.
@@ -69,28 +115,38 @@ impl Link {
         }
     }
 
-    /// Whether the coordinator at `address` finds an object that this node writes to each store.
-    async fn is_write_visible(&self, store: &Store, address: &Address) -> Result<bool> {
-        let unix_seconds = self.environment.get_wall_time().max(0) as u64 / 1_000_000_000;
-        let key = format_check_key(unix_seconds, self.environment.generate_random_u64());
-        let backends = store.list_store_backends();
-        // They are single attempts, since a hedge could recreate an object after its deletion.
-        let body = vec![Bytes::from_static(&[0])];
-        let uploads =
-            backends.iter().map(|backend| backend.put_object(&key, body.clone(), PutCondition::None));
-        let upload = try_join_all(uploads.collect::<Vec<_>>());
+    /// Whether `leader`, and the first of `peers` to answer, find an object that this node writes to one store.
+    async fn is_write_visible(
+        &self,
+        store: &Store,
+        store_index: usize,
+        leader: &Address,
+        peers: &[&Address],
+    ) -> Result<bool> {
+        let (backend, key) =
+            (store.list_store_backends().swap_remove(store_index), store.generate_check_key());
+        let request = FindObjectRequest { store_index, key: key.clone() };
+        let ask_peers = async {
+            let calls: Vec<_> =
+                peers.iter().map(|peer| Box::pin(self.client.call(peer, &request, PEER_TIMEOUT))).collect();
+            calls.is_empty() || !matches!(select_ok(calls).await, Ok((false, _)))
+        };
+        // It is a single attempt, since a hedge could recreate the object after its deletion.
+        let upload = backend.put_object(&key, vec![Bytes::from_static(&[0])], PutCondition::None);
         let result = match self.environment.run_with_timeout(STEP_TIMEOUT, upload).await {
-            Some(Ok(_)) => self.client.call(address, &FindObjectRequest(key.clone()), STEP_TIMEOUT).await,
+            Some(Ok(_)) => {
+                let (leader_result, has_peer_found) =
+                    futures::join!(self.client.call(leader, &request, STEP_TIMEOUT), ask_peers);
+                if has_peer_found { leader_result } else { Ok(false) }
+            }
             Some(Err(error)) => Err(format_error!(Unavailable, "cannot write [{key}]: {error}")),
             None => Err(format_error!(Unavailable, "cannot write [{key}] within {STEP_TIMEOUT:?}")),
         };
         // If this fails, the start-up check of a later indexer deletes the object.
-        for backend in backends {
-            let (environment, keys) = (self.environment.clone(), [key.clone()]);
-            self.environment.spawn_task(async move {
-                environment.run_with_timeout(STEP_TIMEOUT, backend.delete_objects(&keys)).await;
-            });
-        }
+        let environment = self.environment.clone();
+        self.environment.spawn_task(async move {
+            environment.run_with_timeout(STEP_TIMEOUT, backend.delete_objects(&[key])).await;
+        });
         result
     }
 }

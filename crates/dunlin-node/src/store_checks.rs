@@ -1,0 +1,82 @@
+//! The checks of each store of `--store` but the leader record's, which enable it in the node's [`GatedBackend`].
+//!
+//! A searcher starts while such a store is down, and repeats its check in the background. An indexer waits for every
+//! store, since it would be assigned shards that it cannot load.
+
+use std::sync::Arc;
+
+use dunlin_cluster::{Membership, Role};
+use dunlin_core::{Environment, Result, TaskGuard, format_error};
+use dunlin_store::{GatedBackend, Store, StoreList};
+use futures::future::{try_join, try_join_all};
+
+use crate::STORE_RETRY_INTERVAL;
+
+#[derive(Clone)]
+pub(crate) struct StoreChecks {
+    pub environment: Environment,
+    pub role: Role,
+    pub store: Store,
+    pub gate: Arc<GatedBackend>,
+    pub membership: Membership,
+    pub list: StoreList,
+}
+
+impl StoreChecks {
+    /// Returns a searcher's tasks that check the stores that do not answer. Fails if a store is misplaced or unsuitable.
+    pub async fn check_stores(&self) -> Result<Vec<TaskGuard>> {
+        let run_first_check = async |index| match self.role {
+            Role::Indexer => self.repeat_check(index).await,
+            _ => match self.store.limit_optional_request(index, self.check_store(index)).await {
+                Err(error) if error.kind.is_transient() => Ok(()),
+                result => result,
+            },
+        };
+        try_join_all(self.gate.list_disabled_stores().into_iter().map(run_first_check).collect::<Vec<_>>())
+            .await?;
+        let spawn_check = |index| self.environment.spawn_guarded_task(self.clone().run_deferred_check(index));
+        Ok(self.gate.list_disabled_stores().into_iter().map(spawn_check).collect())
+    }
+
+    /// After a failure the process restarts, and then exits with the error of its first check.
+    async fn run_deferred_check(self, index: usize) {
+        match self.repeat_check(index).await {
+            Ok(()) => tracing::info!("URL {} of --store has passed its check", index + 1),
+            Err(error) => self.membership.get_lineage().record_divergence(error),
+        }
+    }
+
+    async fn repeat_check(&self, index: usize) -> Result<()> {
+        loop {
+            match self.check_store(index).await {
+                Err(error) if error.kind.is_transient() => {
+                    tracing::warn!(%error, "waiting for URL {} of --store", index + 1);
+                }
+                result => return result,
+            }
+            self.environment.sleep(self.environment.apply_jitter(STORE_RETRY_INTERVAL)).await;
+        }
+    }
+
+    /// Enables the store at `index` if it passes.
+    async fn check_store(&self, index: usize) -> Result<()> {
+        let check_id = self.store.check_store_id(&self.list, index);
+        if self.role == Role::Indexer {
+            let prove_store = async {
+                match self.membership.is_store_shared(&self.store, index).await {
+                    Ok(true) => Ok(()),
+                    Ok(false) => {
+                        Err(format_error!(Unavailable, "the cluster uses another bucket for this URL"))
+                    }
+                    // No failure of a call to the leader is permanent.
+                    Err(error) => Err(format_error!(Unavailable, "{}", error.message)),
+                }
+            };
+            try_join(try_join(check_id, self.store.check_store_writes(index)), prove_store).await?;
+        } else {
+            check_id.await?;
+        }
+        self.gate.enable_store(index);
+        Ok(())
+    }
+}
