@@ -1,18 +1,9 @@
-"""`dunlin search --context` omits the surrounding lines if the match has a field such as `err.hostname`.
+"""`dunlin search --context` ignores fields that name a remote host, and prints each line once.
 
-Trigger: all lines have `hostname: web-1`, and the match also has `err.hostname`, `req.headers.host`,
-`db.host` or the like, which names a remote host. Its context is limited to lines with that value too, so
-it is empty or shows distant lines as adjacent, with no `--`. With two matches, one line can be printed
-twice.
-
-Cause: `is_origin_field` (crates/dunlin/src/search/context.rs) accepts any path whose last component is
-`host`, `pod` or `container`, and `create_origin_filters` requires all of them. `last_keys_by_origin`
-removes duplicates only within one set of filters.
+Trigger: all lines have `hostname: web-1`, and one match also has `err.hostname`.
 
 `--control` names the field `err.address`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

@@ -1,14 +1,9 @@
-"""`dunlin search --context` shows lines of other hosts if `host` is declared as `text` without a keyword.
+"""`dunlin search --context` shows only the match's host if `host` is declared as `text` without a keyword.
 
 Trigger: a match from `web-1`, in an index that also has `web-1-canary` and `eu-web-1`.
 
-Cause: `create_origin_filters` (crates/dunlin/src/search/context.rs) falls back to `match_phrase` on the
-text field, and the neighbours' values are not compared with the match's.
-
 `--control` declares the field as `keyword`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

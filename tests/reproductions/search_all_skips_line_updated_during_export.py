@@ -1,17 +1,11 @@
-"""`dunlin search --all` omits or repeats a document that is rewritten during the export, and exits with 0.
+"""`dunlin search --all` prints a document once even if it is rewritten during the export.
 
 Trigger: while the export runs, a client repeats a write with the same `_id`, as a shipper's retry or a
-repeated elasticdump import does. A document without `@timestamp` gets a later time and is omitted,
-although it matched before, during and after the export. One whose time equals that of the cursor is
-printed twice.
-
-Cause: `run_search` (crates/dunlin/src/search/mod.rs) pages with `search_after` on the live index instead
-of a point in time, and drops every hit above `newest_key`.
+repeated elasticdump import does. One document has no `@timestamp` and gets a later time; the time of
+another equals that of the cursor.
 
 `--control` omits the repeated write.
 """
-
-# Expected failure: depends on timing
 
 import json
 import subprocess

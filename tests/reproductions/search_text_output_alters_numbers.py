@@ -1,15 +1,10 @@
-"""The text output of `dunlin search` and `dunlin tail` prints numbers that differ from the stored ones.
+"""The text output of `dunlin search` prints numbers as they are stored.
 
 Trigger: an integer of over 64 bits, such as a decimal trace id, or a double with 17 digits, such as an
-epoch time with a fraction. `--json` and `--csv` print them unchanged.
-
-Cause: `format_hit` (crates/dunlin/src/search/output.rs) parses `_source` into `serde_json::Value`, without
-the features `arbitrary_precision` and `float_roundtrip`, instead of using `list_members`.
+epoch time with a fraction.
 
 `--control` passes `--json`.
 """
-
-# Expected failure: always
 
 from typing import Any
 

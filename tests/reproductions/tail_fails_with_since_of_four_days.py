@@ -1,15 +1,9 @@
-"""`dunlin tail --since 4d` exits with a 400 if the matches have a line in over 65,536 five-second buckets.
+"""`dunlin tail --since 4d` prints lines however many time buckets they span.
 
-The manual says that after 69 hours of lines the start moves forward. A running `tail` with a short
-`--since` is not affected.
-
-Cause: `fetch_bucket_counts` (crates/dunlin/src/tail.rs) asks for every bucket since the start, and
-`run_tail` applies `MAX_BUCKET_COUNT` only after that request has succeeded.
+Trigger: the matches have a line in over 65,536 five-second buckets.
 
 `--control` passes `--since 2d`.
 """
-
-# Expected failure: depends on timing
 
 import subprocess
 import time

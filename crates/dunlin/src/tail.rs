@@ -22,8 +22,11 @@ const PAGE_SIZE: usize = 5_000;
 /// The first page of a shard scan, which mostly holds lines that were scanned before.
 const FIRST_SCAN_PAGE_SIZE: usize = 500;
 const BUCKET_MILLISECONDS: i64 = 5_000;
-/// Below the limit on a response's buckets. With a line in every bucket, they span 69 hours.
+/// With a line in every bucket, they span 69 hours.
 const MAX_BUCKET_COUNT: usize = 50_000;
+/// Below the limit on a response's buckets. It exceeds `MAX_BUCKET_COUNT`, so a full response moves the start
+/// forward, and the next poll gets later buckets.
+const MAX_POLL_BUCKET_COUNT: usize = 60_000;
 /// A `_doc` value holds the shard above this many bits of sequence number.
 const SEQUENCE_BITS: u32 = 42;
 const SEARCH_PARAMETERS: &str = "wait_for_writes=true&ignore_unavailable=true";
@@ -146,7 +149,7 @@ impl ShardScan {
     }
 }
 
-/// Returns the start and the line count of each bucket that has a line, oldest first.
+/// Returns the start and the line count of the oldest `MAX_POLL_BUCKET_COUNT` buckets that have a line.
 async fn fetch_bucket_counts(
     client: &ClusterClient,
     selection: &QueryArguments,
@@ -154,11 +157,12 @@ async fn fetch_bucket_counts(
 ) -> Result<Vec<(i64, u64)>> {
     let mut request = selection.create_request(json!({"gte": start_milliseconds}));
     let interval = format!("{BUCKET_MILLISECONDS}ms");
-    let histogram = json!({"field": "@timestamp", "fixed_interval": interval, "min_doc_count": 1});
-    request["aggs"] = json!({"times": {"date_histogram": histogram}});
+    let histogram = json!({"field": "@timestamp", "fixed_interval": interval});
+    let sources = json!([{"time": {"date_histogram": histogram}}]);
+    request["aggs"] = json!({"times": {"composite": {"size": MAX_POLL_BUCKET_COUNT, "sources": sources}}});
     request["size"] = 0.into();
     let aggregations = selection.send_search(client, SEARCH_PARAMETERS, &request).await?.aggregations;
-    let read_bucket = |bucket: &Value| bucket["key"].as_i64().zip(bucket["doc_count"].as_u64());
+    let read_bucket = |bucket: &Value| bucket["key"]["time"].as_i64().zip(bucket["doc_count"].as_u64());
     let buckets = aggregations["times"]["buckets"].as_array().into_iter().flatten();
     buckets.map(read_bucket).collect::<Option<_>>().context("a bucket of the response lacks key or doc_count")
 }
@@ -178,6 +182,11 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
             }
             let (start, end) = (key.max(start_milliseconds), key + BUCKET_MILLISECONDS);
             writer.write_hits(&progress.fetch_new_hits(&client, selection, start, end).await?)?;
+        }
+        if buckets.len() > MAX_BUCKET_COUNT && start_milliseconds == arguments.since {
+            eprintln!(
+                "note: --since now moves forward; a line that arrives over 69 hours late can be omitted"
+            );
         }
         while buckets.len() > MAX_BUCKET_COUNT
             && let Some((key, _)) = buckets.pop_first()

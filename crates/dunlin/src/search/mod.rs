@@ -2,7 +2,9 @@
 
 mod context;
 mod csv;
+mod origin;
 mod output;
+mod point_in_time;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -14,6 +16,7 @@ use serde_json::{Value, json};
 use self::csv::CsvWriter;
 pub use self::output::ignore_broken_pipe;
 use self::output::{HitWriter, OutputFormat};
+use self::point_in_time::PointInTime;
 use crate::client::{ClusterArguments, ClusterClient};
 
 const PAGE_SIZE: usize = 2_000;
@@ -139,6 +142,21 @@ impl QueryArguments {
     }
 }
 
+impl SearchArguments {
+    fn get_limit(&self) -> usize {
+        if self.all { usize::MAX } else { self.limit }
+    }
+
+    fn is_ascending(&self) -> bool {
+        self.all || self.oldest_first
+    }
+
+    /// `hit_count` includes the `page_length` hits of the latest page.
+    fn has_next_page(&self, page_length: usize, hit_count: usize) -> bool {
+        page_length == PAGE_SIZE && hit_count < self.get_limit()
+    }
+}
+
 pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     let SearchArguments { selection, since, until, .. } = &arguments;
     ensure!(since.zip(*until).is_none_or(|(start, end)| start < end), "--since is not before --until");
@@ -151,48 +169,59 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     };
     let bounds = [("gte", since), ("lt", until)].into_iter().filter_map(|(key, time)| Some((key, (*time)?)));
     let mut request = selection.create_request(since.or(*until).map_or(Value::Null, |_| bounds.collect()));
-    let limit = if arguments.all { usize::MAX } else { arguments.limit };
-    let is_ascending = arguments.all || arguments.oldest_first;
-
-    // An ascending scan ends at the newest match of this request, however fast the index grows.
-    request["sort"] = create_time_sort("desc");
-    request["size"] = limit.min(if is_ascending { 1 } else { PAGE_SIZE }).into();
+    request["sort"] = create_time_sort(if arguments.is_ascending() { "asc" } else { "desc" });
+    request["size"] = arguments.get_limit().min(PAGE_SIZE).into();
     request["track_total_hits"] = true.into();
-    let SearchResponse { hits: Hits { total, mut hits }, shards, .. } =
+
+    // Opening a point in time is slower than a search, and a result of one request needs none.
+    let SearchResponse { hits: Hits { mut total, mut hits }, shards, .. } =
         selection.send_search(&client, "wait_for_writes=true", &request).await?;
     if shards["total"] == 0 {
         eprintln!("note: no index matches --index [{}]", selection.index);
     }
-    let newest_key = hits.first().map(|hit| hit.sort);
-    let mut has_next_page = hits.len() == PAGE_SIZE;
-    if is_ascending {
-        request["sort"] = create_time_sort("asc");
-        has_next_page = hits.pop().is_some();
-    }
-    request["track_total_hits"] = false.into();
-    let (mut hit_count, mut cursor) = (hits.len(), hits.last().map(|hit| hit.sort));
-    while has_next_page && hit_count < limit {
-        request["size"] = PAGE_SIZE.min(limit - hit_count).into();
-        request["search_after"] = json!(cursor.map(format_cursor));
-        let mut page =
-            selection.send_search(&client, "", &request).await.context("the output is incomplete")?.hits.hits;
-        page.retain(|hit| Some(hit.sort) <= newest_key);
-        (has_next_page, cursor) = (page.len() == PAGE_SIZE, page.last().map(|hit| hit.sort));
-        hit_count += page.len();
-        if is_ascending && arguments.context == 0 {
-            writer.write_hits(&page)?;
-        } else {
-            hits.append(&mut page);
-        }
-    }
-    if !is_ascending {
-        hits.reverse();
-    }
-    match arguments.context {
-        0 => writer.write_hits(&hits)?,
-        line_count => context::write_contexts(&client, &hits, line_count, &mut writer).await?,
+    let mut hit_count = hits.len();
+    if arguments.has_next_page(hit_count, hit_count) || (arguments.context > 0 && hit_count > 0) {
+        let read =
+            async |point_in_time: &_| write_pages(point_in_time, &arguments, request, &mut writer).await;
+        (hit_count, total) = PointInTime::run_reader(client, &selection.index, read).await?;
+    } else {
+        hits.sort_unstable_by_key(|hit| hit.sort);
+        writer.write_hits(&hits)?;
     }
     writer.finish_output()?;
     eprintln!("{hit_count} of {} matching lines", total["value"]);
     Ok(())
+}
+
+/// `request` asks for the first page. Returns the number of written matches, and `hits.total`.
+async fn write_pages(
+    point_in_time: &PointInTime,
+    arguments: &SearchArguments,
+    mut request: Value,
+    writer: &mut HitWriter,
+) -> Result<(usize, Value)> {
+    let Hits { total, hits: mut page } = point_in_time.send_search(request.clone()).await?.hits;
+    request["track_total_hits"] = false.into();
+    let (mut hits, mut hit_count) = (Vec::new(), 0);
+    loop {
+        hit_count += page.len();
+        let cursor =
+            page.last().filter(|_| arguments.has_next_page(page.len(), hit_count)).map(|hit| hit.sort);
+        if arguments.is_ascending() && arguments.context == 0 {
+            writer.write_hits(&page)?;
+        } else {
+            hits.append(&mut page);
+        }
+        let Some(cursor) = cursor else { break };
+        request["size"] = PAGE_SIZE.min(arguments.get_limit() - hit_count).into();
+        request["search_after"] = format_cursor(cursor);
+        page =
+            point_in_time.send_search(request.clone()).await.context("the output is incomplete")?.hits.hits;
+    }
+    hits.sort_unstable_by_key(|hit| hit.sort);
+    match arguments.context {
+        0 => writer.write_hits(&hits)?,
+        line_count => context::write_contexts(point_in_time, &hits, line_count, writer).await?,
+    }
+    Ok((hit_count, total))
 }

@@ -2,10 +2,12 @@
 
 use std::io::{BufWriter, ErrorKind, Result, Stdout, Write};
 
-use serde_json::{Map, Value};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::Hit;
 use super::csv::CsvWriter;
+use crate::json_members::{decode_value, list_members};
 use crate::terminal::{escape_json, escape_text};
 
 pub enum OutputFormat {
@@ -64,16 +66,46 @@ fn format_hit(hit: &Hit) -> String {
     let offset = jiff::SignedDuration::from_millis(hit.sort.0.div_euclid(1_000_000) as i64);
     let time = jiff::civil::date(1970, 1, 1).at(0, 0, 0, 0).saturating_add(offset);
     let mut words = vec![format!("{time:.3}Z"), hit.index.clone()];
-    match serde_json::from_str::<Map<String, Value>>(hit.source.get()) {
-        Ok(mut fields) => {
-            fields.shift_remove("@timestamp");
-            if let Some(Value::String(message)) = fields.get("message") {
-                words.push(message.clone());
-                fields.shift_remove("message");
-            }
-            words.extend(fields.iter().map(|(name, value)| format!("{name}={value}")));
-        }
-        Err(_) => words.push(hit.source.get().to_owned()),
+    let mut members = list_members(hit.source.get());
+    members.retain(|(name, _)| name != "@timestamp");
+    if let Some(index) = members.iter().position(|(name, value)| name == "message" && value.starts_with('"'))
+    {
+        words.push(decode_value(members.remove(index).1));
     }
+    words.extend(members.iter().map(|(name, value)| format!("{name}={}", format_value(value))));
     escape_text(&words.join(" "))
+}
+
+/// Removes whitespace and optional string escapes, and keeps each number's text. `json` is part of a stored
+/// document, whose depth is limited.
+fn format_value(json: &str) -> String {
+    let formatted = match json.as_bytes().first() {
+        Some(b'{') => {
+            let format_member = |(name, value)| format!("{}:{}", Value::String(name), format_value(value));
+            let members: Vec<_> = list_members(json).into_iter().map(format_member).collect();
+            Some(format!("{{{}}}", members.join(",")))
+        }
+        Some(b'[') => serde_json::from_str::<Vec<&RawValue>>(json).ok().map(|elements| {
+            let elements: Vec<_> = elements.iter().map(|element| format_value(element.get())).collect();
+            format!("[{}]", elements.join(","))
+        }),
+        Some(b'"') => serde_json::from_str::<Value>(json).ok().map(|text| text.to_string()),
+        _ => None,
+    };
+    formatted.unwrap_or_else(|| json.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_output_keeps_nested_numbers() {
+        let source = r#"{"a": { "b": [1.10, 1e400, 18446744073709551617], "c": "\u00e9" }, "message": "m"}"#;
+        let hit =
+            Hit { index: "app".into(), source: RawValue::from_string(source.into()).unwrap(), sort: (0, 0) };
+        let expected_text =
+            r#"1970-01-01T00:00:00.000Z app m a={"b":[1.10,1e400,18446744073709551617],"c":"é"}"#;
+        assert_eq!(format_hit(&hit), expected_text);
+    }
 }

@@ -74,7 +74,7 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
     let text = cluster.run_command(&["search"]).await;
     let rows: Vec<&str> = text.lines().collect();
     assert_eq!(rows.len(), 3);
-    assert_eq!(rows[0], "2026-01-02T03:04:05.000Z files журнал n=1.5");
+    assert_eq!(rows[0], "2026-01-02T03:04:05.000Z files журнал n=1.50");
     assert!(rows[1].ends_with(r#" files {main} \u001b[2J \u009b0m \u202e "quoted""#), "{text}");
     assert!(rows[2].ends_with(" files no final newline"), "{text}");
     assert_eq!(cluster.run_command(&["search", "-n", "1"]).await.trim_end(), rows[2]);
@@ -139,6 +139,33 @@ async fn search_pages_through_time_ranges_with_context_and_exports() {
     ];
     let text = cluster.run_command(&["search", "number:<1", "--csv"]).await;
     assert_eq!(text, expected_rows.concat().replace('\'', "\"").replace('`', "'"));
+}
+
+#[tokio::test]
+async fn context_compares_text_hosts_exactly_and_closes_its_point_in_time() {
+    let cluster = DevCluster::start(&SMALL_CLUSTER).await;
+    let mappings = json!({"mappings": {"properties": {"host": {"type": "text"}}}});
+    cluster.api.fetch_json(Method::PUT, "/a", mappings).await;
+    let format_line = |number: usize| {
+        let host = ["web", "-"].get(number % 50).unwrap_or(&"web-canary");
+        format!("{}\n", json!({"ts": 1_767_225_600 + number, "number": number, "host": host}))
+    };
+    for (index, input) in [("a", (0..200).map(format_line).collect()), ("b", format_line(50))] {
+        let arguments = ["ingest", "-", "--index", index];
+        assert!(run_with_input(&cluster.api.url, &arguments, input.as_bytes()).await.is_success);
+    }
+    for (query, expected_numbers) in [("number:100", [0, 50, 100, 150]), ("number:101", [1, 51, 101, 151])] {
+        let text = cluster.run_command(&["search", "--json", query, "-C", "2"]).await;
+        let read_number = |line| serde_json::from_str::<Value>(line).unwrap()["number"].as_u64().unwrap();
+        assert!(text.lines().map(read_number).eq(expected_numbers), "{query}: {text}");
+    }
+    let alias = json!({"filter": {"range": {"number": {"gte": 100}}}});
+    cluster.api.fetch_json(Method::PUT, "/a/_alias/recent", alias).await;
+    let text =
+        cluster.run_command(&["search", "number:(0 OR 150)", "--index", "recent", "-C", "2", "--json"]).await;
+    assert_eq!(text.lines().count(), 2, "{text}");
+    let listing = cluster.api.fetch_json(Method::GET, "/_search/point_in_time/_all", "").await;
+    assert_eq!(listing["pits"], json!([]));
 }
 
 #[tokio::test]

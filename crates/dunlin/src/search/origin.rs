@@ -1,0 +1,96 @@
+//! The fields that identify the host, pod and container that wrote a line.
+
+use serde_json::value::RawValue;
+
+use crate::json_members::{decode_value, flatten_members};
+
+/// Objects in which shippers describe the writer of a line.
+const WRITER_OBJECTS: &str = "agent attributes beat container docker fields host journald k8s kubernetes log pod \
+                              resource syslog";
+/// Objects that describe a request or its other party.
+const REMOTE_OBJECTS: &str = "backend client database db dest destination dns dst err error exception header \
+                              headers http net peer proxy redis remote req request res response target upstream \
+                              uri url";
+
+/// Only the fields of a line's lowest rank identify its writer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FieldRank {
+    /// Such as `host.name`, `_HOSTNAME` or `kubernetes.pod_name`.
+    Name,
+    /// Such as `host.id` or `container_id`.
+    Id,
+    /// A name in an object of unknown meaning, such as `meta.host`.
+    NestedName,
+}
+
+fn rank_field(path: &str) -> Option<FieldRank> {
+    let path = path.to_ascii_lowercase();
+    let id_stem = path.strip_suffix("id");
+    let stem = id_stem.or(path.strip_suffix("name"));
+    let stem = stem.map_or(&*path, |stem| stem.strip_suffix(['.', '_']).unwrap_or(stem));
+    let mut components = stem.rsplit('.');
+    let name = components.next()?;
+    if !matches!(name.strip_prefix('_').unwrap_or(name), "host" | "pod" | "container") {
+        return None;
+    }
+    let is_listed = |names: &str, component| names.split(' ').any(|name| name == component);
+    if components.clone().all(|component| is_listed(WRITER_OBJECTS, component)) {
+        return Some(if id_stem.is_some() { FieldRank::Id } else { FieldRank::Name });
+    }
+    let is_remote = components.any(|component| is_listed(REMOTE_OBJECTS, component));
+    (id_stem.is_none() && !is_remote).then_some(FieldRank::NestedName)
+}
+
+/// Each path of `source` that has a rank, with each of its strings, numbers and booleans.
+fn list_ranked_values(source: &str) -> Vec<(FieldRank, String, String)> {
+    let mut ranked_values = Vec::new();
+    for (path, json) in flatten_members(source) {
+        let Some(rank) = rank_field(&path) else { continue };
+        let elements = serde_json::from_str::<Vec<&RawValue>>(json)
+            .map_or_else(|_| vec![json], |elements| elements.into_iter().map(RawValue::get).collect());
+        let scalars = elements.into_iter().filter(|element| !element.starts_with(['[', '{', 'n']));
+        ranked_values.extend(scalars.map(|scalar| (rank, path.clone(), decode_value(scalar))));
+    }
+    ranked_values
+}
+
+/// The paths and values that identify the writer of `source`.
+pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
+    let ranked_values = list_ranked_values(source);
+    let lowest_rank = ranked_values.iter().map(|(rank, ..)| *rank).min();
+    let selected_values = ranked_values.into_iter().filter(|(rank, ..)| Some(*rank) == lowest_rank);
+    selected_values.map(|(_, path, value)| (path, value)).collect()
+}
+
+/// Whether `source` has all of `origin_values`, which are from [`list_origin_values`].
+pub fn has_origin_values(source: &str, origin_values: &[(String, String)]) -> bool {
+    let values: Vec<_> =
+        list_ranked_values(source).into_iter().map(|(_, path, value)| (path, value)).collect();
+    origin_values.iter().all(|value| values.contains(value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn origin_values_identify_only_the_writer() {
+        for (source, expected_values) in [
+            (r#"{"hostname":"a","err":{"hostname":"b"},"smtp.host":"c"}"#, "hostname=a"),
+            (r#"{"req":{"headers":{"host":"b"}},"db.host":"c"}"#, ""),
+            (r#"{"meta":{"host":"a"},"db":{"host":"b"}}"#, "meta.host=a"),
+            (
+                r#"{"_HOSTNAME":"a","kubernetes":{"pod_name":"p","pod_id":"1"}}"#,
+                "_HOSTNAME=a kubernetes.pod_name=p",
+            ),
+            (r#"{"resource":{"attributes":{"k8s.pod.name":"p"}}}"#, "resource.attributes.k8s.pod.name=p"),
+            (r#"{"host":null,"container_id":"1"}"#, "container_id=1"),
+            (r#"{"host":["a", 2, null]}"#, "host=a host=2"),
+        ] {
+            let values = list_origin_values(source);
+            assert!(has_origin_values(source, &values));
+            let texts: Vec<_> = values.iter().map(|(path, value)| format!("{path}={value}")).collect();
+            assert_eq!(texts.join(" "), expected_values);
+        }
+    }
+}
