@@ -104,7 +104,10 @@ fn run_command(arguments: Arguments) -> Result<()> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 
     let mut builder = match std::thread::available_parallelism()?.get() {
-        1 => tokio::runtime::Builder::new_current_thread(),
+        // `search` renews its point in time on a worker thread while standard output blocks.
+        1 if !matches!(arguments.command, Command::Search(_)) => {
+            tokio::runtime::Builder::new_current_thread()
+        }
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
     // While tasks are ready, sockets and yielded tasks get a turn only after this many polls. A poll that receives chunks
