@@ -1,13 +1,9 @@
-"""A draining node resets the requests that are still running 10.5 s after SIGTERM, although it has 30 s.
+"""A draining node finishes a request that is still running 14 s after SIGTERM.
 
-Trigger: a bulk whose body takes 14 s to arrive, well within the allowed 30 s, is in progress on an
-indexer that gets SIGTERM. Another indexer is ready. The same timeout applies to every kind of request.
-Cause: `HTTP_DRAIN_TIMEOUT` (dunlin/src/node.rs) is 9 s and runs concurrently with `WORK_DRAIN_TIMEOUT`,
-although its comment adds the two. The node then exits with status 0.
+Trigger: a bulk whose body takes 14 s to arrive is in progress on an indexer that gets SIGTERM. Another indexer is ready.
 Control: the body takes 7 s.
 """
 
-# Expected failure: depends on timing
 
 import http.client
 import signal

@@ -1,13 +1,8 @@
-"""A search with `pretty` of two deeply nested documents ends the searcher.
+"""A search with `pretty` of two deeply nested documents leaves the searcher within its memory limit.
 
-Cause: `dispatch_request` (dunlin-api/src/transport/dispatch.rs) reserves three times the body for
-`pretty`, and checks the real size only after `format_body` has built it. Indentation makes a value at
-depth 120 over 100 times as long.
-
-With --control the search has no `pretty`.
+Indentation makes a value at depth 120 over 100 times as long. With --control the search has no `pretty`.
 """
 
-# Expected failure: depends on timing
 
 from guards_support import ADMINISTRATOR, IS_CONTROL, check_isolation, require_success, run_check
 

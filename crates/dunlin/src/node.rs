@@ -25,9 +25,10 @@ use crate::signal::ShutdownSignal;
 
 /// How long the node keeps accepting requests after `/_ready` fails, so that load balancers notice.
 const DEREGISTRATION_DELAY: Duration = Duration::from_millis(1_500);
-/// With `HTTP_DRAIN_TIMEOUT` and leaving the cluster, under the 30 s that a node has after SIGTERM.
 const WORK_DRAIN_TIMEOUT: Duration = Duration::from_secs(18);
-const HTTP_DRAIN_TIMEOUT: Duration = Duration::from_secs(9);
+/// Runs beside `WORK_DRAIN_TIMEOUT`. With `DEREGISTRATION_DELAY` and the 5.5 s that leaving the cluster may take, it is
+/// under the 30 s that a node has after SIGTERM.
+const HTTP_DRAIN_TIMEOUT: Duration = Duration::from_secs(22);
 /// The clients of a drained node reconnect together, and each one past the backlog waits 1 s for a retransmission.
 const LISTEN_BACKLOG: u32 = 8_192;
 

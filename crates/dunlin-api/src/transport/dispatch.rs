@@ -271,7 +271,7 @@ impl Api {
         }
         // Each costs several times as much per byte as parsing a bulk.
         self.run_sized_job(principal.get_tenant(), reply.body.len() * 4, move || {
-            let reply = reply.format_body(path_filter, is_pretty).encode_body(encoding)?;
+            let reply = reply.format_body(path_filter, is_pretty, &memory).encode_body(encoding)?;
             if is_read {
                 memory.grow_to(reply.body.len())?;
             }

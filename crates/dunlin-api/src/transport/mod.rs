@@ -7,6 +7,7 @@ mod connections;
 mod discard;
 pub mod dispatch;
 pub mod filter_path;
+mod indentation;
 pub mod overload;
 pub mod request;
 mod request_line;

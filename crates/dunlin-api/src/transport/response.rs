@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::compression::ContentEncoding;
 use super::filter_path::PathFilter;
+use super::indentation::indent_json;
 use super::session::{SESSION_COOKIE_PREFIX, SESSION_HEADER};
 use crate::web_page::{CONTENT_SECURITY_POLICY, HTML};
 
@@ -113,16 +114,23 @@ impl Reply {
         self.with_status(if is_found { StatusCode::OK } else { StatusCode::NOT_FOUND })
     }
 
-    pub(super) fn format_body(mut self, path_filter: Option<PathFilter>, is_pretty: bool) -> Self {
+    pub(super) fn format_body(
+        mut self,
+        path_filter: Option<PathFilter>,
+        is_pretty: bool,
+        memory: &MemoryReservation,
+    ) -> Self {
         if self.content_type != JSON {
             return self;
         }
         if let Some(filter) = path_filter {
             self.body = filter.filter_json(&self.body);
         }
-        // Only whitespace changes, so that numbers and repeated keys in `_source` stay as they were sent.
-        if is_pretty && let Ok(text) = jsonxf::pretty_print(&String::from_utf8_lossy(&self.body)) {
-            self.body = (text + "\n").into_bytes();
+        if is_pretty
+            && let Some(body) = indent_json(&mut jsonxf::Formatter::pretty_printer(), &self.body, memory)
+        {
+            self.body = body;
+            self.body.push(b'\n');
         }
         self
     }

@@ -20,6 +20,7 @@ use hyper::body::{Body, Frame, SizeHint};
 
 use super::compression::{ContentEncoding, StreamEncoder};
 use super::filter_path::FilterStream;
+use super::indentation::indent_json;
 use super::server::Connection;
 use super::{Reply, Request};
 
@@ -120,12 +121,20 @@ struct PartFormatter {
 }
 
 impl PartFormatter {
-    fn format_part(&mut self, mut bytes: Vec<u8>, is_last: bool) -> std::io::Result<Vec<u8>> {
+    fn format_part(
+        &mut self,
+        mut bytes: Vec<u8>,
+        is_last: bool,
+        memory: &MemoryReservation,
+    ) -> std::io::Result<Vec<u8>> {
         if let Some(filter) = &mut self.filter {
             bytes = filter.filter_part(&bytes);
         }
         if let Some(printer) = &mut self.printer {
-            printer.format_buf(&std::mem::take(&mut bytes), &mut bytes)?;
+            match indent_json(printer, &bytes, memory) {
+                Some(indented_bytes) => bytes = indented_bytes,
+                None => self.printer = None,
+            }
             bytes.extend(is_last.then_some(b'\n'));
         }
         if let Some(encoder) = &mut self.encoder {
@@ -208,10 +217,12 @@ impl<'a> ResponseStream<'a> {
         };
         let is_copied = formatter.filter.is_some() || formatter.printer.is_some() || encoding.is_some();
         let job_bytes = if is_copied { body.len() * 4 } else { 0 };
-        let format =
-            move || Ok((formatter.format_part(body, is_last).map_err(create_error)?, Some(formatter)));
-        let body;
-        (body, self.formatter) = request.run_sized_job(job_bytes, format).await?;
+        let format = move || {
+            let body = formatter.format_part(body, is_last, &memory).map_err(create_error)?;
+            Ok((body, memory, formatter))
+        };
+        let (body, memory, formatter) = request.run_sized_job(job_bytes, format).await?;
+        self.formatter = Some(formatter);
         Ok(Reply::from_formatted_part(body, encoding).with_memory(memory))
     }
 
