@@ -4,7 +4,7 @@ Found by an independent model's test of tenants and limits. The twins came from 
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| 17 unfinished bodies on `GET /_ready` made every bulk over 32 KiB get 429 for minutes | The body was read, up to 16 MiB and against the node's budget, before the check that the endpoint takes none | Such an endpoint reads at most 1 KiB, decompressed too, which is below the size that takes budget |
+| 17 unfinished bodies on `GET /_ready` made every bulk over 32 KiB get 429 for minutes | The body was read, up to 16 MiB and against the node's budget, before the check that the endpoint takes none | A public endpoint reads at most 1 KiB, decompressed too, which is below the size that takes budget |
 | Silent connections kept up to two thirds of `--max-connections`, and a valid key got 503 | They counted as one tenant, which is evicted only for one of under half its size | Tenants are counted alone against the limit. Anonymous connections share the remainder and the reserve |
 | A probe was evicted before its request was read | It competed in the reserve alone, where an idle connection went before an older, busy one | The oldest idle anonymous connection goes, and a full node polls its sockets between two accepts |
 | 256 requests with invented key ids made a valid key that the node had not cached get 429 | The look-ups of unknown ids were refused at their limit | They wait in order of arrival; the limit of connections bounds that queue |

@@ -6,4 +6,4 @@
 - **Fix.** It is checked again after the body, before a read's response and each of its parts, before each search and write of `_delete_by_query`, and before each repeat of an rsyslog write.
   A change that is already on its way to a shard is not cancelled: a 401 would hide that it was applied, and a key could not invalidate itself.
 - **Cost.** By design, not measured: up to two more look-ups in the node's key cache for each request. A read during which the catalog becomes unreachable for 5 s gets 503, as a new request does.
-- **Test.** `tests/reproductions/request_outlives_key_invalidation.py`, whose destructive request is now `_delete_by_query`, since an index deletion refuses a long body at once; `delete_by_query_outlives_key_invalidation.py`; `refuses_body_that_ends_after_invalidation` and `invalidates_the_calling_key` in the API tests.
+- **Test.** `tests/reproductions/request_outlives_key_invalidation.py`; `delete_by_query_outlives_key_invalidation.py`; `refuses_body_that_ends_after_invalidation` and `invalidates_the_calling_key` in the API tests.

@@ -4,7 +4,6 @@ Trigger: a bulk whose body takes 14 s to arrive is in progress on an indexer tha
 Control: the body takes 7 s.
 """
 
-
 import http.client
 import signal
 import time

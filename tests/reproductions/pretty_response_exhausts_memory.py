@@ -3,7 +3,6 @@
 Indentation makes a value at depth 120 over 100 times as long. With --control the search has no `pretty`.
 """
 
-
 from guards_support import ADMINISTRATOR, IS_CONTROL, check_isolation, require_success, run_check
 
 

@@ -4,7 +4,7 @@ Trigger: before the invalidation, the client sends a request's headers and 2 MiB
 withholds the end of the body. Each 64 KiB adds 1 s, so a search can be held for 286 s and a bulk for 27
 minutes.
 
-With --control both requests start after the invalidation.
+With --control the requests start after the invalidation.
 """
 
 import http.client
@@ -39,6 +39,7 @@ def check_behaviour() -> tuple[bool, str, Any]:
         requests = [
             ("POST", "/acme-logs/_search?filter_path=hits.hits._source"),
             ("POST", "/acme-logs/_delete_by_query?q=*"),
+            ("DELETE", "/acme-logs"),
         ]
         connections = [] if IS_CONTROL else [start_request(port, key, *request) for request in requests]
         require_success(port, ADMINISTRATOR, "DELETE", "/_security/api_key", {"ids": [key_id]})
@@ -49,7 +50,7 @@ def check_behaviour() -> tuple[bool, str, Any]:
         connections = connections or [start_request(port, key, *request) for request in requests]
         results = [finish_request(connection) for connection in connections]
         statuses = [status for status, _ in results]
-        return statuses == [401, 401], "both requests get 401", f"{results!s:.300}"
+        return statuses == [401] * len(requests), "every request gets 401", f"{results!s:.300}"
 
 
 run_check(check_behaviour)

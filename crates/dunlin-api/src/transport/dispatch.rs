@@ -36,8 +36,8 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 const REFUSED_BYTES_PER_SECOND: f64 = 4e6;
 /// Probes, metrics and status pages are served even when the memory budget is exhausted.
 const MAX_UNREFUSED_RESPONSE_BYTES: usize = 256 << 10;
-/// An endpoint without a body accepts `{}` and whitespace. This much takes nothing from the node's body budget,
-/// which a request without credentials must not hold.
+/// A public endpoint accepts `{}` and whitespace. This much takes nothing from the node's body budget, which a request
+/// without credentials must not hold.
 const MAX_EMPTY_BODY_BYTES: usize = 1 << 10;
 /// Four times Elasticsearch's limit.
 const MAX_URL_BYTES: usize = 16 << 10;
@@ -145,8 +145,10 @@ impl Api {
         let is_pretty = read_flag(&parameters, "pretty")?;
         let path_filter = find_parameter(&parameters, "filter_path").map(PathFilter::parse).transpose()?;
         let session = Session::read_from(&head.headers, connection.session.clone())?;
-        let max_body_bytes =
-            if endpoint.takes_body { endpoint.access.get_max_body_bytes() } else { MAX_EMPTY_BODY_BYTES };
+        let max_body_bytes = match endpoint.access {
+            Access::Public => MAX_EMPTY_BODY_BYTES,
+            access => access.get_max_body_bytes(),
+        };
         let announced_length = incoming.size_hint().lower();
         let delay_refusal = async |error: &Error| {
             if principal.key_id.is_some() {
