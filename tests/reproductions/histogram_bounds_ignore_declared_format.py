@@ -1,17 +1,10 @@
-"""`hard_bounds` and `extended_bounds` ignore the `format` that the field's mapping declares.
+"""`hard_bounds` and `extended_bounds` must be read in the `format` that the field's mapping declares.
 
 Trigger: a `date_histogram` without its own `format`, on a field declared with `epoch_second`, `yyyyMMdd`
-or `dd/MM/yyyy`, whose bounds are strings in that format. Digits are read as milliseconds of 1970, so
-`hard_bounds` gives a 200 without buckets, and `extended_bounds` adds every bucket since 1970. Other text
-gets a 400.
-
-Cause: `read_date_histogram` (dunlin-dsl/src/aggregation/buckets.rs) converts the bounds to timestamps
-before the mapping is known, unlike `range` and `date_range`, which keep a `Literal`.
+or `dd/MM/yyyy`, whose bounds are strings in that format.
 
 The control repeats the declared format in the aggregation.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

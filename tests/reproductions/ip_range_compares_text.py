@@ -1,17 +1,10 @@
-"""`ip_range` and `range` aggregations return wrong counts for a field that is not of their type.
+"""`ip_range` and `range` aggregations must not compare text in a field that is not of their type.
 
 Trigger: `ip_range` on an undeclared or `keyword` field of addresses, or `range` on a `keyword` field of
-numbers. The response is a 200 whose counts come from comparing text. Elasticsearch refuses these requests
-with a 400.
-
-Cause: `Compiler::compile_range` (dunlin-query/src/plan/aggregation.rs) compiles each bucket as a `range`
-query, which compares strings on such fields. The aggregation's `RangeType` does not reach the plan, and no
-field type is checked.
+numbers. Elasticsearch refuses these requests with a 400.
 
 Either the true counts or a 400 pass. The control declares the fields as `ip` and `long`.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

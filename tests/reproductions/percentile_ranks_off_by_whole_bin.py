@@ -1,17 +1,11 @@
-"""`percentile_ranks` is wrong by tens of percentage points above 500 values.
+"""`percentile_ranks` must stay accurate above 500 values.
 
-Trigger: over 500 values, many of them near a threshold, in a range wide enough for the coarsest bins; one
-0 is enough. For example, 30% of requests time out at 30,001 to 30,019 ms, and the search asks for the
+Trigger: over 500 values, many of them near a threshold, in a wide range.
+For example, 30% of requests time out at 30,001 to 30,019 ms, and the search asks for the
 share below 30,050 ms.
-
-Cause: `QuantileSketch::compute_ranks` (dunlin-query/src/partial/quantiles.rs) puts all values of a bin,
-which is up to 1.6% wide, at one representative value and does not interpolate. A rank is then wrong by up
-to the bin's whole count.
 
 A rank within 2 percentage points passes. The control has 400 values with the same distribution.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -4,8 +4,6 @@ Elasticsearch documents both. Grafana sends the first if a panel groups by time 
 `--control` puts `rate` directly in the histogram.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

@@ -1,10 +1,8 @@
 """An order or a pipeline that reads a string from `top_metrics` must use that value, or be refused with a 400.
 
-For a keyword, an IP address or a quoted number, the buckets silently stay in key order and `max_bucket` is null.
+The trigger is a keyword, an IP address or a quoted number.
 `--control` sends plain numbers.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 

@@ -1,7 +1,5 @@
 """`top_metrics` must return an undeclared boolean as true or false, not as 1 or 0. `--control` declares the field."""
 
-# Expected failure: always
-
 import json
 from collections.abc import Iterator
 

@@ -84,8 +84,8 @@ fn create_time_histogram(children: Vec<Aggregation>) -> Vec<Aggregation> {
         source: create_source(TIMESTAMP_FIELD),
         rounding: DateRounding { interval, time_zone: TimeZoneId::UTC, offset_milliseconds: 0 },
         min_doc_count: 0,
-        extended_bounds: HistogramBounds::default(),
-        hard_bounds: HistogramBounds::default(),
+        extended_bounds: Box::default(),
+        hard_bounds: Box::default(),
         order: Vec::new(),
     };
     create_aggregation(AggregationKind::DateHistogram(histogram), children)

@@ -237,6 +237,7 @@ fn unify_aggregations(
     for aggregation in aggregations {
         match &mut aggregation.kind {
             AggregationKind::TopHits { sort, .. } => unify_sort(sort, mappings, conflicts),
+            AggregationKind::DateHistogram(histogram) => histogram.apply_declared_format(mappings),
             AggregationKind::Composite(composite) => {
                 for source in &composite.sources {
                     let key = CursorKey::from_composite_source(source, mappings);
@@ -250,8 +251,8 @@ fn unify_aggregations(
 }
 
 impl SearchRequest {
-    /// Gives each sort key one unit for the indexes with `mappings`, and fills `type_conflicts`. `None` if that changes
-    /// nothing.
+    /// Gives each sort key one unit for the indexes with `mappings`, fills `type_conflicts`, and reads histogram bounds in
+    /// their declared format. `None` if that changes nothing.
     pub fn unify_key_types(&self, mappings: &[&Mapping]) -> Option<Self> {
         let (mut sort, mut aggregations) = (self.sort.clone(), self.aggregations.clone());
         let mut type_conflicts = Vec::new();

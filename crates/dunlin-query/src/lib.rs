@@ -11,6 +11,7 @@ mod cursor;
 mod execute;
 mod finalize;
 mod highlight;
+mod histogram_bounds;
 mod inspection;
 mod matcher;
 mod partial;

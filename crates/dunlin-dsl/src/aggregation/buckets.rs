@@ -1,11 +1,11 @@
 //! `terms`, `multi_terms`, `rare_terms`, `histogram`, `date_histogram`, `filters` and `composite`.
 
+use dunlin_core::Result;
 use dunlin_core::limits::MAX_BUCKETS;
-use dunlin_core::{Result, Timestamp};
 use dunlin_query::{
     AggregationKind, BucketOrder, CalendarUnit, CompositeAggregation, CompositeSource, CompositeSourceKind,
-    DateHistogramAggregation, DateRounding, HistogramAggregation, HistogramBounds, Interval, SortOrder,
-    TermFilter, TermsAggregation, ValueSource,
+    DateHistogramAggregation, DateRounding, HistogramAggregation, HistogramBounds, Interval, Literal,
+    SortOrder, TermFilter, TermsAggregation, ValueSource,
 };
 
 use super::{AggregationReader, Layout, ParsedAggregation};
@@ -106,19 +106,26 @@ impl AggregationReader<'_, '_> {
     pub(super) fn read_date_histogram(&mut self) -> Result<ParsedAggregation> {
         let source = self.take_source()?;
         let dates = self.dates.clone();
-        let read_bound = |node: Node| -> Result<Timestamp> {
+        let read_bound = |node: Node| -> Result<Literal> {
+            if node.is_string() {
+                let literal = dates.read_literal(node)?;
+                // The field's declared format, which is unknown here, may apply.
+                if literal.default_format_zone.is_some() {
+                    return Ok(literal);
+                }
+            }
             // A JSON number is in milliseconds, whatever the format.
             let is_formatted = node.is_string() && dates.read_time_range(node).is_ok();
             let mut bound_dates = dates.clone();
             bound_dates.format.take_if(|_| !is_formatted);
-            Ok(bound_dates.read_time_range(node)?.start)
+            Ok(Literal::from_timestamp(bound_dates.read_time_range(node)?.start))
         };
         let histogram = DateHistogramAggregation {
             source,
             rounding: self.take_date_rounding()?,
             min_doc_count: self.object.take_integer("min_doc_count")?.unwrap_or(0),
-            extended_bounds: self.take_bounds("extended_bounds", read_bound)?,
-            hard_bounds: self.take_bounds("hard_bounds", read_bound)?,
+            extended_bounds: Box::new(self.take_bounds("extended_bounds", read_bound)?),
+            hard_bounds: Box::new(self.take_bounds("hard_bounds", read_bound)?),
             order: self.take_bucket_order()?,
         };
         Ok((
@@ -148,23 +155,29 @@ impl AggregationReader<'_, '_> {
         Ok(DateRounding { interval, time_zone: self.dates.get_zone_id(), offset_milliseconds })
     }
 
-    fn take_bounds<T: PartialOrd>(
+    fn take_bounds<T>(
         &mut self,
         key: &str,
         read_bound: impl Fn(Node) -> Result<T>,
     ) -> Result<HistogramBounds<T>> {
-        let Some(node) = self.object.take_node(key) else {
-            return Ok(HistogramBounds { min: None, max: None });
-        };
+        let Some(node) = self.object.take_node(key) else { return Ok(HistogramBounds::default()) };
         node.read_object_with(|object| {
-            let (min, max) = (object.take_value("min", &read_bound)?, object.take_value("max", &read_bound)?);
-            if max.is_some() && min > max {
-                return Err(
-                    node.create_invalid_error(format_args!("[{key}.min] cannot be greater than [{key}.max]"))
-                );
-            }
-            Ok(HistogramBounds { min, max })
+            Ok(HistogramBounds {
+                min: object.take_value("min", &read_bound)?,
+                max: object.take_value("max", &read_bound)?,
+            })
         })
+    }
+
+    fn take_numeric_bounds(&mut self, key: &str) -> Result<HistogramBounds<f64>> {
+        let bounds = self.take_bounds(key, |node| node.read_float())?;
+        if bounds.max.is_some() && bounds.min > bounds.max {
+            return Err(self
+                .object
+                .node
+                .create_invalid_error(format_args!("[{key}.min] cannot be greater than [{key}.max]")));
+        }
+        Ok(bounds)
     }
 
     pub(super) fn read_histogram(&mut self) -> Result<ParsedAggregation> {
@@ -173,8 +186,8 @@ impl AggregationReader<'_, '_> {
             interval: self.take_numeric_interval()?,
             offset: self.object.take_value("offset", Node::read_float)?.unwrap_or(0.0),
             min_doc_count: self.object.take_integer("min_doc_count")?.unwrap_or(0),
-            extended_bounds: self.take_bounds("extended_bounds", |node| node.read_float())?,
-            hard_bounds: self.take_bounds("hard_bounds", |node| node.read_float())?,
+            extended_bounds: self.take_numeric_bounds("extended_bounds")?,
+            hard_bounds: self.take_numeric_bounds("hard_bounds")?,
             order: self.take_bucket_order()?,
         };
         Ok((

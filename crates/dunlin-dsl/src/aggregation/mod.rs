@@ -7,9 +7,9 @@ mod ranges;
 mod script;
 
 use dunlin_core::Result;
-use dunlin_query::{Aggregation, AggregationKind, ValueSource};
+use dunlin_query::{Aggregation, AggregationKind, RangeType, ValueSource};
 
-pub(crate) use self::ranges::{NamedRange, RangeType};
+pub(crate) use self::ranges::NamedRange;
 use crate::hit_options::HitOptions;
 use crate::json::{JsonWriter, Node, ObjectReader};
 use crate::literal::DateOptions;

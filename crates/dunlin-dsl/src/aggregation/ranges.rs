@@ -3,17 +3,10 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use dunlin_core::Result;
-use dunlin_query::{AggregationKind, BucketRange, Literal};
+use dunlin_query::{AggregationKind, BucketRange, Literal, RangeType};
 
 use super::{AggregationReader, Layout, ParsedAggregation};
 use crate::json::Node;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum RangeType {
-    Number,
-    Date,
-    Ip,
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct NamedRange {
@@ -37,6 +30,7 @@ impl AggregationReader<'_, '_> {
         });
         let kind = AggregationKind::Range {
             source,
+            range_type,
             ranges: ranges.iter().map(|range| range.bounds.clone()).collect(),
         };
         Ok((kind, Layout::Ranges { range_type, is_keyed: self.object.take_flag("keyed")?, ranges }))

@@ -2,9 +2,9 @@
 
 use dunlin_core::convert_to_milliseconds;
 use dunlin_date::DateFormat;
-use dunlin_query::Literal;
+use dunlin_query::{Literal, RangeType};
 
-use crate::aggregation::{AggregationFormat, Layout, NamedRange, RangeType};
+use crate::aggregation::{AggregationFormat, Layout, NamedRange};
 use crate::json::{JsonWriter, format_double};
 use crate::value_format::format_date;
 

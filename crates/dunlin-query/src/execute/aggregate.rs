@@ -239,7 +239,7 @@ impl<'a> Collector<'a> {
                 Reader::Filters { nodes, has_other_bucket: *has_other_bucket, bitmaps: Vec::new() }
             }
             Operation::Metric { field, missing, kind } => {
-                Reader::Metric(MetricReader::new(field, missing.as_ref(), *kind))
+                Reader::Metric(MetricReader::new(field, missing.as_ref(), kind))
             }
             Operation::TopHits(plan) => Reader::TopHits(Box::new(HitReader::new(plan, segment))),
         };

@@ -273,7 +273,9 @@ fn read_sort_value(
                 values.push(output.clone());
             }
             stored.read_value(code, buffer, output);
-            convert_to_sort_value(output);
+            if !column.keeps_booleans {
+                convert_to_sort_value(output);
+            }
             value_count += 1;
         });
     }

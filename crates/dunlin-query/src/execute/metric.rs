@@ -8,7 +8,7 @@ use super::partition::Partition;
 use super::rows::Rows;
 use crate::Value;
 use crate::conversion::Conversion;
-use crate::partial::{DistinctSketch, PartialAggregation, PartialStats, QuantileSketch};
+use crate::partial::{DistinctSketch, PartialAggregation, PartialStats, QuantileSketch, RankCounts};
 use crate::plan::aggregation::MetricKind;
 use crate::plan::field::ValueField;
 
@@ -21,14 +21,16 @@ const BLOCK_ROW_COUNT: u32 = 2_048;
 pub(crate) enum MetricState {
     Stats(PartialStats),
     Quantiles(Box<QuantileSketch>),
+    Ranks(RankCounts),
     Distinct { sketch: DistinctSketch, pending: Vec<u64> },
 }
 
 impl MetricState {
-    pub fn new(kind: MetricKind) -> Self {
+    pub fn new(kind: &MetricKind) -> Self {
         match kind {
             MetricKind::Count | MetricKind::Stats { .. } => Self::Stats(PartialStats::default()),
             MetricKind::Quantiles => Self::Quantiles(Box::default()),
+            MetricKind::Ranks { .. } => Self::Ranks(RankCounts::default()),
             MetricKind::Distinct => Self::Distinct { sketch: DistinctSketch::default(), pending: Vec::new() },
         }
     }
@@ -36,6 +38,7 @@ impl MetricState {
     pub fn get_heap_size(&self) -> usize {
         match self {
             Self::Stats(_) => 0,
+            Self::Ranks(counts) => counts.get_heap_size(),
             Self::Quantiles(sketch) => sketch.get_heap_size(),
             Self::Distinct { sketch, pending } => sketch.get_heap_size() + size_of_val(&pending[..]),
         }
@@ -45,6 +48,7 @@ impl MetricState {
         match self {
             Self::Stats(stats) => PartialAggregation::Stats(stats),
             Self::Quantiles(sketch) => PartialAggregation::Quantiles(sketch),
+            Self::Ranks(counts) => PartialAggregation::Ranks(counts),
             Self::Distinct { mut sketch, pending } => {
                 sketch.add_hashes(&pending);
                 PartialAggregation::Distinct(sketch)
@@ -67,7 +71,7 @@ fn buffer_values<T: Copy>(pending: &mut Vec<T>, values: &[T], mut add_batch: imp
 pub(crate) struct MetricReader<'a> {
     field: &'a ValueField,
     missing: Option<&'a Value>,
-    pub kind: MetricKind,
+    pub kind: &'a MetricKind,
     row_count: u32,
     columns: Vec<ValueColumn<'a>>,
     numbers: Vec<f64>,
@@ -79,7 +83,7 @@ pub(crate) struct MetricReader<'a> {
 }
 
 impl<'a> MetricReader<'a> {
-    pub fn new(field: &'a ValueField, missing: Option<&'a Value>, kind: MetricKind) -> Self {
+    pub fn new(field: &'a ValueField, missing: Option<&'a Value>, kind: &'a MetricKind) -> Self {
         let (columns, numbers, indexes, hashes, partition, value, buffer) = Default::default();
         Self {
             field,
@@ -104,19 +108,24 @@ impl<'a> MetricReader<'a> {
     pub fn collect_values(&mut self, state: &mut MetricState, rows: Rows) {
         let missing_count = if self.missing.is_some() { self.count_missing_rows(rows) } else { 0 };
         match state {
-            MetricState::Stats(stats) if self.kind == MetricKind::Count => {
+            MetricState::Stats(stats) if *self.kind == MetricKind::Count => {
                 let mut count = missing_count as u64;
                 self.visit_present_values(rows, |_| count += 1);
                 stats.count += count - self.count_repeated_terms(rows);
             }
             MetricState::Stats(stats) => {
-                let needs_squares = self.kind == MetricKind::Stats { needs_squares: true };
+                let needs_squares = *self.kind == MetricKind::Stats { needs_squares: true };
                 stats.is_date |= self
                     .visit_numbers(rows, missing_count, |numbers| stats.add_values(numbers, needs_squares));
             }
             MetricState::Quantiles(sketch) => {
                 sketch.is_date |=
                     self.visit_numbers(rows, missing_count, |numbers| sketch.add_values(numbers));
+            }
+            MetricState::Ranks(counts) => {
+                if let MetricKind::Ranks { thresholds } = self.kind {
+                    self.visit_numbers(rows, missing_count, |numbers| counts.add_values(thresholds, numbers));
+                }
             }
             MetricState::Distinct { sketch, pending } => {
                 self.gather_hashes(rows);
@@ -134,7 +143,7 @@ impl<'a> MetricReader<'a> {
 
     /// Adds the values of the `i`-th of `rows` to `stats[slots[i]]`.
     pub fn add_to_slots(&mut self, rows: Rows, slots: &[u32], stats: &mut [PartialStats]) {
-        let needs_squares = self.kind == MetricKind::Stats { needs_squares: true };
+        let needs_squares = *self.kind == MetricKind::Stats { needs_squares: true };
         for column in &self.columns {
             let StoredColumn::Numbers(stored) = &column.stored else { continue };
             self.numbers.clear();

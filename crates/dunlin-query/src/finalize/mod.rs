@@ -84,8 +84,27 @@ impl<'a> Candidate<'a> {
 /// The bucket that directly contains a list of aggregations.
 #[derive(Clone, Copy)]
 struct ParentBucket<'a> {
-    kind: &'a AggregationKind,
-    candidate: &'a Candidate<'a>,
+    doc_count: u64,
+    /// The rounding and the start in milliseconds of the nearest enclosing date bucket, which may be this one. The
+    /// missing bucket of a composite has no start.
+    date_bucket: Option<(&'a DateRounding, Option<i64>)>,
+}
+
+impl<'a> ParentBucket<'a> {
+    fn new(kind: &'a AggregationKind, candidate: &Candidate, parent: Option<Self>) -> Self {
+        let own_bucket = kind.find_date_rounding().map(|(index, rounding)| {
+            let key = match candidate.key {
+                BucketKey::Value(key) => Some(key),
+                BucketKey::Composite(keys) => keys.get(index),
+                BucketKey::Index(_) => None,
+            };
+            (rounding, key.and_then(Value::to_f64).map(|start| start as i64))
+        });
+        Self {
+            doc_count: candidate.doc_count,
+            date_bucket: own_bucket.or(parent.and_then(|parent| parent.date_bucket)),
+        }
+    }
 }
 
 struct Finalizer<'a> {
@@ -173,7 +192,11 @@ impl Finalizer<'_> {
                 is_date: sketch.is_date,
             },
             AggregationKind::PercentileRanks { values, .. } => {
-                AggregationResult::Percentiles { values: sketch.compute_ranks(values), is_date: false }
+                let values = match partial {
+                    PartialAggregation::Ranks(counts) => counts.compute_ranks(values),
+                    _ => vec![None; values.len()],
+                };
+                AggregationResult::Percentiles { values, is_date: false }
             }
             AggregationKind::TopHits { sort, from, .. } => match partial {
                 PartialAggregation::TopHits { total, hits } => AggregationResult::TopHits {
@@ -185,7 +208,7 @@ impl Finalizer<'_> {
             },
             AggregationKind::Rate { source, unit, counts_values } => {
                 let amount = match (source, counts_values) {
-                    (None, _) => parent.map_or(0.0, |parent| parent.candidate.doc_count as f64),
+                    (None, _) => parent.map_or(0.0, |parent| parent.doc_count as f64),
                     (Some(_), true) => get_stats().count as f64,
                     (Some(_), false) => get_stats().sum,
                 };
@@ -197,7 +220,7 @@ impl Finalizer<'_> {
             AggregationKind::Filter(_) | AggregationKind::Missing(_) => {
                 let buckets = partial.list_buckets();
                 let candidate = Candidate::new(&BucketKey::Index(0), buckets.first());
-                AggregationResult::SingleBucket(self.finalize_bucket(aggregation, &candidate)?)
+                AggregationResult::SingleBucket(self.finalize_bucket(aggregation, &candidate, parent)?)
             }
             AggregationKind::Terms(terms)
                 if let PartialAggregation::TermCounts(counts) = partial
@@ -205,17 +228,22 @@ impl Finalizer<'_> {
             {
                 let (buckets, other_count) =
                     counts.select_buckets(terms.size as usize, terms.min_doc_count, order)?;
-                let mut result = self.finalize_buckets(aggregation, &buckets)?;
+                let mut result = self.finalize_buckets(aggregation, &buckets, parent)?;
                 if let AggregationResult::Buckets { other_doc_count, .. } = &mut result {
                     *other_doc_count += other_count;
                 }
                 result
             }
-            _ => self.finalize_buckets(aggregation, &partial.list_buckets())?,
+            _ => self.finalize_buckets(aggregation, &partial.list_buckets(), parent)?,
         })
     }
 
-    fn finalize_bucket(&mut self, aggregation: &Aggregation, candidate: &Candidate) -> Result<Bucket> {
+    fn finalize_bucket(
+        &mut self,
+        aggregation: &Aggregation,
+        candidate: &Candidate,
+        parent: Option<ParentBucket>,
+    ) -> Result<Bucket> {
         let key = match (&aggregation.kind, candidate.key) {
             (AggregationKind::DateHistogram(_), BucketKey::Value(Value::Integer(milliseconds))) => {
                 BucketKey::Value(Value::Date(convert_from_milliseconds(*milliseconds)))
@@ -225,7 +253,7 @@ impl Finalizer<'_> {
             }
             (_, key) => key.clone(),
         };
-        let parent = ParentBucket { kind: &aggregation.kind, candidate };
+        let parent = ParentBucket::new(&aggregation.kind, candidate, parent);
         let children = self.finalize_list(&aggregation.children, candidate.children, Some(parent))?;
         Ok(Bucket { key, doc_count: candidate.doc_count, children })
     }
@@ -234,6 +262,7 @@ impl Finalizer<'_> {
         &mut self,
         aggregation: &Aggregation,
         buckets: &[PartialBucket],
+        parent: Option<ParentBucket>,
     ) -> Result<AggregationResult> {
         let buckets = apply_hard_bounds(&aggregation.kind, buckets)?;
         let all_terms;
@@ -263,7 +292,8 @@ impl Finalizer<'_> {
                 });
                 let count_order = [BucketOrder { path: "_count".to_owned(), order: SortOrder::Descending }];
                 let order = if terms.order.is_empty() { &count_order[..] } else { &terms.order };
-                candidates = self.select_candidates(aggregation, candidates, order, terms.size as usize)?;
+                candidates =
+                    self.select_candidates(aggregation, candidates, order, terms.size as usize, parent)?;
                 other_doc_count = buckets.iter().map(|bucket| bucket.doc_count).sum::<u64>()
                     - candidates.iter().map(|candidate| candidate.doc_count).sum::<u64>();
             }
@@ -271,7 +301,7 @@ impl Finalizer<'_> {
             | AggregationKind::Histogram(HistogramAggregation { order, .. })
                 if !order.is_empty() =>
             {
-                candidates = self.select_candidates(aggregation, candidates, order, usize::MAX)?;
+                candidates = self.select_candidates(aggregation, candidates, order, usize::MAX, parent)?;
             }
             AggregationKind::Composite(composite) => {
                 candidates.sort_by(|left, right| composite.compare_keys(left.key, right.key));
@@ -281,7 +311,7 @@ impl Finalizer<'_> {
         }
         self.bucket_count += candidates.len();
         check_bucket_count(self.bucket_count)?;
-        let buckets = candidates.iter().map(|candidate| self.finalize_bucket(aggregation, candidate));
+        let buckets = candidates.iter().map(|candidate| self.finalize_bucket(aggregation, candidate, parent));
         let mut buckets = buckets.collect::<Result<_>>()?;
         pipeline::apply_parent_pipelines(&aggregation.children, &mut buckets)?;
         Ok(AggregationResult::Buckets { buckets, other_doc_count })
@@ -294,29 +324,26 @@ impl Finalizer<'_> {
         candidates: Vec<Candidate<'a>>,
         order: &[BucketOrder],
         size: usize,
+        parent: Option<ParentBucket>,
     ) -> Result<Vec<Candidate<'a>>> {
         let mut columns = Vec::new();
         for entry in order {
             let path = ResolvedPath::resolve(&entry.path, &aggregation.children)?;
             let is_key = matches!(path.target, PathTarget::Key);
-            let numbers = candidates.iter().map(|candidate| {
-                Ok(path
-                    .read_number(&self.finalize_path(aggregation, candidate, &path.steps)?)
-                    .unwrap_or(f64::NAN))
+            let values = candidates.iter().map(|candidate| {
+                Ok(path.read_order_value(&self.finalize_path(aggregation, candidate, &path.steps, parent)?))
             });
-            columns.push((
-                entry.order,
-                if is_key { None } else { Some(numbers.collect::<Result<Vec<f64>>>()?) },
-            ));
+            columns
+                .push((entry.order, if is_key { None } else { Some(values.collect::<Result<Vec<_>>>()?) }));
         }
         let compare_indexes = |&left: &usize, &right: &usize| {
             // Candidates are in order of key.
             let compare_keys = || left.cmp(&right);
-            let mut orderings = columns.iter().map(|(order, numbers)| match numbers {
+            let mut orderings = columns.iter().map(|(order, values)| match values {
                 None => order.apply_to(compare_keys()),
-                Some(numbers) => match numbers[left].partial_cmp(&numbers[right]) {
-                    Some(ordering) => order.apply_to(ordering),
-                    None => numbers[left].is_nan().cmp(&numbers[right].is_nan()),
+                Some(values) => match (&values[left], &values[right]) {
+                    (Some(left), Some(right)) => order.apply_to(left.cmp(right)),
+                    (left, right) => left.is_none().cmp(&right.is_none()),
                 },
             });
             orderings.find(|ordering| *ordering != Ordering::Equal).unwrap_or_else(compare_keys)
@@ -336,7 +363,9 @@ impl Finalizer<'_> {
         aggregation: &Aggregation,
         candidate: &Candidate,
         steps: &[usize],
+        parent: Option<ParentBucket>,
     ) -> Result<Bucket> {
+        let parent = Some(ParentBucket::new(&aggregation.kind, candidate, parent));
         let mut children = Vec::new();
         if let Some((&index, later_steps)) = steps.split_first() {
             let (child, partial) = (&aggregation.children[index], candidate.children.get(index));
@@ -344,21 +373,17 @@ impl Finalizer<'_> {
             children.push(if child.kind.has_single_bucket() {
                 let buckets = partial.map(PartialAggregation::list_buckets).unwrap_or_default();
                 let candidate = Candidate::new(&BucketKey::Index(0), buckets.first());
-                AggregationResult::SingleBucket(self.finalize_path(child, &candidate, later_steps)?)
+                AggregationResult::SingleBucket(self.finalize_path(child, &candidate, later_steps, parent)?)
             } else {
-                self.finalize_aggregation(
-                    child,
-                    partial,
-                    Some(ParentBucket { kind: &aggregation.kind, candidate }),
-                )?
+                self.finalize_aggregation(child, partial, parent)?
             });
         }
         Ok(Bucket { key: BucketKey::Index(0), doc_count: candidate.doc_count, children })
     }
 }
 
-fn round_bounds(rounding: &Rounding, bounds: HistogramBounds<i64>) -> [Option<i64>; 2] {
-    [bounds.min, bounds.max].map(|bound| Some(rounding.round_down(convert_to_milliseconds(bound?))))
+fn round_bounds(rounding: &Rounding, bounds: [Option<i64>; 2]) -> [Option<i64>; 2] {
+    bounds.map(|bound| Some(rounding.round_down(convert_to_milliseconds(bound?))))
 }
 
 /// As in Elasticsearch, the upper bound is exclusive for dates and inclusive for numbers.
@@ -372,8 +397,8 @@ fn apply_hard_bounds<'a>(
         )
     };
     let [start, end] = match kind {
-        AggregationKind::DateHistogram(histogram) if histogram.hard_bounds != HistogramBounds::default() => {
-            round_bounds(&histogram.rounding.compile()?, histogram.hard_bounds)
+        AggregationKind::DateHistogram(histogram) if *histogram.hard_bounds != HistogramBounds::default() => {
+            round_bounds(&histogram.rounding.compile()?, histogram.read_hard_bounds()?)
                 .map(|bound| bound.map(|bound| count_buckets(&|key| key < bound as f64)))
         }
         AggregationKind::Histogram(HistogramAggregation { interval, hard_bounds, .. }) => [
@@ -401,7 +426,7 @@ fn list_keys(kind: &AggregationKind, buckets: &[PartialBucket]) -> Result<Option
                 buckets,
                 histogram.min_doc_count,
                 read_key,
-                round_bounds(&rounding, histogram.extended_bounds),
+                round_bounds(&rounding, histogram.read_extended_bounds()?),
                 |key| rounding.next_bucket(key),
             )?;
             keys.into_iter().map(|key| BucketKey::Value(Value::Integer(key))).collect()
@@ -455,19 +480,17 @@ fn list_histogram_keys<Key: Copy + PartialOrd>(
     Ok(keys)
 }
 
-/// How many times `unit` fits into the date histogram bucket `parent`.
+/// How many times `unit` fits into the nearest date bucket around a rate.
 fn count_rate_units(unit: Option<CalendarUnit>, parent: Option<ParentBucket>) -> Result<f64> {
-    let (Some(unit), Some(ParentBucket { kind: AggregationKind::DateHistogram(histogram), candidate })) =
-        (unit, parent)
-    else {
+    let (Some(unit), Some((rounding, start))) = (unit, parent.and_then(|parent| parent.date_bucket)) else {
         return Ok(1.0);
     };
-    let bucket_length = match (histogram.rounding.interval, candidate.key) {
+    let bucket_length = match (rounding.interval, start) {
         (Interval::Fixed(milliseconds), _) => milliseconds,
-        (Interval::Calendar(interval), BucketKey::Value(Value::Integer(start)))
+        (Interval::Calendar(interval), Some(start))
             if interval.is_month_based() && !unit.is_month_based() =>
         {
-            histogram.rounding.compile()?.next_bucket(*start).saturating_sub(*start)
+            rounding.compile()?.next_bucket(start).saturating_sub(start)
         }
         (Interval::Calendar(interval), _) => interval.get_length(),
     };

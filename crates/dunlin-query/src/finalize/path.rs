@@ -140,6 +140,37 @@ impl ResolvedPath {
         }
     }
 
+    /// The string or IP address that this path selects from a `top_metrics` in `bucket`.
+    fn find_text_value<'a>(&self, bucket: &'a Bucket) -> Option<&'a Value> {
+        let PathTarget::TopMetric(index) = self.target else { return None };
+        let AggregationResult::TopHits { hits, .. } = follow_steps(&self.steps, &bucket.children)? else {
+            return None;
+        };
+        hits.first()?.sort_values.get(index).filter(|value| matches!(value, Value::String(_) | Value::Ip(_)))
+    }
+
+    /// The value by which an `order` ranks `bucket`, if it has one.
+    pub fn read_order_value(&self, bucket: &Bucket) -> Option<Value> {
+        // Adding 0 turns -0 into 0.
+        let read_number = || {
+            self.read_number(bucket)
+                .filter(|number| !number.is_nan())
+                .map(|number| Value::Float(number + 0.0))
+        };
+        self.find_text_value(bucket).cloned().or_else(read_number)
+    }
+
+    /// Fails if this path, which the request spells as `path`, selects a string or an IP address in one of `buckets`.
+    pub fn require_numbers(&self, path: &str, buckets: &[Bucket]) -> Result<()> {
+        if buckets.iter().all(|bucket| self.find_text_value(bucket).is_none()) {
+            return Ok(());
+        }
+        Err(format_error!(
+            InvalidArgument,
+            "a pipeline aggregation needs numbers, but path [{path}] refers to a string or an IP address in [top_metrics]"
+        ))
+    }
+
     /// Returns `None` if the result is absent, and NaN if it has no value.
     pub fn read_number(&self, bucket: &Bucket) -> Option<f64> {
         if self.steps.is_empty() {

@@ -78,11 +78,12 @@ pub(crate) fn apply_sibling_pipelines(
 ) -> Result<()> {
     for (index, aggregation) in aggregations.iter().enumerate() {
         let AggregationKind::Pipeline(pipeline) = &aggregation.kind else { continue };
-        let (true, Some(path)) = (pipeline.is_sibling(), pipeline.paths.first()) else { continue };
-        let (steps, path) = ResolvedPath::resolve_sibling(path, aggregations)?;
+        let (true, Some(path_text)) = (pipeline.is_sibling(), pipeline.paths.first()) else { continue };
+        let (steps, path) = ResolvedPath::resolve_sibling(path_text, aggregations)?;
         let Some(AggregationResult::Buckets { buckets, .. }) = follow_steps(&steps, results) else {
             continue;
         };
+        path.require_numbers(path_text, buckets)?;
         let (buckets, mut numbers): (Vec<&Bucket>, Vec<f64>) = buckets
             .iter()
             .filter_map(|bucket| Some((bucket, pipeline.read_number(&path, bucket)?)))
@@ -125,6 +126,9 @@ pub(crate) fn apply_parent_pipelines(children: &[Aggregation], buckets: &mut Vec
     for (index, pipeline) in order_pipelines(children)?.into_iter().filter(|entry| !entry.1.is_sibling()) {
         let paths = pipeline.paths.iter().map(|path| ResolvedPath::resolve(path, children));
         let paths: Vec<ResolvedPath> = paths.collect::<Result<_>>()?;
+        for (path, path_text) in paths.iter().zip(&pipeline.paths) {
+            path.require_numbers(path_text, buckets)?;
+        }
         let read_variables = |bucket: &Bucket| -> Vec<f64> {
             paths.iter().map(|path| pipeline.read_number(path, bucket).unwrap_or(f64::NAN)).collect()
         };

@@ -6,6 +6,7 @@
 mod distinct;
 pub(crate) mod hit_order;
 mod quantiles;
+mod ranks;
 mod sum;
 mod term_counts;
 
@@ -17,6 +18,7 @@ pub(crate) use distinct::DistinctSketch;
 use dunlin_core::{Error, Result, format_error};
 use hit_order::{HitOrder, collapse_hits, compare_with_missing};
 pub(crate) use quantiles::QuantileSketch;
+pub(crate) use ranks::{RankCounts, sort_thresholds};
 use serde::{Deserialize, Serialize};
 pub(crate) use sum::PartialStats;
 pub(crate) use term_counts::{TermCounts, TermRun};
@@ -73,6 +75,7 @@ pub(crate) enum PartialAggregation {
         total: u64,
         hits: TopHits,
     },
+    Ranks(RankCounts),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -260,6 +263,7 @@ impl PartialAggregation {
             (Self::TermCounts(counts), Self::TermCounts(others), _) => counts.merge(others),
             (Self::Stats(stats), Self::Stats(other), _) => stats.merge(other),
             (Self::Distinct(sketch), Self::Distinct(other), _) => sketch.merge(other),
+            (Self::Ranks(counts), Self::Ranks(other), _) => counts.merge(other),
             (Self::Quantiles(sketch), Self::Quantiles(other), _) => sketch.merge(other),
             (
                 Self::TopHits { total, hits },
@@ -281,6 +285,7 @@ impl PartialAggregation {
             Self::TimeCounts(counts) => size_of_val(&counts[..]),
             Self::TermCounts(counts) => counts.get_heap_size(),
             Self::Distinct(sketch) => sketch.get_heap_size(),
+            Self::Ranks(counts) => counts.get_heap_size(),
             Self::Quantiles(sketch) => sketch.get_heap_size(),
             Self::TopHits { hits, .. } => hits.get_heap_size(),
         }

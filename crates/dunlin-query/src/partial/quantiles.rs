@@ -249,18 +249,6 @@ impl QuantileSketch {
         percents.iter().map(compute_percentile).collect()
     }
 
-    /// The percentage of values below each of `values`, with equal ones counted as half below.
-    pub fn compute_ranks(&self, values: &[f64]) -> Vec<Option<f64>> {
-        let counts = self.list_cumulative_counts();
-        let count_before = |index: usize| index.checked_sub(1).map_or(0, |index| counts[index].1);
-        let compute_rank = |&value: &f64| {
-            let below = count_before(counts.partition_point(|entry| entry.0 < value));
-            let up_to = count_before(counts.partition_point(|entry| entry.0 <= value));
-            (self.count > 0).then(|| 50.0 * (below + up_to) as f64 / self.count as f64)
-        };
-        values.iter().map(compute_rank).collect()
-    }
-
     pub fn get_heap_size(&self) -> usize {
         size_of::<Self>()
             + (self.values.capacity() + self.window.capacity()) * 8

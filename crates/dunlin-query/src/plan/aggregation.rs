@@ -3,17 +3,18 @@
 
 use std::ops::RangeBounds;
 
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, ValueOptions, format_error};
 use dunlin_date::Rounding;
 
 use super::Compiler;
-use super::field::{Usage, ValueField};
+use super::field::{FieldClass, Usage, ValueField};
 use super::node::{BoolNode, FieldSelector, Leaf, Node, SelectedFields};
 use super::predicate::read_range;
 use crate::conversion::Conversion;
 use crate::cursor::read_cursor_value;
 use crate::matcher::TermMatcher;
 use crate::partial::hit_order::HitOrder;
+use crate::partial::sort_thresholds;
 use crate::*;
 
 pub(crate) struct AggregationPlan {
@@ -67,11 +68,12 @@ pub(crate) enum Operation {
     TopHits(HitPlan),
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 pub(crate) enum MetricKind {
     Count,
     Stats { needs_squares: bool },
     Quantiles,
+    Ranks { thresholds: Vec<f64> },
     Distinct,
 }
 
@@ -181,6 +183,8 @@ pub(crate) struct SortColumn {
     pub missing: Value,
     pub mode: SortMode,
     pub uses_nanoseconds: bool,
+    /// For a metric of `top_metrics`. In a sort, booleans become 0 and 1.
+    pub keeps_booleans: bool,
 }
 
 impl HitPlan {
@@ -278,7 +282,13 @@ impl Compiler<'_> {
             };
             let default_mode = if key.order == SortOrder::Ascending { SortMode::Min } else { SortMode::Max };
             let mode = key.mode.unwrap_or(default_mode);
-            columns.push(Some(SortColumn { field, missing, mode, uses_nanoseconds: key.uses_nanoseconds() }));
+            columns.push(Some(SortColumn {
+                field,
+                missing,
+                mode,
+                uses_nanoseconds: key.uses_nanoseconds(),
+                keeps_booleans: false,
+            }));
         }
         let is_ordered_by_ties =
             self.constant_score.is_some() && sort.iter().all(|field| field.key == SortKey::Score);
@@ -453,15 +463,23 @@ impl Compiler<'_> {
                 compile_metric(source, MetricKind::Stats { needs_squares: false })?
             }
             AggregationKind::Cardinality(source) => compile_metric(source, MetricKind::Distinct)?,
-            AggregationKind::Percentiles { source, .. } | AggregationKind::PercentileRanks { source, .. } => {
-                compile_metric(source, MetricKind::Quantiles)?
+            AggregationKind::PercentileRanks { source, values } => {
+                compile_metric(source, MetricKind::Ranks { thresholds: sort_thresholds(values) })?
             }
+            AggregationKind::Percentiles { source, .. } => compile_metric(source, MetricKind::Quantiles)?,
             AggregationKind::TopHits { sort, from, size, metric_fields } => {
                 let metric_keys: Vec<_> = metric_fields.iter().map(|name| create_metric_key(name)).collect();
-                Operation::TopHits(self.compile_hits(sort, &metric_keys, *from as usize + *size as usize)?)
+                let mut plan = self.compile_hits(sort, &metric_keys, *from as usize + *size as usize)?;
+                plan.columns[plan.sort.len()..]
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|column| column.keeps_booleans = true);
+                Operation::TopHits(plan)
             }
             AggregationKind::Terms(terms) => self.compile_terms(terms)?,
             AggregationKind::DateHistogram(histogram) => {
+                histogram.read_extended_bounds()?;
+                histogram.read_hard_bounds()?;
                 let rounding = histogram.rounding.compile()?;
                 match self.compile_source(&histogram.source, Usage::Dates)? {
                     (field, _) if field.is_timestamp() => Operation::TimeHistogram(rounding),
@@ -485,8 +503,11 @@ impl Compiler<'_> {
                 create_filters(vec![Node::None])
             }
             AggregationKind::Missing(source) => create_filters(vec![self.compile_missing(&source.field)?]),
-            AggregationKind::Range { source, ranges } => create_filters(
-                ranges.iter().map(|range| self.compile_range(source, range)).collect::<Result<_>>()?,
+            AggregationKind::Range { source, range_type, ranges } => create_filters(
+                ranges
+                    .iter()
+                    .map(|range| self.compile_range(source, *range_type, range))
+                    .collect::<Result<_>>()?,
             ),
             AggregationKind::Composite(request) => self.compile_composite(request)?,
         })
@@ -507,7 +528,12 @@ impl Compiler<'_> {
         Ok(Node::All(0.0).subtract_node(Node::Fields { selectors, tie_breaker: 0.0 }))
     }
 
-    fn compile_range(&mut self, source: &ValueSource, range: &BucketRange) -> Result<Node> {
+    fn compile_range(
+        &mut self,
+        source: &ValueSource,
+        range_type: RangeType,
+        range: &BucketRange,
+    ) -> Result<Node> {
         if source.field.contains('*') {
             return Err(format_error!(
                 Unsupported,
@@ -518,7 +544,7 @@ impl Compiler<'_> {
             range.from.clone().map(|value| RangeBound { value, is_inclusive: true, is_normalized: false });
         let upper =
             range.to.clone().map(|value| RangeBound { value, is_inclusive: false, is_normalized: false });
-        let mut should = Vec::new();
+        let mut should = vec![self.compile_range_values(&source.field, range_type, &lower, &upper)?];
         if let Some(literal) = &source.missing {
             let field = self.resolve_values(&source.field, Usage::Keys)?;
             let contains_missing = |conversion: &Conversion| {
@@ -527,6 +553,7 @@ impl Compiler<'_> {
                 )
             };
             let is_contained = match field.get_conversion() {
+                _ if range_type == RangeType::Ip => contains_missing(&Conversion::Ip)?,
                 Conversion::Raw | Conversion::Mixed(_) => {
                     contains_missing(&Conversion::Numbers).or_else(|_| {
                         contains_missing(&Conversion::Date { format: None, has_nanoseconds: false })
@@ -538,10 +565,48 @@ impl Compiler<'_> {
                 should.push(self.compile_missing(&source.field)?);
             }
         }
-        should.push(
-            self.compile_query(&Query::from_predicate(&source.field, Predicate::Range { lower, upper }))?,
-        );
         Ok(BoolNode { should, min_should_count: 1, ..BoolNode::default() }.simplify())
+    }
+
+    /// Unlike a `range` query, this never compares values as text.
+    fn compile_range_values(
+        &mut self,
+        name: &str,
+        range_type: RangeType,
+        lower: &Option<RangeBound>,
+        upper: &Option<RangeBound>,
+    ) -> Result<Node> {
+        let predicate = Predicate::Range { lower: lower.clone(), upper: upper.clone() };
+        let mut parts = self.resolver.resolve_name(name)?;
+        let class = match (parts.first().map(|(_, class)| class), range_type) {
+            (None, _) => return Ok(Node::None),
+            (Some(FieldClass::Undeclared { .. } | FieldClass::Typed(Conversion::Ip)), RangeType::Ip) => {
+                FieldClass::Typed(Conversion::Ip)
+            }
+            (_, RangeType::Ip) => {
+                return Err(format_error!(
+                    InvalidArgument,
+                    "Field [{name}] is not of type ip, so it is not supported for aggregation [ip_range]"
+                ));
+            }
+            (Some(FieldClass::Undeclared { options, .. }), _) if lower.is_some() || upper.is_some() => {
+                let dates = Conversion::Date { format: None, has_nanoseconds: false };
+                read_range(&Conversion::Numbers, lower, upper).or_else(|error| match range_type {
+                    RangeType::Date => read_range(&dates, lower, upper),
+                    _ => read_range(&dates, lower, upper).or(Err(error)),
+                })?;
+                let options = ValueOptions { has_text_dates: false, ..*options };
+                FieldClass::Undeclared { has_keyword_strings: false, is_named: true, options }
+            }
+            _ => {
+                // Refuses keyword, text and ip fields.
+                self.resolver.resolve_values(name, Usage::Numbers)?;
+                return self.compile_query(&Query::from_predicate(name, predicate));
+            }
+        };
+        let node = self.compile_counted(&predicate, &class, false)?;
+        let fields = SelectedFields::One { name: name.to_owned(), source: parts.swap_remove(0).0, node };
+        Ok(Node::Fields { selectors: vec![FieldSelector { boost: 1.0, fields }], tie_breaker: 0.0 })
     }
 
     fn compile_composite(&mut self, request: &CompositeAggregation) -> Result<Operation> {

@@ -1,7 +1,6 @@
 //! The aggregation tree. Options that only change the response's text (`format`, `keyed`, `meta`, the
 //! names of ranges) are not part of it.
 
-use dunlin_core::Timestamp;
 pub use dunlin_date::{CalendarUnit, Interval};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +33,7 @@ pub enum AggregationKind {
     /// `range`, `date_range` and `ip_range`: `Buckets`, one for each of `ranges` in the same order.
     Range {
         source: ValueSource,
+        range_type: RangeType,
         ranges: Vec<BucketRange>,
     },
     /// `SingleBucket`.
@@ -71,7 +71,8 @@ pub enum AggregationKind {
         size: u32,
         metric_fields: Vec<String>,
     },
-    /// `Metric`, directly below a date histogram. Without `source` it is the rate of rows, and without
+    /// `Metric`, at any depth below a date histogram or a composite with one such source.
+    /// Without `source` it is the rate of rows, and without
     /// `unit` the rate per bucket. `counts_values` is `mode: value_count`.
     Rate {
         source: Option<ValueSource>,
@@ -168,10 +169,16 @@ pub struct DateRounding {
 }
 
 /// The `min` and `max` of `extended_bounds` or `hard_bounds`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HistogramBounds<T> {
     pub min: Option<T>,
     pub max: Option<T>,
+}
+
+impl<T> Default for HistogramBounds<T> {
+    fn default() -> Self {
+        Self { min: None, max: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -179,8 +186,10 @@ pub struct DateHistogramAggregation {
     pub source: ValueSource,
     pub rounding: DateRounding,
     pub min_doc_count: u64,
-    pub extended_bounds: HistogramBounds<Timestamp>,
-    pub hard_bounds: HistogramBounds<Timestamp>,
+    /// Each bound is its `time_range.start`, after [`SearchRequest::unify_key_types`](super::SearchRequest::unify_key_types)
+    /// has applied the field's declared format.
+    pub extended_bounds: Box<HistogramBounds<Literal>>,
+    pub hard_bounds: Box<HistogramBounds<Literal>>,
     /// By default ascending key.
     pub order: Vec<BucketOrder>,
 }
@@ -195,6 +204,14 @@ pub struct HistogramAggregation {
     pub hard_bounds: HistogramBounds<f64>,
     /// By default ascending key.
     pub order: Vec<BucketOrder>,
+}
+
+/// What a range aggregation compares: `range`, `date_range` or `ip_range`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RangeType {
+    Number,
+    Date,
+    Ip,
 }
 
 /// `from` is inclusive and `to` exclusive. Both use a date's `time_range.start`.

@@ -45,7 +45,7 @@ impl SearchRequest {
         let mut validator = Validator { clause_count: 0 };
         validator.count_clauses(self.sort.len(), 0)?;
         self.post_filter.iter().chain([&self.query]).try_for_each(|query| validator.check_query(query, 0))?;
-        validator.check_aggregations(&self.aggregations, None, 0)
+        validator.check_aggregations(&self.aggregations, None, None, 0)
     }
 
     /// Whether BM25 needs a pass over the segments first: run [`Self::create_statistics_request`] on the
@@ -181,6 +181,22 @@ impl MinimumShouldMatch {
 }
 
 impl AggregationKind {
+    /// The rounding of a date histogram or of a composite's only such source, with its index in a bucket's key.
+    pub(crate) fn find_date_rounding(&self) -> Option<(usize, &DateRounding)> {
+        match self {
+            Self::DateHistogram(histogram) => Some((0, &histogram.rounding)),
+            Self::Composite(composite) => {
+                let mut roundings =
+                    composite.sources.iter().enumerate().filter_map(|(index, source)| match &source.kind {
+                        CompositeSourceKind::DateHistogram(rounding) => Some((index, rounding)),
+                        _ => None,
+                    });
+                roundings.next().filter(|_| roundings.next().is_none())
+            }
+            _ => None,
+        }
+    }
+
     pub(crate) fn has_many_buckets(&self) -> bool {
         self.is_histogram()
             || matches!(self, Self::Terms(_) | Self::Range { .. } | Self::Filters { .. } | Self::Composite(_))
@@ -373,10 +389,12 @@ impl Validator {
         self.count_clauses(1, depth)
     }
 
+    /// `date_rounding` is that of the nearest enclosing aggregation with date buckets.
     fn check_aggregations(
         &mut self,
         aggregations: &[Aggregation],
         parent: Option<&AggregationKind>,
+        date_rounding: Option<&DateRounding>,
         depth: usize,
     ) -> Result<()> {
         self.count_clauses(aggregations.len(), depth)?;
@@ -386,8 +404,15 @@ impl Validator {
                 AggregationKind::Terms(terms) => (1 + terms.extra_sources.len()).min(MAX_MULTI_TERMS_SOURCES),
                 _ => 1,
             };
-            self.check_aggregations(&aggregation.children, Some(&aggregation.kind), depth + level_count)?;
-            self.check_aggregation(aggregation, parent, depth)
+            let child_rounding =
+                aggregation.kind.find_date_rounding().map(|(_, rounding)| rounding).or(date_rounding);
+            self.check_aggregations(
+                &aggregation.children,
+                Some(&aggregation.kind),
+                child_rounding,
+                depth + level_count,
+            )?;
+            self.check_aggregation(aggregation, parent, date_rounding, depth)
                 .map_err(|error| error.add_context(format_args!("aggregation [{}]", aggregation.name)))?;
         }
         order_pipelines(aggregations).map(drop)
@@ -397,6 +422,7 @@ impl Validator {
         &mut self,
         aggregation: &Aggregation,
         parent: Option<&AggregationKind>,
+        date_rounding: Option<&DateRounding>,
         depth: usize,
     ) -> Result<()> {
         let Aggregation { kind, children, .. } = aggregation;
@@ -482,14 +508,14 @@ impl Validator {
                 self.count_clauses(sort.len() + metric_fields.len(), depth)
             }
             AggregationKind::Rate { unit, .. } => {
-                let Some(AggregationKind::DateHistogram(histogram)) = parent else {
+                let Some(rounding) = date_rounding else {
                     return Err(format_error!(
                         InvalidArgument,
-                        "a rate must have a date_histogram as parent"
+                        "a rate must be inside a date_histogram, or a composite with exactly one date_histogram source"
                     ));
                 };
                 let has_months =
-                    matches!(histogram.rounding.interval, Interval::Calendar(unit) if unit.is_month_based());
+                    matches!(rounding.interval, Interval::Calendar(unit) if unit.is_month_based());
                 require!(
                     has_months || !unit.is_some_and(CalendarUnit::is_month_based),
                     InvalidArgument,

@@ -27,6 +27,13 @@ impl Literal {
         Self { text: text.into(), is_string: true, time_range: None, default_format_zone: None }
     }
 
+    /// A date that no declared format changes.
+    pub fn from_timestamp(timestamp: Timestamp) -> Self {
+        let text = dunlin_core::convert_to_milliseconds(timestamp).to_string();
+        let time_range = Some(TimeRange { start: timestamp, end: timestamp });
+        Self { text, is_string: false, time_range, default_format_zone: None }
+    }
+
     /// The date that `text` is in the request's `format`, if the request has one.
     pub(crate) fn get_formatted_time(&self) -> Option<Timestamp> {
         let has_format = self.default_format_zone.is_none() && !self.text.starts_with("now");

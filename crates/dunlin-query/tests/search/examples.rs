@@ -66,11 +66,11 @@ fn create_time_histogram(
             offset_milliseconds: 0,
         },
         min_doc_count: 0,
-        extended_bounds: HistogramBounds {
+        extended_bounds: Box::new(HistogramBounds {
             min: None,
-            max: end_seconds.map(|seconds| START_TIME + seconds * SECOND),
-        },
-        hard_bounds: HistogramBounds::default(),
+            max: end_seconds.map(|seconds| Literal::from_timestamp(START_TIME + seconds * SECOND)),
+        }),
+        hard_bounds: Box::default(),
         order: Vec::new(),
     };
     create_aggregation("time", AggregationKind::DateHistogram(histogram), children)

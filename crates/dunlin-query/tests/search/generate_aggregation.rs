@@ -68,13 +68,18 @@ impl RequestGenerator<'_> {
                 })
             }
             3..5 => {
-                let mut generate_bounds = |percent| HistogramBounds {
-                    min: self
-                        .generate_option(percent, |this| generate_time(&mut this.random) - TIME_SPAN / 2),
-                    max: self
-                        .generate_option(percent, |this| generate_time(&mut this.random) + TIME_SPAN / 2),
+                let mut generate_bounds = |percent| {
+                    let min =
+                        self.generate_option(percent, |this| generate_time(&mut this.random) - TIME_SPAN / 2);
+                    let max =
+                        self.generate_option(percent, |this| generate_time(&mut this.random) + TIME_SPAN / 2);
+                    HistogramBounds {
+                        min: min.map(Literal::from_timestamp),
+                        max: max.map(Literal::from_timestamp),
+                    }
                 };
-                let (extended_bounds, hard_bounds) = (generate_bounds(40), generate_bounds(15));
+                let (extended_bounds, hard_bounds) =
+                    (Box::new(generate_bounds(40)), Box::new(generate_bounds(15)));
                 let (source, rounding) = (self.generate_source(&DATE_FIELDS), self.generate_rounding());
                 let order = self.generate_option(20, Self::generate_order).unwrap_or_default();
                 AggregationKind::DateHistogram(DateHistogramAggregation {
@@ -117,7 +122,8 @@ impl RequestGenerator<'_> {
                     from: generate_bound(this),
                     to: generate_bound(this),
                 });
-                AggregationKind::Range { source, ranges }
+                let range_type = if source.field == "address" { RangeType::Ip } else { RangeType::Number };
+                AggregationKind::Range { source, range_type, ranges }
             }
             7 => AggregationKind::Filter(self.generate_query(2, false)),
             8 => AggregationKind::Filters {

@@ -182,7 +182,7 @@ impl<'a> Oracle<'a> {
                         .collect(),
                 )
             }
-            AggregationKind::Range { source, ranges } => {
+            AggregationKind::Range { source, ranges, .. } => {
                 let read_bound = |bound: &Option<Literal>| {
                     bound
                         .as_ref()
@@ -206,7 +206,8 @@ impl<'a> Oracle<'a> {
                 index_groups(ranges.iter().map(filter_range).collect())
             }
             AggregationKind::DateHistogram(histogram) => {
-                let round_bound = |bound: Option<i64>| {
+                let round_bound = |bound: &Option<Literal>| {
+                    let bound = bound.as_ref().map(|literal| literal.time_range.unwrap().start);
                     bound.map(|timestamp| find_bucket(&histogram.rounding, timestamp / MILLISECOND).0)
                 };
                 let mut groups = group_documents(documents, |document| {
@@ -216,10 +217,11 @@ impl<'a> Oracle<'a> {
                         .collect()
                 });
                 groups.retain(|key, _| {
-                    round_bound(histogram.hard_bounds.min) <= Some(*key)
-                        && round_bound(histogram.hard_bounds.max).is_none_or(|max| *key < max)
+                    round_bound(&histogram.hard_bounds.min) <= Some(*key)
+                        && round_bound(&histogram.hard_bounds.max).is_none_or(|max| *key < max)
                 });
-                let bounds = [histogram.extended_bounds.min, histogram.extended_bounds.max].map(round_bound);
+                let bounds =
+                    [&histogram.extended_bounds.min, &histogram.extended_bounds.max].map(round_bound);
                 fill_gaps(&mut groups, bounds, |key| find_bucket(&histogram.rounding, key).1);
                 groups
                     .into_iter()

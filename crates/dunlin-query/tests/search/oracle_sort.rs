@@ -62,9 +62,13 @@ pub fn list_numbers(document: &Document, source: &ValueSource) -> Vec<(f64, bool
 }
 
 pub fn read_sort_value(document: &Document, field: &SortField) -> Value {
+    read_hit_value(document, field, false)
+}
+
+fn read_hit_value(document: &Document, field: &SortField, keeps_booleans: bool) -> Value {
     let SortKey::Field(name) = &field.key else { return Value::Integer(document.get_doc_value()) };
     let convert_value = |value| match detect_date(value, name) {
-        Value::Boolean(boolean) => Value::Integer(boolean.into()),
+        Value::Boolean(boolean) if !keeps_booleans => Value::Integer(boolean.into()),
         value if field.uses_nanoseconds() || name == "precise" => value,
         value => truncate_date(value),
     };
@@ -106,7 +110,11 @@ pub fn sort_documents(
         timestamp: document.timestamp,
         sequence: SequenceNumber(document.sequence),
         score,
-        sort_values: sort.iter().chain(&metric_keys).map(|field| read_sort_value(document, field)).collect(),
+        sort_values: sort
+            .iter()
+            .map(|field| read_sort_value(document, field))
+            .chain(metric_keys.iter().map(|field| read_hit_value(document, field, true)))
+            .collect(),
     };
     let mut hits: Vec<Hit> = documents.iter().map(create_hit).collect();
     let tie_order = sort

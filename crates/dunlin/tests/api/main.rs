@@ -8,6 +8,7 @@ mod client;
 mod harness;
 
 mod administration;
+mod aggregations;
 mod catalog_changes;
 mod cursors;
 mod dates;

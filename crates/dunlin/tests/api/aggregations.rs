@@ -1,0 +1,158 @@
+//! Aggregations whose result depends on a field's type, its format or an enclosing bucket.
+
+use serde_json::{Value, json};
+
+use crate::client::*;
+
+#[tokio::test]
+async fn computes_aggregations() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    run_cases!(
+        client,
+        compares_ranges_by_type,
+        reads_bounds_in_declared_format,
+        counts_exact_ranks,
+        reads_strings_of_top_metrics,
+        computes_nested_rates
+    );
+}
+
+async fn create_index(client: &Client, index: &str, mappings: Value, sources: &[Value]) {
+    client.fetch_json(&format!("PUT /{index}"), json!({"mappings": mappings})).await;
+    let body: String = sources.iter().map(|source| format!("{{\"index\":{{}}}}\n{source}\n")).collect();
+    let response = client.fetch_json(&format!("POST /{index}/_bulk?refresh=wait_for"), body).await;
+    assert_eq!(response["errors"], false, "{response}");
+}
+
+async fn run_aggregation(client: &Client, index: &str, aggregation: Value) -> Value {
+    let search = json!({"size": 0, "aggs": {"result": aggregation}});
+    client.fetch_json(&format!("POST /{index}/_search"), search).await["aggregations"]["result"].take()
+}
+
+async fn assert_refusal(client: &Client, index: &str, aggregation: Value, fragment: &str) {
+    let search = json!({"size": 0, "aggs": {"result": aggregation}});
+    client.assert_error(&format!("POST /{index}/_search"), search, 400, fragment).await;
+}
+
+async fn compares_ranges_by_type(client: Client) {
+    let template = json!({"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}});
+    let mappings = json!({"dynamic_templates": [template], "properties": {"tag": {"type": "keyword"}}});
+    let sources = [
+        json!({"client": "10.0.0.9", "size": "90", "tag": "1"}),
+        json!({"client": "10.0.0.200", "size": "1000"}),
+        json!({"client": "unknown"}),
+        json!({}),
+    ];
+    create_index(&client, "ranges", mappings, &sources).await;
+    let masks = json!([{"mask": "10.0.0.0/25"}, {"mask": "10.0.0.128/25"}]);
+    for (aggregation, expected) in [
+        (json!({"ip_range": {"field": "client", "ranges": masks}}), json!([1, 1])),
+        (json!({"ip_range": {"field": "client", "ranges": [{"mask": "::/0"}]}}), json!([2])),
+        (json!({"ip_range": {"field": "client", "ranges": masks, "missing": "10.0.0.20"}}), json!([2, 1])),
+        (json!({"range": {"field": "size", "ranges": [{"to": 500}, {"from": 500}]}}), json!([1, 1])),
+    ] {
+        let result = run_aggregation(&client, "ranges", aggregation).await;
+        assert_eq!(collect_values(&result["buckets"], "/doc_count"), expected);
+    }
+    for (aggregation, fragment) in [
+        (json!({"ip_range": {"field": "tag", "ranges": masks}}), "not of type ip"),
+        (json!({"range": {"field": "tag", "ranges": [{"to": 5}]}}), "of type keyword"),
+        (json!({"date_range": {"field": "tag", "ranges": [{"to": "now"}]}}), "of type keyword"),
+        (json!({"range": {"field": "size", "ranges": [{"to": "abc"}]}}), "not a number"),
+    ] {
+        assert_refusal(&client, "ranges", aggregation, fragment).await;
+    }
+}
+
+async fn reads_bounds_in_declared_format(client: Client) {
+    let date = json!({"type": "date", "format": "ddMMyyyy||strict_date_optional_time"});
+    let mappings = json!({"properties": {"day": date, "@timestamp": date}});
+    create_index(&client, "bounds", mappings, &[json!({"day": "01022026", "@timestamp": "2026-02-01"})])
+        .await;
+    for field in ["day", "@timestamp"] {
+        let create_histogram = |min: Value, max: &str| {
+            let bounds = json!({"min": min, "max": max});
+            json!({"date_histogram": {"field": field, "calendar_interval": "1d", "extended_bounds": bounds}})
+        };
+        for min in [json!("30012026"), json!("31012026||-1d"), json!(1_769_731_200_000_i64)] {
+            let result = run_aggregation(&client, "bounds", create_histogram(min, "02022026")).await;
+            assert_eq!(collect_values(&result["buckets"], "/doc_count"), json!([0, 0, 1, 0]));
+        }
+        assert_refusal(
+            &client,
+            "bounds",
+            create_histogram(json!("02022026"), "30012026"),
+            "cannot be greater",
+        )
+        .await;
+        assert_refusal(&client, "bounds", create_histogram(json!("soon"), "30012026"), "[soon]").await;
+    }
+}
+
+async fn counts_exact_ranks(client: Client) {
+    let sources: Vec<_> =
+        (0..1_000).map(|step| json!({"took": if step == 0 { 0 } else { 1_000_000 + step }})).collect();
+    create_index(&client, "ranks", json!({}), &sources).await;
+    for (values, expected) in
+        [(json!([-1, 1_000_100, 1_000_499.5]), json!([0.0, 10.05, 50.0])), (json!([2e6]), json!([100.0]))]
+    {
+        let ranks = json!({"percentile_ranks": {"field": "took", "values": values, "keyed": false}});
+        assert_eq!(
+            collect_values(&run_aggregation(&client, "ranks", ranks).await["values"], "/value"),
+            expected
+        );
+    }
+}
+
+async fn reads_strings_of_top_metrics(client: Client) {
+    let sources = [
+        json!({"host": "a"}),
+        json!({"host": "b", "state": "up", "address": "10.0.0.9", "healthy": true}),
+        json!({"host": "c", "state": "down", "address": "10.0.0.10", "healthy": false}),
+    ];
+    create_index(&client, "top", json!({"properties": {"address": {"type": "ip"}}}), &sources).await;
+    let metrics = json!([{"field": "state"}, {"field": "address"}, {"field": "healthy"}]);
+    let latest = json!({"top_metrics": {"metrics": metrics, "sort": {"@timestamp": "desc"}}});
+    for (path, expected) in [
+        ("latest.state", json!(["c", "b", "a"])),
+        ("latest.address", json!(["b", "c", "a"])),
+        ("latest.healthy", json!(["c", "b", "a"])),
+    ] {
+        let terms = json!({"terms": {"field": "host", "order": {path: "asc"}}, "aggs": {"latest": latest}});
+        assert_eq!(
+            collect_values(&run_aggregation(&client, "top", terms).await["buckets"], "/key"),
+            expected
+        );
+    }
+    let children = json!({"latest": latest, "sorted": {"bucket_sort": {"sort": "latest.state"}}});
+    assert_refusal(&client, "top", json!({"terms": {"field": "host"}, "aggs": children}), "needs numbers")
+        .await;
+    let hosts = json!({"terms": {"field": "host"}, "aggs": {"latest": latest}});
+    let children = json!({"hosts": hosts, "max": {"max_bucket": {"buckets_path": "hosts>latest.state"}}});
+    assert_refusal(&client, "top", json!({"filter": {"match_all": {}}, "aggs": children}), "needs numbers")
+        .await;
+}
+
+async fn computes_nested_rates(client: Client) {
+    let sources = [("a", 28), ("b", 56)]
+        .map(|(host, size)| json!({"@timestamp": "2026-02-03", "host": host, "size": size}));
+    create_index(&client, "rates", json!({}), &sources).await;
+    let months = json!({"field": "@timestamp", "calendar_interval": "1M"});
+    let rate = json!({"rate": {"rate": {"field": "size", "unit": "day"}}});
+    let filtered = json!({"all": {"filter": {"match_all": {}}, "aggs": rate}});
+    let hosts = json!({"terms": {"field": "host", "order": {"all>rate": "desc"}}, "aggs": filtered});
+    let result =
+        run_aggregation(&client, "rates", json!({"date_histogram": months, "aggs": {"hosts": hosts}})).await;
+    assert_eq!(
+        collect_values(&result["buckets"][0]["hosts"]["buckets"], "/all/rate/value"),
+        json!([2.0, 1.0])
+    );
+
+    let create_composite = |first_source: Value| json!({"composite": {"sources": [{"first": first_source}, {"month": {"date_histogram": months}}]}, "aggs": rate});
+    let result =
+        run_aggregation(&client, "rates", create_composite(json!({"terms": {"field": "host"}}))).await;
+    assert_eq!(collect_values(&result["buckets"], "/rate/value"), json!([1.0, 2.0]));
+    assert_refusal(&client, "rates", create_composite(json!({"date_histogram": months})), "exactly one")
+        .await;
+    assert_refusal(&client, "rates", hosts, "inside a date_histogram").await;
+}
