@@ -22,6 +22,7 @@ RELEASED_FIXTURE_HASHES = {
     "segment-v2.bin": "3502139bed8e6cd9a23830b464f762364720cb5fced64cf7a3566d872077fcfb",
     "segment-v3.bin": "56299ea8df8739602d7810b50f8fbd9fe7ef48dfede08e9dc2ac044905567a25",
     "bucket-v3.zip": "8d16ecd74c8a483e781bca96dd4a48604c84513c66bd30a56f356e38ef62dfce",
+    "bucket-v4.zip": "03e434561eb5d0ae7b2e2e356bc5a7683fa6697ffd5c385f271fd2de4bb85e1d",
     "segment-v4.bin": "6f3b67975106ba6131995a0fe1cc12a6f47750345d5aa9e93870f95b115546b4",
 }
 
