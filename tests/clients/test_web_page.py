@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 from conftest import start_cluster
-from playwright.sync_api import APIRequestContext, Page, Playwright, expect, sync_playwright
+from playwright.sync_api import APIRequestContext, Page, Playwright, Route, expect, sync_playwright
 
 SECRET = "a cluster secret for the web page"
 TIMEOUT_MS = 60_000
@@ -154,6 +154,9 @@ def test_shows_only_what_an_api_key_may_read(secured: SecuredCluster, page: Page
     expect(page.get_by_role("alert")).to_contain_text("The credentials were refused")
     sign_in(page, page.url, user="", secret=key["encoded"])
     expect_line_count(page, LINE_COUNT)
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Export NDJSON").click()
+    assert len(download.value.path().read_text().splitlines()) == LINE_COUNT
     page.get_by_label("Index").focus()
     expect(page.locator("#index-names option")).to_have_text(["*", "shop-*", "shop-web"])
     page.get_by_role("link", name="Cluster").click()
@@ -252,13 +255,61 @@ def test_exports_every_match(secured: SecuredCluster, page: Page) -> None:
     expect_line_count(page, len(lines))
     with page.expect_download() as download:
         page.get_by_role("button", name="Export NDJSON").click()
-    assert list(map(json.loads, download.value.path().read_text().splitlines())) == lines
+    exported_lines = list(map(json.loads, download.value.path().read_text().splitlines()))
+    timestamps = [line.pop("@timestamp") for line in exported_lines]
+    assert exported_lines == lines
+    assert timestamps[0] == page.locator("#lines time").first.inner_text().replace(" ", "T") + "Z"
     with page.expect_download() as download:
         page.get_by_role("button", name="Export CSV").click()
     with download.value.path().open(encoding="utf-8-sig", newline="") as file:
         rows = list(csv.DictReader(file))
     assert len(rows) == len(lines)
+    assert [row.pop("@timestamp") for row in rows] == timestamps
     assert rows[1] == {"_index": "exported", "message": f"'{lines[1]['message']}", "trace.id": str(2**62 + 1)}
+
+
+def test_pages_and_exports_overwritten_lines_without_an_error(secured: SecuredCluster, page: Page) -> None:
+    messages = [str(number) for number in range(2500)]
+    body = "".join(
+        f'{{"index":{{"_id":"{message}"}}}}\n{json.dumps(create_line(0) | {"message": message})}\n'
+        for message in messages
+    )
+
+    def overwrite_lines() -> None:
+        assert not secured.post_json("/overwritten/_bulk?refresh=true", body)["errors"]
+
+    def overwrite_before_request(route: Route) -> None:
+        overwrite_lines()
+        route.continue_()
+
+    overwrite_lines()
+    sign_in(page, f"{secured.url}/_ui#index=overwritten&oldest=true&{TIME_RANGE}")
+    expect_line_count(page, len(messages))
+    page.route("**/_search", overwrite_before_request)
+    for line_count in [600, 1100, 1600, 2100, 2500]:
+        page.locator("#more").click()
+        expect(page.locator(".line")).to_have_count(line_count)
+    assert sorted(page.locator(".message").all_text_contents(), key=int) == messages
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Export NDJSON").click()
+    exported_lines = map(json.loads, download.value.path().read_text().splitlines())
+    assert sorted((line["message"] for line in exported_lines), key=int) == messages
+    expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_tail_follows_late_overwritten_and_deleted_lines(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines("late", map(create_line, range(10, LINE_COUNT)))
+    sign_in(page, f"{secured.url}/_ui#index=late&live=true&{TIME_RANGE}")
+    expect(page.locator(".line")).to_have_count(100)
+    secured.write_lines("late", [create_line(119)] * 20)
+    expect(page.locator(".line")).to_have_count(120)
+    # Line 25 is listed, but is not among the 100 newest.
+    secured.post_json("/late/_doc/late", create_line(25) | {"message": "late 1"})
+    expect(page.locator(".message", has_text="late")).to_have_text(["late 1"])
+    secured.post_json("/late/_doc/late", create_line(119) | {"message": "late 2"})
+    expect(page.locator(".message", has_text="late")).to_have_text(["late 2"])
+    secured.post_json("/late/_delete_by_query", {"query": {"ids": {"values": ["late"]}}})
+    expect(page.locator(".message", has_text="late")).to_have_count(0)
 
 
 def test_cluster_view_reports_an_outage_and_a_hang(secured: SecuredCluster, page: Page) -> None:

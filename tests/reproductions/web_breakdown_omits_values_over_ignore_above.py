@@ -2,13 +2,8 @@
 
 Trigger: 3 of 5 lines have a value that is longer than the field's `ignore_above`.
 
-Cause: `createBreakdown` (fields.js) counts other values with `sum_other_doc_count`, which covers only indexed
-values.
-
 With --control every value is within `ignore_above`.
 """
-
-# Expected failure: depends on timing
 
 import re
 

@@ -2,13 +2,8 @@
 
 Trigger: the cluster view is opened while a request of the export is in flight.
 
-Cause: `activateView` (main.js) aborts the export's signal, and `reportError` (results.js) ignores an error
-after an abort.
-
 With --control the view does not change.
 """
-
-# Expected failure: depends on timing
 
 from playwright.sync_api import Dialog, Download, Route
 

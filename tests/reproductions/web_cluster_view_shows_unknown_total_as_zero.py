@@ -2,12 +2,8 @@
 
 Trigger: the view is opened while the indexer is paused with SIGSTOP.
 
-Cause: `renderTiles` (cluster.js) sums `Number(null)` for each shard without a status.
-
 With --control the indexer is not paused.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

@@ -3,13 +3,8 @@
 Trigger: a line also has `db.host`, its `host` is a `text` field, or only `host.id` or `container_id` names
 its origin.
 
-Cause: `ORIGIN_FIELD` (lines.js) matches every name that ends in `host` and no id, and `createContext` filters
-with `match_phrase`, which also matches `web-1-canary` in a `text` field.
-
 With --control each line has only a `host` with the default mapping.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, format_timestamp, run_page_script
 

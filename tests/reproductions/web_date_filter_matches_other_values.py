@@ -2,12 +2,8 @@
 
 Trigger: the value has no milliseconds, or no time of day.
 
-Cause: `createQuery` (search.js) sends the text in a `match_phrase`, which rounds a date to a range.
-
 With --control each value has milliseconds.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

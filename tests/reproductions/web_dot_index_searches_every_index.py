@@ -2,12 +2,8 @@
 
 Trigger: the index is `.` or `..`.
 
-Cause: `runSearch` (search.js) puts the name in the URL's path, which the browser normalizes to `/_search`.
-
 With --control the index is `missing`.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

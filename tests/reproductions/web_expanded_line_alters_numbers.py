@@ -2,13 +2,8 @@
 
 Trigger: a number has a trailing zero or exceeds the precision or range of a double.
 
-Cause: `fetchJson` (api.js) parses numbers as doubles, and `preserveLargeInteger` returns a string, which is
-quoted inside an array.
-
 With --control a double represents each number exactly.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

@@ -2,13 +2,8 @@
 
 Trigger: a line has both `"a.b"` and `"a":{"b":…}`, or repeats a key.
 
-Cause: `formatCsv` (export.js) keeps one value for each flattened name, and `JSON.parse` keeps the last value
-of a repeated key.
-
 With --control the keys are distinct.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

@@ -2,12 +2,8 @@
 
 Trigger: a query is typed and not submitted before the export.
 
-Cause: the export buttons (results.js) use the state of the previous search.
-
 With --control the query is submitted.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

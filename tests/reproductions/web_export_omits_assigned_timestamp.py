@@ -2,12 +2,8 @@
 
 Trigger: the line was written without `@timestamp`.
 
-Cause: `exportLines` (export.js) saves `_source`, and the assigned time is only in the hit's sort values.
-
 With --control the line has its own `@timestamp`.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, format_timestamp, run_page_script
 

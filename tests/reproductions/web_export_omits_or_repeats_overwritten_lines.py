@@ -2,13 +2,8 @@
 
 Trigger: the same 6,000 ids are written again between two requests of the export.
 
-Cause: `exportLines` (export.js) pages with `search_after` on `_doc` without a point in time, and an
-overwrite changes `_doc`.
-
 With --control nothing is written during the export.
 """
-
-# Expected failure: depends on timing
 
 import json
 import re

@@ -2,12 +2,8 @@
 
 Trigger: the time range starts inside the first bar's interval.
 
-Cause: `renderHistogram` (histogram.js) selects whole intervals, and the bar counts only lines in the range.
-
 With --control the time range starts with the interval.
 """
-
-# Expected failure: depends on timing
 
 import re
 

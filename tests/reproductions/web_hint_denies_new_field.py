@@ -2,12 +2,8 @@
 
 Trigger: the field is first written within 30 s after the page fetched the list of fields.
 
-Cause: `listHints` (hints.js) uses the list that `loadFields` (results.js) caches for 30 s.
-
 With --control the field is written before the page loads.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

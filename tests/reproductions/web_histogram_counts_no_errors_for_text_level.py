@@ -2,12 +2,8 @@
 
 Trigger: `level` is a `text` field, which has no terms aggregation.
 
-Cause: `renderHistogram` (histogram.js) prints an error count even if no level field was aggregated.
-
 With --control `level` is a `keyword` field.
 """
-
-# Expected failure: depends on timing
 
 import re
 

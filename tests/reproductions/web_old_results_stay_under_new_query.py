@@ -2,13 +2,8 @@
 
 Trigger: the searcher is paused with SIGSTOP, and another query is submitted.
 
-Cause: `showResults` (results.js) only sets `aria-busy`, which halves the opacity. The lines and counts stay
-without a label until the request times out.
-
 With --control the searcher is not paused.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

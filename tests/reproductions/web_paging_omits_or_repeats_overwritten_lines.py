@@ -2,13 +2,8 @@
 
 Trigger: the same 300 ids are written again after the first page.
 
-Cause: `loadNextPage` (results.js) pages with `search_after` on `_doc` without a point in time, and an
-overwrite changes `_doc`.
-
 With --control nothing is written after the first page.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, format_timestamp, run_page_script
 

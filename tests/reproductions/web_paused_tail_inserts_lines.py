@@ -2,12 +2,8 @@
 
 Trigger: a poll with a new line is in flight when "Pause" is clicked.
 
-Cause: `showResults` (results.js) checks `isPaused` before a poll and not after it.
-
 With --control the poll in flight has no new line.
 """
-
-# Expected failure: depends on timing
 
 from playwright.sync_api import Route
 

@@ -2,13 +2,8 @@
 
 Trigger: `OR` follows an implicit `AND`, or a negated phrase has no tokens.
 
-Cause: by Lucene's rules, `OR` makes both of its operands optional and a clause without tokens is dropped.
-`listHints` (hints.js) reports neither.
-
 With --control the queries use parentheses and the keyword field.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

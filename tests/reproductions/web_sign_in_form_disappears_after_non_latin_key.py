@@ -2,12 +2,8 @@
 
 Trigger: the key has letters outside Latin-1. The script answers each API request with 401.
 
-Cause: `fetchJson` (api.js) throws while it sets the `Authorization` header, so no 401 restores the form.
-
 With --control the key is ASCII.
 """
-
-# Expected failure: depends on timing
 
 import re
 

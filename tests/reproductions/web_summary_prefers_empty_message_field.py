@@ -2,12 +2,8 @@
 
 Trigger: an empty `log` and a numeric `severity` precede them in the line.
 
-Cause: `findValue` (lines.js) takes the first candidate in the order of the line's keys.
-
 With --control `message` and `level` come first.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, run_page_script
 

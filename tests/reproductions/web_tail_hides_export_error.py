@@ -2,12 +2,8 @@
 
 Trigger: the export fails during a live tail. The script answers its requests with 400.
 
-Cause: `loadFirstPage` (results.js) hides the banner after each complete poll, whatever it reports.
-
 With --control the live tail is off.
 """
-
-# Expected failure: depends on timing
 
 import re
 

@@ -2,12 +2,8 @@
 
 Trigger: with 150 lines listed, a poll returns 40 hits and a failed shard. The script rewrites the response.
 
-Cause: `mergeTail` (results.js) replaces the list with any page of under 100 hits, even a partial one.
-
 With --control the partial response keeps all of its hits.
 """
-
-# Expected failure: depends on timing
 
 from playwright.sync_api import Route
 

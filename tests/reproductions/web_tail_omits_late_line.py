@@ -2,13 +2,8 @@
 
 Trigger: a line arrives after more than 100 lines with a later timestamp.
 
-Cause: each poll fetches only the 100 newest lines, and `mergeTail` (results.js) marks a gap only if they do
-not overlap the listed lines.
-
 With --control the line has the current time.
 """
-
-# Expected failure: depends on timing
 
 from web_page_support import WebPage, format_timestamp, run_page_script
 

@@ -2,12 +2,8 @@
 
 Trigger: the browser's clock is 2 h ahead of the server's.
 
-Cause: the handler (explorer.js) computes the start from the browser's clock, and the server resolves the end.
-
 With --control the clocks agree.
 """
-
-# Expected failure: depends on timing
 
 from datetime import UTC, datetime, timedelta
 

@@ -1,9 +1,29 @@
 // Calls the API of the node that served the page.
 
 import { showBanner } from "./dom.js";
+import { listMembers, splitJson } from "./format.js";
 
 const STORAGE_KEY = "dunlin-authorization";
 const REQUEST_TIMEOUT_MS = 60_000;
+/** A smaller offset can result from the latency and the 1 s resolution of the `Date` header. */
+const MIN_CLOCK_OFFSET_MS = 3000;
+
+let clockOffsetMs = 0;
+
+/** Estimates the server's time from its latest response, in milliseconds since the epoch. */
+export function getServerTime() {
+  return Date.now() + clockOffsetMs;
+}
+
+/**
+ * @param {string} index A name or a pattern.
+ * @param {string} endpoint
+ */
+export function createIndexPath(index, endpoint) {
+  // The browser removes these path segments, even if they are percent-encoded, which would select every index.
+  if (index === "." || index === "..") throw new Error(`The index name "${index}" is invalid.`);
+  return `/${encodeURIComponent(index)}/${endpoint}`;
+}
 
 /**
  * @param {string} user Empty if `secret` is an encoded API key.
@@ -34,28 +54,44 @@ function preserveLargeInteger(_key, value, context) {
 }
 
 /**
+ * Sets the `sourceText` of each hit to its `_source` as it is stored.
+ * @param {{sourceText?: string}[]} hits
+ * @param {string} responseText
+ */
+function attachSourceTexts(hits, responseText) {
+  /** @type {(json: string, key: string) => string} */
+  const getMember = (json, key) => new Map(listMembers(json)).get(key) ?? "{}";
+  for (const [index, json] of splitJson(getMember(getMember(responseText, "hits"), "hits")).entries()) {
+    hits[index].sourceText = getMember(json, "_source");
+  }
+}
+
+/**
  * Throws the server's reason if the request fails. A 401 also fires `unauthorized` on the window.
  * @param {string} path
  * @param {AbortSignal} signal
  * @param {object} [body]
- * @param {(key: string, value: unknown, context?: {source?: string}) => unknown} reviver For `JSON.parse`.
+ * @param {string} method
  * @returns {Promise<any>}
  */
-export async function fetchJson(path, signal, body, reviver = preserveLargeInteger) {
+export async function fetchJson(path, signal, body, method = body ? "POST" : "GET") {
   const headers = new Headers({ "Content-Type": "application/json", "X-Requested-With": "XMLHttpRequest" });
   const authorization = sessionStorage.getItem(STORAGE_KEY);
   if (authorization) headers.set("Authorization", authorization);
   // The origin has no `user:password@`, which `fetch` refuses in the page's own URL.
   const response = await fetch(location.origin + path, {
-    method: body ? "POST" : "GET",
+    method,
     headers,
     body: JSON.stringify(body),
     signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
   });
+  const offsetMs = Date.parse(response.headers.get("Date") ?? "") - Date.now();
+  if (!Number.isNaN(offsetMs)) clockOffsetMs = Math.abs(offsetMs) < MIN_CLOCK_OFFSET_MS ? 0 : offsetMs;
   const text = await response.text();
   const isJson = response.headers.get("Content-Type")?.includes("json");
-  const result = isJson ? JSON.parse(text, reviver) : undefined;
+  const result = isJson ? JSON.parse(text, preserveLargeInteger) : undefined;
   signal.throwIfAborted();
+  if (result?.hits?.hits?.length) attachSourceTexts(result.hits.hits, text);
   if (response.ok && isJson) return result;
   const reason = result?.error?.root_cause?.[0]?.reason ?? result?.error?.reason ?? text.slice(0, 500);
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: reason }));
@@ -65,9 +101,10 @@ export async function fetchJson(path, signal, body, reviver = preserveLargeInteg
 /**
  * @param {string} title
  * @param {unknown} error
+ * @param {string} [bannerId]
  */
-export function showError(title, error) {
-  showBanner("error", title, error instanceof Error ? error.message : String(error));
+export function showError(title, error, bannerId) {
+  showBanner("error", title, error instanceof Error ? error.message : String(error), bannerId);
 }
 
 /**

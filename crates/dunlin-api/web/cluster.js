@@ -53,7 +53,7 @@ let history = [];
  * @param {string} role
  */
 function computeMeanCpu(nodes, role) {
-  const members = nodes.filter((node) => node.role === role);
+  const members = nodes.filter((node) => node.role === role && node.cpu != null);
   return members.reduce((sum, node) => sum + Number(node.cpu), 0) / members.length;
 }
 
@@ -121,15 +121,27 @@ function renderTiles(nodes, shards, scaling) {
     formatCount(nodes.filter((node) => node.role === role).length),
     scaling ? `${scaling[`${role}s`].desired} desired` : "no autoscaling signal",
   ];
-  /** @param {string} column */
-  const sumShards = (column) => shards.reduce((sum, shard) => sum + Number(shard[column]), 0);
+  /**
+   * A total is unknown if a row lacks its value, as that of an unresponsive node does.
+   * @param {Row[]} rows
+   * @param {string} column
+   * @param {(value: number) => string} format
+   */
+  const formatTotal = (rows, column, format) => {
+    const total = rows.reduce((sum, row) => sum + Number(row[column] ?? Number.NaN), 0);
+    return Number.isNaN(total) ? "unknown" : format(total);
+  };
+  const searchers = nodes.filter((node) => node.role === "searcher");
   const tiles = {
     Searchers: describeTier("searcher"),
     Indexers: describeTier("indexer"),
-    Replicas: [formatCount(nodes.reduce((sum, node) => sum + Number(node.replicas), 0)), "on searchers"],
+    Replicas: [formatTotal(searchers, "replicas", formatCount), "on searchers"],
     Shards: [`${shards.filter((shard) => shard.state === "STARTED").length} of ${shards.length}`, "started"],
-    Lines: [formatCompact(sumShards("docs")), `${formatBytes(sumShards("store"))} in segments`],
-    "Awaiting refresh": [formatCompact(sumShards("unsearchable")), "durable writes"],
+    Lines: [
+      formatTotal(shards, "docs", formatCompact),
+      `${formatTotal(shards, "store", formatBytes)} in segments`,
+    ],
+    "Awaiting refresh": [formatTotal(shards, "unsearchable", formatCompact), "durable writes"],
   };
   const elements = Object.entries(tiles).map(([title, [value, note]]) =>
     createElement(

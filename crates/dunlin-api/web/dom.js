@@ -50,12 +50,28 @@ export function getInput(id) {
  * @param {"error" | "warning"} severity
  * @param {string} title
  * @param {string} detail
+ * @param {string} bannerId
  */
-export function showBanner(severity, title, detail) {
-  const banner = getElement("banner");
+export function showBanner(severity, title, detail, bannerId = "banner") {
+  const banner = getElement(bannerId);
   banner.className = severity;
   banner.replaceChildren(createElement("strong", "", title), " ", detail);
   banner.hidden = false;
+}
+
+/**
+ * The button is disabled while `action` runs.
+ * @param {string} id
+ * @param {(button: HTMLElement) => Promise<void>} action Reports its own errors.
+ */
+export function bindButton(id, action) {
+  const button = getInput(id);
+  button.onclick = async () => {
+    const text = button.textContent;
+    button.disabled = true;
+    await action(button);
+    Object.assign(button, { disabled: false, textContent: text });
+  };
 }
 
 export function hideBanner() {

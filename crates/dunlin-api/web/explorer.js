@@ -1,13 +1,17 @@
 // The log explorer's search form.
 
-import { fetchJson } from "./api.js";
-import { createElement, createSmallButton, getElement, getInput } from "./dom.js";
-import { formatTime } from "./format.js";
+import { fetchJson, getServerTime } from "./api.js";
+import { bindButton, createElement, createSmallButton, getElement, getInput } from "./dom.js";
+import { exportLines } from "./export.js";
+import { formatCount, formatTime } from "./format.js";
 import { showResults } from "./results.js";
 import { parseTime } from "./search.js";
-import { readState, updateState } from "./state.js";
+import { createFragment, readState, updateState } from "./state.js";
 
 /** @import { State } from "./state.js" */
+
+/** @type {ReturnType<typeof showResults>} */
+let results;
 
 /** @param {AbortSignal} signal */
 async function loadIndexNames(signal) {
@@ -41,9 +45,17 @@ export function initializeExplorer() {
     const state = readState();
     const [from, to] = [parseTime(state.from), parseTime(state.to)];
     const end = to + (to - from) / 2;
-    const start = formatTime(Math.max(Math.min(end, Date.now()) - 2 * (to - from), 0));
-    updateState({ from: start, to: end < Date.now() ? formatTime(end) : "now" });
+    const start = formatTime(Math.max(Math.min(end, getServerTime()) - 2 * (to - from), 0));
+    updateState({ from: start, to: end < getServerTime() ? formatTime(end) : "now" });
   };
+  for (const format of ["ndjson", "csv"]) {
+    bindButton(`export-${format}`, (button) => {
+      const form = readForm();
+      if (createFragment(form) !== createFragment({})) updateState(form);
+      const showProgress = (/** @type {number} */ count) => button.replaceChildren(formatCount(count));
+      return exportLines(results.pinnedState, results.matchCount ?? 0, format, showProgress);
+    });
+  }
   // A browser lists only the suggestions that match the input's text, so the text becomes the placeholder.
   const indexInput = getInput("index");
   indexInput.onfocus = () => {
@@ -81,5 +93,5 @@ function renderForm(state) {
  */
 export function showExplorer(state, signal) {
   renderForm(state);
-  showResults(state, signal);
+  results = showResults(state, signal);
 }

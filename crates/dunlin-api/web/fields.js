@@ -4,7 +4,7 @@ import { createElement, createSmallButton, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { addFilter } from "./state.js";
 
-/** @typedef {{buckets: {key: unknown, key_as_string?: string, doc_count: number}[], sum_other_doc_count: number}} Terms */
+/** @typedef {{buckets: {key: unknown, key_as_string?: string, doc_count: number}[], sum_other_doc_count: number, missingCount: number}} Terms */
 
 const MAX_LISTED_FIELD_COUNT = 500;
 
@@ -42,9 +42,16 @@ function createBreakdown(field, terms, lineCount) {
     return row;
   });
   const otherCount = terms.sum_other_doc_count;
-  const note =
-    otherCount > 0 ? `${formatCount(otherCount)} with other values` : rows.length ? "" : "No values";
-  return createElement("div", "breakdown", ...rows, createElement("div", "muted", note));
+  const notes = [
+    otherCount > 0 ? `${formatCount(otherCount)} with other values` : rows.length ? "" : "No values",
+    terms.missingCount > 0 ? `${formatCount(terms.missingCount)} with no indexed value` : "",
+  ];
+  return createElement(
+    "div",
+    "breakdown",
+    ...rows,
+    ...notes.map((note) => createElement("div", "muted", note)),
+  );
 }
 
 /**

@@ -24,9 +24,9 @@ export function formatTime(time) {
   return new Date(time).toISOString().replace("T", " ").slice(0, -1);
 }
 
-/** @param {unknown} value A value of a document. */
-export function formatValue(value) {
-  return typeof value === "string" ? value : JSON.stringify(value);
+/** @param {string} json A value of a document, as it is stored. */
+export function formatValue(json) {
+  return json.startsWith('"') ? String(JSON.parse(json)) : json;
 }
 
 /** @param {unknown} level */
@@ -35,14 +35,41 @@ export function classifyLevel(level) {
   return /^warn/i.test(String(level)) ? "warning" : "normal";
 }
 
+const JSON_TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]]|[^\s"{}[\],:]+/g;
+
 /**
- * @param {object} source
- * @param {string} prefix
- * @returns {[string, unknown][]}
+ * Returns the text of an array's elements, or of an object's keys and values in turn.
+ * `JSON.parse` would round numbers and keep only the last value of a repeated key.
+ * @param {string} json A valid array or object.
  */
-export function flattenSource(source, prefix = "") {
-  return Object.entries(source).flatMap(([key, value]) => {
-    const hasMembers = value instanceof Object && !Array.isArray(value) && Object.keys(value).length > 0;
-    return hasMembers ? flattenSource(value, `${prefix}${key}.`) : [[prefix + key, value]];
-  });
+export function splitJson(json) {
+  const parts = [];
+  let [depth, start] = [0, 0];
+  for (const { 0: token, index } of json.matchAll(JSON_TOKEN)) {
+    if (depth === 1) start = index;
+    if (token === "{" || token === "[") depth += 1;
+    else if (token === "}" || token === "]") depth -= 1;
+    if (depth === 1 && start > 0) parts.push(json.slice(start, index + token.length));
+  }
+  return parts;
+}
+
+/**
+ * @param {string} json An object.
+ * @returns {[string, string][]} Each key, with the JSON text of its value.
+ */
+export function listMembers(json) {
+  const parts = splitJson(json);
+  return parts.flatMap((part, index) => (index % 2 ? [] : [[formatValue(part), parts[index + 1]]]));
+}
+
+/**
+ * @param {string} json An object.
+ * @param {string} prefix
+ * @returns {[string, string][]} Each dotted path, with the JSON text of its value. A path can repeat.
+ */
+export function flattenSource(json, prefix = "") {
+  return listMembers(json).flatMap(([key, value]) =>
+    /^\{\s*"/.test(value) ? flattenSource(value, `${prefix}${key}.`) : [[prefix + key, value]],
+  );
 }

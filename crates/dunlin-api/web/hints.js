@@ -1,6 +1,6 @@
 // Explains the likely mistakes of a search.
 
-import { fetchJson } from "./api.js";
+import { createIndexPath, fetchJson } from "./api.js";
 import { createElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createSort, parseTime } from "./search.js";
@@ -15,12 +15,49 @@ import { createFragment } from "./state.js";
  */
 export async function createTimeRangeHint(state, signal) {
   const body = { size: 1, sort: createSort("desc"), _source: false, track_total_hits: false };
-  const { hits } = await fetchJson(`/${encodeURIComponent(state.index)}/_search`, signal, body);
+  const { hits } = await fetchJson(createIndexPath(state.index, "_search"), signal, body);
   const [newestTime, from, to] = [hits.hits[0]?.sort[0], parseTime(state.from), parseTime(state.to)];
   if (!(newestTime < from)) return "";
   const range = { from: formatTime(newestTime + 1 - (to - from)), to: formatTime(newestTime + 1) };
   const link = createElement("a", "", `The newest line is from ${formatTime(newestTime)}. Show that time.`);
   return Object.assign(link, { href: createFragment(range) });
+}
+
+/**
+ * Phrases and ranges hold no operator and no field name.
+ * @param {string} query
+ */
+function maskLiterals(query) {
+  return query.replace(/\\.|"(\\.|[^"])*"|[[{].*?[\]}]/g, "_");
+}
+
+/**
+ * @param {string} query
+ * @param {Map<string, string>} fields From `fetchFields`. Empty if they are unknown.
+ */
+export function listUnknownFields(query, fields) {
+  const clauses = maskLiterals(query).replace(/_exists_:([^\s)]+)/g, "$1:");
+  const matches = [...clauses.matchAll(/(?:^|[\s(])[+!-]?([@\p{L}][\p{L}\d_.-]*):(?!\/\/|:)/gu)];
+  return matches
+    .map(([, name]) => name)
+    .filter((name) => {
+      const prefix = `${name.replace(/\.keyword$/, "")}.`;
+      return fields.size > 0 && ![...fields.keys()].some((field) => `${field}.`.startsWith(prefix));
+    });
+}
+
+/**
+ * Whether a group has both `OR` and an explicit or implicit `AND`.
+ * @param {string} syntax From `maskLiterals`.
+ * @returns {boolean}
+ */
+function hasMixedOperators(syntax) {
+  const innerGroup = /\(([^()]*)\)/.exec(syntax);
+  const tokens = (innerGroup?.[1] ?? syntax).replace(/:\s+/g, ":").match(/\S+/g) ?? [];
+  const orCount = tokens.filter((token) => /^(OR|\|\|)$/.test(token)).length;
+  const operandCount = tokens.filter((token) => !/^(OR|AND|NOT|\|\||&&)$/.test(token)).length;
+  if (orCount > 0 && operandCount > orCount + 1) return true;
+  return innerGroup !== null && hasMixedOperators(syntax.replace(innerGroup[0], "_"));
 }
 
 /**
@@ -31,19 +68,24 @@ export async function createTimeRangeHint(state, signal) {
  */
 export function listHints(state, fields, shardCount, lineCount) {
   if (shardCount === 0) return [`No index matches "${state.index}".`];
-  // Phrases and ranges hold no operator and no field name.
-  const syntax = state.query.replace(/\\.|"(\\.|[^"])*"|[[{].*?[\]}]/g, "_");
+  const syntax = maskLiterals(state.query);
   const hints = [...syntax.matchAll(/(?<=^|\s)(and|or|not)(?=\s)/g)].map(
     ([word]) => `"${word}" is searched as a word. The operator is ${word.toUpperCase()}.`,
   );
-  const clauses = syntax.replace(/_exists_:([^\s)]+)/g, "$1:");
+  if (hasMixedOperators(syntax)) {
+    hints.push("OR makes the clauses beside it optional. Use parentheses, as in a (b OR c).");
+  }
+  const wordlessPhrase = /([@\p{L}][\p{L}\d_.-]*):\s*("[^"\p{L}\p{N}\p{Extended_Pictographic}]*")/gu;
+  for (const [, name, phrase] of state.query.matchAll(wordlessPhrase)) {
+    const exactName = fields.get(name);
+    if (exactName === undefined || exactName === name) continue;
+    const advice = exactName ? ` Use ${exactName}:${phrase}.` : "";
+    hints.push(`${name}:${phrase} has no word to search for in a text field.${advice}`);
+  }
   // With these operators, a misspelled field changes the result without emptying it.
   const isSuspect = lineCount === 0 || /\b(OR|NOT)\b|(^|[\s(])[!-]\S/.test(syntax);
-  for (const [, name] of clauses.matchAll(/(?:^|[\s(])[+!-]?([@\p{L}][\p{L}\d_.-]*):(?!\/\/|:)/gu)) {
-    const prefix = `${name.replace(/\.keyword$/, "")}.`;
-    if (isSuspect && fields.size > 0 && ![...fields.keys()].some((field) => `${field}.`.startsWith(prefix))) {
-      hints.push(`"${state.index}" has no field "${name}".`);
-    }
+  for (const name of isSuspect ? listUnknownFields(state.query, fields) : []) {
+    hints.push(`"${state.index}" has no field "${name}".`);
   }
   return [...new Set(hints)];
 }

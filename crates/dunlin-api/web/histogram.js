@@ -15,8 +15,10 @@ const HEIGHT = 150;
 /**
  * @param {Bucket[]} buckets
  * @param {number} intervalMs
+ * @param {{from: number, to: number}} range The counted times, which can cover a part of the first and last bucket.
+ * @param {boolean} hasErrorCounts Whether every level field was aggregated.
  */
-export function renderHistogram(buckets, intervalMs) {
+export function renderHistogram(buckets, intervalMs, range, hasErrorCounts) {
   const container = getElement("histogram");
   // A live tail must not replace the chart during a drag.
   if (container.querySelector(".selection")) return;
@@ -32,7 +34,8 @@ export function renderHistogram(buckets, intervalMs) {
       for (const level of part.levels?.buckets ?? []) counts[classifyLevel(level.key)] += level.doc_count;
     }
     counts.normal = Math.max(total - counts.error - counts.warning, 0);
-    const tooltip = `${formatTime(key)} UTC\n${formatCount(total)} lines, ${formatCount(counts.error)} errors`;
+    const errors = hasErrorCounts ? `, ${formatCount(counts.error)} errors` : "";
+    const tooltip = `${formatTime(key)} UTC\n${formatCount(total)} lines${errors}`;
     const bar = createSvgElement("g", { class: "bar" }, createSvgElement("title", {}, tooltip));
     let stackedCount = 0;
     for (const [level, count] of Object.entries(counts).filter(([, count]) => count > 0)) {
@@ -57,7 +60,9 @@ export function renderHistogram(buckets, intervalMs) {
     /** @param {PointerEvent} event */
     const extendSelection = (event) => {
       const times = [findBucketTime(downEvent), findBucketTime(event)];
-      const [from, to] = [Math.min(...times), Math.max(...times) + intervalMs];
+      let [from, to] = [Math.min(...times), Math.max(...times) + intervalMs];
+      if (from === startTime && range.from < from + intervalMs) from = Math.max(from, range.from);
+      if (to === endTime && range.to > to - intervalMs) to = Math.min(to, range.to);
       selection.setAttribute("x", String(getX(from)));
       selection.setAttribute("width", String(getX(to) - getX(from)));
       return { from: formatTime(from), to: formatTime(to) };

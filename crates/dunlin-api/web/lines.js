@@ -1,21 +1,27 @@
 // The list of log lines. A line keeps its element across refreshes, so it stays expanded and selected.
 
-import { fetchJson, showError } from "./api.js";
+import { createIndexPath, fetchJson, showError } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { createFilterButtons } from "./fields.js";
-import { classifyLevel, flattenSource, formatTime, formatValue } from "./format.js";
-import { createSort, LEVEL_FIELDS } from "./search.js";
+import { classifyLevel, flattenSource, formatTime, formatValue, splitJson } from "./format.js";
+import { createSort, fetchFields, LEVEL_FIELDS } from "./search.js";
 import { addFilter } from "./state.js";
 
 /** @import { Filter } from "./state.js" */
 /**
- * @typedef {{_index: string, _id: string, _version: number, _source: object, sort: [number, unknown]}} Hit
+ * @typedef {{_index: string, _id: string, _version: number, sourceText: string, sort: [number, unknown]}} Hit
  * @typedef {Hit & {precedesGap?: boolean}} Line With `precedesGap`, the live tail has skipped lines below it.
  */
 
 const MESSAGE_FIELDS = ["message", "msg", "body.text", "log", "MESSAGE"];
-/** Names such as `host.name` and `kubernetes.pod_name`, which tell the writers of an index apart. */
-const ORIGIN_FIELD = /(^|\.)_?(host|pod|container)([._]?name)?$/i;
+/**
+ * Names such as `host.name` and `kubernetes.pod_name`, which tell the writers of an index apart.
+ * Under another prefix, as in `db.host`, a name describes a peer. The groups are the kind and the id suffix.
+ */
+const ORIGIN_FIELD =
+  /^(?:(?:resource(?:\.attributes)?|kubernetes|k8s|docker|agent|beat|fields|(?:log\.)?syslog)[._])*_?(host|pod|container)(?:[._]?(?:name|hostname|(u?id)))?$/i;
+/** The sizes of the requests for one side's neighbours. A `text` field also matches other hosts' lines. */
+const CONTEXT_PAGE_SIZES = [10, 200, 2000, 2000];
 const CONTEXT_LINE_COUNT = 10;
 const MAX_SUMMARY_LENGTH = 600;
 const MAX_COLUMN_LENGTH = 40;
@@ -25,19 +31,19 @@ let elementsByKey = new Map();
 
 /** @param {Hit} hit */
 export function getLineKey(hit) {
-  return JSON.stringify([hit._index, hit._id, hit._version, hit.sort]);
+  return JSON.stringify([hit._index, hit._id, hit._version, hit.sort[0], hit.sort[1]]);
 }
 
 /**
  * @param {Hit} hit
  * @param {object[]} filter
  * @param {object} options
- * @returns {Promise<Hit[]>}
+ * @returns {Promise<{hits: {hits: Hit[]}, aggregations?: any}>}
  */
-async function searchIndexOfHit(hit, filter, options) {
-  const path = `/${encodeURIComponent(hit._index)}/_search`;
+function searchIndexOfHit(hit, filter, options) {
+  const path = createIndexPath(hit._index, "_search");
   const body = { query: { bool: { filter } }, ...options };
-  return (await fetchJson(path, new AbortController().signal, body)).hits.hits;
+  return fetchJson(path, new AbortController().signal, body);
 }
 
 /**
@@ -51,10 +57,31 @@ async function addMatchingFilter(hit, filter) {
   };
   for (const field of new Set([filter.field, filter.field.replace(/\.keyword$/, "")])) {
     const clauses = [range, { match_phrase: { [field]: filter.value } }];
-    const matches = await searchIndexOfHit(hit, clauses, { size: 1, _source: false });
-    if (matches.length > 0) return addFilter({ ...filter, field });
+    const own = { filter: { ids: { values: [hit._id] } }, aggs: { values: { terms: { field, size: 2 } } } };
+    const aggs = field === filter.field ? { own } : undefined;
+    const { hits, aggregations } = await searchIndexOfHit(hit, clauses, { size: 1, _source: false, aggs });
+    // A date without milliseconds matches a whole second or day, so the filter takes the indexed value.
+    const buckets = aggregations?.own.values.buckets ?? [];
+    const isRounded = buckets.length === 1 && !/\.\d{3}/.test(filter.value);
+    const value = (isRounded && buckets[0].key_as_string) || filter.value;
+    if (hits.hits.length > 0) return addFilter({ ...filter, field, value });
   }
   throw new Error(`The mapping of ${filter.field} does not index this value.`);
+}
+
+/**
+ * @param {Hit} hit
+ * @returns {{name: string, value: string, kind: string, isId: boolean}[]} The values that name its writer.
+ */
+function listOriginValues(hit) {
+  return flattenSource(hit.sourceText).flatMap(([name, json]) => {
+    const match = ORIGIN_FIELD.exec(name);
+    if (!match) return [];
+    const [kind, isId] = [match[1].toLowerCase(), match[2] !== undefined];
+    return (json.startsWith("[") ? splitJson(json) : [json])
+      .filter((element) => !/^(null$|""$|[[{])/.test(element))
+      .map((element) => ({ name, value: formatValue(element), kind, isId }));
+  });
 }
 
 /**
@@ -63,25 +90,44 @@ async function addMatchingFilter(hit, filter) {
  * @param {Map<string, string>} fields
  */
 async function createContext(hit, fields) {
-  const origin = flattenSource(hit._source).filter(
-    ([name, value]) => ORIGIN_FIELD.test(name) && typeof value !== "object",
+  // A name takes precedence over an id, which changes when a container restarts.
+  const origin = listOriginValues(hit).filter(
+    ({ kind, isId }, _, values) => !isId || values.every((other) => other.kind !== kind || other.isId),
   );
-  const filter = origin.map(([name, value]) => ({ match_phrase: { [fields.get(name) || name]: value } }));
-  const [earlier, later] = await Promise.all(
-    [createSort("desc"), createSort("asc")].map((sort) =>
-      searchIndexOfHit(hit, filter, {
-        size: CONTEXT_LINE_COUNT,
-        sort,
-        search_after: hit.sort,
-        track_total_hits: false,
-      }),
-    ),
-  );
+  // Other indexes of the search can map these fields differently.
+  const indexFields = await fetchFields(hit._index, new AbortController().signal);
+  const filter = origin.map(({ name, value }) => ({
+    match_phrase: { [indexFields.get(name) || name]: value },
+  }));
+  /** @param {Hit} line */
+  const hasSameOrigin = (line) => {
+    const values = listOriginValues(line);
+    return origin.every(({ name, value }) =>
+      values.some((other) => other.name === name && other.value === value),
+    );
+  };
+  const notes = new Set(origin.map(({ name, value }) => `${name} = ${value}`));
+  if (origin.length === 0) notes.add("all writers, since the line names no host, pod or container");
+  /** @param {"asc" | "desc"} order */
+  const findNeighbours = async (order) => {
+    const neighbours = [];
+    // A hit from a point in time can have a third sort value.
+    let cursor = hit.sort.slice(0, 2);
+    for (const size of CONTEXT_PAGE_SIZES) {
+      const options = { size, sort: createSort(order), search_after: cursor, track_total_hits: false };
+      const { hits } = (await searchIndexOfHit(hit, filter, options)).hits;
+      neighbours.push(...hits.filter((line) => line._id !== hit._id && hasSameOrigin(line)));
+      if (hits.length < size || neighbours.length >= CONTEXT_LINE_COUNT)
+        return neighbours.slice(0, CONTEXT_LINE_COUNT);
+      cursor = hits[size - 1].sort;
+    }
+    notes.add("incomplete, since too many lines have a similar origin");
+    return neighbours;
+  };
+  const [earlier, later] = await Promise.all([findNeighbours("desc"), findNeighbours("asc")]);
   const lines = [...earlier.reverse(), hit, ...later].map((line) => createLine(line, fields));
   lines[earlier.length].classList.add("current");
-  const title = [hit._index, ...origin.map(([name, value]) => `${name} = ${value}`), "oldest first"].join(
-    " · ",
-  );
+  const title = [hit._index, ...notes, "oldest first"].join(" · ");
   return createElement("div", "context", createElement("div", "gap muted", title), ...lines);
 }
 
@@ -91,9 +137,12 @@ async function createContext(hit, fields) {
  * @returns {HTMLElement}
  */
 function createLine(hit, fields) {
-  const entries = flattenSource(hit._source);
-  /** @param {string[]} names */
-  const findValue = (names) => entries.find(([name]) => names.includes(name))?.[1];
+  const entries = flattenSource(hit.sourceText);
+  /** @param {string[]} names In order of precedence. */
+  const findValue = (names) =>
+    names
+      .flatMap((name) => entries.filter((entry) => entry[0] === name))
+      .find(([, json]) => json !== '""' && json !== "null")?.[1];
   const level = formatValue(findValue(LEVEL_FIELDS) ?? "");
   const summary = createElement(
     "summary",
@@ -104,7 +153,7 @@ function createLine(hit, fields) {
     createElement(
       "span",
       "message",
-      formatValue(findValue(MESSAGE_FIELDS) ?? hit._source).slice(0, MAX_SUMMARY_LENGTH),
+      formatValue(findValue(MESSAGE_FIELDS) ?? hit.sourceText).slice(0, MAX_SUMMARY_LENGTH),
     ),
   );
   const line = createElement("details", "line", summary);
@@ -114,8 +163,9 @@ function createLine(hit, fields) {
     addMatchingFilter(hit, filter).catch((error) => showError("Cannot add the filter.", error));
   const appendDetails = () => {
     const table = line.appendChild(createElement("table", ""));
-    for (const [name, value] of [...entries, ...Object.entries({ _index: hit._index, _id: hit._id })]) {
-      const [field, text] = [typeof value === "object" ? undefined : fields.get(name), formatValue(value)];
+    const metadata = Object.entries({ _index: JSON.stringify(hit._index), _id: JSON.stringify(hit._id) });
+    for (const [name, json] of [...entries, ...metadata]) {
+      const [field, text] = [/^(null$|[[{])/.test(json) ? undefined : fields.get(name), formatValue(json)];
       const cells = [field ? createFilterButtons(field, text, applyFilter) : "", text].map((cell) =>
         createElement("td", "", cell),
       );
@@ -126,7 +176,11 @@ function createLine(hit, fields) {
     const button = line.appendChild(createElement("button", "", "Show surrounding lines"));
     button.onclick = () =>
       createContext(hit, fields).then(
-        (context) => button.replaceWith(context),
+        (context) => {
+          line.querySelector(":scope > .context")?.remove();
+          button.before(context);
+          button.textContent = "Reload surrounding lines";
+        },
         (error) => showError("Cannot load the surrounding lines.", error),
       );
   };

@@ -44,7 +44,16 @@ addEventListener("unauthorized", (event) => {
 // Reloading discards everything that other credentials fetched.
 getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  storeCredentials(getInput("user").value.trim(), getInput("secret").value);
+  const [user, secret] = [getInput("user").value.trim(), getInput("secret").value];
+  // An API key is sent as it is, and a header cannot hold every character.
+  if (!user && /[^ -~]/.test(secret.trim())) {
+    return showBanner(
+      "error",
+      "The API key is invalid.",
+      "An encoded key has only ASCII characters. A password needs a user name.",
+    );
+  }
+  storeCredentials(user, secret);
   location.reload();
 };
 getElement("sign-out").onclick = () => {

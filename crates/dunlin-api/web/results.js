@@ -2,14 +2,23 @@
 // Further pages, breakdowns and exports use the time range that this search covered, however long ago it ran.
 
 import { pollUntilAborted, showError } from "./api.js";
-import { createElement, getElement, getInput, hideBanner } from "./dom.js";
-import { exportLines } from "./export.js";
+import { bindButton, createElement, getElement, hideBanner, showBanner } from "./dom.js";
 import { openFields, renderFields } from "./fields.js";
-import { formatCount, formatTime } from "./format.js";
-import { createTimeRangeHint, listHints } from "./hints.js";
+import { formatCount } from "./format.js";
+import { createTimeRangeHint, listHints, listUnknownFields } from "./hints.js";
 import { renderHistogram } from "./histogram.js";
 import { getLineKey, renderLines } from "./lines.js";
-import { createHistogramRequest, createSort, fetchFields, LEVEL_FIELDS, runSearch } from "./search.js";
+import {
+  createHistogramRequest,
+  createSort,
+  fetchFields,
+  LEVEL_FIELDS,
+  LineReader,
+  parseTime,
+  pinTimeRange,
+  runSearch,
+  TIME_BOUNDS,
+} from "./search.js";
 
 /** @import { Line } from "./lines.js" */
 /** @import { State } from "./state.js" */
@@ -18,6 +27,7 @@ const FIRST_PAGE_SIZE = 100;
 const PAGE_SIZE = 500;
 const MAX_TAIL_LINE_COUNT = 1000;
 const LIVE_INTERVAL_MS = 1000;
+const STALE_TAIL_MS = 5000;
 const FIELDS_LIFETIME_MS = 30_000;
 
 /** @type {{index: string, fetchTime: number, fields: Map<string, string>} | undefined} */
@@ -26,10 +36,11 @@ let cachedFields;
 /**
  * @param {string} index
  * @param {AbortSignal} signal
+ * @param {number} maxAgeMs
  * @returns {Promise<Map<string, string>>}
  */
-async function loadFields(index, signal) {
-  if (cachedFields?.index === index && Date.now() - cachedFields.fetchTime < FIELDS_LIFETIME_MS) {
+async function loadFields(index, signal, maxAgeMs = FIELDS_LIFETIME_MS) {
+  if (cachedFields?.index === index && Date.now() - cachedFields.fetchTime < maxAgeMs) {
     return cachedFields.fields;
   }
   try {
@@ -57,12 +68,52 @@ function mergeTail(newestLines, shownLines) {
   return [...newestLines, ...olderLines].slice(0, MAX_TAIL_LINE_COUNT);
 }
 
+/**
+ * A partial result does not show that a listed line is gone, so it only adds lines.
+ * @param {Line[]} newLines
+ * @param {Line[]} shownLines Newest first.
+ */
+function mergePartialTail(newLines, shownLines) {
+  if (shownLines.length === 0) return newLines;
+  const linesByKey = new Map([...newLines, ...shownLines].map((line) => [getLineKey(line), line]));
+  return [...linesByKey.values()]
+    .sort((left, right) => right.sort[0] - left.sort[0] || Number(right.sort[1]) - Number(left.sort[1]))
+    .slice(0, MAX_TAIL_LINE_COUNT);
+}
+
+/**
+ * Returns the time ranges between the gaps of a live tail, in which it must list every match.
+ * A range omits its oldest millisecond, which a gap or the end of the list can split.
+ * @param {Line[]} lines Newest first.
+ * @param {boolean} isComplete Whether `lines` has every match. Its range then has no start.
+ * @returns {{gte?: number, lt: number}[]}
+ */
+function listTailRanges(lines, isComplete) {
+  const ranges = [];
+  let firstIndex = 0;
+  for (const [index, line] of lines.entries()) {
+    if (!line.precedesGap && index < lines.length - 1) continue;
+    ranges.push({ gte: isComplete ? undefined : line.sort[0] + 1, lt: lines[firstIndex].sort[0] + 1 });
+    firstIndex = index + 1;
+  }
+  return ranges;
+}
+
+function clearResults() {
+  for (const id of ["summary", "hints", "histogram", "lines", "fields"]) getElement(id).replaceChildren();
+  getElement("more").hidden = true;
+}
+
 class Results {
   /** @type {Line[]} */
   lines = [];
   /** @type {Map<string, string>} */
   fields = new Map();
   isPaused = false;
+  /** @type {number | undefined} The count that the summary shows. */
+  matchCount;
+  /** @type {LineReader | undefined} Supplies `lines` after "Show more lines". */
+  reader;
 
   /**
    * @param {State} state
@@ -72,27 +123,43 @@ class Results {
     this.state = state;
     this.pinnedState = state;
     this.signal = signal;
+    signal.addEventListener("abort", () => this.closeReader());
   }
 
   /**
-   * Runs a search with a breakdown of each open field, and renders those.
+   * Runs a search with a breakdown of each open field, and returns the response with a function that renders those.
    * @param {State} state
    * @param {object} options
    * @param {object} otherAggregations
+   * @returns {Promise<any>}
    */
   async searchWithBreakdowns(state, options, otherAggregations = {}) {
     const names = [...openFields].filter((name) => this.fields.get(name));
-    const terms = names.map((name, index) => [
-      `field_${index}`,
-      { terms: { field: this.fields.get(name), size: 5 } },
+    const terms = names.flatMap((name, index) => [
+      [`field_${index}`, { terms: { field: this.fields.get(name), size: 5 } }],
+      [`missing_${index}`, { missing: { field: this.fields.get(name) } }],
     ]);
     const aggs = { ...otherAggregations, ...Object.fromEntries(terms) };
     const response = await runSearch(state, { ...options, track_total_hits: true, aggs }, this.signal);
-    const breakdowns = new Map(names.map((name, index) => [name, response.aggregations?.[`field_${index}`]]));
+    const { aggregations } = response;
+    const breakdowns = new Map(
+      names.map((name, index) => [
+        name,
+        aggregations && {
+          ...aggregations[`field_${index}`],
+          missingCount: aggregations[`missing_${index}`].doc_count,
+        },
+      ]),
+    );
     const reloadBreakdowns = () =>
-      this.searchWithBreakdowns(this.pinnedState, { size: 0 }).catch((error) => this.reportError(error));
-    renderFields(this.fields, breakdowns, response.hits.total.value, reloadBreakdowns);
-    return response;
+      this.searchWithBreakdowns(this.pinnedState, { size: 0 }).then(
+        (result) => result.renderBreakdowns(),
+        (error) => this.reportError(error),
+      );
+    /** @type {() => void} */
+    const renderBreakdowns = () =>
+      renderFields(this.fields, breakdowns, response.hits.total.value, reloadBreakdowns);
+    return { ...response, renderBreakdowns };
   }
 
   /** @param {unknown} error */
@@ -100,29 +167,67 @@ class Results {
     if (!this.signal.aborted) showError("The search failed.", error);
   }
 
+  /**
+   * Returns the search's response, and the lines to list. A live tail also counts the matches in the time ranges
+   * that it lists. If a count differs, a line was late or is gone, so it fetches the whole list.
+   * @param {object} volume The histogram's aggregation.
+   * @returns {Promise<{response: any, lines: Line[]}>}
+   */
+  async searchNewestLines(volume) {
+    const { state, lines: shownLines } = this;
+    const ranges = listTailRanges(shownLines, shownLines.length === this.matchCount);
+    const counts = ranges.map((range, index) => [
+      `range_${index}`,
+      { filter: { range: { "@timestamp": { ...range, format: "epoch_millis" } } } },
+    ]);
+    const aggregations = { volume, ...TIME_BOUNDS, ...Object.fromEntries(counts) };
+    /** @param {number} size */
+    const searchLines = (size) =>
+      this.searchWithBreakdowns(state, { size, sort: createSort(state.order), version: true }, aggregations);
+    let response = await searchLines(FIRST_PAGE_SIZE);
+    if (!response.isPartial) {
+      const lines = mergeTail(response.hits.hits, shownLines);
+      // The lines that exceed the list's limit are counted, but no longer listed.
+      const droppedLines =
+        lines.length < MAX_TAIL_LINE_COUNT
+          ? []
+          : shownLines.slice(shownLines.indexOf(lines[lines.length - 1]) + 1);
+      const times = [...lines, ...droppedLines].map((line) => line.sort[0]);
+      const isCurrent = ranges.every(
+        ({ gte = Number.NEGATIVE_INFINITY, lt }, index) =>
+          times.filter((time) => time >= gte && time < lt).length ===
+          response.aggregations?.[`range_${index}`].doc_count,
+      );
+      if (isCurrent || response.hits.hits.length < FIRST_PAGE_SIZE) return { response, lines };
+      response = await searchLines(MAX_TAIL_LINE_COUNT);
+    }
+    const { hits } = response.hits;
+    return { response, lines: response.isPartial ? mergePartialTail(hits, shownLines) : hits };
+  }
+
+  /** Whether a poll that was in flight at "Pause" must leave the view unchanged. */
+  isViewFrozen() {
+    return this.state.isLive && this.isPaused && this.matchCount !== undefined;
+  }
+
   async loadFirstPage() {
     const { state } = this;
     this.fields = await loadFields(state.index, this.signal);
-    const histogram = createHistogramRequest(
-      state,
-      LEVEL_FIELDS.flatMap((name) => this.fields.get(name) || []),
-    );
-    const time = { field: "@timestamp" };
-    const { hits, aggregations, took, isPartial, _shards } = await this.searchWithBreakdowns(
-      state,
-      { size: FIRST_PAGE_SIZE, sort: createSort(state.order), version: true },
-      { volume: histogram.aggregation, oldest: { min: time }, newest: { max: time } },
-    );
+    // The cached list can be older than a field.
+    if (listUnknownFields(state.query, this.fields).length > 0) {
+      this.fields = await loadFields(state.index, this.signal, 0);
+    }
+    const levelFields = LEVEL_FIELDS.flatMap((name) => this.fields.get(name) ?? []);
+    const histogram = createHistogramRequest(state, levelFields.filter(Boolean));
+    const { response, lines } = await this.searchNewestLines(histogram.aggregation);
+    const { hits, aggregations, took, isPartial, _shards } = response;
     if (!isPartial) hideBanner();
+    if (this.isViewFrozen()) return;
+    this.closeReader();
+    response.renderBreakdowns();
     const total = hits.total.value;
-    this.pinnedState =
-      total > 0 && !isPartial
-        ? {
-            ...state,
-            from: formatTime(aggregations.oldest.value),
-            to: formatTime(aggregations.newest.value + 1),
-          }
-        : state;
+    this.matchCount = total;
+    this.pinnedState = total > 0 && !isPartial ? pinTimeRange(state, aggregations) : state;
     const title = `${isPartial ? "At least " : ""}${formatCount(total)} ${total === 1 ? "line" : "lines"}`;
     const detail = ` in ${took} ms · ${histogram.interval} per bar · UTC`;
     getElement("summary").replaceChildren(
@@ -130,8 +235,13 @@ class Results {
       createElement("span", "muted", detail),
     );
     getElement("hints").textContent = listHints(state, this.fields, _shards.total, total).join(" ");
-    renderHistogram(aggregations?.volume.buckets ?? [], histogram.intervalMs);
-    this.lines = mergeTail(hits.hits, this.lines);
+    // Only the server knows the exact value of a relative bound, so the time of the outermost match replaces it.
+    const [from, to] = /** @type {const} */ (["from", "to"]).map((bound) =>
+      parseTime((state[bound].startsWith("now") ? this.pinnedState : state)[bound]),
+    );
+    const hasErrorCounts = levelFields.length > 0 && levelFields.every(Boolean);
+    renderHistogram(aggregations?.volume.buckets ?? [], histogram.intervalMs, { from, to }, hasErrorCounts);
+    this.lines = lines;
     renderLines(this.lines, this.fields);
     getElement("more").hidden = this.lines.length >= total;
     if (total === 0 && !isPartial && !state.isLive) {
@@ -143,53 +253,65 @@ class Results {
   }
 
   async refreshResults() {
+    const reportStaleTail = () => {
+      if (this.signal.aborted || !this.state.isLive) return;
+      showBanner("warning", "The live tail is waiting for a response.", "Newer lines may be missing.");
+    };
+    const timer = setTimeout(reportStaleTail, STALE_TAIL_MS);
     try {
       await this.loadFirstPage();
     } catch (error) {
       if (this.signal.aborted) return;
       this.reportError(error);
-      // The results of an earlier search must not pass for this one's.
-      for (const id of ["summary", "hints", "histogram", "lines"]) getElement(id).replaceChildren();
+      if (this.isViewFrozen()) return;
+      // The results of an earlier poll must not pass for this one's.
+      clearResults();
       renderFields(this.fields, new Map(), 0, () => this.refreshResults());
-      getElement("more").hidden = true;
+    } finally {
+      clearTimeout(timer);
     }
     getElement("results").ariaBusy = "false";
   }
 
+  closeReader() {
+    this.reader?.closePointInTime();
+    this.reader = undefined;
+  }
+
+  /**
+   * A new point in time also supplies the lines that are already listed, since writes may have changed them.
+   * @returns {Promise<void>}
+   */
   async loadNextPage() {
-    const [lines, sort] = [this.lines, createSort(this.state.order)];
-    const options = {
-      size: PAGE_SIZE,
-      sort,
-      search_after: lines.at(-1)?.sort,
-      version: true,
-      track_total_hits: false,
-    };
-    const { hits } = await runSearch(this.pinnedState, options, this.signal);
-    this.lines = [...lines, ...hits.hits];
+    const isNewReader = !this.reader;
+    this.reader ??= new LineReader(this.pinnedState);
+    const { reader } = this;
+    try {
+      await reader.readLines(this.lines.length + PAGE_SIZE, this.signal);
+    } catch (error) {
+      reader.closePointInTime();
+      this.closeReader();
+      // An earlier point in time may have expired.
+      return isNewReader || this.signal.aborted ? this.reportError(error) : this.loadNextPage();
+    }
+    // The live tail has resumed and replaced the list.
+    if (reader !== this.reader) return reader.closePointInTime();
+    this.lines = [...reader.hits];
     renderLines(this.lines, this.fields);
-    getElement("more").hidden = hits.hits.length < PAGE_SIZE;
+    getElement("more").hidden = reader.isComplete;
+    if (reader.isComplete && this.lines.length < (this.matchCount ?? 0)) {
+      showBanner(
+        "warning",
+        "Fewer lines are listed than were counted.",
+        "The others were deleted or changed after the search.",
+      );
+    }
   }
 
   /** @param {boolean} isPaused */
   setPaused(isPaused) {
     this.isPaused = isPaused;
     getElement("pause").textContent = isPaused ? "Resume" : "Pause";
-  }
-
-  /**
-   * The button is disabled while `action` runs.
-   * @param {string} id
-   * @param {(button: HTMLElement) => Promise<void>} action
-   */
-  bindButton(id, action) {
-    const button = getInput(id);
-    button.onclick = async () => {
-      const text = button.textContent;
-      button.disabled = true;
-      await action(button).catch((error) => this.reportError(error));
-      Object.assign(button, { disabled: false, textContent: text });
-    };
   }
 }
 
@@ -200,15 +322,12 @@ class Results {
 export function showResults(state, signal) {
   const results = new Results(state, signal);
   results.setPaused(false);
-  results.bindButton("more", () => {
+  bindButton("more", () => {
     results.setPaused(true);
     return results.loadNextPage();
   });
-  for (const format of ["ndjson", "csv"]) {
-    results.bindButton(`export-${format}`, (button) =>
-      exportLines(results.pinnedState, format, (count) => button.replaceChildren(formatCount(count)), signal),
-    );
-  }
+  clearResults();
+  getElement("summary").textContent = "Searching…";
   getElement("pause").hidden = !state.isLive;
   getElement("pause").onclick = () => results.setPaused(!results.isPaused);
   // Expanding a line pauses the tail, so that the line stays in view.
@@ -219,4 +338,5 @@ export function showResults(state, signal) {
   const refreshTail = async () => (results.isPaused ? undefined : results.refreshResults());
   if (state.isLive) pollUntilAborted(refreshTail, LIVE_INTERVAL_MS, signal);
   else results.refreshResults();
+  return results;
 }

@@ -1,14 +1,22 @@
 // Turns the page's state into search requests.
 
-import { fetchJson } from "./api.js";
+import { createIndexPath, fetchJson, getServerTime } from "./api.js";
 import { showBanner } from "./dom.js";
+import { formatTime } from "./format.js";
 
+/** @import { Hit } from "./lines.js" */
 /** @import { State } from "./state.js" */
 
 /** @type {Record<string, number>} */
 const UNIT_MS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000, w: 604_800_000 };
 const INTERVALS = "1ms 10ms 50ms 200ms 1s 2s 5s 10s 30s 1m 2m 5m 10m 30m 1h 3h 6h 12h 1d 7d 30d 365d 3650d";
 const MAX_BUCKET_COUNT = 130;
+const MAX_PAGE_SIZE = 2000;
+const KEEP_ALIVE = "10m";
+export const TIME_BOUNDS = {
+  oldest: { min: { field: "@timestamp" } },
+  newest: { max: { field: "@timestamp" } },
+};
 export const LEVEL_FIELDS = ["level", "log.level", "severity_text", "severity"];
 
 /** @param {string} text Such as `15m`. */
@@ -24,7 +32,7 @@ export function parseTime(text) {
   const relative = /^now(?:-(\d+[smhdw]))?$/.exec(text);
   const absolute = /^(\d{4}-\d\d-\d\d)(?:[T ]([\d:.]+)(Z|[+-]\d\d:\d\d)?)?$/.exec(text);
   let time = Number.NaN;
-  if (relative) time = Date.now() - parseDuration(relative[1] ?? "0s");
+  if (relative) time = getServerTime() - parseDuration(relative[1] ?? "0s");
   // `Date.parse` would turn February 31 into a day of March.
   if (absolute && new Date(absolute[1]).toJSON()?.startsWith(absolute[1])) {
     time = Date.parse(`${absolute[1]}T${absolute[2] ?? "00:00"}${absolute[3] ?? "Z"}`);
@@ -104,7 +112,7 @@ export function createQuery(state) {
  * @param {AbortSignal} signal
  */
 export async function runSearch(state, options, signal) {
-  const path = `/${encodeURIComponent(state.index)}/_search?allow_partial_search_results=true`;
+  const path = createIndexPath(state.index, "_search?allow_partial_search_results=true");
   const response = await fetchJson(path, signal, { query: createQuery(state), ...options });
   /** @type {{total: number, failed: number, failures?: {reason: {reason: string}}[]}} */
   const { total, failed, failures = [] } = response._shards;
@@ -122,13 +130,73 @@ export async function runSearch(state, options, signal) {
 }
 
 /**
+ * Narrows the time range to that of a search's matches, so that it no longer moves with `now`.
+ * @param {State} state
+ * @param {{oldest: {value: number}, newest: {value: number}}} bounds The result of `TIME_BOUNDS`.
+ */
+export function pinTimeRange(state, { oldest, newest }) {
+  return { ...state, from: formatTime(oldest.value), to: formatTime(newest.value + 1) };
+}
+
+/** Reads the matches of a search from one point in time, so that no write omits or repeats a line. */
+export class LineReader {
+  /** @type {Hit[]} */
+  hits = [];
+  isComplete = false;
+  /** @type {string | undefined} */
+  pointInTimeId;
+
+  /** @param {State} state */
+  constructor(state) {
+    this.state = state;
+  }
+
+  /**
+   * Reads until `hits` has `lineCount` lines or every match. A partial result is an error.
+   * @param {number} lineCount
+   * @param {AbortSignal} signal
+   * @param {(lineCount: number) => void} [reportProgress]
+   */
+  async readLines(lineCount, signal, reportProgress) {
+    const openPath = createIndexPath(this.state.index, `_pit?keep_alive=${KEEP_ALIVE}`);
+    while (!this.isComplete && this.hits.length < lineCount) {
+      this.pointInTimeId ??= (await fetchJson(openPath, signal, undefined, "POST")).id;
+      const size = Math.min(lineCount - this.hits.length, MAX_PAGE_SIZE);
+      const page = await fetchJson("/_search", signal, {
+        pit: { id: this.pointInTimeId, keep_alive: KEEP_ALIVE },
+        query: createQuery(this.state),
+        size,
+        sort: createSort(this.state.order),
+        search_after: this.hits.at(-1)?.sort,
+        version: true,
+        track_total_hits: false,
+        aggs: this.hits.length === 0 ? TIME_BOUNDS : undefined,
+      });
+      this.pointInTimeId = page.pit_id ?? this.pointInTimeId;
+      this.hits.push(...page.hits.hits);
+      reportProgress?.(this.hits.length);
+      this.isComplete = page.hits.hits.length < size;
+      if (this.isComplete) this.closePointInTime();
+      else if (page.aggregations) this.state = pinTimeRange(this.state, page.aggregations);
+    }
+  }
+
+  closePointInTime() {
+    const id = this.pointInTimeId;
+    this.pointInTimeId = undefined;
+    // After a failure, the point in time expires.
+    if (id) fetchJson("/_pit", new AbortController().signal, { id }, "DELETE").catch(() => {});
+  }
+}
+
+/**
  * @param {string} index
  * @param {AbortSignal} signal
  * @returns {Promise<Map<string, string>>} For each field, the name to aggregate on, or "" if it has none.
  */
 export async function fetchFields(index, signal) {
   /** @type {{fields: Record<string, Record<string, {aggregatable: boolean}>>}} */
-  const { fields } = await fetchJson(`/${encodeURIComponent(index)}/_field_caps?fields=*`, signal);
+  const { fields } = await fetchJson(createIndexPath(index, "_field_caps?fields=*"), signal);
   /** @param {string} name */
   const isAggregatable = (name) =>
     name !== "@timestamp" && Object.values(fields[name]).every((type) => type.aggregatable);
