@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use dunlin_core::{HashSet, Result};
+use dunlin_core::Result;
 
 use super::Compiler;
 use super::field::FieldClass;
@@ -41,25 +41,28 @@ fn find_index_guard(query: &Query) -> Option<Vec<String>> {
 }
 
 impl Query {
-    /// Appends the names of each optional clause that has an index guard.
-    fn collect_index_guards(&self, output: &mut Vec<Vec<String>>) {
+    /// Appends the names of each optional clause in filter context that has an index guard. A scoring clause stays in every
+    /// plan, since its statistics cover all searched indexes.
+    fn collect_index_guards(&self, is_filter: bool, output: &mut Vec<Vec<String>>) {
         let Self::Bool(query) = self else { return };
-        query.must.iter().chain(&query.filter).for_each(|clause| clause.collect_index_guards(output));
-        if query.should.len() > 1 {
+        query.must.iter().for_each(|clause| clause.collect_index_guards(is_filter, output));
+        query.filter.iter().for_each(|clause| clause.collect_index_guards(true, output));
+        if is_filter && query.should.len() > 1 {
             output.extend(query.should.iter().filter_map(find_index_guard));
         }
     }
 
-    /// Removes the clauses of other indexes, which need not fit this one's mapping. `guard_results` is parallel to
+    /// Removes the clauses of other indexes, which need not fit this group's mapping. `guard_results` is parallel to
     /// [`SearchRequest::list_index_guards`].
-    pub(super) fn remove_guarded_clauses(&mut self, guard_results: &mut impl Iterator<Item = bool>) {
+    pub(super) fn remove_guarded_clauses(
+        &mut self,
+        is_filter: bool,
+        guard_results: &mut impl Iterator<Item = bool>,
+    ) {
         let Self::Bool(query) = self else { return };
-        query
-            .must
-            .iter_mut()
-            .chain(&mut query.filter)
-            .for_each(|clause| clause.remove_guarded_clauses(guard_results));
-        if query.should.len() > 1 {
+        query.must.iter_mut().for_each(|clause| clause.remove_guarded_clauses(is_filter, guard_results));
+        query.filter.iter_mut().for_each(|clause| clause.remove_guarded_clauses(true, guard_results));
+        if is_filter && query.should.len() > 1 {
             for clause in &mut query.should {
                 if find_index_guard(clause).is_some() && guard_results.next() == Some(false) {
                     *clause = Self::MatchNone;
@@ -70,10 +73,10 @@ impl Query {
 }
 
 impl SearchRequest {
-    /// For each clause of the query that is limited to some indexes, their names.
-    pub(super) fn list_index_guards(&self) -> Vec<HashSet<String>> {
+    /// For each filter clause of the query that is limited to some indexes, their names.
+    pub(super) fn list_index_guards(&self) -> Vec<Vec<String>> {
         let mut guards = Vec::new();
-        self.query.collect_index_guards(&mut guards);
+        self.query.collect_index_guards(false, &mut guards);
         let add_aliased_indexes = |names: Vec<String>| {
             let aliased = self.aliased_indexes.iter().flatten().find(|(values, _)| *values == names);
             names.into_iter().chain(aliased.into_iter().flat_map(|(_, names)| names.clone())).collect()

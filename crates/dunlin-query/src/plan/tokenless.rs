@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 use std::sync::Arc;
 
-use dunlin_core::{HashMap, Mapping, matches_wildcard};
+use dunlin_core::{HashMap, HashSet, Mapping, matches_wildcard};
 use dunlin_protocol::IndexMetadata;
 
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
@@ -55,8 +55,8 @@ impl SearchRequest {
         patterns.into_iter().map(create_field).collect()
     }
 
-    /// Groups the `indexes` that can share a plan: those with one interned mapping, equal stringless fields and equal filters.
-    /// Yields the request to compile, the mapping and the positions of each group.
+    /// Groups the `indexes` that can share a plan: those with one interned mapping and equal stringless fields. Yields the
+    /// request to compile, the mapping and the positions of each group. The request has the filters of the group's indexes only.
     pub fn group_indexes<'a>(
         &'a self,
         indexes: &'a [Arc<IndexMetadata>],
@@ -66,16 +66,13 @@ impl SearchRequest {
             fields_by_index.entry(&field.index_name).or_default().push(field);
         }
         let (mut groups, mut group_numbers) = (Vec::new(), HashMap::default());
-        let guards = self.list_index_guards();
         for (position, index) in indexes.iter().enumerate() {
-            let guard_results: Vec<_> = guards.iter().map(|names| names.contains(&index.name)).collect();
             let fields = fields_by_index.get(index.name.as_str()).cloned().unwrap_or_default();
             let field_key: Vec<_> =
                 fields.iter().map(|field| (&field.pattern, field.has_text_dates, field.kinds)).collect();
-            let number = *group_numbers
-                .entry((Arc::as_ptr(&index.mapping).addr(), field_key, guard_results.clone()))
-                .or_insert_with(|| {
-                    groups.push((fields, &*index.mapping, Vec::new(), guard_results));
+            let number =
+                *group_numbers.entry((Arc::as_ptr(&index.mapping).addr(), field_key)).or_insert_with(|| {
+                    groups.push((fields, &*index.mapping, Vec::new()));
                     groups.len() - 1
                 });
             groups[number].2.push(position);
@@ -84,10 +81,14 @@ impl SearchRequest {
         if !self.stringless_fields.is_empty() {
             common_request.to_mut().stringless_fields = Vec::new();
         }
-        groups.into_iter().map(move |(fields, mapping, positions, guard_results)| {
+        let guards = self.list_index_guards();
+        groups.into_iter().map(move |(fields, mapping, positions)| {
+            let group_names: HashSet<_> = positions.iter().map(|&position| &indexes[position].name).collect();
+            let guard_results: Vec<_> =
+                guards.iter().map(|names| names.iter().any(|name| group_names.contains(name))).collect();
             let mut request = common_request.clone();
             if guard_results.contains(&false) {
-                request.to_mut().query.remove_guarded_clauses(&mut guard_results.into_iter());
+                request.to_mut().query.remove_guarded_clauses(false, &mut guard_results.into_iter());
             }
             if !fields.is_empty() {
                 request.to_mut().stringless_fields = fields.into_iter().cloned().collect();
