@@ -98,7 +98,8 @@ impl LinkJudge {
         // An indexer that cannot have shards needs no callers.
         let mut open_links = self.report_times.clone();
         open_links.retain(|link, _| !members[&link.1].is_isolated_from_store);
-        let mut cut_off_ids = BTreeSet::new();
+        let all_links: Vec<_> = open_links.keys().copied().collect();
+        let mut chosen_ids = Vec::new();
         let mut rejected_ids = BTreeSet::new();
         loop {
             // By member: the number of its open links, and whether one of them is confirmed.
@@ -122,13 +123,15 @@ impl LinkJudge {
                 rejected_ids.insert(id);
                 continue;
             }
-            let record = self.records.entry(id);
-            let record = record
+            chosen_ids.push(id);
+            open_links.retain(|link, _| link.0 != id && link.1 != id);
+        }
+        let mut cut_off_ids = remove_redundant_verdicts(&chosen_ids, &all_links);
+        for &id in &cut_off_ids {
+            let record = (self.records.entry(id))
                 .and_modify(|record| record.relapse_count += u32::from(!members[&id].is_cut_off))
                 .or_insert(FailureRecord { failure_time: now, relapse_count: 0 });
             record.failure_time = now;
-            cut_off_ids.insert(id);
-            open_links.retain(|link, _| link.0 != id && link.1 != id);
         }
         let failed_links = open_links.iter().filter(|(_, time)| now - **time >= CONFIRMATION_DURATION);
         self.unreachable_owners = failed_links.map(|(link, _)| link.1).collect();
@@ -148,4 +151,20 @@ impl LinkJudge {
         }
         cut_off_ids
     }
+}
+
+/// Returns `chosen_ids` without each member whose `links` all end at members that are cut off too.
+fn remove_redundant_verdicts(chosen_ids: &[NodeId], links: &[ReportedLink]) -> BTreeSet<NodeId> {
+    let mut peer_ids = BTreeMap::<NodeId, Vec<NodeId>>::new();
+    for &(reporter, indexer) in links {
+        peer_ids.entry(reporter).or_default().push(indexer);
+        peer_ids.entry(indexer).or_default().push(reporter);
+    }
+    let mut cut_off_ids: BTreeSet<_> = chosen_ids.iter().copied().collect();
+    for id in chosen_ids {
+        if peer_ids[id].iter().all(|peer_id| peer_id != id && cut_off_ids.contains(peer_id)) {
+            cut_off_ids.remove(id);
+        }
+    }
+    cut_off_ids
 }

@@ -319,13 +319,16 @@ fn follows_time(time: Timestamp, previous_time: Option<Timestamp>) -> bool {
     previous_time.is_none_or(|previous_time| previous_time.duration_since(time) <= MAX_REORDERING)
 }
 
-/// Whether `line` starts with a right-aligned level, such as ` INFO`, which is no indentation.
+/// Whether `line` starts with a right-aligned level, such as ` INFO`, which is no indentation. Four spaces are
+/// indentation, and so are two before a label such as `ERROR:`.
 pub fn has_padded_level(line: &str) -> bool {
-    let Some(word) =
-        line.strip_prefix(' ').and_then(|rest| rest.trim_start_matches(' ').split([' ', ':']).next())
-    else {
-        return false;
+    let text = line.trim_start_matches(' ');
+    let separators: &[char] = match line.len() - text.len() {
+        1 => &[' ', ':'],
+        2..=3 => &[' '],
+        _ => return false,
     };
+    let word = text.split(separators).next().unwrap_or_default();
     !word.contains(char::is_lowercase) && LEVEL_NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
 }
 
