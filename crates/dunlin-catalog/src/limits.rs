@@ -13,7 +13,8 @@ pub const MAX_WILDCARD_COUNT: usize = 1_024;
 pub const MAX_PATTERN_BYTES: usize = 2 * dunlin_core::limits::MAX_INDEX_NAME_BYTES + 1;
 /// The comma-separated terms of one index expression.
 pub const MAX_TERM_COUNT: usize = 1 << 17;
-/// The work for one index expression: 1 for each name that a term scans, and 8 for each index that it selects.
+/// The work for one index expression: 1 for each name that a term scans, more if the term has several wildcards, and 8
+/// for each index that it selects.
 pub const MAX_EXPRESSION_STEP_COUNT: usize = 1 << 25;
 /// Pairs of an index and a setting that one request sets or resets.
 pub const MAX_SETTING_UPDATE_COUNT: usize = 4_000_000;
@@ -21,7 +22,8 @@ pub const MAX_SETTING_UPDATE_COUNT: usize = 4_000_000;
 pub const MAX_SCOPE_COMPARISON_COUNT: usize = 1 << 20;
 /// Pairs of an index and an alias that one request adds.
 pub const MAX_ALIAS_ADDITION_COUNT: usize = 250_000;
-/// Comparisons of a name or pattern with an index's aliases, for the removals of one request.
+/// Comparisons of a name or pattern with an index's aliases, for the removals of one request. One with several
+/// wildcards counts as its steps do in an index expression.
 pub const MAX_ALIAS_COMPARISON_COUNT: usize = 4_000_000;
 /// The memory of all distinct mappings and of all indexes' settings and aliases, apart from a small allowance for
 /// each. Any node may have to hold every mapping.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use dunlin_core::{Error, IndexUuid, Result, format_error, matches_wildcard};
 
 use super::transaction::Transaction;
+use super::work_budget::SubstringSearchCost;
 use crate::limits::{MAX_ALIAS_ADDITION_COUNT, MAX_ALIAS_COMPARISON_COUNT, MAX_PATTERN_BYTES};
 use crate::names::{matches_name_patterns, validate_alias_name, validate_length};
 use crate::records::{IndexRecord, check_definition_size};
@@ -37,10 +38,14 @@ fn select_aliases<'a>(
 ) -> Result<Vec<&'a String>> {
     let is_exact = patterns.iter().all(|pattern| !pattern.contains('*') && !pattern.starts_with('-'));
     *comparison_count += patterns.len() * if is_exact { 1 } else { record.aliases.len().max(1) };
+    if !is_exact && let Some(longest_alias) = record.aliases.keys().max_by_key(|alias| alias.len()) {
+        let count_steps = |pattern: &String| SubstringSearchCost::new(pattern).count_steps(longest_alias);
+        *comparison_count += record.aliases.len() * patterns.iter().map(count_steps).sum::<usize>();
+    }
     if *comparison_count > MAX_ALIAS_COMPARISON_COUNT {
         return Err(format_error!(
             LimitExceeded,
-            "the removals need over {MAX_ALIAS_COMPARISON_COUNT} comparisons of alias names; name fewer indexes"
+            "the removals need over {MAX_ALIAS_COMPARISON_COUNT} comparisons of alias names; name fewer indexes or use fewer wildcards"
         ));
     }
     let is_selected = |alias: &&String| matches_name_patterns(patterns.iter().map(String::as_str), alias);

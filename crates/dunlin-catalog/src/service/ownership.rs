@@ -41,6 +41,9 @@ pub(super) struct Ownership {
     id: u64,
     writer: Mutex<Writer>,
     durable_state: RwLock<CatalogState>,
+    /// Shared by the reads on the CPU pool, and taken exclusively before the write lock of `durable_state`. A writer
+    /// that waited for that lock instead would block its I/O thread and every later read.
+    long_read_lock: Arc<tokio::sync::RwLock<()>>,
     changes_queued: Notify,
     /// Signalled after every durable batch, and when the ownership ends.
     batch_written: Notify,
@@ -79,6 +82,7 @@ impl Ownership {
                 is_ended: false,
             }),
             durable_state: RwLock::new(state),
+            long_read_lock: Arc::default(),
             changes_queued,
             batch_written: Notify::new(),
         }
@@ -107,7 +111,13 @@ impl Ownership {
     ) -> Result<T> {
         self.shard.confirm_lease().await.map_err(create_ownership_error)?;
         let ownership = self.clone();
-        let job = move || read(&ownership.durable_state.read());
+        let long_read_guard = self.long_read_lock.clone().read_owned().await;
+        // The job owns the guard, since it may outlive a cancelled request.
+        let job = move || {
+            let result = read(&ownership.durable_state.read());
+            drop(long_read_guard);
+            result
+        };
         self.environment.run_tenant_job(CpuPriority::Foreground, tenant, job).await?
     }
 
@@ -278,6 +288,7 @@ impl Ownership {
                 self.environment.sleep(RETRY_DELAY).await;
             }
             {
+                let _long_read_guard = self.long_read_lock.write().await;
                 let mut state = self.durable_state.write();
                 changes.into_iter().for_each(|(key, entry)| drop(state.apply_change(key, entry)));
             }
@@ -368,4 +379,71 @@ fn list_awaited_versions(state: &CatalogState, mutation: &Mutation) -> Vec<(Inde
         _ => Vec::new(),
     };
     records.into_iter().map(|record| (record.identity.uuid, record.get_latest_version().number)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use bytes::Bytes;
+    use dunlin_cluster::MemoryNetwork;
+    use dunlin_core::NodeId;
+    use futures::FutureExt;
+
+    use super::*;
+
+    struct DiscardingShard;
+
+    #[async_trait::async_trait]
+    impl CatalogShard for DiscardingShard {
+        async fn load_entries(&self) -> Result<Vec<(String, Bytes)>> {
+            Ok(Vec::new())
+        }
+
+        async fn write_entries(&self, _: Vec<(String, Option<Bytes>)>) -> Result<()> {
+            Ok(())
+        }
+
+        async fn confirm_lease(&self) -> Result<()> {
+            Ok(())
+        }
+
+        async fn confirm_ownership(&self) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn answers_reads_while_a_change_waits_for_a_long_read() {
+        let environment = Environment::create_production();
+        let server = MemoryNetwork::new().start_server(&environment, "node:1").await.unwrap();
+        let membership = Membership::create_static(&environment, server.get_client(), NodeId(0));
+        let ownership = Arc::new(Ownership::new(
+            environment,
+            membership,
+            Arc::new(DiscardingShard),
+            CatalogState::default(),
+        ));
+        let (start_sender, start_receiver) = tokio::sync::oneshot::channel();
+        let (end_sender, end_receiver) = std::sync::mpsc::channel();
+        let mut long_read = pin!(ownership.clone().read_state_on_cpu_pool(1, move |_| {
+            start_sender.send(()).unwrap();
+            // The timeout turns a deadlock into a failure.
+            Ok(end_receiver.recv_timeout(Duration::from_secs(60)))
+        }));
+        assert!(long_read.as_mut().now_or_never().is_none());
+        start_receiver.await.unwrap();
+
+        let mut change =
+            pin!(ownership.change_state(|working| working.queued_changes.insert(EntryKey::Request(0), None)));
+        let mut batch_writer = pin!(ownership.write_batches());
+        assert!(change.as_mut().now_or_never().is_none());
+        assert!(batch_writer.as_mut().now_or_never().is_none());
+        ownership.read_state(|_| Ok(())).await.unwrap();
+
+        end_sender.send(()).unwrap();
+        long_read.await.unwrap().unwrap();
+        assert!(batch_writer.now_or_never().is_none());
+        change.await.unwrap();
+    }
 }

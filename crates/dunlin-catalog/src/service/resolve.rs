@@ -16,7 +16,7 @@ use dunlin_core::{Error, HashSet, Result, format_error, has_common_match, matche
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::state::CatalogState;
-use super::work_budget::{FILTER_BYTES_PER_STEP, STEPS_PER_MATCH, WorkBudget};
+use super::work_budget::{FILTER_BYTES_PER_STEP, STEPS_PER_MATCH, SubstringSearchCost, WorkBudget};
 use crate::limits::{MAX_PATTERN_BYTES, MAX_WILDCARD_COUNT};
 use crate::messages::*;
 use crate::names::check_expression_size;
@@ -71,8 +71,12 @@ impl<'a> NameScan<'a> {
             Some(name) => (name, Bound::Included(name)),
             None => (std::cmp::max_by_key(left, right, |prefix| prefix.len()), Bound::Unbounded),
         };
+        let costs = self.0.map(SubstringSearchCost::new);
+        let count_steps = move |name: &str| 1 + costs[0].count_steps(name) + costs[1].count_steps(name);
         map.range::<str, _>((Bound::Included(prefix), end))
-            .take_while(move |(name, _)| K::borrow(name).starts_with(prefix) && budget.charge_steps(1))
+            .take_while(move |(name, _)| {
+                K::borrow(name).starts_with(prefix) && budget.charge_steps(count_steps(K::borrow(name)))
+            })
             .filter(|(name, _)| self.0.iter().all(|pattern| matches_wildcard(pattern, K::borrow(name))))
     }
 }
@@ -368,6 +372,23 @@ mod tests {
                     BTreeSet::from_iter(names.keys().filter(is_expected)),
                     "{term} {scope:?}"
                 );
+            }
+        }
+    }
+
+    #[test]
+    fn charges_substring_searches_by_wildcard_count_and_length() {
+        let names = BTreeMap::from_iter((0..200).map(|number| (format!("{number:a>250}"), ())));
+        for (pattern, is_within_budget) in [
+            ("a*".to_owned(), true),
+            (format!("{}*z", "a".repeat(200)), true),
+            ("*z*".to_owned(), false),
+            ("*".repeat(200), false),
+        ] {
+            for scan in [[&pattern, "*"], ["*", &pattern]] {
+                let budget = WorkBudget::create_shared(1_024);
+                NameScan(scan).list_matches(&names, &budget).for_each(drop);
+                assert_eq!(budget.check_steps().is_ok(), is_within_budget, "{scan:?}");
             }
         }
     }

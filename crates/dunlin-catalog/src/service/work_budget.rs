@@ -8,15 +8,37 @@ use dunlin_core::{Result, format_error};
 
 use crate::limits::MAX_EXPRESSION_STEP_COUNT;
 
-/// Comparing one name with a pattern is one step. Selecting an index takes this many more.
+/// Scanning one name is one step, plus its [`SubstringSearchCost`]. Selecting an index takes this many more.
 pub(super) const STEPS_PER_MATCH: usize = 8;
 /// Hashing this many bytes of an alias filter is one step.
 pub(super) const FILTER_BYTES_PER_STEP: usize = 128;
+/// A substring search over this many bytes of pattern and name is one step.
+const SEARCH_BYTES_PER_STEP: usize = 32;
 /// What the expressions of one request may use together on an I/O thread.
 const SHARED_STEP_COUNT: usize = 1 << 20;
 const SHARED_RESPONSE_BYTES: usize = 16 << 20;
 /// The minimum share of an expression is this fraction of the above.
 const MAX_SHARE_COUNT: usize = 1_024;
+
+/// The cost of finding the parts between a pattern's wildcards in a name. Its prefix and suffix need no search.
+#[derive(Clone, Copy)]
+pub(super) struct SubstringSearchCost {
+    part_count: usize,
+    pattern_bytes: usize,
+}
+
+impl SubstringSearchCost {
+    pub fn new(pattern: &str) -> Self {
+        Self { part_count: pattern.matches('*').count().saturating_sub(1), pattern_bytes: pattern.len() }
+    }
+
+    pub fn count_steps(self, name: &str) -> usize {
+        match self.part_count {
+            0 => 0,
+            part_count => part_count + (self.pattern_bytes + name.len()) / SEARCH_BYTES_PER_STEP,
+        }
+    }
+}
 
 pub(super) struct WorkBudget {
     max_step_count: usize,
@@ -57,7 +79,8 @@ impl WorkBudget {
             format_error!(
                 LimitExceeded,
                 "the index expression exceeds the limit of {} steps (1 for each name that a term scans, \
-                 {STEPS_PER_MATCH} for each index that it selects); use fewer terms or longer prefixes",
+                 more if the term has several wildcards, and {STEPS_PER_MATCH} for each index that it selects); \
+                 use fewer terms, fewer wildcards or longer prefixes",
                 self.max_step_count
             )
         })

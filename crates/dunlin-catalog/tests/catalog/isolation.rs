@@ -7,7 +7,7 @@ use dunlin_core::ErrorKind;
 use futures::future::join_all;
 
 use crate::fixture::Fixture;
-use crate::{add_alias, get_error_kind, list_uuids};
+use crate::{add_alias, get_error_kind, list_uuids, remove_aliases};
 
 fn create_definition(prefix: &str, alias_count: usize, setting_count: usize) -> IndexDefinition {
     let aliases = (0..alias_count).map(|number| (format!("{prefix}-{number}"), AliasDefinition::default()));
@@ -80,4 +80,16 @@ async fn expands_a_repeated_term_once_and_limits_the_remaining_work() {
     let result =
         fixture.client.fetch_expression(&format_expression(",all,-all", 5_000), Default::default()).await;
     assert_eq!(get_error_kind(result), Some(ErrorKind::LimitExceeded));
+}
+
+#[tokio::test(start_paused = true)]
+async fn charges_the_wildcards_of_an_alias_removal() {
+    let fixture = Fixture::start().await;
+    fixture.client.create_index("acme", create_definition(&"a".repeat(240), 1_000, 0)).await.unwrap();
+    for (pattern, expected_kind) in
+        [("*a".repeat(200), Some(ErrorKind::LimitExceeded)), ("*a*".to_owned(), None)]
+    {
+        let action = remove_aliases(&fixture, "acme", &[pattern.as_str(); 100], false).await;
+        assert_eq!(get_error_kind(fixture.client.update_aliases(vec![action]).await), expected_kind);
+    }
 }
