@@ -38,7 +38,7 @@ pub enum RuleEffect {
     DefaultFields,
     /// The root's `date_detection`.
     DateDetection(bool),
-    /// A dynamic template that selects no string, and keeps the kind of its values. It rounds the numbers that it selects.
+    /// A dynamic template that selects numbers and no string, and keeps the kind of its values. The flags say which it rounds.
     Numbers {
         field_type: FieldType,
         selects_integers: bool,
@@ -123,7 +123,7 @@ impl Mapping {
     }
 
     /// Whether the template `rule` leaves the types of the other values at `path`. One that makes every value text or
-    /// a keyword does so if an earlier template takes the numbers, dates or booleans.
+    /// a keyword does so if an earlier template takes numbers.
     pub fn is_for_strings_only(&self, rule: &PathRule, path: &str) -> bool {
         let Some(FieldTemplate { field, is_for_strings_only, .. }) = rule.get_template() else { return true };
         let mut earlier_rules =

@@ -13,7 +13,8 @@ use crate::{RequestKind, SearchRequest, SearchResult, ValueKinds};
 /// How a request's meaning depends on the values at one path, and what segments have reported about them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InspectedPath {
-    /// The path is a pattern, and each path that it selects has `affects_scalars`.
+    /// The path is a pattern, and each path that it selects is a candidate. Its `affects_scalars` is for the text
+    /// fields among them, and its `affects_strings` for the keywords.
     pub(crate) is_pattern: bool,
     /// If the field is mixed, the request reads its strings differently.
     pub(crate) affects_strings: bool,

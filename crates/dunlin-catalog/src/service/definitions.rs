@@ -146,6 +146,7 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
             ));
         }
     }
+    mapping.refresh_aliases(&schema.mapping);
     mapping.resolve_aliases();
     let mut source_paths = addition.fields.values().filter_map(|field| field.source_path.as_deref());
     if let Some(path) =

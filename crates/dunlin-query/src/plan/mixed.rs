@@ -13,7 +13,7 @@ use super::Compiler;
 use super::field::{FieldClass, KEYWORD, Source, Usage, ValueField};
 use super::node::{BoolNode, Leaf, Node};
 use super::predicate::{
-    analyze_text, compares_numbers_as_text, compile_undeclared, count_required_tokens,
+    analyze_text, compares_numbers_as_text, compile_mixed_range, count_required_tokens,
     create_phrase_values_node, create_values_node, list_equal_values,
 };
 use crate::conversion::Conversion;
@@ -95,6 +95,14 @@ impl Compiler<'_> {
             )
     }
 
+    /// The class of `path`, if `pattern` selects it and it is an undeclared field whose strings are keywords.
+    fn find_selected_keyword_class(&mut self, pattern: &str, path: &str) -> Option<FieldClass> {
+        let is_selected = matches_wildcard(pattern, path)
+            && self.resolver.get_mapping().find_excluding_option(path, false).is_none();
+        let class = is_selected.then(|| self.find_undeclared_class(path))??;
+        matches!(class, FieldClass::Undeclared { has_keyword_strings: true, .. }).then_some(class)
+    }
+
     /// Replaces the inspected paths and patterns with those of `candidate_paths` that they select.
     pub(super) fn retain_candidate_paths(&mut self, candidate_paths: &[String]) {
         let inspected_paths = std::mem::take(&mut self.inspected_paths);
@@ -103,8 +111,13 @@ impl Compiler<'_> {
             if let Some(usage) = inspected_paths.get(path) {
                 *self.inspect_path(path) = *usage;
             }
-            if patterns.iter().any(|(pattern, _)| self.is_selected_text(pattern, path)) {
-                self.inspect_path(path).affects_scalars = true;
+            for (pattern, usage) in &patterns {
+                if usage.affects_scalars && self.is_selected_text(pattern, path) {
+                    self.inspect_path(path).affects_scalars = true;
+                }
+                if usage.affects_strings && self.find_selected_keyword_class(pattern, path).is_some() {
+                    self.inspect_path(path).affects_strings = true;
+                }
             }
         }
     }
@@ -141,7 +154,8 @@ impl Compiler<'_> {
         else {
             return Ok(None);
         };
-        self.inspect_path(pattern).is_pattern = true;
+        let usage = self.inspect_path(pattern);
+        (usage.is_pattern, usage.affects_scalars) = (true, true);
         let paths: Vec<_> =
             self.mixed_paths.iter().filter(|path| self.is_selected_text(pattern, path)).cloned().collect();
         if paths.is_empty() {
@@ -151,6 +165,23 @@ impl Compiler<'_> {
         let must = vec![self.compile_scalar_words(match_options, &tokens, &class)?];
         let filter = vec![Leaf::Exists(Conversion::Scalars).into()];
         Ok(Some((paths, Arc::new(BoolNode { must, filter, ..BoolNode::default() }.simplify()))))
+    }
+
+    /// The mixed paths of `pattern` whose keywords `predicate` would compare as text, each with its node for numbers.
+    pub(super) fn select_mixed_ranges(
+        &mut self,
+        pattern: &str,
+        predicate: &Predicate,
+    ) -> Result<Vec<(String, Arc<Node>)>> {
+        let usage = self.inspect_path(pattern);
+        (usage.is_pattern, usage.affects_strings) = (true, true);
+        let mut ranges = Vec::new();
+        for path in self.mixed_paths.iter() {
+            if let Some(class) = self.find_selected_keyword_class(pattern, path) {
+                ranges.push((path.clone(), Arc::new(compile_mixed_range(predicate, &class)?)));
+            }
+        }
+        Ok(ranges)
     }
 
     /// `literal` stands for a value of `field`, as `missing` and `search_after` do. A quoted number there makes a field
@@ -204,11 +235,8 @@ impl Compiler<'_> {
         {
             return self.compile_scalar_words(options, &tokens, class);
         }
-        if let FieldClass::Undeclared { options, .. } = class
-            && compares_numbers_as_text(predicate, class)
-            && self.inspect_strings(path)
-        {
-            return compile_undeclared(predicate, true, true, *options);
+        if compares_numbers_as_text(predicate, class) && self.inspect_strings(path) {
+            return compile_mixed_range(predicate, class);
         }
         let literals = list_equal_values(predicate).unwrap_or_default();
         let has_scalars = literals.iter().any(|literal| Value::parse_scalar(&literal.text).is_some());

@@ -10,6 +10,7 @@ use dunlin_core::{
 use super::Compiler;
 use super::field::{FieldClass, KEYWORD_SUFFIX, Source, create_option_error};
 use super::node::{Node, PatternFields, SelectedFields};
+use super::predicate::compares_numbers_as_text;
 use crate::conversion::Conversion;
 use crate::*;
 
@@ -160,7 +161,7 @@ impl Compiler<'_> {
         // A template for numbers applies if it selects the pattern itself, as `a.*` selects `a.b*`.
         let options = ValueOptions { ignore_above: None, ..mapping.find_value_options(pattern) };
         options.hash(&mut self.resolver.hasher);
-        let mut template_nodes = Vec::new();
+        let mut template_nodes: Vec<Vec<(String, Arc<Node>)>> = Vec::new();
         for rule in &rules {
             let classes = self.list_template_classes(rule, pattern, options, predicate)?;
             let compile_class = |(suffix, class): (&str, _)| {
@@ -168,7 +169,25 @@ impl Compiler<'_> {
             };
             template_nodes.push(classes.into_iter().map(compile_class).collect::<Result<_>>()?);
         }
+        let rules = Mapping { rules, ..Mapping::default() };
+        let mixed_ranges = match nodes.iter().any(|(class, _)| compares_numbers_as_text(predicate, class)) {
+            true => self.select_mixed_ranges(pattern, predicate)?,
+            false => Vec::new(),
+        };
         let mut declared_nodes: Vec<_> = nodes.into_iter().map(|entry| entry.1).collect();
+        // A mixed path is listed as if it were declared: `node` replaces its template's, and its multi-fields stay.
+        for (path, node) in mixed_ranges {
+            let Some(index) = rules.find_template_index(&path) else { continue };
+            for (suffix, template_node) in &template_nodes[index] {
+                let name = [&path[..], suffix].concat();
+                if matches_wildcard(pattern, &name) && !mapping.fields.contains_key(&name) {
+                    let node = if suffix.is_empty() { &node } else { template_node };
+                    declared.entry(path.clone()).or_default().push((name, node.clone()));
+                }
+            }
+            declared_names.insert(path);
+            declared_nodes.push(node);
+        }
         if let Some((paths, node)) = self.select_mixed_paths(pattern, predicate, options)? {
             for path in paths {
                 declared.entry(path.clone()).or_default().push((path, node.clone()));
@@ -186,7 +205,7 @@ impl Compiler<'_> {
             keyword: self.compile_counted(predicate, &FieldClass::Typed(Conversion::Strings), false)?,
             is_keyword_redundant: super::predicate::is_implied_by_tokens(predicate)?,
             declared,
-            rules: Mapping { rules, ..Mapping::default() },
+            rules,
             template_nodes,
             declared_nodes,
             declared_names,

@@ -62,10 +62,10 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
             compile_predicate(range, class)
         }
         (_, Predicate::Match(options @ MatchOptions { comparison: Some(range), .. })) => {
-            let words = Predicate::Match(MatchOptions { comparison: None, ..options.clone() });
-            let text =
-                compile_predicate(&words, class)?.subtract_node(Leaf::Exists(Conversion::Metric).into());
-            Ok(Node::create_union(vec![text, compile_predicate(range, class)?]))
+            Ok(Node::create_union(vec![
+                compile_comparison_words(options, class)?,
+                compile_predicate(range, class)?,
+            ]))
         }
         (FieldClass::Typed(conversion), _) => compile_typed(predicate, conversion),
         (FieldClass::Undeclared { options, .. }, Predicate::Range { lower, upper })
@@ -91,6 +91,12 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
             compile_undeclared(predicate, *has_keyword_strings, *is_named, *options)
         }
     }
+}
+
+/// Matches a comparison such as `>5` as words, in the rows that have no number.
+fn compile_comparison_words(options: &MatchOptions, class: &FieldClass) -> Result<Node> {
+    let words = Predicate::Match(MatchOptions { comparison: None, ..options.clone() });
+    Ok(compile_predicate(&words, class)?.subtract_node(Leaf::Exists(Conversion::Metric).into()))
 }
 
 pub(crate) fn analyze_text(text: &str) -> Result<Vec<String>> {
@@ -453,6 +459,9 @@ fn is_plain_number(bound: &RangeBound) -> bool {
 
 /// Whether `predicate` is a range of numbers that compares the keywords of an undeclared field as text.
 pub(super) fn compares_numbers_as_text(predicate: &Predicate, class: &FieldClass) -> bool {
+    if let Predicate::Match(MatchOptions { comparison: Some(range), operator, .. }) = predicate {
+        return *operator != Operator::AndAcrossFields && compares_numbers_as_text(range, class);
+    }
     let (Predicate::Range { lower, upper }, FieldClass::Undeclared { has_keyword_strings: true, .. }) =
         (predicate, class)
     else {
@@ -462,7 +471,21 @@ pub(super) fn compares_numbers_as_text(predicate: &Predicate, class: &FieldClass
     lower.iter().chain(upper).all(is_number) && lower.iter().chain(upper).any(is_plain_number)
 }
 
-pub(super) fn compile_undeclared(
+/// Compiles a `predicate` for which [`compares_numbers_as_text`] holds, for a mixed field: it compares only numbers.
+pub(super) fn compile_mixed_range(predicate: &Predicate, class: &FieldClass) -> Result<Node> {
+    match (predicate, class) {
+        (Predicate::Match(options @ MatchOptions { comparison: Some(range), .. }), _) => {
+            Ok(Node::create_union(vec![
+                compile_comparison_words(options, class)?,
+                compile_mixed_range(range, class)?,
+            ]))
+        }
+        (_, FieldClass::Undeclared { options, .. }) => compile_undeclared(predicate, true, true, *options),
+        _ => compile_predicate(predicate, class),
+    }
+}
+
+fn compile_undeclared(
     predicate: &Predicate,
     has_keyword_strings: bool,
     is_named: bool,

@@ -11,6 +11,8 @@ async fn reads_values_as_their_fields_do() {
         client,
         tokenizes_scalars_of_text_fields,
         compares_template_keywords_as_text,
+        compares_mixed_keywords_as_numbers,
+        refreshes_alias_of_multi_field,
         applies_earlier_typed_templates,
         resolves_aliases_across_mappings,
         returns_timestamp_alias_without_source,
@@ -68,6 +70,43 @@ async fn compares_template_keywords_as_text(client: Client) {
     ] {
         check_hits(&client, "ranges", json!({"range": range}), expected_ids).await;
     }
+}
+
+async fn compares_mixed_keywords_as_numbers(client: Client) {
+    let templates = json!([{"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}}]);
+    let statuses = [json!(200), json!(503), json!("N/A"), json!("-"), json!("99")];
+    let mut sources = statuses.map(|status| json!({"status": status})).to_vec();
+    // A field of strings only, which the same patterns compare as text.
+    sources.push(json!({"stage": "1000"}));
+    create_index(&client, "mixed", json!({"dynamic_templates": templates}), &sources).await;
+    for (query, expected_ids) in [
+        (json!({"query": "sta*:<400"}), &[0, 4, 5][..]),
+        (json!({"query": "sta*:>=500"}), &[1]),
+        (json!({"query": "<400", "fields": ["status"]}), &[0, 4]),
+        (json!({"query": "<400", "fields": ["status", "stage"]}), &[0, 4, 5]),
+        (json!({"query": "<400", "fields": ["sta*"]}), &[0, 4, 5]),
+        (json!({"query": "[1 TO 400]"}), &[0, 4, 5]),
+        (json!({"query": "[500 TO 999]"}), &[1]),
+        (json!({"query": "NOT sta*:<400"}), &[1, 2, 3]),
+    ] {
+        check_hits(&client, "mixed", json!({"query_string": query}), expected_ids).await;
+    }
+    // Open ranges without a field.
+    for (query, expected_ids) in [("<400", &[0, 4, 5][..]), ("[* TO 400]", &[0, 4, 5])] {
+        check_hits(&client, "mixed", json!({"query_string": {"query": query}}), expected_ids).await;
+    }
+}
+
+async fn refreshes_alias_of_multi_field(client: Client) {
+    let create_url = |limit| json!({"type": "keyword", "ignore_above": 2, "fields": {"raw": {"type": "keyword", "ignore_above": limit}}});
+    let create_alias = |path| json!({"type": "alias", "path": path});
+    let properties =
+        json!({"url": create_url(3), "short": create_alias("url"), "long": create_alias("url.raw")});
+    create_index(&client, "alias-limit", json!({"properties": properties}), &[json!({"url": "/checkout"})])
+        .await;
+    client.fetch_json("PUT /alias-limit/_mapping", json!({"properties": {"url": create_url(30)}})).await;
+    check_hits(&client, "alias-limit", json!({"term": {"long": "/checkout"}}), &[0]).await;
+    check_hits(&client, "alias-limit", json!({"term": {"short": "/checkout"}}), &[]).await;
 }
 
 async fn applies_earlier_typed_templates(client: Client) {
