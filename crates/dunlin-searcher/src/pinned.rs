@@ -61,6 +61,8 @@ pub(crate) struct HeldPointInTime {
     /// The other searchers that may have a copy, each with a time until which it is known to keep it.
     pub other_holders: BTreeMap<NodeId, MonotonicTime>,
     pub expiry_time: MonotonicTime,
+    /// The requests that this holder is running on it. It expires only if there are none.
+    pub request_count: usize,
     pub scroll_state: ScrollState,
     /// The number of writes to `scroll_state`, and how many of them another holder has confirmed.
     pub write_count: u64,

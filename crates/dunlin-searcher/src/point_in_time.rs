@@ -3,15 +3,17 @@
 //! The id names the first holders, so any node can route to one. `point_in_time_copies` replaces a holder that
 //! drains or is lost, and `holder_lookup` finds the replacement.
 
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_cluster::{Member, MemberStatus, Role};
-use dunlin_core::limits::VIEW_TIMEOUT;
+use dunlin_core::limits::{MAX_SEARCH_DURATION, VIEW_TIMEOUT};
 use dunlin_core::{Error, ErrorKind, HashMap, Result, Timestamp, format_error};
 use dunlin_protocol::ViewRequirement;
 use dunlin_views::{Resolved, SnapshotRequest};
 
+use crate::leaf::is_segment_failure;
 use crate::messages::{
     ChangePointInTimeRequest, CopyStatus, OpenPointInTimeRequest, OpenPointInTimeResponse,
     StorePointInTimeRequest,
@@ -21,6 +23,7 @@ use crate::pinned::{EndCause, HeldPointInTime, PinnedSnapshot, PointInTimeId};
 use crate::scroll_state::ScrollState;
 use crate::topology::Topology;
 use crate::units::mix_hashes;
+use crate::{SearchOptions, ShardFailure};
 
 pub const MAX_KEEP_ALIVE: Duration = Duration::from_secs(86_400);
 /// Per holder.
@@ -32,6 +35,8 @@ const MAX_RESERVED_COUNT_PER_TENANT: usize = 10;
 const MAX_RESERVED_SEGMENTS_PER_TENANT: usize = MAX_PINNED_SEGMENT_COUNT / 10;
 /// Searchers that joined within this time of one another count as equally old.
 const GENERATION_GAP: Duration = Duration::from_secs(20);
+/// The interval at which a running request extends the copies on the other holders.
+const EXTENSION_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn create_missing_error(number: u64) -> Error {
     format_error!(
@@ -113,7 +118,36 @@ async fn maintain_snapshot(node: Weak<SearcherNode>, number: u64, pinned: Arc<Pi
             return node.close_all_copies(number);
         }
         // After a failure, the next round repeats the check.
-        drop(node.check_pinned_indexes(number, &pinned, None).await);
+        drop(node.check_pinned_indexes(number, &pinned, &SearchOptions::default()).await);
+    }
+}
+
+/// A running request on a point in time. The keep-alive restarts when the request ends, fails or is cancelled.
+pub(crate) struct PointInTimeGuard<'a> {
+    node: &'a SearcherNode,
+    number: u64,
+    keep_alive: Option<Duration>,
+}
+
+impl PointInTimeGuard<'_> {
+    /// Keeps the other holders' copies from expiring while it is polled, since they do not count this request.
+    pub(crate) async fn extend_copies_periodically(&self) -> Infallible {
+        let keep_alive = self.keep_alive.unwrap_or_default().max(EXTENSION_INTERVAL * 2);
+        loop {
+            self.node.environment.sleep(EXTENSION_INTERVAL).await;
+            self.node.extend_all_copies(self.number, keep_alive);
+        }
+    }
+}
+
+impl Drop for PointInTimeGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(keep_alive) = self.keep_alive {
+            self.node.extend_all_copies(self.number, keep_alive);
+        }
+        if let Some(held) = self.node.points_in_time.lock().get_mut(&self.number) {
+            held.request_count = held.request_count.saturating_sub(1);
+        }
     }
 }
 
@@ -186,39 +220,60 @@ impl SearcherNode {
         Ok(Ok(Resolved::Current(OpenPointInTimeResponse { id, shard_count, session })))
     }
 
-    /// Returns the snapshot, and extends its life on all holders.
+    pub(crate) fn get_pinned_snapshot(&self, number: u64) -> Result<Arc<PinnedSnapshot>> {
+        let pinned = self.points_in_time.lock().get(&number).map(|held| held.pinned.clone());
+        pinned.ok_or_else(|| create_missing_error(number))
+    }
+
+    /// Returns the snapshot, and extends its life on all holders until `keep_alive` after the guard is dropped.
     pub(crate) fn use_point_in_time(
         &self,
         number: u64,
         keep_alive: Option<Duration>,
-    ) -> Result<Arc<PinnedSnapshot>> {
-        let pinned = self.points_in_time.lock().get(&number).map(|held| held.pinned.clone());
+    ) -> Result<(Arc<PinnedSnapshot>, PointInTimeGuard<'_>)> {
+        let pinned = self.points_in_time.lock().get_mut(&number).map(|held| {
+            held.request_count += 1;
+            held.pinned.clone()
+        });
         let pinned = pinned.ok_or_else(|| create_missing_error(number))?;
         if let Some(keep_alive) = keep_alive {
             self.extend_all_copies(number, keep_alive);
         }
-        Ok(pinned)
+        Ok((pinned, PointInTimeGuard { node: self, number, keep_alive }))
     }
 
-    /// Closes the point in time and fails with `NotFound` if one of its indexes was deleted.
+    /// Closes the point in time and fails with `NotFound` if one of its indexes was deleted. With
+    /// `allow_partial_results`, returns the shards that could not confirm their index instead of failing.
     pub(crate) async fn check_pinned_indexes(
         &self,
         number: u64,
         pinned: &PinnedSnapshot,
-        timeout: Option<Duration>,
-    ) -> Result<()> {
+        options: &SearchOptions,
+    ) -> Result<Vec<ShardFailure>> {
         if pinned.is_request_scoped {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let timeout = timeout.unwrap_or(VIEW_TIMEOUT).min(VIEW_TIMEOUT);
-        let deleted_indexes =
-            self.views.list_deleted_indexes(&pinned.indexes, timeout).await.map_err(|error| {
-                format_error!(
-                    Unavailable,
-                    "cannot confirm that the indexes of point in time {number:016x} exist: {error}"
-                )
-            })?;
-        let Some(index) = deleted_indexes.first() else { return Ok(()) };
+        let allows_failures = options.allow_partial_results;
+        // A partial search needs the rest of its timeout for the segments.
+        let time_share = if allows_failures { 0.75 } else { 1.0 };
+        let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
+        let timeout = timeout.mul_f64(time_share).min(VIEW_TIMEOUT);
+        let (deleted_indexes, failed_parts) =
+            self.views.list_deleted_indexes(&pinned.indexes, timeout, allows_failures).await;
+        let mut failures = Vec::new();
+        for part in failed_parts {
+            let Some(cause) = part.failure else { continue };
+            let error = format_error!(
+                Unavailable,
+                "cannot confirm that the indexes of point in time {number:016x} exist: {cause}"
+            );
+            if !allows_failures || !is_segment_failure(&cause) {
+                return Err(error);
+            }
+            let index_name = pinned.indexes[part.index as usize].name.clone();
+            failures.push(ShardFailure { index_name, shard: part.shard, error });
+        }
+        let Some(index) = deleted_indexes.first() else { return Ok(failures) };
         self.catalog.wait_for_deletions(&deleted_indexes).await?;
         self.close_all_copies(number);
         Err(format_error!(NotFound, "index [{}] of point in time {number:016x} was deleted", index.name))
@@ -248,6 +303,7 @@ impl SearcherNode {
                 pinned: snapshot.clone(),
                 other_holders: Default::default(),
                 expiry_time: now,
+                request_count: 0,
                 scroll_state: ScrollState::default(),
                 write_count: 0,
                 copied_write_count: 0,
@@ -293,7 +349,8 @@ impl SearcherNode {
 
     pub(crate) fn remove_expired_points_in_time(&self) {
         let now = self.environment.get_monotonic_time();
-        for (number, _) in self.points_in_time.lock().extract_if(|_, held| held.expiry_time <= now) {
+        let is_expired = |held: &HeldPointInTime| held.request_count == 0 && held.expiry_time <= now;
+        for (number, _) in self.points_in_time.lock().extract_if(|_, held| is_expired(held)) {
             self.ended_points_in_time.insert(number, EndCause::Expired);
         }
     }

@@ -81,19 +81,51 @@ impl SearcherNode {
         ticket: &Ticket,
         metered_unit: Option<UnitKey>,
     ) -> Result<Resolved<RootResponse>> {
-        let (pinned, pinned_request);
-        let (indexes, request, snapshot) = match &call.target {
-            RootTarget::Indexes(indexes) => (indexes, &call.request, None),
-            RootTarget::PointInTime { number, keep_alive } => {
-                pinned = self.use_point_in_time(*number, *keep_alive)?;
-                // A fetch of known hits continues a search that has passed this check.
-                if call.options.known_hits.is_empty() {
-                    Box::pin(self.check_pinned_indexes(*number, &pinned, call.options.timeout)).await?;
-                }
-                pinned_request = Arc::new(pinned.apply_filter(&call.request));
-                (&pinned.indexes, &pinned_request, Some(&pinned.snapshot))
+        let (number, keep_alive) = match &call.target {
+            RootTarget::Indexes(indexes) => {
+                return self.search_indexes(call, ticket, metered_unit, indexes, &call.request, None).await;
             }
+            RootTarget::PointInTime { number, keep_alive } => (*number, *keep_alive),
         };
+        let (pinned, guard) = self.use_point_in_time(number, keep_alive)?;
+        let search = async {
+            // A fetch of known hits continues a search that has passed this check.
+            let check_failures = match call.options.known_hits.is_empty() {
+                true => self.check_pinned_indexes(number, &pinned, &call.options).await?,
+                false => Vec::new(),
+            };
+            let (request, snapshot) = (Arc::new(pinned.apply_filter(&call.request)), Some(&pinned.snapshot));
+            let mut resolved =
+                self.search_indexes(call, ticket, metered_unit, &pinned.indexes, &request, snapshot).await?;
+            if let Resolved::Current(RootResponse { response }) = &mut resolved {
+                for failure in check_failures {
+                    let is_same_shard = |other: &ShardFailure| {
+                        other.shard == failure.shard && other.index_name == failure.index_name
+                    };
+                    if !response.failures.iter().any(is_same_shard) {
+                        response.failures.push(failure);
+                    }
+                }
+            }
+            Ok(resolved)
+        };
+        tokio::select! {
+            biased;
+            resolved = Box::pin(search) => resolved,
+            never = guard.extend_copies_periodically() => match never {},
+        }
+    }
+
+    /// Searches `snapshot` of `indexes`, or their current views if it is `None`.
+    async fn search_indexes(
+        &self,
+        call: &RootRequest,
+        ticket: &Ticket,
+        metered_unit: Option<UnitKey>,
+        indexes: &[Arc<IndexMetadata>],
+        request: &Arc<SearchRequest>,
+        snapshot: Option<&Snapshot>,
+    ) -> Result<Resolved<RootResponse>> {
         let mappings: Vec<_> = indexes.iter().map(|index| &*index.mapping).collect();
         let unified_request = request.unify_key_types(&mappings).map(Arc::new);
         let request = unified_request.as_ref().unwrap_or(request);
@@ -122,7 +154,7 @@ impl SearcherNode {
             Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
         };
         if snapshot.is_some() {
-            response.indexes = indexes.clone();
+            response.indexes = indexes.to_vec();
         }
         let cost =
             RequestCost { cpu_time: ticket.get_used_time(), sent_call_count, hit_count: response.rows.len() };

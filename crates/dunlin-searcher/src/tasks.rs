@@ -111,7 +111,7 @@ impl SearcherNode {
         let options = &call.options;
         let indexes = match &call.target {
             RootTarget::Indexes(indexes) => indexes.clone(),
-            RootTarget::PointInTime { number, .. } => self.use_point_in_time(*number, None)?.indexes.clone(),
+            RootTarget::PointInTime { number, .. } => self.get_pinned_snapshot(*number)?.indexes.clone(),
         };
         let metered_unit = call.unit.map(|unit| {
             // A small index is metered apart from its range, which it leaves if it is searched often.

@@ -489,12 +489,14 @@ impl ViewCache {
     }
 
     /// Returns those of `indexes` whose deletion has begun. Every shard of an index logs its deletion before that is
-    /// acknowledged, so only the first is asked.
+    /// acknowledged, so only the first is asked. If it finds none, the second value has the part of each index whose
+    /// shard failed the check.
     pub async fn list_deleted_indexes(
         self: &Arc<Self>,
         indexes: &[Arc<IndexMetadata>],
         timeout: Duration,
-    ) -> Result<Vec<Arc<IndexMetadata>>> {
+        allows_unconfirmed_views: bool,
+    ) -> (Vec<Arc<IndexMetadata>>, Vec<SnapshotPart>) {
         let create_probe = |index: &Arc<IndexMetadata>| {
             let shards = index.shards.iter().copied().take(1).collect();
             // With this version, only a deletion makes the entry stale.
@@ -506,15 +508,15 @@ impl ViewCache {
             session: &SessionToken::default(),
             requirement: ViewRequirement::Recent,
             timeout,
-            allows_unconfirmed_views: false,
+            allows_unconfirmed_views,
             may_use_lease: true,
         };
         match self.acquire_snapshot(request).await {
             Resolved::Current(snapshot) => {
-                snapshot.parts.into_iter().find_map(|part| part.failure).map_or(Ok(Vec::new()), Err)
+                (Vec::new(), snapshot.parts.into_iter().filter(|part| part.failure.is_some()).collect())
             }
             Resolved::Stale(stale) => {
-                Ok(stale.iter().map(|entry| indexes[entry.index as usize].clone()).collect())
+                (stale.iter().map(|entry| indexes[entry.index as usize].clone()).collect(), Vec::new())
             }
         }
     }

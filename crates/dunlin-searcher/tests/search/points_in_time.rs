@@ -278,3 +278,43 @@ async fn value_that_a_holder_missed_is_unavailable_until_it_is_copied() {
     cluster.publish_state(NodeId(0));
     assert_eq!(cluster.client.read_scroll_value(id, key).await.unwrap().unwrap(), "position");
 }
+
+#[tokio::test(start_paused = true)]
+async fn keep_alive_counts_from_the_end_of_a_request_on_both_holders() {
+    // The request succeeds, fails at the view timeout, or is cancelled.
+    for (view_delay, client_timeout, expected_success) in
+        [(6, 60, Some(true)), (20, 60, Some(false)), (20, 5, None)]
+    {
+        let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+        let index = create_index(1, &[1]);
+        cluster.add_segment(&index, 1, 70, Residence::StoreOnly).await;
+        let (target, keep_alive) = (create_call(&[&index]).target, Duration::from_secs(3));
+        let id =
+            cluster.client.open_point_in_time(target, SearchOptions::default(), keep_alive).await.unwrap().id;
+        cluster.owner.lock().view_delay = Duration::from_secs(view_delay);
+        let target = SearchTarget::PointInTime { id, keep_alive: Some(keep_alive) };
+        let search = cluster.client.search(SearchCall { target, ..create_call(&[]) });
+        let result = cluster.environment.run_with_timeout(Duration::from_secs(client_timeout), search).await;
+        assert_eq!(result.map(|result| result.is_ok()), expected_success);
+        cluster.sleep_millis(2_800).await;
+        assert_eq!(cluster.list_statuses(|status| status.point_in_time_count), [1, 1]);
+        cluster.sleep_millis(10_000).await;
+        assert_eq!(cluster.list_statuses(|status| status.point_in_time_count), [0, 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_search_reports_a_shard_that_cannot_confirm_its_index() {
+    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    let id = open_points_in_time(&mut cluster, 1).await.remove(0);
+    let expected = read_answer(&cluster.client.search(create_pinned_call(&id)).await.unwrap());
+    cluster.owner.lock().view_delay = Duration::from_secs(20);
+    let error = cluster.client.search(create_pinned_call(&id)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    for timeout in [None, Some(Duration::from_secs(2))] {
+        let options = SearchOptions { allow_partial_results: true, timeout, ..SearchOptions::default() };
+        let response =
+            cluster.client.search(SearchCall { options, ..create_pinned_call(&id) }).await.unwrap();
+        assert_eq!((&read_answer(&response), response.failures.len()), (&expected, 1));
+    }
+}
