@@ -311,9 +311,12 @@ impl Conversion {
             Self::Numbers | Self::Long | Self::Double | Self::Float | Self::Rounded(_) => parse_number(),
             Self::Metric => parse_date(false).or_else(|| Value::parse_scalar(text)),
             Self::IsoDates => parse_date(true),
-            // `yyyy-mm` is too short to be detected as a date, but is one in a date field.
+            // `yyyy` and `yyyy-mm` are too short to be detected as dates, but are dates in a date field.
             Self::Date { format: None, has_nanoseconds }
-                if matches!(text.as_bytes(), [_, _, _, b'0'..=b'9', b'-', _, _]) =>
+                if matches!(
+                    text.as_bytes(),
+                    [b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', b'0'..=b'9'] | [_, _, _, b'0'..=b'9', b'-', _, _]
+                ) =>
             {
                 parse_timestamp(text).map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds))
             }

@@ -3,8 +3,24 @@
 use std::fmt::Display;
 
 use dunlin_core::{Error, ErrorKind, Result};
+use dunlin_segment::parse_large_integer_part;
 
 use super::Json;
+
+/// Parses a decimal number without a fraction. The result is exact within the range of `i64`.
+fn parse_exact_integer(text: &str) -> Option<i128> {
+    if let Ok(integer) = text.parse() {
+        return Some(integer);
+    }
+    let float = text.parse().ok().filter(|float: &f64| float.fract() == 0.0)?;
+    // `parse_large_integer_part` needs every digit of the integer part, which `1.2e18` omits.
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    match parse_large_integer_part(&format!("{whole}.{fraction}{:020}e{exponent}", 0), float) {
+        Some((integer, has_fraction)) => (!has_fraction).then_some(integer),
+        None => Some(float as i128),
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Node<'a> {
@@ -113,17 +129,15 @@ impl<'a> Node<'a> {
 
     /// Accepts `10`, `"10"` and `10.0`.
     pub fn read_integer<T: TryFrom<i64>>(self) -> Result<T> {
-        let integer = self.find_text().and_then(|text| text.trim().parse().ok()).or_else(|| {
-            self.read_float().ok().filter(|number| number.fract() == 0.0).map(|number| number as i64)
-        });
-        let integer: i64 = integer.ok_or_else(|| self.create_type_error("an integer"))?;
-        T::try_from(integer).map_err(|_| {
+        let text = self.find_text().unwrap_or_default().trim();
+        let integer = parse_exact_integer(text).ok_or_else(|| self.create_type_error("an integer"))?;
+        i64::try_from(integer).ok().and_then(|integer| T::try_from(integer).ok()).ok_or_else(|| {
             let cause = if integer < 0 && T::try_from(-1).is_err() {
                 "cannot be negative"
             } else {
                 "is out of range"
             };
-            self.create_invalid_error(format_args!("the value [{integer}] {cause}"))
+            self.create_invalid_error(format_args!("the value [{text}] {cause}"))
         })
     }
 
@@ -289,6 +303,30 @@ impl<'a> ObjectReader<'a> {
             Some((key, node)) => Err(node
                 .create_error(ErrorKind::Parsing, format_args!("unknown or unsupported parameter [{key}]"))),
             None => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Json, Node};
+
+    #[test]
+    fn reads_integers_exactly_or_fails() {
+        for (text, expected) in [
+            ("10.0", Some(10)),
+            ("-1e3", Some(-1_000)),
+            ("1767323045123456789.0", Some(1_767_323_045_123_456_789)),
+            ("-1.76732304512345678E18", Some(-1_767_323_045_123_456_780)),
+            ("9223372036854775807.0", Some(i64::MAX)),
+            ("1767323045123456789.5", None),
+            ("9223372036854775808", None),
+            ("-9223372036854775809", None),
+            ("1e300", None),
+            ("1.5", None),
+            ("inf", None),
+        ] {
+            assert_eq!(Node::from_root(&Json::Number(text)).read_integer::<i64>().ok(), expected, "{text}");
         }
     }
 }

@@ -19,6 +19,15 @@ fn read_bounded_list<'a, T>(node: Node<'a>, read: impl FnMut(Node<'a>) -> Result
     }
 }
 
+/// Takes the `FIELD: VALUE` member of a query on one field. The planner would expand a `*` in `FIELD` as a pattern.
+fn take_single_field<'a>(object: &mut ObjectReader<'a>) -> Result<(&'a str, Node<'a>)> {
+    let (field, value) = object.take_only_member("field")?;
+    if field.contains('*') {
+        return Err(value.create_unsupported_error("[*] in the field name of a single-field query"));
+    }
+    Ok((field, value))
+}
+
 pub(super) fn read_ids(_: &QueryParser, object: &mut ObjectReader, _: usize) -> Result<Query> {
     let ids = object.take_value("values", |node| read_bounded_list(node, Node::read_string))?;
     Ok(Query::Ids(ids.unwrap_or_default()))
@@ -30,7 +39,7 @@ pub(super) fn read_exists(_: &QueryParser, object: &mut ObjectReader, _: usize) 
 
 pub(super) fn read_terms(parser: &QueryParser, object: &mut ObjectReader, _: usize) -> Result<Query> {
     object.refuse_enabled(&["_name"])?;
-    let (field, values) = object.take_only_member("field")?;
+    let (field, values) = take_single_field(object)?;
     if values.is_object() {
         return Err(values.create_unsupported_error("a [terms] lookup"));
     }
@@ -44,7 +53,7 @@ pub(super) fn read_field_options(
     value_key: &'static str,
     read: impl FnOnce(&str, &mut ObjectReader) -> Result<Query>,
 ) -> Result<Query> {
-    let (field, options) = body.read_object()?.take_only_member("field")?;
+    let (field, options) = take_single_field(&mut body.read_object()?)?;
     let read_boosted = |object: &mut ObjectReader| {
         let boost = take_boost(object)?;
         Ok(apply_boost(read(field, object)?, boost))
@@ -154,4 +163,35 @@ fn read_range(parser: &QueryParser, object: &mut ObjectReader) -> Result<Predica
     let lower = take_bound("gte", "gt", "from", "include_lower")?;
     let upper = take_bound("lte", "lt", "to", "include_upper")?;
     Ok(if lower.is_none() && upper.is_none() { Predicate::Exists } else { Predicate::Range { lower, upper } })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ErrorKind, Node, QueryParser};
+    use crate::json::Json;
+
+    fn find_error_kind(query: &str) -> Option<ErrorKind> {
+        let json = Json::parse(query.as_bytes()).unwrap();
+        QueryParser::new(0).read_query(Node::from_root(&json), 0).err().map(|error| error.kind)
+    }
+
+    #[test]
+    fn refuses_field_patterns_only_in_single_field_queries() {
+        for query in [
+            r#"{"term": {"a*": 1}}"#,
+            r#"{"terms": {"a*": [1]}}"#,
+            r#"{"range": {"a*": {"lt": 1}}}"#,
+            r#"{"prefix": {"a*": "b"}}"#,
+            r#"{"match": {"a*": "b"}}"#,
+        ] {
+            assert_eq!(find_error_kind(query), Some(ErrorKind::Unsupported), "{query}");
+        }
+        for query in [
+            r#"{"exists": {"field": "a*"}}"#,
+            r#"{"multi_match": {"query": "b", "fields": ["a*"]}}"#,
+            r#"{"query_string": {"query": "b", "default_field": "a*"}}"#,
+        ] {
+            assert_eq!(find_error_kind(query), None, "{query}");
+        }
+    }
 }
