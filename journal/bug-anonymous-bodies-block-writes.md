@@ -19,7 +19,7 @@ An independent model's test of that fix found two more:
 Rejected: evicting an anonymous connection for each new one at the limit. When tenants fill the node, the only anonymous
 connection is the newest client's, so every client would get a reset in place of a 503.
 
-What remains: a connection that sends nothing is closed once every older anonymous one is gone, which takes at least a
+What remains: a connection that sends nothing is closed once every older silent one is gone, which takes at least half a
 reserve of later connections. Nothing identifies it before its request.
 
 Cost, from the design: a response on an anonymous connection locks the table once.

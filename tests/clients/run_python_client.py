@@ -7,11 +7,26 @@ The settings are those of docs/clients.md.
 """
 
 import sys
-from itertools import islice
+from pathlib import Path
 from typing import Any
 
-BATCH_LINE_COUNT = 500
-RETRY_OPTIONS: dict[str, Any] = {"max_retries": 100, "retry_on_status": (429, 502, 503, 504)}
+MANUAL_PATH = Path(__file__).resolve().parents[2] / "docs/clients.md"
+OPENSEARCH_NAMES = {
+    "elasticsearch": "opensearchpy",
+    "Elasticsearch": "OpenSearch",
+    "ApiError": "TransportError",
+}
+
+
+def load_send_function(client_name: str) -> Any:
+    """Return the manual's `send_lines`."""
+    source = MANUAL_PATH.read_text().split("```python\n")[1].split("```")[0]
+    if client_name == "opensearch-py":
+        for name, replacement in OPENSEARCH_NAMES.items():
+            source = source.replace(name, replacement)
+    namespace: dict[str, Any] = {}
+    exec(source, namespace)  # noqa: S102
+    return namespace["send_lines"]
 
 
 def create_client(client_name: str, url: str) -> tuple[Any, Any]:
@@ -19,11 +34,11 @@ def create_client(client_name: str, url: str) -> tuple[Any, Any]:
     if client_name == "opensearch-py":
         import opensearchpy.helpers
 
-        return opensearchpy.OpenSearch(url, timeout=30, **RETRY_OPTIONS), opensearchpy.helpers
+        return opensearchpy.OpenSearch(url, timeout=30), opensearchpy.helpers
     import elasticsearch.helpers
 
     assert client_name == f"elasticsearch-py-{elasticsearch.__version__[0]}", elasticsearch.__version__
-    return elasticsearch.Elasticsearch(url, request_timeout=30, **RETRY_OPTIONS), elasticsearch.helpers
+    return elasticsearch.Elasticsearch(url, request_timeout=30), elasticsearch.helpers
 
 
 def export_records(url: str, index: str) -> None:
@@ -48,8 +63,7 @@ def run_client(client_name: str, action: str, url: str, index: str) -> None:
         return
     client, helpers = create_client(client_name, url)
     if action == "write":
-        while lines := list(islice(sys.stdin, BATCH_LINE_COUNT)):
-            helpers.bulk(client, ({"_index": index, "message": line.rstrip("\n")} for line in lines))
+        load_send_function(client_name)(client, index, (line.rstrip("\n") for line in sys.stdin))
     else:
         for hit in helpers.scan(client, index=index, size=1000):
             print(hit["_source"]["message"])

@@ -1,26 +1,42 @@
-"""`HEAD /{index}` tells whether an index exists, and `GET /{index}` describes it, for every name that can be created.
+"""Client libraries can check and describe an index named `metrics`, and scrapers still get the node's metrics.
 
-Trigger: the index is named `metrics`, which is also the path of the Prometheus endpoint. Refusing to create it is correct too.
 Control: the index is named `logs`.
 """
 
-# Expected failure: always
+from typing import Any
+
+import elasticsearch
+import opensearchpy
 
 from known_support import KnownCluster, send_http
 from script_support import run_script
 
+SCRAPER_ACCEPT_HEADERS = [
+    None,
+    "*/*",
+    "application/openmetrics-text;version=1.0.0,text/plain;q=0.5,*/*;q=0.1",
+]
 
-def check_behaviour(is_control: bool) -> tuple[dict[str, object], dict[str, object]]:
-    index = "logs" if is_control else "metrics"
+
+def check_behaviour(is_control: bool) -> tuple[object, object]:
+    index, results = "logs" if is_control else "metrics", []
     with KnownCluster() as cluster:
         port = cluster.get_node("searcher").port
-        expected: dict[str, object] = {"head_status_before_creation": 404, "is_described": True}
-        head_status = send_http(port, "HEAD", f"/{index}").status
-        if send_http(port, "PUT", f"/{index}").status == 400:
-            return expected, expected
-        description = send_http(port, "GET", f"/{index}").body
-        is_described = isinstance(description, dict) and index in description
-        return expected, {"head_status_before_creation": head_status, "is_described": is_described}
+        url = f"http://127.0.0.1:{port}"
+        clients: list[Any] = [elasticsearch.Elasticsearch(url), opensearchpy.OpenSearch(url)]
+        for client in clients:
+            if client.indices.exists(index=index):
+                return "no index before its creation", "the index exists"
+            client.indices.create(index=index)
+            results.append((bool(client.indices.exists(index=index)), list(client.indices.get(index=index))))
+            bodies = [
+                send_http(port, "GET", "/metrics", None, {"Accept": value}).body
+                for value in SCRAPER_ACCEPT_HEADERS
+            ]
+            if not all("# TYPE dunlin_" in body for body in bodies):
+                return "the node's metrics", bodies
+            client.indices.delete(index=index)
+    return [(True, [index])] * len(clients), results
 
 
 if __name__ == "__main__":

@@ -1,30 +1,24 @@
-"""With the documented settings, elasticsearch-py and opensearch-py do not survive SIGKILL of every indexer.
+"""With the manual's code, elasticsearch-py and opensearch-py survive SIGKILL of every indexer.
 
-Trigger: the client is pointed at the indexers, as docs/operations.md recommends, and they restart after 2
-s. The 100 retries of docs/clients.md have no pause and are used up at once, so `helpers.bulk` raises, and
-the lines that it took from the generator are not stored.
-
-Cause: the settings in docs/clients.md have no backoff. tests/clients/test_shippers.py passes because the
-balancer of `dunlin dev` also forwards to searchers, which hold the request.
-
-Needs the packages elasticsearch and opensearch-py. `--control` points the clients at a searcher.
+Trigger: the client is pointed at the indexers, as docs/operations.md recommends, and they restart after 2 s.
+`--control` points the clients at a searcher.
 """
 
-# Expected failure: depends on timing
-
 import logging
+import runpy
 import threading
 import time
+from pathlib import Path
 from typing import Any
 
-import elasticsearch.helpers
-import opensearchpy.helpers
+import elasticsearch
+import opensearchpy
 
 from clients_support import count_documents, get_api_port
 from local_cluster import LocalCluster
 from script_support import run_script
 
-RETRY_OPTIONS = {"max_retries": 100, "retry_on_status": (429, 502, 503, 504)}
+CLIENT_MODULE = runpy.run_path(str(Path(__file__).parents[1] / "clients/run_python_client.py"))
 LINE_COUNT = 100
 
 
@@ -34,25 +28,14 @@ def compute_results(is_control: bool) -> tuple[Any, Any]:
     with LocalCluster() as cluster:
         [indexer], port = cluster.list_running_nodes("indexer"), get_api_port(cluster)
         url = f"http://127.0.0.1:{port if is_control else indexer.port}"
-        for index, client, helpers in [
-            (
-                "elasticsearch-py",
-                elasticsearch.Elasticsearch(url, request_timeout=30, **RETRY_OPTIONS),
-                elasticsearch.helpers,
-            ),
-            (
-                "opensearch-py",
-                opensearchpy.OpenSearch(url, timeout=30, **RETRY_OPTIONS),
-                opensearchpy.helpers,
-            ),
-        ]:
+        for index in ["elasticsearch-py-8", "opensearch-py"]:
+            client, _ = CLIENT_MODULE["create_client"](index, url)
+            send_lines = CLIENT_MODULE["load_send_function"](index)
             indexer.stop_process()
             restart_timer, start_time = threading.Timer(2, indexer.start_process), time.monotonic()
             restart_timer.start()
             try:
-                helpers.bulk(
-                    client, ({"_index": index, "message": f"line {number}"} for number in range(LINE_COUNT))
-                )
+                send_lines(client, index, (f"line {number}" for number in range(LINE_COUNT)))
             except (elasticsearch.ConnectionError, opensearchpy.ConnectionError):
                 print(f"{index} raised ConnectionError after {time.monotonic() - start_time:.2f} s")
             restart_timer.join()

@@ -1,14 +1,13 @@
 """With the manual's configuration, rsyslog must deliver every line when a node's host crashes and restarts.
 
-The host stops with a bulk in progress and sends neither FIN nor RST. rsyslog has no request timeout and no TCP
-keepalive, so it waits for the response indefinitely and never sends that batch again.
+The host stops with a bulk in progress and sends neither FIN nor RST. Without `indexTimeout`, rsyslog
+waits for the response indefinitely and never sends that batch again.
 
 Needs nftables and a private network namespace. Environment: RSYSLOG_BINARY, RSYSLOG_MODULE_DIRECTORY, and
 DUNLIN_CLIENTS_MANUAL, the path of docs/clients.md. `--control` kills only the process, so its sockets are reset.
 `--timeout=SECONDS` sets how long delivery may take after the restart.
 """
 
-# Expected failure: depends on timing
 # Duration: 100 s
 
 import os

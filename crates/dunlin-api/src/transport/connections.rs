@@ -22,8 +22,16 @@ const EVICTION_CANDIDATE_COUNT: usize = 64;
 enum Group {
     /// Without an authenticated request so far.
     Anonymous,
+    /// Anonymous, with a request whose credentials are being checked.
+    Unverified,
     /// The tenant of the latest request.
     Tenant(u64),
+}
+
+impl Group {
+    fn is_admitted(self) -> bool {
+        matches!(self, Self::Tenant(_))
+    }
 }
 
 struct ConnectionState {
@@ -46,11 +54,11 @@ impl Groups {
     }
 
     fn count_connections(&self) -> usize {
-        self.admitted_count + self.count_members(Group::Anonymous)
+        self.admitted_count + self.count_members(Group::Anonymous) + self.count_members(Group::Unverified)
     }
 
     fn insert_member(&mut self, group: Group, number: u64, state: Arc<ConnectionState>) {
-        self.admitted_count += usize::from(group != Group::Anonymous);
+        self.admitted_count += usize::from(group.is_admitted());
         self.members.entry(group).or_default().insert(number, state);
     }
 
@@ -60,7 +68,7 @@ impl Groups {
         if members.is_empty() {
             self.members.remove(&group);
         }
-        self.admitted_count -= usize::from(group != Group::Anonymous);
+        self.admitted_count -= usize::from(group.is_admitted());
         Some(state)
     }
 
@@ -73,7 +81,7 @@ impl Groups {
     /// Evicts a connection of the largest group, if that has over twice as many as `group` will. The margin keeps
     /// tenants of similar size from evicting each other's connections in turn.
     fn evict_for_group(&mut self, group: Group) -> Option<()> {
-        let admitted_groups = self.members.iter().filter(|(group, _)| **group != Group::Anonymous);
+        let admitted_groups = self.members.iter().filter(|(group, _)| group.is_admitted());
         let (&largest_group, members) = admitted_groups.max_by_key(|(_, members)| members.len())?;
         (members.len() > 2 * (self.count_members(group) + 1)).then(|| self.evict_member(largest_group))?
     }
@@ -111,7 +119,9 @@ impl ConnectionTable {
         let mut groups = self.groups.lock();
         let group = Group::Anonymous;
         if groups.count_connections() >= self.max_count + self.reserve_size {
-            groups.evict_member(group);
+            // Thus silent connections evict no request with a valid key, and invented keys evict no probe.
+            let has_more_unverified = groups.count_members(Group::Unverified) > groups.count_members(group);
+            groups.evict_member(if has_more_unverified { Group::Unverified } else { group });
         }
         groups.next_number += 1;
         let number = groups.next_number;
@@ -123,12 +133,35 @@ impl ConnectionTable {
 impl ConnectionPermit {
     /// A connection in the reserve is closed after its first response.
     pub fn is_in_reserve(&self) -> bool {
-        *self.group.lock() == Group::Anonymous
+        !self.group.lock().is_admitted()
             && self.table.groups.lock().count_connections() > self.table.max_count
     }
 
     pub fn set_busy(&self, is_busy: bool) {
         self.state.is_busy.store(is_busy, Ordering::Relaxed);
+    }
+
+    pub fn begin_authentication(&self) {
+        self.set_busy(true);
+        self.change_group(Group::Anonymous, Group::Unverified);
+    }
+
+    /// Only a request with valid credentials protects its connection from eviction.
+    pub fn end_authentication(&self, is_valid: bool) {
+        self.set_busy(is_valid);
+        self.change_group(Group::Unverified, Group::Anonymous);
+    }
+
+    /// Has no effect on a connection that is not in `old_group`.
+    fn change_group(&self, old_group: Group, new_group: Group) {
+        let mut group = self.group.lock();
+        if *group == old_group {
+            let mut groups = self.table.groups.lock();
+            if let Some(state) = groups.remove_member(old_group, self.number) {
+                groups.insert_member(new_group, self.number, state);
+                *group = new_group;
+            }
+        }
     }
 
     /// Counts the connection for `tenant`. Fails with `Unavailable` if it must stay in the reserve.
@@ -139,7 +172,7 @@ impl ConnectionPermit {
             return Ok(());
         }
         let mut groups = self.table.groups.lock();
-        let is_admitted = *group != Group::Anonymous
+        let is_admitted = group.is_admitted()
             || groups.admitted_count < max_count
             || groups.evict_for_group(new_group).is_some();
         let Some(state) = is_admitted.then(|| groups.remove_member(*group, self.number)).flatten() else {
@@ -200,11 +233,24 @@ mod tests {
 
     #[test]
     fn a_probe_outlasts_every_older_anonymous_connection() {
+        for start_request in [ConnectionPermit::begin_authentication, |_: &ConnectionPermit| {}] {
+            let table = ConnectionTable::new(12);
+            let add_connections =
+                |count| Vec::from_iter((0..count).map(|_| table.add_connection().0).inspect(start_request));
+            let _earlier_permits = add_connections(15);
+            let probe_permits = [table.add_connection().0];
+            let _later_permits = add_connections(14);
+            assert!(list_evicted_indexes(&probe_permits).is_empty());
+        }
+    }
+
+    #[test]
+    fn silent_connections_evict_no_request_with_credentials() {
         let table = ConnectionTable::new(12);
-        let add_connections = |count| Vec::from_iter((0..count).map(|_| table.add_connection().0));
-        let _earlier_permits = add_connections(15);
-        let probe_permits = add_connections(1);
-        let _later_permits = add_connections(14);
-        assert!(list_evicted_indexes(&probe_permits).is_empty());
+        let permits = [table.add_connection().0, table.add_connection().0];
+        permits.iter().for_each(ConnectionPermit::begin_authentication);
+        permits[0].end_authentication(true);
+        let _silent_permits = Vec::from_iter((0..100).map(|_| table.add_connection().0));
+        assert!(list_evicted_indexes(&permits).is_empty());
     }
 }

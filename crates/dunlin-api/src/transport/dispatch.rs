@@ -18,14 +18,12 @@ use super::discard::discard_short_body;
 use super::filter_path::PathFilter;
 use super::request::{Request, check_parameters};
 use super::response::Reply;
-use super::routes::{RouteMatch, decode_path, find_route};
+use super::routes::{METRICS_PATH, RouteMatch, decode_path, find_route, is_scrape};
 use super::server::{Api, Connection, create_coordinator_error};
 use super::session::Session;
 use crate::security::{Access, Privileges, check_origin};
 use crate::write::otlp;
 
-/// Probes and scrapers address a node by its IP address, which its certificate rarely names. They send no secret.
-const PLAIN_HTTP_PATHS: [&str; 2] = ["/_ready", "/metrics"];
 /// Like the public endpoints, it is served over the limit of connections.
 const HEALTH_PATH: &str = "/_cluster/health";
 const OVERLOAD_REFUSAL_DELAY: Duration = Duration::from_millis(50);
@@ -55,9 +53,12 @@ impl Api {
         connection: &Connection,
     ) -> Result<http::Response<Bytes>> {
         let (head, mut body) = request.into_parts();
-        // With another method, `/metrics` is the path of an index.
-        let is_probe =
-            matches!(head.method, Method::GET | Method::HEAD) && PLAIN_HTTP_PATHS.contains(&head.uri.path());
+        // Probes and scrapers address a node by its IP address, which its certificate rarely names. They send no secret.
+        let is_probe = match head.uri.path() {
+            "/_ready" => matches!(head.method, Method::GET | Method::HEAD),
+            METRICS_PATH => is_scrape(&head.method, &head.headers),
+            _ => false,
+        };
         let result = match connection.lacks_required_tls && !is_probe {
             true if self.config.tls_identity.is_none() => Err(create_coordinator_error()),
             true => Err(format_error!(InvalidArgument, "this node requires TLS: use https:// in the URL")),
@@ -91,7 +92,7 @@ impl Api {
     /// Counts a refusal, and formats `error` for the endpoint's protocol. An error closes the connection.
     fn report_failure(&self, head: &Parts, error: Error) -> Result<Reply> {
         let segments = decode_path(head.uri.path()).unwrap_or_default();
-        let Ok(RouteMatch { endpoint, .. }) = find_route(&head.method, &segments) else {
+        let Ok(RouteMatch { endpoint, .. }) = find_route(&head.method, &head.headers, &segments) else {
             return Ok(Reply::from_error(&error));
         };
         if error.kind.is_transient() {
@@ -117,18 +118,18 @@ impl Api {
             return Err(format_error!(LimitExceeded, "the URL exceeds the limit of {MAX_URL_BYTES} bytes"));
         }
         let segments = decode_path(head.uri.path())?;
-        let RouteMatch { endpoint, index, name } = match find_route(&head.method, &segments) {
+        let RouteMatch { endpoint, index, name } = match find_route(&head.method, &head.headers, &segments) {
             Ok(route) => route,
             Err(allowed_methods) => return Ok(Reply::from_routing_failure(head, &allowed_methods)),
         };
         check_origin(&self.config, head, endpoint.access)?;
         let principal = match endpoint.access {
             Access::Public => self.authenticator.get_anonymous_principal(),
-            // Only a request with credentials protects its connection from eviction.
             _ => {
-                connection.permit.set_busy(true);
+                connection.permit.begin_authentication();
                 let principal = self.authenticator.authenticate_request(&head.headers).await;
-                principal.inspect_err(|_| connection.permit.set_busy(false))?
+                connection.permit.end_authentication(principal.is_ok());
+                principal?
             }
         };
         principal.check_access(endpoint.access)?;

@@ -5,12 +5,14 @@ use std::sync::LazyLock;
 
 use dunlin_core::{Result, format_error};
 use futures::future::BoxFuture;
-use http::Method;
+use http::header::{ACCEPT, USER_AGENT};
+use http::{HeaderMap, Method};
 
 use super::{Reply, Request};
 use crate::endpoints::ENDPOINTS;
 use crate::security::Access;
 
+pub(super) const METRICS_PATH: &str = "/metrics";
 /// First segments of other products' ingest paths.
 const API_ROOTS: [&str; 12] = [
     "api",
@@ -72,9 +74,18 @@ pub fn list_endpoints() -> impl Iterator<Item = (&'static str, String, Access)> 
     })
 }
 
+/// Whether a request for `METRICS_PATH` asks for the node's metrics, and not for the index of that name. Elasticsearch
+/// clients name JSON first in `Accept`, and OpenSearch clients may omit that header.
+pub(super) fn is_scrape(method: &Method, headers: &HeaderMap) -> bool {
+    let get_header = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    let accepts_json_first = get_header(ACCEPT).split(',').next().is_some_and(|first| first.contains("json"));
+    method == Method::GET && !accepts_json_first && !get_header(USER_AGENT).starts_with("opensearch-")
+}
+
 /// Fails with the methods that the path does allow.
 pub(super) fn find_route<'a>(
     method: &Method,
+    headers: &HeaderMap,
     segments: &'a [Cow<str>],
 ) -> Result<RouteMatch<'a>, Vec<&'static str>> {
     let mut allowed_methods = Vec::new();
@@ -89,7 +100,7 @@ pub(super) fn find_route<'a>(
             "{type}" => !segment.starts_with('_') && !is_endpoint_name(segment) && !is_foreign_path(segments),
             _ => expected == segment || expected.starts_with('{'),
         });
-        if !is_match {
+        if !is_match || (endpoint.path == METRICS_PATH && !is_scrape(method, headers)) {
             continue;
         }
         let methods = endpoint.methods;
@@ -145,7 +156,8 @@ mod tests {
 
     #[test]
     fn typed_paths_exclude_the_paths_of_other_products() {
-        let has_route = |path| find_route(&Method::POST, &decode_path(path).unwrap()).is_ok();
+        let has_route =
+            |path| find_route(&Method::POST, &HeaderMap::new(), &decode_path(path).unwrap()).is_ok();
         let foreign_paths = "/services/collector /services/collector/event /services/collector/raw /api/v2/logs \
             /v1/input/key /v1/traces /v1/metrics /v1development/profiles /otlp/v1/logs /loki/api/v1/push \
             /api/prom/push /log/v1 /intake/v2/events /1/events/app /api/events/raw /insert/jsonline /v0.4/traces";
@@ -164,7 +176,7 @@ mod tests {
         for (pattern, endpoint) in ROUTES.iter() {
             let segments: Vec<Cow<str>> = pattern.iter().map(|&segment| segment.into()).collect();
             for method in endpoint.methods {
-                let route = find_route(method, &segments).unwrap();
+                let route = find_route(method, &HeaderMap::new(), &segments).unwrap();
                 assert_eq!(route.endpoint.path, endpoint.path, "{method}");
             }
         }

@@ -320,16 +320,19 @@ fn follows_time(time: Timestamp, previous_time: Option<Timestamp>) -> bool {
 }
 
 /// Whether `line` starts with a right-aligned level, such as ` INFO`, which is no indentation. Four spaces are
-/// indentation, and so are two before a label such as `ERROR:`.
+/// indentation, and so are two before a label such as `ERROR:`, unless they pad the level to the width of `CRITICAL`.
 pub fn has_padded_level(line: &str) -> bool {
     let text = line.trim_start_matches(' ');
-    let separators: &[char] = match line.len() - text.len() {
-        1 => &[' ', ':'],
-        2..=3 => &[' '],
-        _ => return false,
+    let (word, rest) = text.split_at(text.find([' ', ':']).unwrap_or(text.len()));
+    let is_padding = match line.len() - text.len() {
+        1 => true,
+        2..=3 if !rest.starts_with(':') => true,
+        space_count => space_count + word.len() == "CRITICAL".len(),
     };
-    let word = text.split(separators).next().unwrap_or_default();
-    !word.contains(char::is_lowercase) && LEVEL_NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
+    is_padding
+        && !rest.starts_with(" = ")
+        && !word.contains(char::is_lowercase)
+        && LEVEL_NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
 }
 
 /// Writes `time` as JSON that replaces `old_value`, with the ISO 8601 offset of that value.

@@ -378,11 +378,10 @@ impl RecordReader {
             self.close_records(|record| Some(record.last_number) == oldest_number);
         }
         let text = line.message.trim_end_matches(['\r', '\n']);
+        let text = if has_padded_level(text) { text.trim_start() } else { text };
         // A file may indent every line.
         let may_start_trace = self.joins_traces
-            && (line.source == Source::Plain && line.time.is_some()
-                || !text.starts_with([' ', '\t'])
-                || has_padded_level(text));
+            && (line.source == Source::Plain && line.time.is_some() || !text.starts_with([' ', '\t']));
         let time = self.assign_time(line.time);
         let record = OpenRecord {
             first_number: number,
