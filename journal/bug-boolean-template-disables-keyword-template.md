@@ -4,5 +4,5 @@
 - **Symptom.** After `boolean` to `boolean`, a template `*` to `keyword` left numbers as numbers. No release had it.
 - **Cause.** The first template was stored as a rule for numbers, and any such rule limits a later template to strings.
 - **Fix.** A template that keeps its values' kind and selects no number is not stored as a rule, as in 0.3.0.
-- **Cost.** No format change. The dates of such a template become keywords again, since a rule cannot keep dates while it converts numbers.
-- **Test.** `tests/reproductions/boolean_template_disables_keyword_template.py`. The open case is `tests/reproductions/date_template_loses_to_keyword_template.py`.
+- **Cost.** No format change.
+- **Test.** `tests/reproductions/boolean_template_disables_keyword_template.py`. Dates were [fixed later](bug-date-template-loses-to-keyword-template.md).

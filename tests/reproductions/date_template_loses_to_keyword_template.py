@@ -1,11 +1,8 @@
 """A later catch-all dynamic template leaves dates to an earlier one, also without a template for numbers.
 
 Trigger: `dynamic_templates` is `date` to `date`, and then `*` to `keyword`.
-Cause: a `PathRule` (dunlin-core/src/path_rules.rs) cannot keep dates while it makes numbers keywords.
 Control: the last template selects only strings.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -44,6 +44,8 @@ pub enum RuleEffect {
         selects_integers: bool,
         selects_floats: bool,
     },
+    /// A dynamic template that selects dates and no string or number, and keeps them dates.
+    Dates,
 }
 
 /// How a mapping changes the values of an undeclared field, each of which keeps its JSON type.
@@ -51,6 +53,8 @@ pub enum RuleEffect {
 pub struct ValueOptions {
     /// `date_detection` is false.
     pub has_text_dates: bool,
+    /// Numbers and booleans are read as their text.
+    pub has_text_scalars: bool,
     pub ignore_above: Option<u32>,
     /// The type to whose precision integers are rounded.
     pub integer_type: Option<FieldType>,
@@ -76,7 +80,28 @@ impl PathRule {
     /// Whether this is one of `dynamic_templates`. The rule of a `flattened` field is named after its pattern.
     fn is_dynamic_template(&self) -> bool {
         let is_flattened = self.name.ends_with(".*") && self.paths == std::slice::from_ref(&self.name);
-        (self.is_template() || matches!(self.effect, RuleEffect::Numbers { .. })) && !is_flattened
+        (self.is_template() || self.is_scalar_template()) && !is_flattened
+    }
+
+    fn is_scalar_template(&self) -> bool {
+        matches!(self.effect, RuleEffect::Numbers { .. } | RuleEffect::Dates)
+    }
+
+    fn selects_every_path(&self) -> bool {
+        let selects_all =
+            |patterns: &[String]| patterns.is_empty() || patterns.iter().any(|text| text == "*");
+        selects_all(&self.names)
+            && selects_all(&self.paths)
+            && self.excluded_names.is_empty()
+            && self.excluded_paths.is_empty()
+    }
+
+    /// The type that this rule gives to integers, or to other numbers.
+    fn get_number_type(&self, is_integer: bool) -> Option<FieldType> {
+        let RuleEffect::Numbers { field_type, selects_integers, selects_floats } = self.effect else {
+            return None;
+        };
+        (if is_integer { selects_integers } else { selects_floats }).then_some(field_type)
     }
 
     fn selects_path(&self, path: &str) -> bool {
@@ -116,25 +141,92 @@ impl Mapping {
     /// The declaration of `path`, or else the type that a dynamic template gives to all its values.
     pub fn find_field(&self, path: &str) -> Option<&FieldMapping> {
         self.fields.get(path).or_else(|| {
-            let rule =
-                &self.rules[self.find_template_index(path).filter(|_| path != crate::TIMESTAMP_FIELD)?];
-            (!self.is_for_strings_only(rule, path)).then_some(&rule.get_template()?.field)
+            let index = self.find_template_index(path).filter(|_| path != crate::TIMESTAMP_FIELD)?;
+            let options = self.find_template_options(Some(index), |rule| rule.selects_path(path));
+            options.is_none().then_some(&self.rules[index].get_template()?.field)
         })
     }
 
-    /// Whether the template `rule` leaves the types of the other values at `path`. One that makes every value text or
-    /// a keyword does so if an earlier template takes numbers.
-    pub fn is_for_strings_only(&self, rule: &PathRule, path: &str) -> bool {
-        let Some(FieldTemplate { field, is_for_strings_only, .. }) = rule.get_template() else { return true };
-        let mut earlier_rules =
-            self.rules.iter().take_while(|other| other.name != rule.name || !other.is_template());
-        *is_for_strings_only
-            || matches!(field.field_type, FieldType::Text | FieldType::Keyword)
-                && field.unsupported_option.is_none()
-                && rule.is_dynamic_template()
-                && earlier_rules.any(|other| {
-                    matches!(other.effect, RuleEffect::Numbers { .. }) && other.selects_path(path)
-                })
+    /// The options of a path that has the template at `template_index`, and the templates for numbers and dates that
+    /// `is_selected` accepts. `None` if the template gives its type to every value. One that makes every value text or a
+    /// keyword leaves the numbers, or only the dates, to an earlier template for them.
+    fn find_template_options(
+        &self,
+        template_index: Option<usize>,
+        is_selected: impl Fn(&PathRule) -> bool,
+    ) -> Option<ValueOptions> {
+        let mut has_text_scalars = false;
+        if let Some(index) = template_index
+            && let Some(FieldTemplate { field, is_for_strings_only: false, .. }) =
+                self.rules[index].get_template()
+        {
+            if !matches!(field.field_type, FieldType::Text | FieldType::Keyword)
+                || field.unsupported_option.is_some()
+                || !self.rules[index].is_dynamic_template()
+            {
+                return None;
+            }
+            let mut earlier_rules = self.rules[..index]
+                .iter()
+                .filter(|rule| rule.is_scalar_template() && is_selected(rule))
+                .peekable();
+            earlier_rules.peek()?;
+            has_text_scalars = earlier_rules.all(|rule| rule.effect == RuleEffect::Dates);
+            if has_text_scalars && self.has_text_dates() {
+                return None;
+            }
+        }
+        let find_number_type = |is_integer| {
+            let read_type = |rule: &PathRule| rule.get_number_type(is_integer).filter(|_| is_selected(rule));
+            self.rules.iter().find_map(read_type).filter(|_| !has_text_scalars)
+        };
+        Some(ValueOptions {
+            has_text_dates: self.has_text_dates(),
+            has_text_scalars,
+            ignore_above: template_index.and_then(|index| self.rules[index].get_ignore_above()),
+            integer_type: find_number_type(true).filter(|field_type| *field_type != FieldType::Long),
+            float_type: find_number_type(false).filter(|field_type| *field_type != FieldType::Double),
+        })
+    }
+
+    /// For the paths that have the template at `template_index`: the options of those that no other template selects by a
+    /// pattern, which are `None` as in [`Self::find_template_options`], and a superset of the options of the others.
+    pub fn list_template_options(
+        &self,
+        template_index: Option<usize>,
+    ) -> (Option<ValueOptions>, Vec<ValueOptions>) {
+        if template_index.is_some_and(|index| !self.rules[index].is_template()) {
+            return (None, Vec::new());
+        }
+        let default = self.find_template_options(template_index, PathRule::selects_every_path);
+        let is_conditional = |rule: &&PathRule| rule.is_scalar_template() && !rule.selects_every_path();
+        let conditional_rules = self.rules.iter().filter(is_conditional);
+        let base = conditional_rules
+            .clone()
+            .next()
+            .and_then(|_| self.find_template_options(template_index, |_| true));
+        let Some(base) = base else { return (default, Vec::new()) };
+        let list_number_types = |is_integer, exact_type| {
+            let mut types = vec![None];
+            for field_type in self.rules.iter().map(|rule| rule.get_number_type(is_integer)) {
+                if field_type != Some(exact_type) && !types.contains(&field_type) {
+                    types.push(field_type);
+                }
+            }
+            types
+        };
+        let selects_dates = |rule: &PathRule| rule.effect == RuleEffect::Dates || rule.selects_every_path();
+        let mut others = Vec::from_iter(self.find_template_options(template_index, selects_dates));
+        let float_types = list_number_types(false, FieldType::Double);
+        for integer_type in list_number_types(true, FieldType::Long) {
+            others.extend(float_types.iter().map(|&float_type| ValueOptions {
+                integer_type,
+                float_type,
+                ..base
+            }));
+        }
+        others.retain(|options| Some(*options) != default);
+        (default, others)
     }
 
     /// Whether a dynamic template makes the strings at the undeclared `path` keywords.
@@ -145,25 +237,19 @@ impl Mapping {
     /// The index in `rules` and the type of the dynamic template for the integers, or the other numbers, at `path`.
     pub fn find_number_template(&self, path: &str, is_integer: bool) -> Option<(usize, FieldType)> {
         self.rules.iter().enumerate().find_map(|(index, rule)| {
-            let RuleEffect::Numbers { field_type, selects_integers, selects_floats } = rule.effect else {
-                return None;
-            };
-            let selects_type = if is_integer { selects_integers } else { selects_floats };
-            (selects_type && rule.selects_path(path)).then_some((index, field_type))
+            Some((index, rule.get_number_type(is_integer).filter(|_| rule.selects_path(path))?))
         })
     }
 
-    /// The options of the undeclared `path`.
+    /// The options of `path`, for which [`Self::find_field`] returns nothing.
     pub fn find_value_options(&self, path: &str) -> ValueOptions {
-        let find_number_type = |is_integer| Some(self.find_number_template(path, is_integer)?.1);
-        ValueOptions {
-            has_text_dates: self.rules.iter().any(|rule| rule.effect == RuleEffect::DateDetection(false)),
-            ignore_above: self
-                .find_template_index(path)
-                .and_then(|index| self.rules[index].get_ignore_above()),
-            integer_type: find_number_type(true).filter(|field_type| *field_type != FieldType::Long),
-            float_type: find_number_type(false).filter(|field_type| *field_type != FieldType::Double),
-        }
+        self.find_template_options(self.find_template_index(path), |rule| rule.selects_path(path))
+            .unwrap_or_default()
+    }
+
+    /// Whether `date_detection` is false.
+    pub fn has_text_dates(&self) -> bool {
+        self.rules.iter().any(|rule| rule.effect == RuleEffect::DateDetection(false))
     }
 
     /// The option of an enclosing object because of which `path` is only in `_source`.
@@ -188,7 +274,9 @@ impl Mapping {
 
     /// Each of `other`'s rules replaces the one of the same kind and name, or else comes last.
     pub fn merge_rules(&mut self, other: &Self) {
-        let get_kind = |rule: &PathRule| (!rule.is_template()).then(|| std::mem::discriminant(&rule.effect));
+        let get_kind = |rule: &PathRule| {
+            (!rule.is_template() && !rule.is_scalar_template()).then(|| std::mem::discriminant(&rule.effect))
+        };
         for rule in &other.rules {
             let is_replaced =
                 |earlier: &&mut PathRule| earlier.name == rule.name && get_kind(earlier) == get_kind(rule);

@@ -144,7 +144,8 @@ impl Conversion {
             Self::Raw | Self::RawWithDates { .. } | Self::Keyword { ignore_above: None } => true,
             Self::Adjusted(inner, options) => {
                 inner.accepts_all(value_type)
-                    && (value_type != ValueType::String || options.ignore_above.is_none())
+                    && (value_type != ValueType::String && !options.has_text_scalars
+                        || options.ignore_above.is_none())
             }
             Self::Strings => value_type == ValueType::String,
             _ => value_type != ValueType::String && self.preserves_order() && self.accepts_some(value_type),
@@ -154,7 +155,9 @@ impl Conversion {
     /// Whether [`Self::convert_number`] is monotonic and total on the types that it accepts.
     pub fn preserves_order(&self) -> bool {
         if let Self::Adjusted(inner, options) = self {
-            return inner.preserves_order() && options.integer_type.or(options.float_type).is_none();
+            return inner.preserves_order()
+                && !options.has_text_scalars
+                && options.integer_type.or(options.float_type).is_none();
         }
         !matches!(self, Self::Keyword { .. } | Self::ScalarText | Self::Date { format: Some(_), .. })
     }
@@ -233,6 +236,9 @@ impl Conversion {
     /// Not inlined, so that the recursion does not prevent the inlining of [`Self::convert_number`].
     #[inline(never)]
     fn convert_rounded_number(&self, number: Number, options: &ValueOptions) -> Value {
+        if options.has_text_scalars {
+            return Self::Keyword { ignore_above: options.ignore_above }.convert_number(number);
+        }
         round_number(self.convert_number(number), options, false)
     }
 

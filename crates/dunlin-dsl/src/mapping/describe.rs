@@ -107,8 +107,11 @@ pub(super) fn visit_descriptions(
             {
                 continue;
             }
-            let has_text_dates = kinds.has_dates && templates.find_value_options(path).has_text_dates;
-            let has_strings = kinds.has_strings || has_text_dates && path != dunlin_core::TIMESTAMP_FIELD;
+            let has_text = match kinds.has_dates {
+                true => templates.has_text_dates(),
+                false => templates.find_value_options(path).has_text_scalars,
+            };
+            let has_strings = kinds.has_strings || has_text && path != dunlin_core::TIMESTAMP_FIELD;
             let kinds = ValueKinds { has_strings, ..*kinds };
             let has_kind = [
                 kinds.has_strings,

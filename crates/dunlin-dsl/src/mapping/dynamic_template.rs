@@ -117,9 +117,8 @@ fn read_template_mapping(
     }
     let is_for_strings_only = keeps_types && field.unsupported_option.is_none();
     if is_for_strings_only && !selects_strings {
-        // A rule for only dates or booleans would keep the numbers from a later template.
         if !json_types.iter().any(|json_type| matches!(*json_type, "long" | "double")) {
-            return Ok(None);
+            return Ok(json_types.contains(&"date").then_some(RuleEffect::Dates));
         }
         let [selects_integers, selects_floats] =
             ["long", "double"].map(|name| type_name.is_some() && json_types.contains(&name));

@@ -239,7 +239,9 @@ impl Selection<'_> {
             None if scalar.is_string && self.is_formatted_as_date(text) => parse_timestamp(text)
                 .filter(|_| !self.field.is_dynamic_keyword)
                 .map(|time| self.convert_time(time)),
-            None if !scalar.is_string => text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text)),
+            None if !scalar.is_string && !self.field.options.has_text_scalars => {
+                text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text))
+            }
             None | Some(FieldType::Text | FieldType::Keyword) => Some(Value::String(text.to_owned())),
             Some(FieldType::Long) => match Value::parse_number(text)? {
                 Value::Float(value) => Some(Value::Integer(value as i64)),

@@ -595,7 +595,7 @@ impl Compiler<'_> {
                     RangeType::Date => read_range(&dates, lower, upper),
                     _ => read_range(&dates, lower, upper).or(Err(error)),
                 })?;
-                let options = ValueOptions { has_text_dates: false, ..*options };
+                let options = ValueOptions { has_text_dates: false, has_text_scalars: false, ..*options };
                 FieldClass::Undeclared { has_keyword_strings: false, is_named: true, options }
             }
             _ => {

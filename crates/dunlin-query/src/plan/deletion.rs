@@ -5,7 +5,7 @@
 
 use std::hash::Hash;
 
-use dunlin_core::{Mapping, Result, format_error, matches_wildcard};
+use dunlin_core::{Mapping, Result, ValueOptions, format_error, matches_wildcard};
 
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
 use super::pattern::split_boost;
@@ -84,7 +84,8 @@ fn list_checked_fields(
         if pattern.contains('*') {
             let declared_names = mapping.fields.keys().map(String::as_str).chain([TIMESTAMP_FIELD]);
             names = declared_names.filter(|name| matches_wildcard(&pattern, name)).collect();
-            let options = mapping.find_value_options(&pattern);
+            let options =
+                ValueOptions { has_text_dates: mapping.has_text_dates(), ..ValueOptions::default() };
             options.hash(&mut resolver.hasher);
             let path = pattern.strip_suffix(KEYWORD_SUFFIX);
             checked_fields.push(CheckedField {
@@ -285,7 +286,12 @@ impl SearchRequest {
         compile_predicate(predicate, &field.class)?;
         let Some(path) = &field.inspected_path else { return Ok(true) };
         let inspected = self.stringless_fields.iter().find(|field| field.pattern == *path);
-        let kinds = inspected.map(|field| field.kinds).unwrap_or_default();
+        let mut kinds = inspected.map(|field| field.kinds).unwrap_or_default();
+        if matches!(field.class, FieldClass::Undeclared { options, .. } if options.has_text_scalars)
+            && kinds.has_scalars()
+        {
+            kinds = ValueKinds { has_strings: true, has_dates: kinds.has_dates, ..ValueKinds::default() };
+        }
         let range = match predicate {
             Predicate::Match(MatchOptions { comparison: Some(range), .. }) => range,
             _ => predicate,
@@ -294,6 +300,7 @@ impl SearchRequest {
             let literals: Vec<_> = lower.iter().chain(upper).map(|bound| &bound.value).collect();
             check_range(range, &literals, &field.class, kinds)?;
         } else if matches!(field.class, FieldClass::Undeclared { .. })
+            && !kinds.has_strings
             && !inspected.is_some_and(StringlessField::has_text)
         {
             check_kinds(predicate, kinds)?;

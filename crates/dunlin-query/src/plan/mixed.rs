@@ -4,41 +4,50 @@
 //! Invariant: no segment decides by itself whether a field is mixed. Each reports the kinds of its values at the paths
 //! for which that matters. If [`crate::FieldInspection`] finds a path mixed, the search runs again with it in `mixed_paths`.
 
+use std::collections::hash_map::Entry;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use dunlin_core::{Result, ValueOptions, matches_wildcard};
+use dunlin_core::{HashMap, Result, ValueOptions, matches_wildcard};
 
 use super::Compiler;
 use super::field::{FieldClass, KEYWORD, Source, Usage, ValueField};
-use super::node::{BoolNode, Leaf, Node};
+use super::node::{BoolNode, Leaf, Node, PatternFields};
 use super::predicate::{
     analyze_text, compares_numbers_as_text, compile_mixed_range, count_required_tokens,
     create_phrase_values_node, create_values_node, list_equal_values,
 };
-use crate::conversion::Conversion;
-use crate::{FragmentScope, InspectedPath, Literal, MatchOptions, Operator, Predicate, Value};
+use crate::conversion::{Conversion, round_number};
+use crate::{
+    DEFAULT_FIELDS_PATTERN, FragmentScope, InspectedPath, Literal, MatchOptions, Operator, Predicate, Value,
+};
 
 fn create_mixed_conversion() -> Conversion {
     Conversion::Mixed(Box::new(Conversion::Raw))
 }
 
 /// Equality with those of `texts` that spell a number or a boolean.
-fn create_equality_node(texts: impl Iterator<Item = String>) -> Node {
-    let values = texts.filter_map(|text| Value::parse_scalar(&text));
+fn create_equality_node(texts: impl Iterator<Item = String>, class: &FieldClass) -> Node {
+    let options = match class {
+        FieldClass::Undeclared { options, .. } => {
+            ValueOptions { has_text_dates: false, ignore_above: None, ..*options }
+        }
+        _ => ValueOptions::default(),
+    };
+    let values = texts.filter_map(|text| Some(round_number(Value::parse_scalar(&text)?, &options, false)));
     let ranges = values.map(|value| (Bound::Included(value.clone()), Bound::Included(value)));
-    create_values_node(&create_mixed_conversion(), ranges.collect())
+    create_values_node(&create_mixed_conversion().apply_options(options), ranges.collect())
 }
 
 /// `node` matches the tokens of `literals`. The result treats a value that spells a number or a boolean as that value.
-fn adapt_equality_node(node: Node, literals: &[Literal], matches_scalars: bool) -> Node {
+fn adapt_equality_node(node: Node, literals: &[Literal], class: &FieldClass, matches_scalars: bool) -> Node {
     let texts = literals.iter().map(|literal| literal.text.clone());
     // A sign is not part of a token, so `node` matches both "5" and "-5".
     let negate_text = |text: String| text.strip_prefix('-').map_or(format!("-{text}"), str::to_owned);
-    let either_sign = create_equality_node(texts.clone().chain(texts.clone().map(negate_text)));
+    let either_sign = create_equality_node(texts.clone().chain(texts.clone().map(negate_text)), class);
     let excluded = either_sign.subtract_node(create_phrase_values_node(&node, &create_mixed_conversion()));
     let text = node.subtract_node(excluded);
-    if matches_scalars { Node::create_union(vec![text, create_equality_node(texts)]) } else { text }
+    if matches_scalars { Node::create_union(vec![text, create_equality_node(texts, class)]) } else { text }
 }
 
 /// The options and tokens of a text such as `GET 404`, of which one word spells a number or a boolean.
@@ -59,6 +68,51 @@ fn find_scalar_words(predicate: &Predicate) -> Result<Option<(&MatchOptions, Vec
     Ok(tokens.iter().any(|token| Value::parse_scalar(token).is_some()).then_some((options, tokens)))
 }
 
+/// What a predicate matches in a mixed field and not in another.
+enum MixedReading<'a> {
+    /// See [`find_scalar_words`].
+    Words(&'a MatchOptions, Vec<String>),
+    /// A pattern also matches the text of plain numbers.
+    NumberText,
+    /// See [`compile_mixed_range`].
+    Range,
+    /// An empty string is no value.
+    Exists,
+    /// See [`adapt_equality_node`].
+    Equality(&'a [Literal]),
+}
+
+impl<'a> MixedReading<'a> {
+    /// `None` if `predicate` means the same whether or not a field of `class` is mixed.
+    fn from_predicate(predicate: &'a Predicate, class: &FieldClass) -> Result<Option<Self>> {
+        let FieldClass::Undeclared {
+            has_keyword_strings,
+            options: ValueOptions { has_text_scalars: false, .. },
+            ..
+        } = class
+        else {
+            return Ok(None);
+        };
+        if !has_keyword_strings && let Some((options, tokens)) = find_scalar_words(predicate)? {
+            return Ok(Some(Self::Words(options, tokens)));
+        }
+        let has_digit = |pattern: &str| pattern.contains(|character: char| character.is_ascii_digit());
+        let is_scalar = |literal: &Literal| Value::parse_scalar(&literal.text).is_some();
+        Ok(match predicate {
+            _ if compares_numbers_as_text(predicate, class) => Some(Self::Range),
+            Predicate::Exists | Predicate::Range { lower: None, upper: None } => Some(Self::Exists),
+            Predicate::Prefix { prefix: pattern, .. } | Predicate::Wildcard { pattern, .. } => {
+                let may_match = pattern.chars().all(|character| "0123456789+-.eE*?\\".contains(character));
+                (may_match && has_digit(pattern)).then_some(Self::NumberText)
+            }
+            Predicate::Regexp { pattern, .. } => has_digit(pattern).then_some(Self::NumberText),
+            _ => list_equal_values(predicate)
+                .filter(|literals| literals.iter().any(is_scalar))
+                .map(Self::Equality),
+        })
+    }
+}
+
 impl Compiler<'_> {
     /// Makes segments report the kinds of values at `path`.
     fn inspect_path(&mut self, path: &str) -> &mut InspectedPath {
@@ -71,12 +125,6 @@ impl Compiler<'_> {
         self.mixed_paths.contains(path)
     }
 
-    /// As [`Self::inspect_strings`], for a request that also reads plain values differently.
-    fn inspect_scalars(&mut self, path: &String) -> bool {
-        self.inspect_path(path).affects_scalars = true;
-        self.inspect_strings(path)
-    }
-
     pub(super) fn is_undeclared(&mut self, path: &str) -> bool {
         self.find_undeclared_class(path).is_some()
     }
@@ -86,21 +134,14 @@ impl Compiler<'_> {
         matches!(class, FieldClass::Undeclared { .. }).then_some(class)
     }
 
-    /// Whether `path` is an undeclared text field that `pattern` selects.
-    fn is_selected_text(&mut self, pattern: &str, path: &str) -> bool {
-        matches_wildcard(pattern, path)
-            && matches!(
-                self.find_undeclared_class(path),
-                Some(FieldClass::Undeclared { has_keyword_strings: false, .. })
-            )
-    }
-
-    /// The class of `path`, if `pattern` selects it and it is an undeclared field whose strings are keywords.
-    fn find_selected_keyword_class(&mut self, pattern: &str, path: &str) -> Option<FieldClass> {
-        let is_selected = matches_wildcard(pattern, path)
-            && self.resolver.get_mapping().find_excluding_option(path, false).is_none();
-        let class = is_selected.then(|| self.find_undeclared_class(path))??;
-        matches!(class, FieldClass::Undeclared { has_keyword_strings: true, .. }).then_some(class)
+    /// If `path` is an undeclared field that `pattern` selects, whether its strings are keywords, and its options.
+    fn find_selected_options(&mut self, pattern: &str, path: &str) -> Option<(bool, ValueOptions)> {
+        match matches_wildcard(pattern, path).then(|| self.find_undeclared_class(path))?? {
+            FieldClass::Undeclared { has_keyword_strings, options, .. } => {
+                Some((has_keyword_strings, options))
+            }
+            _ => None,
+        }
     }
 
     /// Replaces the inspected paths and patterns with those of `candidate_paths` that they select.
@@ -112,11 +153,14 @@ impl Compiler<'_> {
                 *self.inspect_path(path) = *usage;
             }
             for (pattern, usage) in &patterns {
-                if usage.affects_scalars && self.is_selected_text(pattern, path) {
-                    self.inspect_path(path).affects_scalars = true;
-                }
-                if usage.affects_strings && self.find_selected_keyword_class(pattern, path).is_some() {
-                    self.inspect_path(path).affects_strings = true;
+                match self.find_selected_options(pattern, path) {
+                    Some((false, _)) if usage.affects_scalars => {
+                        self.inspect_path(path).affects_scalars = true
+                    }
+                    Some((true, _)) if usage.affects_strings => {
+                        self.inspect_path(path).affects_strings = true
+                    }
+                    _ => {}
                 }
             }
         }
@@ -134,7 +178,7 @@ impl Compiler<'_> {
             let predicate = Predicate::Match(MatchOptions::new(literal.clone(), Operator::Or));
             let node = self.compile_counted(&predicate, class, false)?;
             Ok(match Value::parse_scalar(token) {
-                Some(_) => adapt_equality_node(node, &[literal], true),
+                Some(_) => adapt_equality_node(node, &[literal], class, true),
                 None => node,
             })
         };
@@ -143,45 +187,60 @@ impl Compiler<'_> {
         Ok(BoolNode { should, min_should_count, ..BoolNode::default() }.simplify())
     }
 
-    /// The mixed paths in which `pattern` also finds plain values by the words of `predicate`, and the node that does.
-    pub(super) fn select_mixed_paths(
+    /// Gives each mixed path of `fields` the node that it has in a query that names it. A search of all fields for one
+    /// value already finds it quoted and plain, and is not adapted, so that a lookup of an identifier stays one pass.
+    pub(super) fn adapt_to_mixed_paths(
         &mut self,
-        pattern: &str,
+        fields: &mut PatternFields,
         predicate: &Predicate,
-        options: ValueOptions,
-    ) -> Result<Option<(Vec<String>, Arc<Node>)>> {
-        let Some((match_options, tokens)) = find_scalar_words(predicate)?.filter(|_| !pattern.is_empty())
-        else {
-            return Ok(None);
+    ) -> Result<()> {
+        let selects_all = matches!(fields.pattern.as_str(), "*" | DEFAULT_FIELDS_PATTERN);
+        let create_class = |has_keyword_strings, options| FieldClass::Undeclared {
+            has_keyword_strings,
+            is_named: false,
+            options,
         };
-        let usage = self.inspect_path(pattern);
-        (usage.is_pattern, usage.affects_scalars) = (true, true);
-        let paths: Vec<_> =
-            self.mixed_paths.iter().filter(|path| self.is_selected_text(pattern, path)).cloned().collect();
-        if paths.is_empty() {
-            return Ok(None);
+        let is_affected = |has_keyword_strings| {
+            Result::<_>::Ok(
+                match MixedReading::from_predicate(
+                    predicate,
+                    &create_class(has_keyword_strings, ValueOptions::default()),
+                )? {
+                    Some(MixedReading::Exists | MixedReading::Equality(_)) => !selects_all,
+                    reading => reading.is_some(),
+                },
+            )
+        };
+        let affects_text = is_affected(false)?;
+        let affects_keywords =
+            fields.rules.rules.iter().any(|rule| rule.has_keyword_strings()) && is_affected(true)?;
+        if !affects_text && !affects_keywords {
+            return Ok(());
         }
-        let class = FieldClass::Undeclared { has_keyword_strings: false, is_named: false, options };
-        let must = vec![self.compile_scalar_words(match_options, &tokens, &class)?];
-        let filter = vec![Leaf::Exists(Conversion::Scalars).into()];
-        Ok(Some((paths, Arc::new(BoolNode { must, filter, ..BoolNode::default() }.simplify()))))
-    }
-
-    /// The mixed paths of `pattern` whose keywords `predicate` would compare as text, each with its node for numbers.
-    pub(super) fn select_mixed_ranges(
-        &mut self,
-        pattern: &str,
-        predicate: &Predicate,
-    ) -> Result<Vec<(String, Arc<Node>)>> {
-        let usage = self.inspect_path(pattern);
-        (usage.is_pattern, usage.affects_strings) = (true, true);
-        let mut ranges = Vec::new();
-        for path in self.mixed_paths.iter() {
-            if let Some(class) = self.find_selected_keyword_class(pattern, path) {
-                ranges.push((path.clone(), Arc::new(compile_mixed_range(predicate, &class)?)));
-            }
+        let usage = self.inspect_path(&fields.pattern);
+        usage.is_pattern = true;
+        usage.affects_scalars |= affects_text;
+        usage.affects_strings |= affects_keywords;
+        let mut nodes = HashMap::<_, Arc<Node>>::default();
+        for path in self.mixed_paths {
+            let key = self.find_selected_options(&fields.pattern, path);
+            let Some(key) = key.filter(|key| if key.0 { affects_keywords } else { affects_text }) else {
+                continue;
+            };
+            let node = match nodes.entry(key) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let class = create_class(key.0, key.1);
+                    let Some(reading) = MixedReading::from_predicate(predicate, &class)? else { continue };
+                    let node = self.compile_counted(predicate, &class, true)?;
+                    let node = Arc::new(self.compile_mixed_reading(reading, path, predicate, &class, node)?);
+                    fields.declared_nodes.push(node.clone());
+                    entry.insert(node)
+                }
+            };
+            fields.mixed_nodes.insert(path.clone(), node.clone());
         }
-        Ok(ranges)
+        Ok(())
     }
 
     /// `literal` stands for a value of `field`, as `missing` and `search_after` do. A quoted number there makes a field
@@ -200,6 +259,7 @@ impl Compiler<'_> {
         let mut field = self.resolver.resolve_values(name, usage)?;
         if let [(Source::Columns(path), conversion @ (Conversion::Raw | Conversion::RawWithDates { .. }))] =
             &mut field.parts[..]
+            && !self.resolver.get_mapping().find_value_options(path).has_text_scalars
             && self.inspect_strings(path)
         {
             *conversion = Conversion::Mixed(Box::new(conversion.clone()));
@@ -212,6 +272,7 @@ impl Compiler<'_> {
             // The resolver has already applied `has_text_dates`.
             let mut options = mapping.find_value_options(path);
             options.has_text_dates = false;
+            options.has_text_scalars &= usage != Usage::Numbers;
             options.ignore_above.take_if(|_| usage == Usage::Numbers);
             *conversion = conversion.clone().apply_options(options);
         }
@@ -229,40 +290,42 @@ impl Compiler<'_> {
         if let Predicate::Phrase { fragment: Some(FragmentScope::TextOrClause(_)), .. } = predicate {
             self.inspect_path(path).is_ambiguous = true;
         }
-        if let FieldClass::Undeclared { has_keyword_strings: false, .. } = class
-            && let Some((options, tokens)) = find_scalar_words(predicate)?
-            && self.inspect_scalars(path)
-        {
-            return self.compile_scalar_words(options, &tokens, class);
+        let Some(reading) = MixedReading::from_predicate(predicate, class)? else { return Ok(node) };
+        self.inspect_path(path).affects_scalars |=
+            matches!(reading, MixedReading::Words(..) | MixedReading::NumberText);
+        if self.inspect_strings(path) {
+            self.compile_mixed_reading(reading, path, predicate, class, node)
+        } else {
+            Ok(node)
         }
-        if compares_numbers_as_text(predicate, class) && self.inspect_strings(path) {
-            return compile_mixed_range(predicate, class);
-        }
-        let literals = list_equal_values(predicate).unwrap_or_default();
-        let has_scalars = literals.iter().any(|literal| Value::parse_scalar(&literal.text).is_some());
-        Ok(match predicate {
-            Predicate::Exists | Predicate::Range { lower: None, upper: None }
-                if self.inspect_strings(path) =>
-            {
+    }
+
+    /// Adapts `node`, which is `predicate` compiled for `class`, to the mixed field at `path`.
+    fn compile_mixed_reading(
+        &mut self,
+        reading: MixedReading,
+        path: &str,
+        predicate: &Predicate,
+        class: &FieldClass,
+        node: Node,
+    ) -> Result<Node> {
+        Ok(match reading {
+            MixedReading::Words(options, tokens) => self.compile_scalar_words(options, &tokens, class)?,
+            MixedReading::Range => compile_mixed_range(predicate, class)?,
+            MixedReading::Exists => {
                 let options = self.resolver.get_mapping().find_value_options(path);
                 Leaf::Exists(create_mixed_conversion().apply_options(options)).into()
             }
-            Predicate::Prefix { prefix: pattern, .. }
-            | Predicate::Wildcard { pattern, .. }
-            | Predicate::Regexp { pattern, .. }
-                if pattern.contains(|character: char| character.is_ascii_digit())
-                    && self.inspect_scalars(path) =>
-            {
-                let must = vec![self.compile_counted(predicate, &FieldClass::Typed(KEYWORD), false)?];
+            MixedReading::NumberText => {
+                let must = vec![self.compile_counted(predicate, &FieldClass::Typed(KEYWORD), true)?];
                 let filter = vec![Leaf::Exists(Conversion::Numbers).into()];
                 Node::create_union(vec![node, BoolNode { must, filter, ..BoolNode::default() }.simplify()])
             }
-            _ if has_scalars && self.inspect_strings(path) => {
+            MixedReading::Equality(literals) => {
                 // One token of a longer text equals no number.
                 let is_token = matches!(predicate, Predicate::Match(options) if options.operator == Operator::AndAcrossFields);
-                adapt_equality_node(node, literals, !is_token)
+                adapt_equality_node(node, literals, class, !is_token)
             }
-            _ => node,
         })
     }
 }

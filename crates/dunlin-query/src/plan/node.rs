@@ -4,7 +4,7 @@
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use dunlin_core::{HashMap, HashSet, Mapping, TimeRange, matches_wildcard};
+use dunlin_core::{HashMap, HashSet, Mapping, TimeRange, ValueOptions, matches_wildcard};
 use dunlin_segment::FilterProbe;
 
 use super::field::{KEYWORD_SUFFIX, Source};
@@ -90,7 +90,12 @@ pub(crate) struct PatternFields {
     pub rules: Mapping,
     /// Parallel to the rules: the fields that a dynamic template gives to a path, by suffix. The first has no suffix.
     pub template_nodes: Vec<Vec<(String, Arc<Node>)>>,
-    /// The distinct nodes of `declared` and `template_nodes`.
+    /// For the paths that a template for numbers or dates selects by a pattern: by whether their strings are keywords, and
+    /// by their options. Such a node replaces `undeclared`, or that of the path's template.
+    pub option_nodes: HashMap<(bool, ValueOptions), Arc<Node>>,
+    /// By mixed path, the node that replaces any of those.
+    pub mixed_nodes: HashMap<String, Arc<Node>>,
+    /// The distinct nodes of `declared`, `template_nodes`, `option_nodes` and `mixed_nodes`.
     pub declared_nodes: Vec<Arc<Node>>,
     /// The declared names that match the pattern, with or without `.keyword`.
     pub declared_names: HashSet<String>,
@@ -135,10 +140,17 @@ impl PatternFields {
         if self.declared_names.contains(path) || self.rules.find_excluding_option(path, false).is_some() {
             return;
         }
+        let find_option_node = || {
+            let nodes = Some(&self.option_nodes)
+                .filter(|nodes| !nodes.is_empty() && self.rules.find_field(path).is_none())?;
+            nodes.get(&(self.rules.has_keyword_strings(path), self.rules.find_value_options(path)))
+        };
+        let path_node = self.mixed_nodes.get(path).or_else(find_option_node);
         if let Some(index) = self.rules.find_template_index(path) {
             for (suffix, node) in &self.template_nodes[index] {
                 let name = [path, suffix].concat();
                 if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
+                    let node = path_node.filter(|_| suffix.is_empty()).unwrap_or(node);
                     output.push((BoundField { name: (path, suffix), source }, node));
                 }
             }
@@ -146,7 +158,10 @@ impl PatternFields {
         }
         let is_selected = matches_wildcard(&self.pattern, path);
         if is_selected {
-            output.push((BoundField { name: (path, ""), source }, &self.undeclared));
+            output.push((
+                BoundField { name: (path, ""), source },
+                path_node.map_or(&self.undeclared, Arc::as_ref),
+            ));
         }
         if !(is_selected && self.is_keyword_redundant) {
             let name = [path, KEYWORD_SUFFIX].concat();

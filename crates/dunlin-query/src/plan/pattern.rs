@@ -10,7 +10,6 @@ use dunlin_core::{
 use super::Compiler;
 use super::field::{FieldClass, KEYWORD_SUFFIX, Source, create_option_error};
 use super::node::{Node, PatternFields, SelectedFields};
-use super::predicate::compares_numbers_as_text;
 use crate::conversion::Conversion;
 use crate::*;
 
@@ -89,21 +88,19 @@ impl Compiler<'_> {
         Ok(node)
     }
 
-    /// The suffix and class of each field that `rule` gives to a path.
+    /// The suffix and class of each field that `rule` gives to a path. `options` is `None` if it types every value.
     fn list_template_classes<'r>(
         &mut self,
         rule: &'r PathRule,
-        pattern: &str,
-        options: ValueOptions,
+        options: Option<ValueOptions>,
         predicate: &Predicate,
     ) -> Result<Vec<(&'r str, FieldClass)>> {
-        let options = ValueOptions { ignore_above: rule.get_ignore_above(), ..options };
         let undeclared = (
             "",
             FieldClass::Undeclared {
                 has_keyword_strings: rule.has_keyword_strings(),
                 is_named: false,
-                options,
+                options: options.unwrap_or_default(),
             },
         );
         let template = match &rule.effect {
@@ -114,7 +111,7 @@ impl Compiler<'_> {
             RuleEffect::KeywordStrings => return Ok(vec![undeclared]),
             _ => return Ok(Vec::new()),
         };
-        let is_for_strings_only = self.resolver.get_mapping().is_for_strings_only(rule, pattern);
+        let is_for_strings_only = options.is_some();
         let mut classes = Vec::from_iter(is_for_strings_only.then_some(undeclared));
         let main_field = (!is_for_strings_only).then_some(("", &template.field));
         let multi_fields = template.multi_fields.iter().map(|(suffix, field)| (suffix.as_str(), field));
@@ -158,41 +155,26 @@ impl Compiler<'_> {
             |rule: &&PathRule| rule.effect != RuleEffect::DefaultFields && may_overlap(pattern, rule);
         let rules: Vec<_> = mapping.rules.iter().filter(is_relevant).cloned().collect();
         rules.hash(&mut self.resolver.hasher);
-        // A template for numbers applies if it selects the pattern itself, as `a.*` selects `a.b*`.
-        let options = ValueOptions { ignore_above: None, ..mapping.find_value_options(pattern) };
-        options.hash(&mut self.resolver.hasher);
+        let rules = Mapping { rules, ..Mapping::default() };
         let mut template_nodes: Vec<Vec<(String, Arc<Node>)>> = Vec::new();
-        for rule in &rules {
-            let classes = self.list_template_classes(rule, pattern, options, predicate)?;
+        let mut option_nodes = HashMap::default();
+        let (options, other_options) = rules.list_template_options(None);
+        let options = options.unwrap_or_default();
+        let mut option_keys = Vec::from_iter(other_options.into_iter().map(|options| (false, options)));
+        for (index, rule) in rules.rules.iter().enumerate() {
+            dunlin_core::check_job_cancellation()?;
+            let (options, other_options) = rules.list_template_options(Some(index));
+            option_keys
+                .extend(other_options.into_iter().map(|options| (rule.has_keyword_strings(), options)));
+            let classes = self.list_template_classes(rule, options, predicate)?;
             let compile_class = |(suffix, class): (&str, _)| {
                 Ok((suffix.to_owned(), self.compile_shared(predicate, class, &mut nodes)?))
             };
             template_nodes.push(classes.into_iter().map(compile_class).collect::<Result<_>>()?);
         }
-        let rules = Mapping { rules, ..Mapping::default() };
-        let mixed_ranges = match nodes.iter().any(|(class, _)| compares_numbers_as_text(predicate, class)) {
-            true => self.select_mixed_ranges(pattern, predicate)?,
-            false => Vec::new(),
-        };
-        let mut declared_nodes: Vec<_> = nodes.into_iter().map(|entry| entry.1).collect();
-        // A mixed path is listed as if it were declared: `node` replaces its template's, and its multi-fields stay.
-        for (path, node) in mixed_ranges {
-            let Some(index) = rules.find_template_index(&path) else { continue };
-            for (suffix, template_node) in &template_nodes[index] {
-                let name = [&path[..], suffix].concat();
-                if matches_wildcard(pattern, &name) && !mapping.fields.contains_key(&name) {
-                    let node = if suffix.is_empty() { &node } else { template_node };
-                    declared.entry(path.clone()).or_default().push((name, node.clone()));
-                }
-            }
-            declared_names.insert(path);
-            declared_nodes.push(node);
-        }
-        if let Some((paths, node)) = self.select_mixed_paths(pattern, predicate, options)? {
-            for path in paths {
-                declared.entry(path.clone()).or_default().push((path, node.clone()));
-            }
-            declared_nodes.push(node);
+        for key @ (has_keyword_strings, options) in option_keys {
+            let class = FieldClass::Undeclared { has_keyword_strings, is_named: false, options };
+            option_nodes.insert(key, self.compile_shared(predicate, class, &mut nodes)?);
         }
         Ok(SelectedFields::Pattern(Box::new(PatternFields {
             matching_paths: None,
@@ -207,7 +189,9 @@ impl Compiler<'_> {
             declared,
             rules,
             template_nodes,
-            declared_nodes,
+            option_nodes,
+            mixed_nodes: HashMap::default(),
+            declared_nodes: nodes.into_iter().map(|entry| entry.1).collect(),
             declared_names,
         })))
     }

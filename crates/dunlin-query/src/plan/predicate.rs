@@ -41,6 +41,11 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
         (FieldClass::Text { is_indexed: false }, _) => {
             Err(format_error!(InvalidArgument, "Cannot search on it since it is not indexed"))
         }
+        (FieldClass::Undeclared { has_keyword_strings, is_named, options }, _)
+            if options.has_text_scalars =>
+        {
+            compile_text_and_dates(predicate, *has_keyword_strings, *is_named, *options)
+        }
         // One token of a longer text, which only analyzed values can match.
         (_, Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, .. }))
             if !matches!(class, FieldClass::Text { .. }) =>
@@ -90,6 +95,52 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
         (FieldClass::Undeclared { has_keyword_strings, is_named, options }, _) => {
             compile_undeclared(predicate, *has_keyword_strings, *is_named, *options)
         }
+    }
+}
+
+/// For an undeclared field in which every value but a date is text or a keyword.
+fn compile_text_and_dates(
+    predicate: &Predicate,
+    has_keyword_strings: bool,
+    is_named: bool,
+    options: ValueOptions,
+) -> Result<Node> {
+    let text_class = match has_keyword_strings {
+        true => FieldClass::Typed(Conversion::Keyword { ignore_above: options.ignore_above }),
+        false => FieldClass::Text { is_indexed: true },
+    };
+    let date_options = ValueOptions { has_text_scalars: false, ..options };
+    let is_date = |literal: &Literal| literal.is_meant_as_date() && !is_plain_number(literal);
+    match predicate {
+        Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, .. }) => {
+            compile_predicate(predicate, &text_class)
+        }
+        Predicate::Match(MatchOptions { comparison: Some(range), .. }) => Ok(Node::create_union(vec![
+            compile_predicate(predicate, &text_class)?.map_phrases(&exclude_dates),
+            compile_typed(range, &Conversion::IsoDates).unwrap_or(Node::None),
+        ])),
+        Predicate::Range { lower, upper }
+            if !lower.iter().chain(upper).any(|bound| is_date(&bound.value)) =>
+        {
+            let mut nodes = vec![compile_typed(predicate, &Conversion::IsoDates).unwrap_or(Node::None)];
+            if has_keyword_strings {
+                nodes.push(compile_keyword(
+                    predicate,
+                    &Conversion::NonDateStrings.apply_options(date_options),
+                    None,
+                )?);
+                nodes.push(compile_keyword(predicate, &Conversion::ScalarText, None)?);
+            } else {
+                nodes.push(compile_predicate(predicate, &text_class)?.map_phrases(&exclude_dates));
+            }
+            Ok(Node::create_union(nodes))
+        }
+        _ if matches!(predicate, Predicate::Range { .. })
+            || list_equal_values(predicate).unwrap_or_default().iter().any(is_date) =>
+        {
+            compile_undeclared(predicate, has_keyword_strings, is_named, date_options)
+        }
+        _ => compile_predicate(predicate, &text_class),
     }
 }
 
@@ -450,10 +501,10 @@ fn compile_typed(predicate: &Predicate, conversion: &Conversion) -> Result<Node>
     Ok(create_values_node(conversion, ranges))
 }
 
-/// Whether `bound` is a number that is not meant as a date in epoch milliseconds or in the request's format.
-fn is_plain_number(bound: &RangeBound) -> bool {
-    let number = Value::parse_number(&bound.value.text).and_then(|number| number.to_f64());
-    bound.value.get_formatted_time().is_none()
+/// Whether `literal` is a number that is not meant as a date in epoch milliseconds or in the request's format.
+fn is_plain_number(literal: &Literal) -> bool {
+    let number = Value::parse_number(&literal.text).and_then(|number| number.to_f64());
+    literal.get_formatted_time().is_none()
         && number.is_some_and(|number| !EPOCH_TERM_MAGNITUDES.contains(&number.abs()))
 }
 
@@ -468,7 +519,8 @@ pub(super) fn compares_numbers_as_text(predicate: &Predicate, class: &FieldClass
         return false;
     };
     let is_number = |bound: &RangeBound| Value::parse_number(&bound.value.text).is_some();
-    lower.iter().chain(upper).all(is_number) && lower.iter().chain(upper).any(is_plain_number)
+    lower.iter().chain(upper).all(is_number)
+        && lower.iter().chain(upper).any(|bound| is_plain_number(&bound.value))
 }
 
 /// Compiles a `predicate` for which [`compares_numbers_as_text`] holds, for a mixed field: it compares only numbers.

@@ -225,7 +225,11 @@ impl Compiler<'_> {
             }
         }
         if has_wildcard {
-            selected.push(self.select_pattern(pattern, predicate)?);
+            let mut fields = self.select_pattern(pattern, predicate)?;
+            if let SelectedFields::Pattern(fields) = &mut fields {
+                self.adapt_to_mixed_paths(fields, predicate)?;
+            }
+            selected.push(fields);
         } else if *predicate == Predicate::Exists {
             let mut children = self.select_pattern(&format!("{pattern}.*"), predicate)?;
             // The field's own `.keyword` and multi-fields would add values that the field ignores.

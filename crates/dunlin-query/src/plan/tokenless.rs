@@ -47,7 +47,7 @@ impl SearchRequest {
             patterns.extend(self.list_checked_paths(mapping));
         }
         let create_field = |pattern: String| StringlessField {
-            has_text_dates: mapping.find_value_options(&pattern).has_text_dates,
+            has_text_dates: mapping.has_text_dates(),
             index_name: index_name.to_owned(),
             pattern,
             kinds: ValueKinds::default(),

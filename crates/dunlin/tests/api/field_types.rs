@@ -14,6 +14,8 @@ async fn reads_values_as_their_fields_do() {
         compares_mixed_keywords_as_numbers,
         refreshes_alias_of_multi_field,
         applies_earlier_typed_templates,
+        reads_patterns_as_named_fields,
+        leaves_only_dates_to_an_earlier_template,
         resolves_aliases_across_mappings,
         returns_timestamp_alias_without_source,
         replaces_dynamic_templates,
@@ -118,6 +120,86 @@ async fn applies_earlier_typed_templates(client: Client) {
     create_index(&client, "typed", json!({"dynamic_templates": templates}), &sources).await;
     check_hits(&client, "typed", json!({"range": {"labels.retry_count": {"gte": 50}}}), &[1]).await;
     check_hits(&client, "typed", json!({"range": {"labels.build": {"gte": 50}}}), &[0]).await;
+}
+
+async fn reads_patterns_as_named_fields(client: Client) {
+    let create_template = |name, json_type, field_type| json!({"match": name, "match_mapping_type": json_type, "mapping": {"type": field_type}});
+    let templates = [
+        create_template("status", "long", "long"),
+        create_template("status", "double", "float"),
+        create_template("*us", "long", "float"),
+        create_template("*", "double", "float"),
+        create_template("status", "date", "date"),
+        create_template("other", "long", "long"),
+        create_template("*", "string", "keyword"),
+        create_template("*", "*", "keyword"),
+        create_template("*", "*", "text"),
+    ];
+    let values = json!([
+        200,
+        503,
+        1000,
+        30,
+        16_777_217,
+        0.1,
+        0.100_000_000_1,
+        "-",
+        "",
+        "0.10",
+        "-30",
+        "2026-01-02T03:00:00-05:00"
+    ]);
+    let mut random = fastrand::Rng::with_seed(1);
+    for number in 0..24 {
+        let mut selected = vec![0, 7];
+        if number > 0 {
+            selected = random.choose_multiple(0..templates.len(), 3);
+            if number % 4 == 0 { random.shuffle(&mut selected) } else { selected.sort_unstable() }
+        }
+        let selected =
+            Vec::from_iter(selected.iter().map(|&index| json!({index.to_string(): templates[index]})));
+        let values = values.as_array().unwrap().iter().filter(|value| number % 2 == 1 || value.is_number());
+        let (index, sources) =
+            (format!("patterns-{number}"), Vec::from_iter(values.map(|value| json!({"status": value}))));
+        create_index(&client, &index, json!({"dynamic_templates": selected}), &sources).await;
+        for value in
+            ["<400", "[100 TO 399]", "5*", "?0", "/5.3/", "0.1", "30", "16777216", "*", ">2026-01-02T05"]
+        {
+            let mut id_lists = Vec::new();
+            for field in ["status", "st*us"] {
+                let search = json!({"query": {"query_string": {"query": format!("{field}:{value}")}}, "sort": "_doc", "size": 20});
+                let response = client.fetch_json(&format!("POST /{index}/_search"), search).await;
+                id_lists.push(collect_values(&response["hits"]["hits"], "/_id"));
+            }
+            assert_eq!(id_lists[0], id_lists[1], "{value} in {index} with {}", json!(selected));
+        }
+    }
+    check_hits(&client, "patterns-0", json!({"query_string": {"query": "[100 TO 399]"}}), &[0]).await;
+    client.fetch_json("POST /patterns-0/_delete_by_query?refresh&q=stat*:<400", "").await;
+    check_hits(&client, "patterns-0", json!({"match_all": {}}), &[1, 2, 4]).await;
+}
+
+async fn leaves_only_dates_to_an_earlier_template(client: Client) {
+    let templates = json!([
+        {"dates": {"match_mapping_type": "date", "mapping": {"type": "date"}}},
+        {"others": {"match": "*", "mapping": {"type": "keyword"}}},
+    ]);
+    let sources = [
+        json!({"seen": "2026-01-02T03:00:00-05:00", "code": 9}),
+        json!({"seen": "2026-01-02T04:00:00Z", "code": 100}),
+    ];
+    create_index(&client, "dated", json!({"dynamic_templates": templates}), &sources).await;
+    for text in [r#"seen:>"2026-01-02T05:00""#, "code:>50", "co*:>50", r#"seen:"2026-01-02T08:00:00Z""#, "9"]
+    {
+        check_hits(&client, "dated", json!({"query_string": {"query": text}}), &[0]).await;
+    }
+    let search = json!({"sort": ["code", "seen"], "fields": ["code"], "aggs": {"codes": {"terms": {"field": "code"}}}});
+    let response = client.fetch_json("POST /dated/_search", search).await;
+    assert_eq!(response["hits"]["hits"][0]["sort"], json!(["100", 1_767_326_400_000_u64]));
+    assert_eq!(response["hits"]["hits"][0]["fields"], json!({"code": ["100"]}));
+    assert_eq!(collect_values(&response["aggregations"]["codes"]["buckets"], "/key"), json!(["100", "9"]));
+    let fields = &client.fetch_json("GET /dated/_field_caps?fields=*", "").await["fields"];
+    assert_eq!([list_keys(&fields["code"]), list_keys(&fields["seen"])], [["keyword"], ["date"]]);
 }
 
 async fn resolves_aliases_across_mappings(client: Client) {
