@@ -7,5 +7,5 @@ Found by an independent model's test of the fixes of the write path. 0.3.0 has i
 - **Fix:** an append that failed for its name is written again under the repaired name, which is authorized separately.
   The repair follows the failure, because an alias may have uppercase letters.
 - **Cost,** by design: a bulk with such a line takes a second write.
-- **Not repaired:** a name that is empty afterwards, has over 319 bytes, or is invalid date math.
+- **Repaired later:** [other invalid actions](bug-rsyslog-loses-lines-with-unrepairable-action.md).
 - **Test:** tests/reproductions/rsyslog_loses_line_with_uppercase_index.py

@@ -1,10 +1,7 @@
-"""An OTLP protobuf record must be stored if its document is within the nesting limit of 128.
+"""An OTLP protobuf record is stored if its document is within the nesting limit of 128.
 
-A body of 34 nested objects is counted as rejected, while the same record is stored if it is sent as JSON.
-`--control` nests 33 objects.
+Trigger: a body of 34 nested objects. `--control` nests 33 objects.
 """
-
-# Expected failure: always
 
 from urllib.request import ProxyHandler, Request, build_opener
 

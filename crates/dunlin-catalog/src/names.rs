@@ -8,6 +8,7 @@ use crate::limits::{MAX_PATTERN_BYTES, MAX_SCOPE_COMPARISON_COUNT, MAX_TERM_COUN
 
 const FORBIDDEN_CHARACTERS: [char; 12] = [' ', '"', '*', '\\', '<', '|', ',', '>', '/', '?', '#', ':'];
 const FORBIDDEN_PREFIXES: [char; 3] = ['_', '-', '+'];
+const FALLBACK_INDEX_NAME: &str = "logs-unnamed";
 
 fn find_name_defect(name: &str) -> Option<String> {
     if name.is_empty() {
@@ -29,11 +30,12 @@ fn is_forbidden_character(character: char) -> bool {
 }
 
 /// `name` in lowercase, with `_` for each forbidden character, without a forbidden prefix, and truncated to the limit.
-/// The result is still invalid if it is empty, `.` or `..`.
+/// `FALLBACK_INDEX_NAME` if that is empty, `.` or `..`.
 pub fn repair_index_name(name: &str) -> String {
     let name = name.to_lowercase().replace(is_forbidden_character, "_");
     let name = name.trim_start_matches(FORBIDDEN_PREFIXES);
-    name[..name.floor_char_boundary(MAX_INDEX_NAME_BYTES)].to_owned()
+    let name = &name[..name.floor_char_boundary(MAX_INDEX_NAME_BYTES)];
+    find_name_defect(name).map_or(name, |_| FALLBACK_INDEX_NAME).to_owned()
 }
 
 /// The start of `name`, so that an error does not repeat a huge one.
@@ -62,7 +64,7 @@ pub(crate) fn validate_template_pattern(pattern: &str) -> Result<()> {
     })
 }
 
-pub(crate) fn validate_alias_name(name: &str) -> Result<()> {
+pub fn validate_alias_name(name: &str) -> Result<()> {
     match find_name_defect(name) {
         Some(defect) => {
             Err(format_error!(InvalidArgument, "Invalid alias name [{}]: {defect}", truncate_name(name)))

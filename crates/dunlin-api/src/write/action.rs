@@ -14,6 +14,7 @@ use dunlin_segment::{decode_raw_key, list_first_raw_members};
 use jiter::{Jiter, Peek};
 use serde_json::value::RawValue;
 
+use super::invalid_lines::is_ignoring_item_errors;
 use super::non_finite::quote_non_finite_numbers;
 use crate::transport::Request;
 
@@ -74,6 +75,8 @@ pub(crate) struct Action<'a> {
     pub requires_data_stream: bool,
     /// For an update: what to return of the resulting document.
     pub source_filter: Option<Arc<SourceFilter>>,
+    /// The sender reads no item errors, so the action is repaired where another sender's would fail.
+    pub is_repairable: bool,
     /// Fails this action only.
     pub error: Option<Box<Error>>,
 }
@@ -86,6 +89,7 @@ impl<'a> Action<'a> {
             index: request.index.map(|index| index.to_owned().into()),
             id: request.name.map(str::to_owned),
             source_filter: SourceFilter::from_parameters(request.parameters).map(Arc::new),
+            is_repairable: is_ignoring_item_errors(request),
             ..Action::default()
         };
         let read_member = |name: &'static str| {
@@ -103,7 +107,22 @@ impl<'a> Action<'a> {
     /// Applies an action line over `self`. Fails only if the kind of action is unknown.
     pub fn read_line(&mut self, line: &'a [u8]) -> Result<()> {
         // The full parser overwrites all that the other may have set.
-        if self.read_plain_line(line).is_some() { Ok(()) } else { self.read_any_line(line) }
+        match self.read_plain_line(line).or_else(|| self.read_unescaped_line(line)) {
+            Some(()) => Ok(()),
+            None => self.read_any_line(line),
+        }
+    }
+
+    /// rsyslog does not escape the values of an action line, so a quote or a backslash in one makes it invalid JSON.
+    /// Only the index name of such a line is read.
+    fn read_unescaped_line(&mut self, line: &'a [u8]) -> Option<()> {
+        let text = str::from_utf8(line).ok().filter(|_| self.is_repairable && Json::parse(line).is_err())?;
+        let (kind, members) = text.strip_prefix(r#"{""#)?.split_once(r#"":{"_index":"#)?;
+        let values = members.trim().strip_prefix('"')?.strip_suffix(r#""}}"#)?;
+        self.kind = ActionKind::find(kind.as_bytes())
+            .filter(|kind| matches!(kind, ActionKind::Index | ActionKind::Create))?;
+        (self.index, self.id) = (values.split(r#"","#).next().map(Cow::from), None);
+        Some(())
     }
 
     /// Reads the lines that shippers send without building a tree. `None` leaves a line to the full parser.

@@ -1,17 +1,23 @@
 //! Stores the invalid lines of shippers that never read an item's error, and would lose them unnoticed.
+//!
+//! Invariant: a repaired line is only added. It replaces no document of an index that its sender did not name.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_catalog::repair_index_name;
-use dunlin_core::{Error, ErrorKind, Result};
-use dunlin_router::{BulkOutcome, BulkWrite, TargetName, WriteItem};
+use dunlin_catalog::{repair_index_name, validate_alias_name};
+use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_ID_BYTES};
+use dunlin_core::{Error, ErrorKind, HashSet, Result, Timestamp};
+use dunlin_protocol::{GetOptions, WriteCondition};
+use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem};
 use http::header::USER_AGENT;
 use serde_json::json;
 
+use super::action::{Action, ActionKind};
 use super::metering::run_metered_write;
-use super::plan::is_append;
+use super::plan::MAX_NAME_BYTES;
+use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
 use crate::transport::dispatch::has_rsyslog_headers;
@@ -30,51 +36,114 @@ pub(super) fn repair_body(request: &Request, body: Bytes) -> Bytes {
     }
 }
 
+/// Removes an invalid id, and repairs a name that no index or alias can have. Returns whether the name was changed.
+pub(super) fn repair_action(action: &mut Action, now: Timestamp) -> bool {
+    if !matches!(
+        (action.kind, action.condition),
+        (ActionKind::Index | ActionKind::Create, WriteCondition::None)
+    ) {
+        return false;
+    }
+    action.id.take_if(|id| id.is_empty() || id.len() > MAX_DOCUMENT_ID_BYTES);
+    let name = action.index.as_deref().unwrap_or_default();
+    let is_valid = name.len() <= MAX_NAME_BYTES
+        && evaluate_name(name, now).is_ok_and(|name| validate_alias_name(&name).is_ok());
+    if !is_valid {
+        action.index = Some(repair_index_name(&name[..name.floor_char_boundary(MAX_NAME_BYTES)]).into());
+    }
+    !is_valid
+}
+
 /// Stores the lines that failed for an invalid index name or document, and replaces their errors in `outcome`.
 /// Only the router can tell which are invalid, since an alias may have uppercase letters, and the mapping decides the
-/// format of `@timestamp`.
+/// format of `@timestamp`. `is_renamed` has the result of `repair_action` for each item.
 pub(super) async fn store_invalid_lines(
     request: &Request<'_>,
     write: &BulkWrite,
+    mut is_renamed: Vec<bool>,
     outcome: &mut BulkOutcome,
 ) -> Result<()> {
     let mut targets = write.targets.clone();
-    let mut is_renamed = vec![false; targets.len()];
-    let rename_target = |item: &WriteItem, error: &Error| {
-        if error.kind != ErrorKind::InvalidIndexName || !is_append(item) {
+    let mut is_target_renamed = vec![false; targets.len()];
+    let rename_target = |item_index: usize, item: &WriteItem, error: &Error| {
+        if error.kind != ErrorKind::InvalidIndexName {
             return None;
         }
-        if !is_renamed[item.target] {
+        if !is_target_renamed[item.target] {
             let name = repair_index_name(&targets[item.target].name);
             request.principal.has_privileges(&name, Privileges::CREATE_DOC).then_some(())?;
-            (targets[item.target].name, is_renamed[item.target]) = (name, true);
+            (targets[item.target].name, is_target_renamed[item.target]) = (name, true);
         }
-        Some(item.clone())
+        is_renamed[item_index] = true;
+        Some(WriteItem { action: ItemAction::Create, ..item.clone() })
     };
     let renamed_items = repair_failed_items(write, outcome, rename_target);
     write_repaired_items(request, write, &targets, renamed_items, outcome).await?;
 
-    let create_text_item = |item: &WriteItem, error: &Error| {
+    let create_get = |item_index: usize, item: &WriteItem, error: &Error| {
+        (is_renamed[item_index] && error.kind == ErrorKind::VersionConflict).then_some(())?;
+        Some(GetItem { target: targets[item.target].name.clone(), id: item.id.clone()? })
+    };
+    let colliding_items =
+        find_id_collisions(request, write, repair_failed_items(write, outcome, create_get)).await?;
+
+    let create_item_without_id = |item_index: usize, item: &WriteItem, error: &Error| {
+        if colliding_items.contains(&item_index) {
+            return Some(WriteItem { id: None, ..item.clone() });
+        }
         let is_invalid = matches!(error.kind, ErrorKind::InvalidDocument | ErrorKind::LimitExceeded);
-        (is_invalid && item.id.is_none() && !item.source.is_empty()).then(|| {
+        (is_invalid && !item.source.is_empty()).then(|| {
             let document =
                 json!({"message": String::from_utf8_lossy(&item.source), "error": {"message": error.message}});
-            WriteItem { source: document.to_string().into(), ..item.clone() }
+            WriteItem { id: None, source: document.to_string().into(), ..item.clone() }
         })
     };
-    let text_items = repair_failed_items(write, outcome, create_text_item);
-    write_repaired_items(request, write, &targets, text_items, outcome).await
+    let items = repair_failed_items(write, outcome, create_item_without_id);
+    write_repaired_items(request, write, &targets, items, outcome).await
 }
 
-/// Returns the index in `write` and the replacement of each failed item for which `repair_item` has one.
-fn repair_failed_items(
+/// Returns those of `item_indexes` whose id belongs to another document. The others are repeats of stored lines.
+async fn find_id_collisions(
+    request: &Request<'_>,
+    write: &BulkWrite,
+    (item_indexes, gets): (Vec<usize>, Vec<GetItem>),
+) -> Result<HashSet<usize>> {
+    let options = GetOptions {
+        tenant: request.get_tenant(),
+        omits_sources: false,
+        max_source_bytes: Some(MAX_DOCUMENT_BYTES),
+    };
+    let (mut colliding_items, mut read_count) = (HashSet::default(), 0);
+    while read_count < gets.len() {
+        for result in
+            request.api.get_clients()?.router.get_leading_documents(&gets[read_count..], options).await.items
+        {
+            let (item_index, document) =
+                (item_indexes[read_count], result.ok().and_then(|result| result.document));
+            if document.is_none_or(|document| document.source != write.items[item_index].source) {
+                colliding_items.insert(item_index);
+            }
+            read_count += 1;
+        }
+    }
+    Ok(colliding_items)
+}
+
+/// Returns the index in `write` and the result of `repair_item` for each failed, unconditional `index` or `create` that has one.
+fn repair_failed_items<T>(
     write: &BulkWrite,
     outcome: &BulkOutcome,
-    mut repair_item: impl FnMut(&WriteItem, &Error) -> Option<WriteItem>,
-) -> (Vec<usize>, Vec<WriteItem>) {
+    mut repair_item: impl FnMut(usize, &WriteItem, &Error) -> Option<T>,
+) -> (Vec<usize>, Vec<T>) {
     (write.items.iter().zip(&outcome.items).enumerate())
+        .filter(|(_, (item, _))| {
+            matches!(
+                (&item.action, item.condition),
+                (ItemAction::Index | ItemAction::Create, WriteCondition::None)
+            )
+        })
         .filter_map(|(item_index, (item, result))| {
-            Some((item_index, repair_item(item, result.as_ref().err()?)?))
+            Some((item_index, repair_item(item_index, item, result.as_ref().err()?)?))
         })
         .unzip()
 }

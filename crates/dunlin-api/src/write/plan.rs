@@ -13,7 +13,7 @@ use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
-use super::invalid_lines::{is_ignoring_item_errors, store_invalid_lines};
+use super::invalid_lines::{is_ignoring_item_errors, repair_action, store_invalid_lines};
 use super::metering::run_metered_write;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
@@ -26,7 +26,7 @@ const MAX_ACTION_COUNT: usize = 1_000_000;
 const MAX_INLINE_ACTION_COUNT: usize = 32_768;
 const MAX_TARGET_COUNT: usize = 100_000;
 /// Before date math is evaluated. Every item may repeat the name.
-const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
+pub(super) const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
 
 #[derive(Default)]
 pub(crate) struct WritePlan {
@@ -42,6 +42,8 @@ pub(crate) struct WritePlan {
 
 struct PlannedAction {
     kind: ActionKind,
+    /// Its index name was invalid, and has been repaired.
+    is_renamed: bool,
     refusal: Option<Box<Refusal>>,
     source_filter: Option<Arc<SourceFilter>>,
 }
@@ -97,22 +99,24 @@ impl WritePlan {
         }
         // A file that an editor saved with a byte order mark can be a whole body or part of a bulk.
         let body = body.strip_prefix("\u{feff}".as_bytes()).map(|rest| body.slice_ref(rest)).unwrap_or(body);
-        let refusal = self.add_item(&mut action, body).err();
+        let is_renamed = action.is_repairable && repair_action(&mut action, self.now);
+        let refusal = self.add_item(&mut action, body, is_renamed).err();
         let refusal = refusal.map(|error| {
             let index = action.index.map(|name| format!("{name:.MAX_NAME_BYTES$}"));
             Box::new(Refusal { index, id: action.id, error })
         });
         let source_filter =
             action.source_filter.filter(|filter| action.kind == ActionKind::Update && filter.is_enabled());
-        self.actions.push(PlannedAction { kind: action.kind, refusal, source_filter });
+        self.actions.push(PlannedAction { kind: action.kind, is_renamed, refusal, source_filter });
         Ok(())
     }
 
-    fn add_item(&mut self, action: &mut Action, body: Bytes) -> Result<()> {
+    fn add_item(&mut self, action: &mut Action, body: Bytes, is_renamed: bool) -> Result<()> {
         if let Some(error) = action.error.take() {
             return Err(*error);
         }
         let (item_action, source) = action.read_body(body)?;
+        let item_action = if is_renamed { ItemAction::Create } else { item_action };
         let target = self.find_target(action)?;
         let (condition, id) = (action.condition, action.id.take());
         self.routed_items.extend((action.has_routing && id.is_some()).then_some(self.write.items.len()));
@@ -193,7 +197,9 @@ impl WritePlan {
         let write = Arc::new(self.write);
         let mut outcome = run_metered_write(request, &write).await?;
         if is_ignoring_item_errors(request) {
-            Box::pin(store_invalid_lines(request, &write, &mut outcome)).await?;
+            let actions = self.actions.iter().filter(|action| action.refusal.is_none());
+            let is_renamed = actions.map(|action| action.is_renamed).collect();
+            Box::pin(store_invalid_lines(request, &write, is_renamed, &mut outcome)).await?;
         }
         request.session.record_write(&outcome.session);
         let mut completed = CompletedWrite {
@@ -246,7 +252,7 @@ pub(super) fn reserve_write_memory(request: &Request, action_count: usize) -> Re
 }
 
 /// Whether `item` leaves every stored document unchanged.
-pub(super) fn is_append(item: &WriteItem) -> bool {
+fn is_append(item: &WriteItem) -> bool {
     matches!((&item.action, &item.id), (ItemAction::Create, _) | (ItemAction::Index, None))
         && item.condition == WriteCondition::None
 }
@@ -282,7 +288,7 @@ impl CompletedWrite {
     pub fn list_items(&self) -> impl Iterator<Item = (ActionKind, Result<WrittenItem<'_>, FailedItem<'_>>)> {
         let mut items = self.write.items.iter().zip(&self.outcome.items);
         let mut updated_documents = self.updated_documents.iter();
-        self.actions.iter().map_while(move |PlannedAction { kind, refusal, source_filter }| {
+        self.actions.iter().map_while(move |PlannedAction { kind, refusal, source_filter, .. }| {
             if let Some(Refusal { index, id, error }) = refusal.as_deref() {
                 return Some((*kind, Err(FailedItem { index: index.as_deref(), id: id.as_deref(), error })));
             }

@@ -15,6 +15,7 @@ async fn serves_document_endpoints() {
         reads_ndjson_as_people_save_it,
         pairs_actions_around_blank_and_unusual_lines,
         stores_the_invalid_lines_of_syslog_daemons,
+        repairs_the_actions_of_syslog_daemons,
         reads_the_timestamps_of_common_loggers,
         reads_timestamps_in_the_declared_format,
         filters_bulk_responses,
@@ -126,6 +127,32 @@ async fn stores_the_invalid_lines_of_syslog_daemons(client: Client) {
     let hits = client.fetch_json("GET /syslog/_search?sort=message.keyword", "").await["hits"]["hits"].take();
     let expected = json!(["Ren\u{fffd}", r#"{"@timestamp":"Jan  8 12:00"}"#, r#"{"message":"a "quote""}"#]);
     assert_eq!(collect_values(&hits, "/_source/message"), expected);
+}
+
+async fn repairs_the_actions_of_syslog_daemons(client: Client) {
+    let daemon = client.with_header("user-agent", "syslog-ng 3.38.1/libcurl 7.88.1");
+    let send_line = async |name: &str, members: &str, source: &str| {
+        let body = format!("{{\"index\":{{\"_index\": \"{name}\"{members}}}}}\n{source}\n");
+        daemon.fetch_json("POST /_bulk", body).await;
+    };
+    for name in ["-", "", "*", "..", ".", "_"] {
+        send_line(name, "", "{}").await;
+    }
+    assert_eq!(client.count_documents("logs-unnamed").await, 6);
+    for name in [&"repaired".repeat(50), "<repaired-{never}>", r#"repaired"a"#, r"repaired\x", "repaired\t"] {
+        send_line(name, "", "{}").await;
+    }
+    for (id, source) in [("", "{}"), (&"a".repeat(513), "{}"), ("a", "invalid")] {
+        send_line("repaired", &format!(r#", "_id":"{id}""#), source).await;
+    }
+    assert_eq!(client.count_documents("repaired*").await, 8);
+
+    // A repeated line is stored once, and another line with its id replaces nothing.
+    for (name, number) in [("Renamed", 1), ("Renamed", 1), ("-renamed", 1), ("Renamed", 2), ("-renamed", 3)] {
+        send_line(name, r#", "_id":"a""#, &json!({"n": number}).to_string()).await;
+    }
+    assert_eq!(client.count_documents("renamed").await, 3);
+    assert_eq!(client.fetch_json("GET /renamed/_source/a", "").await, json!({"n": 1}));
 }
 
 async fn reads_ndjson_as_people_save_it(client: Client) {

@@ -240,6 +240,7 @@ impl ValueMembers {
             Some(Value::Double(value)) => *value != 0.0,
             Some(Value::Array(array)) => !array.values.is_empty(),
             Some(Value::Object(object)) => !object.values.is_empty(),
+            Some(Value::EncodedArray(bytes) | Value::EncodedObject(bytes)) => !bytes.is_empty(),
             None => false,
         };
         if !self.is_plain && self.values.iter().filter(|member| is_set(member)).count() == 1 {

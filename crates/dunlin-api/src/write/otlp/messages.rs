@@ -2,6 +2,7 @@
 //!
 //! Invariant: no content of one record, scope or resource can fail the decoding of a request. Those three stay
 //! encoded, as protobuf or JSON, inside their parents. Strings are declared as bytes, since they may be invalid UTF-8.
+//! Arrays and objects stay encoded too, since prost's recursion limit allows only 33 nested objects.
 
 use bytes::Bytes;
 use prost::{Message, Oneof};
@@ -101,12 +102,17 @@ pub(super) enum Value {
     Integer(i64),
     #[prost(double, tag = "4")]
     Double(f64),
-    #[prost(message, tag = "5")]
-    Array(ArrayValue),
-    #[prost(message, tag = "6")]
-    Object(KeyValueList),
+    #[prost(bytes = "bytes", tag = "5")]
+    EncodedArray(Bytes),
+    #[prost(bytes = "bytes", tag = "6")]
+    EncodedObject(Bytes),
     #[prost(bytes = "bytes", tag = "7")]
     Binary(Bytes),
+    /// Only the JSON decoder creates this and `Object`: `AnyValue` does not list their tags.
+    #[prost(message, tag = "105")]
+    Array(ArrayValue),
+    #[prost(message, tag = "106")]
+    Object(KeyValueList),
 }
 
 #[derive(Message)]

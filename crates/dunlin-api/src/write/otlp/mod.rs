@@ -8,7 +8,7 @@ mod tests;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use dunlin_core::limits::{MAX_BODY_BYTES, MAX_DOCUMENT_BYTES, MAX_INDEX_NAME_BYTES};
+use dunlin_core::limits::{MAX_BODY_BYTES, MAX_DOCUMENT_BYTES, MAX_DOCUMENT_DEPTH, MAX_INDEX_NAME_BYTES};
 use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_dsl::json::{DocumentCursor, JsonWriter};
 use http::header::CONTENT_TYPE;
@@ -18,8 +18,8 @@ use serde_json::json;
 
 use self::json::JsonMessage;
 use self::messages::{
-    AnyValue, ExportRequest, ExportResponse, KeyValue, KeyValueList, LogRecord, PartialSuccess, ResourceLogs,
-    Scope, Status, Value,
+    AnyValue, ArrayValue, ExportRequest, ExportResponse, KeyValue, KeyValueList, LogRecord, PartialSuccess,
+    ResourceLogs, Scope, Status, Value,
 };
 use super::action::{Action, ActionKind};
 use super::plan::WritePlan;
@@ -119,7 +119,7 @@ pub(crate) fn plan_logs(body: Bytes, is_json: bool, prefix: &str, now: Timestamp
                 let scope_member = scope_member.as_ref().map_err(Error::clone)?;
                 let mut document = Vec::with_capacity(512);
                 let json = &mut JsonWriter { output: &mut document };
-                write_record(json, &decode_nested_message(record, is_json, "record")?, is_json);
+                write_record(json, &decode_nested_message(record, is_json, "record")?, is_json)?;
                 // Every record repeats its resource, and JSON takes up to 6 bytes for a byte of text.
                 let byte_count =
                     json.write_separator().output.len() + scope_member.len() + resource_member.len() + 1;
@@ -164,7 +164,7 @@ fn convert_resource(bytes: Option<Bytes>, is_json: bool, prefix: &str) -> Result
     let resource = bytes.map(|bytes| decode_nested_message(bytes, is_json, "resource")).transpose()?;
     let KeyValueList { values: attributes } = resource.unwrap_or_default();
     let mut member = br#""resource":{"#.to_vec();
-    write_attributes(&mut JsonWriter { output: &mut member }, &attributes);
+    write_attributes(&mut JsonWriter { output: &mut member }, &attributes)?;
     member.push(b'}');
     Ok((derive_index_name(prefix, &attributes), member))
 }
@@ -177,7 +177,7 @@ fn convert_scope(bytes: Option<Bytes>, is_json: bool) -> Result<Vec<u8>> {
     let json = &mut JsonWriter { output: &mut member };
     write_text(json, "name", &scope.name);
     write_text(json, "version", &scope.version);
-    write_attributes(json, &scope.attributes);
+    write_attributes(json, &scope.attributes)?;
     json.write_raw("},");
     Ok(member)
 }
@@ -228,7 +228,7 @@ fn derive_index_name(prefix: &str, attributes: &[KeyValue]) -> String {
 }
 
 /// Leaves the object open. Without a time, the document gets its arrival time.
-fn write_record(json: &mut JsonWriter, record: &LogRecord, is_json: bool) {
+fn write_record(json: &mut JsonWriter, record: &LogRecord, is_json: bool) -> Result<()> {
     json.write_raw("{");
     let time =
         if record.time_unix_nano == 0 { record.observed_time_unix_nano } else { record.time_unix_nano };
@@ -246,10 +246,10 @@ fn write_record(json: &mut JsonWriter, record: &LogRecord, is_json: bool) {
     write_text(json, "span_id", &format_id(&record.span_id, is_json));
     if let Some(body) = &record.body.value {
         let key = if matches!(body, Value::String(_)) { "text" } else { "structured" };
-        write_value(json.write_key("body").write_raw("{").write_key(key), &record.body);
+        write_value(json.write_key("body").write_raw("{").write_key(key), &record.body, 2)?;
         json.write_raw("}");
     }
-    write_attributes(json, &record.attributes);
+    write_attributes(json, &record.attributes)
 }
 
 fn write_text(json: &mut JsonWriter, key: &str, text: &[u8]) {
@@ -258,37 +258,50 @@ fn write_text(json: &mut JsonWriter, key: &str, text: &[u8]) {
     }
 }
 
-fn write_attributes(json: &mut JsonWriter, attributes: &[KeyValue]) {
-    if !attributes.is_empty() {
-        write_object(json.write_key("attributes"), attributes);
-    }
+fn write_attributes(json: &mut JsonWriter, attributes: &[KeyValue]) -> Result<()> {
+    if attributes.is_empty() { Ok(()) } else { write_object(json.write_key("attributes"), attributes, 1) }
 }
 
-fn write_object(json: &mut JsonWriter, members: &[KeyValue]) {
+fn write_object(json: &mut JsonWriter, members: &[KeyValue], depth: usize) -> Result<()> {
     json.write_raw("{");
     for KeyValue { key, value } in members {
-        write_value(json.write_key(&String::from_utf8_lossy(key)), value);
+        write_value(json.write_key(&String::from_utf8_lossy(key)), value, depth + 1)?;
     }
     json.write_raw("}");
+    Ok(())
 }
 
-/// Both decoders bound the depth.
-fn write_value(json: &mut JsonWriter, value: &AnyValue) {
+fn write_array(json: &mut JsonWriter, array: &ArrayValue, depth: usize) -> Result<()> {
+    json.write_raw("[");
+    array.values.iter().try_for_each(|element| write_value(json.write_separator(), element, depth + 1))?;
+    json.write_raw("]");
+    Ok(())
+}
+
+/// At least `depth` objects and arrays enclose `value`.
+fn write_value(json: &mut JsonWriter, value: &AnyValue, depth: usize) -> Result<()> {
+    if depth > MAX_DOCUMENT_DEPTH {
+        return Err(format_error!(
+            InvalidDocument,
+            "an OTLP value exceeds the nesting limit of {MAX_DOCUMENT_DEPTH}"
+        ));
+    }
     match &value.value {
         Some(Value::String(text)) => json.write_string(&String::from_utf8_lossy(text)),
         Some(Value::Boolean(value)) => json.write_boolean(*value),
         Some(Value::Integer(value)) => json.write_integer(*value),
         Some(Value::Double(value)) => json.write_double(*value),
         Some(Value::Binary(bytes)) => json.write_string(&STANDARD.encode(bytes)),
-        Some(Value::Object(list)) => {
-            write_object(json, &list.values);
-            json
+        Some(Value::Object(list)) => return write_object(json, &list.values, depth),
+        Some(Value::Array(array)) => return write_array(json, array, depth),
+        Some(Value::EncodedObject(bytes)) => {
+            let list: KeyValueList = decode_nested_message(bytes.clone(), false, "object")?;
+            return write_object(json, &list.values, depth);
         }
-        Some(Value::Array(array)) => {
-            json.write_raw("[");
-            array.values.iter().for_each(|element| write_value(json.write_separator(), element));
-            json.write_raw("]")
+        Some(Value::EncodedArray(bytes)) => {
+            return write_array(json, &decode_nested_message(bytes.clone(), false, "array")?, depth);
         }
         None => json.write_raw("null"),
     };
+    Ok(())
 }

@@ -124,6 +124,17 @@ fn bounds_the_depth_of_attributes_without_a_value_member() {
 }
 
 #[test]
+fn converts_protobuf_objects_up_to_the_nesting_limit() {
+    for (object_count, expected_count) in
+        [(MAX_DOCUMENT_DEPTH - 2, 1), (MAX_DOCUMENT_DEPTH - 1, 0), (3_000, 0)]
+    {
+        let value = encode_fields(&[6, 1, 2].repeat(object_count), b"");
+        let plan = plan_logs(encode_fields(&[1, 2, 2, 5], &value).into(), false, "logs-", 0).unwrap();
+        assert_eq!((plan.list_sources().count(), plan.get_action_count()), (expected_count, 1));
+    }
+}
+
+#[test]
 fn rejects_only_the_records_past_the_total_size() {
     let resource = encode_fields(&[1, 1, 2, 1], &vec![b'a'; 15 << 20]);
     let scope_logs = encode_fields(&[2], &encode_fields(&[2], b"").repeat(1_000));
