@@ -5,8 +5,6 @@ committed records of it, which shows that the stream had data.
 Control: the log objects stay in the bucket.
 """
 
-# Expected failure: depends on timing
-
 # Duration: 35 s
 
 from operator_support import (

@@ -33,6 +33,9 @@ const UPLOAD_TEST_INTERVAL: Duration = Duration::from_millis(400);
 /// Uploads are tested once an assigned shard has not been served for this long, since a claim needs them.
 const CLAIM_SUSPICION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Position 0 is the empty slot that precedes a stream's first claim.
+const FIRST_RECORD_POSITION: LogPosition = LogPosition(1);
+
 struct ShardTask {
     /// The task holds a clone until it ends.
     token: Arc<()>,
@@ -126,7 +129,7 @@ impl Supervisor {
                 node.metrics.admitted_batches.get(),
                 node.metrics.refused_batches.get(),
             ),
-            blanked_position: log.get_next_position(),
+            blanked_position: FIRST_RECORD_POSITION,
             node,
             log,
             start_time,
@@ -198,7 +201,7 @@ impl Supervisor {
             tracing::warn!(stream = %self.log.get_stream_id(), stripe, "replacing a log stream with a slow prefix");
             self.previous_tasks.extend(std::mem::take(&mut self.tasks).into_values());
             self.log = self.log.start_replacement(stripe);
-            (self.start_time, self.blanked_position) = (now, self.log.get_next_position());
+            (self.start_time, self.blanked_position) = (now, FIRST_RECORD_POSITION);
             self.next_replacement_time = now + STREAM_REPLACEMENT_INTERVAL;
         }
     }

@@ -47,6 +47,9 @@ const SLOW_OWNER_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The wait for a stream's second stripe after the first had no seal marker. The head is not polled meanwhile.
 const SECOND_STRIPE_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// After this wait for its own stream's first slot, a takeover checks its assignment and starts again.
+const FIRST_SLOT_TIMEOUT: Duration = Duration::from_secs(2);
+
 struct ClaimedShard {
     shard: Arc<Shard>,
     claim: ClaimedHead,
@@ -93,6 +96,7 @@ pub(crate) async fn own_shard(
     shard: ShardId,
     previous_owner: Option<NodeId>,
 ) {
+    log.start_first_slot();
     let mut takeover = Takeover {
         node: node.clone(),
         log,
@@ -346,6 +350,16 @@ impl Takeover {
         };
         let (manifest, state) = node.environment.run_on_cpu_pool(CpuPriority::Foreground, job).await??;
 
+        // The head then proves that the stream has a slot, so that a lost log cannot pass for an empty one.
+        let confirmation =
+            node.environment.run_with_timeout(FIRST_SLOT_TIMEOUT, self.log.confirm_first_slot());
+        confirmation.await.ok_or_else(|| {
+            format_error!(
+                Unavailable,
+                "the store has not confirmed the first slot of log stream {}",
+                self.log.get_stream_id()
+            )
+        })??;
         let swap_time = node.get_time();
         let mut head =
             Head { swap_count: head.swap_count + 1, writer: node.membership.get_node_id(), epoch, ..head };

@@ -57,6 +57,11 @@ impl SlotListing {
         self.fences.extend(listing.fences);
     }
 
+    /// The fences of a swept stream show where its data ended.
+    pub fn has_held_data(&self) -> bool {
+        !self.data.is_empty() || self.fences.last().is_some_and(|&slot| slot > WINDOW)
+    }
+
     /// The slot and its size, or zeros.
     pub fn get_highest_data_slot(&self) -> (u64, u64) {
         self.data.last_key_value().map_or((0, 0), |(&slot, &byte_count)| (slot, byte_count))

@@ -10,6 +10,8 @@
 //! 4. The writer deletes only below a confirmed slot, after a probe that started after that confirmation
 //!    found no seal marker. A successor seals before it lists, so it lists that slot or a higher one.
 //! 5. Fences and seal markers are never deleted.
+//! 6. A replay starts above position 0 only in a stream that has confirmed a slot. By rules 3 to 5, such a stream
+//!    has a data slot or a fence above slot `WINDOW` for good. One with neither has been lost.
 //!
 //! Slots alternate between two prefixes, the stripes, so that the writer needs only one of them. It may skip a slot,
 //! which equals an upload that never arrives. A stream is sealed once both stripes have a marker, so a probe reads

@@ -17,9 +17,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
-use crate::fencing::{SealedStream, list_slots, list_streams, put_fences, seal_stream};
+use crate::fencing::{SealedStream, SlotListing, list_slots, list_streams, put_fences, seal_stream};
 use crate::format::{self, DecodedRange, RecordHeader};
-use crate::{FencedStream, LogPayload, LogPosition, LogRecord};
+use crate::{FencedStream, LogPayload, LogPosition, LogRecord, WINDOW};
 
 /// The bytes being read at once. With more, a slow network would time out every read instead of finishing some.
 const MAX_READ_BYTES: u64 = 64 << 20;
@@ -31,6 +31,7 @@ const MIN_READ_BYTES: u64 = 512 << 10;
 pub struct ReplayTarget {
     pub shard: ShardId,
     pub epoch: Epoch,
+    /// Above 0 only if the stream has confirmed a slot: see [`crate::LogWriter::confirm_first_slot`].
     pub start: LogPosition,
 }
 
@@ -54,8 +55,8 @@ struct ReplayProgress {
     stream: StreamId,
     sealed: OnceCell<SealedStream>,
     fenced: OnceCell<FencedStream>,
-    /// The highest data slot and its size, in a listing that proves nothing.
-    listed_slot: OnceCell<(u64, u64)>,
+    /// A listing from before the seal, which proves nothing.
+    early_listing: OnceCell<SlotListing>,
     /// By slot, start and end.
     ranges: Mutex<BTreeMap<(u64, u64, u64), Arc<RangeCell>>>,
     read_permits: Semaphore,
@@ -130,7 +131,7 @@ impl ReplayProgress {
             stream,
             sealed: OnceCell::new(),
             fenced: OnceCell::new(),
-            listed_slot: OnceCell::new(),
+            early_listing: OnceCell::new(),
             ranges: Mutex::default(),
             read_permits: Semaphore::new(MAX_READ_BYTES as usize),
         }
@@ -143,9 +144,11 @@ impl ReplayProgress {
     ) -> Result<RecoveredRecords> {
         let Self { environment, store, stream, .. } = self;
         let recovery = async {
-            let first_slot = self.listed_slot.get().map_or(0, |&(slot, _)| slot);
+            let first_slot = self.early_listing.get().map_or(0, |listing| listing.get_highest_data_slot().0);
             let sealed =
                 self.sealed.get_or_try_init(|| seal_stream(environment, store, *stream, first_slot)).await?;
+            // Fences would occupy the slots of objects that may still be restored.
+            self.check_stream_exists(&sealed.listing, target)?;
             let read_fenced_records = async {
                 let fenced = self.fenced.get_or_try_init(|| put_fences(environment, store, sealed)).await?;
                 let records = self.read_records(
@@ -164,15 +167,33 @@ impl ReplayProgress {
     }
 
     async fn peek_records(&self, target: ReplayTarget, other_shards: &[ShardId]) -> Result<Vec<LogRecord>> {
-        let (slot, byte_count) = self.find_listed_slot().await?;
+        let listing = self.get_early_listing().await?;
+        self.check_stream_exists(listing, target)?;
+        let (slot, byte_count) = listing.get_highest_data_slot();
         self.read_records(slot, byte_count, target, other_shards).await
     }
 
-    /// The highest data slot of an early listing, and its size. The slot has been read, so it has held data.
-    async fn find_listed_slot(&self) -> Result<(u64, u64)> {
+    /// Applies rule 6 of the crate. `listing` must have started after `target` was read, or after the seal.
+    fn check_stream_exists(&self, listing: &SlotListing, target: ReplayTarget) -> Result<()> {
+        if target.start == LogPosition::default() || listing.has_held_data() {
+            return Ok(());
+        }
+        let prefixes =
+            layout::list_stripes(self.stream).map(|stripe| layout::format_stripe_prefix(self.stream, stripe));
+        Err(format_error!(
+            Corrupt,
+            "every log object under {} is missing; restore them, or give up their uncommitted writes by creating [{}] with the 5 bytes `fence`",
+            Vec::from_iter(prefixes).join(" and "),
+            layout::format_slot_key(self.stream, WINDOW + 1)
+        ))
+    }
+
+    /// Its highest data slot has been read, so that slot has held data.
+    async fn get_early_listing(&self) -> Result<&SlotListing> {
         let find_slot = || async {
-            let (slot, byte_count) = list_slots(&self.store, self.stream, 0).await?.get_highest_data_slot();
-            self.get_highest_slot(slot, byte_count).await.map(|_| (slot, byte_count))
+            let listing = list_slots(&self.store, self.stream, 0).await?;
+            let (slot, byte_count) = listing.get_highest_data_slot();
+            self.get_highest_slot(slot, byte_count).await.map(|_| listing)
         };
         let find_slot_twice = || async {
             match find_slot().await {
@@ -181,7 +202,7 @@ impl ReplayProgress {
                 result => result,
             }
         };
-        self.listed_slot.get_or_try_init(find_slot_twice).await.copied()
+        self.early_listing.get_or_try_init(find_slot_twice).await
     }
 
     /// `None` only for slot 0, which denotes a stream without data. A listed slot that is missing never counts as that.

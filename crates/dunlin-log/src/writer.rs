@@ -246,6 +246,21 @@ impl LogWriter {
         position
     }
 
+    /// Starts an empty slot unless the stream has a position already.
+    pub fn start_first_slot(&self) {
+        let mut state = self.stream.state.lock();
+        if state.next_position == LogPosition::default() {
+            state.take_position();
+            self.stream.upload_signal.notify_one();
+        }
+    }
+
+    /// Returns once the stream has a data slot. A head may name the stream from then on.
+    pub async fn confirm_first_slot(&self) -> Result<()> {
+        self.start_first_slot();
+        self.wait_until_durable(LogPosition::default()).await
+    }
+
     pub fn get_next_position(&self) -> LogPosition {
         self.stream.state.lock().next_position
     }

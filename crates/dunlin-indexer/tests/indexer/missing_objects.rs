@@ -53,6 +53,8 @@ async fn lost_head_is_detected_in_a_bucket_without_claim_markers() {
         check_lost_head(&cluster, shard, &cluster.list_keys(layout::CLAIMS_PREFIX), claim_delay_seconds)
             .await;
         cluster.assert_lines(&index, 3).await;
+        // The claim of an existing head writes its marker in the background.
+        cluster.sleep_seconds(3.0).await;
         assert_eq!(cluster.list_keys(layout::CLAIMS_PREFIX).len(), usize::from(SHARD_COUNT));
     }
 }
@@ -76,5 +78,39 @@ async fn missing_or_truncated_segment_fails_only_the_gets_of_its_index() {
         let documents = cluster.call_owner(request.shard, &request).await.unwrap().documents;
         let [Ok(Some(_)), Err(error)] = &documents[..] else { panic!("{documents:?}") };
         assert!(error.kind == ErrorKind::Corrupt && error.message.contains(&key), "{error:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_log_blocks_its_shards_until_it_is_restored_or_given_up() {
+    for (committed_count, is_restored) in [(0, true), (3, true), (3, false)] {
+        let (cluster, index) = (Cluster::start(4, 2, create_short_config()).await, create_index(1, 1));
+        if committed_count > 0 {
+            cluster.write_documents(&index, &create_lines(0..committed_count)).await;
+            cluster.sleep_seconds(30.0).await;
+        }
+        cluster.get_node(0).backend.set_rule(|_, key| key.ends_with("/head").then_some(Fault::Lose));
+        cluster.write_documents(&index, &create_lines(committed_count..6)).await;
+        cluster.kill_node(0);
+        cluster.sleep_seconds(2.0).await;
+        let (keys, mut contents) = (cluster.list_keys("log-"), Vec::new());
+        for key in &keys {
+            contents.push(cluster.store.get_object(key).await.unwrap().unwrap().bytes);
+        }
+        cluster.store.delete_objects(&keys).await.unwrap();
+        cluster.assign_all_shards(1);
+        cluster.sleep_seconds(200.0).await;
+        assert!(cluster.call_node(1, &ShardStatusRequest { indexes: Vec::new() }).await.unwrap().is_empty());
+        let (_, errors) = dunlin_indexer::verify_logs(&cluster.environment, &cluster.store).await.unwrap();
+        let [error] = &errors[..] else { panic!("{errors:?}") };
+        if is_restored {
+            for (key, content) in keys.iter().zip(contents) {
+                cluster.store.put_if_absent(key, vec![content]).await.unwrap();
+            }
+        } else {
+            let fence_key = error.message.split(['[', ']']).nth(1).unwrap();
+            cluster.store.put_object(fence_key, vec!["fence".into()]).await.unwrap();
+        }
+        cluster.assert_lines(&index, if is_restored { 6 } else { committed_count }).await;
     }
 }
