@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use dunlin_cluster::{Member, MemberStatus, Role};
 use dunlin_core::limits::{MAX_SEARCH_DURATION, VIEW_TIMEOUT};
-use dunlin_core::{Error, ErrorKind, HashMap, Result, Timestamp, format_error};
+use dunlin_core::{Error, ErrorKind, HashMap, HashSet, Result, Timestamp, format_error};
 use dunlin_protocol::ViewRequirement;
-use dunlin_views::{Resolved, SnapshotRequest};
+use dunlin_views::{Resolved, SegmentList, Snapshot, SnapshotRequest};
 
 use crate::leaf::is_segment_failure;
 use crate::messages::{
@@ -23,7 +23,7 @@ use crate::pinned::{EndCause, HeldPointInTime, PinnedSnapshot, PointInTimeId};
 use crate::scroll_state::ScrollState;
 use crate::topology::Topology;
 use crate::units::mix_hashes;
-use crate::{SearchOptions, ShardFailure};
+use crate::SearchOptions;
 
 pub const MAX_KEEP_ALIVE: Duration = Duration::from_secs(86_400);
 /// Per holder.
@@ -243,25 +243,32 @@ impl SearcherNode {
     }
 
     /// Closes the point in time and fails with `NotFound` if one of its indexes was deleted. With
-    /// `allow_partial_results`, returns the shards that could not confirm their index instead of failing.
+    /// `allow_partial_results`, a failed check returns the snapshot to search instead of the pinned one. That has the
+    /// failures, and no segment of an index of which no shard answered.
     pub(crate) async fn check_pinned_indexes(
         &self,
         number: u64,
         pinned: &PinnedSnapshot,
         options: &SearchOptions,
-    ) -> Result<Vec<ShardFailure>> {
+    ) -> Result<Option<Snapshot>> {
         if pinned.is_request_scoped {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let allows_failures = options.allow_partial_results;
-        // A partial search needs the rest of its timeout for the segments.
-        let time_share = if allows_failures { 0.75 } else { 1.0 };
+        // A partial search needs the rest of its timeout for the other shards and the segments.
+        let time_share = if allows_failures { 0.6 } else { 1.0 };
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
         let timeout = timeout.mul_f64(time_share).min(VIEW_TIMEOUT);
-        let (deleted_indexes, failed_parts) =
-            self.views.list_deleted_indexes(&pinned.indexes, timeout, allows_failures).await;
-        let mut failures = Vec::new();
-        for part in failed_parts {
+        let check_shards = async |indexes: &[_], shard_positions, timeout| {
+            let (deleted_indexes, parts) =
+                self.views.list_deleted_indexes(indexes, shard_positions, timeout, allows_failures).await;
+            let Some(index) = deleted_indexes.first() else { return Ok(parts) };
+            self.catalog.wait_for_deletions(&deleted_indexes).await?;
+            self.close_all_copies(number);
+            Err(format_error!(NotFound, "index [{}] of point in time {number:016x} was deleted", index.name))
+        };
+        let (mut failures, mut unanswered_indexes) = (HashMap::default(), Vec::new());
+        for part in check_shards(&pinned.indexes, 0..1, timeout).await? {
             let Some(cause) = part.failure else { continue };
             let error = format_error!(
                 Unavailable,
@@ -270,13 +277,32 @@ impl SearcherNode {
             if !allows_failures || !is_segment_failure(&cause) {
                 return Err(error);
             }
-            let index_name = pinned.indexes[part.index as usize].name.clone();
-            failures.push(ShardFailure { index_name, shard: part.shard, error });
+            failures.insert(part.index, (part.shard, error));
+            if part.is_unanswered {
+                unanswered_indexes.push(pinned.indexes[part.index as usize].clone());
+            }
         }
-        let Some(index) = deleted_indexes.first() else { return Ok(failures) };
-        self.catalog.wait_for_deletions(&deleted_indexes).await?;
-        self.close_all_copies(number);
-        Err(format_error!(NotFound, "index [{}] of point in time {number:016x} was deleted", index.name))
+        if failures.is_empty() {
+            return Ok(None);
+        }
+        let mut omitted_uuids: HashSet<_> = unanswered_indexes.iter().map(|index| index.uuid).collect();
+        for part in check_shards(&unanswered_indexes, 1..usize::MAX, timeout / 4).await? {
+            if !part.is_unanswered {
+                omitted_uuids.remove(&unanswered_indexes[part.index as usize].uuid);
+            }
+        }
+        let mut snapshot = pinned.snapshot.clone();
+        for part in &mut snapshot.parts {
+            let Some((shard, error)) = failures.get(&part.index) else { continue };
+            let is_omitted = omitted_uuids.contains(&pinned.indexes[part.index as usize].uuid);
+            if is_omitted {
+                part.segments = SegmentList::default();
+            }
+            if is_omitted || part.shard == *shard {
+                part.failure = Some(error.clone());
+            }
+        }
+        Ok(Some(snapshot))
     }
 
     pub(crate) fn store_point_in_time(self: &Arc<Self>, request: &StorePointInTimeRequest) -> Result<()> {

@@ -90,24 +90,13 @@ impl SearcherNode {
         let (pinned, guard) = self.use_point_in_time(number, keep_alive)?;
         let search = async {
             // A fetch of known hits continues a search that has passed this check.
-            let check_failures = match call.options.known_hits.is_empty() {
+            let partial_snapshot = match call.options.known_hits.is_empty() {
                 true => self.check_pinned_indexes(number, &pinned, &call.options).await?,
-                false => Vec::new(),
+                false => None,
             };
-            let (request, snapshot) = (Arc::new(pinned.apply_filter(&call.request)), Some(&pinned.snapshot));
-            let mut resolved =
-                self.search_indexes(call, ticket, metered_unit, &pinned.indexes, &request, snapshot).await?;
-            if let Resolved::Current(RootResponse { response }) = &mut resolved {
-                for failure in check_failures {
-                    let is_same_shard = |other: &ShardFailure| {
-                        other.shard == failure.shard && other.index_name == failure.index_name
-                    };
-                    if !response.failures.iter().any(is_same_shard) {
-                        response.failures.push(failure);
-                    }
-                }
-            }
-            Ok(resolved)
+            let snapshot = partial_snapshot.as_ref().unwrap_or(&pinned.snapshot);
+            let request = Arc::new(pinned.apply_filter(&call.request));
+            self.search_indexes(call, ticket, metered_unit, &pinned.indexes, &request, Some(snapshot)).await
         };
         tokio::select! {
             biased;

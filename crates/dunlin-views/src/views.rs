@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -84,6 +85,8 @@ pub struct SnapshotPart {
     pub announced: Vec<Arc<SegmentEntry>>,
     /// Why `segments` may lack writes.
     pub failure: Option<Error>,
+    /// Whether the shard gave no view at all, not even an unconfirmed one. The index may then have been deleted.
+    pub is_unanswered: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -258,6 +261,7 @@ impl ViewCache {
                     segments: base.segments.clone(),
                     announced: base.announced.clone(),
                     failure: None,
+                    is_unanswered: false,
                 })
             };
             if cached_sequence >= session_sequence
@@ -310,6 +314,7 @@ impl ViewCache {
                         segments,
                         announced: update.announced.clone(),
                         failure: failure.clone(),
+                        is_unanswered: false,
                     }),
                 }
             }
@@ -325,6 +330,7 @@ impl ViewCache {
                 segments: SegmentList::default(),
                 announced: Vec::new(),
                 failure: Some(error.clone()),
+                is_unanswered: true,
             };
             Resolved::Current((session_sequence, indexes.iter().map(create_empty_part).collect()))
         })
@@ -489,16 +495,17 @@ impl ViewCache {
     }
 
     /// Returns those of `indexes` whose deletion has begun. Every shard of an index logs its deletion before that is
-    /// acknowledged, so only the first is asked. If it finds none, the second value has the part of each index whose
-    /// shard failed the check.
+    /// acknowledged, so one answer is enough; those at `shard_positions` in the index's list are asked. If it finds
+    /// none, the second value has a part for each of those shards.
     pub async fn list_deleted_indexes(
         self: &Arc<Self>,
         indexes: &[Arc<IndexMetadata>],
+        shard_positions: Range<usize>,
         timeout: Duration,
         allows_unconfirmed_views: bool,
     ) -> (Vec<Arc<IndexMetadata>>, Vec<SnapshotPart>) {
         let create_probe = |index: &Arc<IndexMetadata>| {
-            let shards = index.shards.iter().copied().take(1).collect();
+            let shards = index.shards.iter().copied().take(shard_positions.end).skip(shard_positions.start).collect();
             // With this version, only a deletion makes the entry stale.
             Arc::new(IndexMetadata { version: u64::MAX, shards, ..IndexMetadata::clone(index) })
         };
@@ -512,9 +519,7 @@ impl ViewCache {
             may_use_lease: true,
         };
         match self.acquire_snapshot(request).await {
-            Resolved::Current(snapshot) => {
-                (Vec::new(), snapshot.parts.into_iter().filter(|part| part.failure.is_some()).collect())
-            }
+            Resolved::Current(snapshot) => (Vec::new(), snapshot.parts),
             Resolved::Stale(stale) => {
                 (stale.iter().map(|entry| indexes[entry.index as usize].clone()).collect(), Vec::new())
             }

@@ -308,7 +308,9 @@ async fn partial_search_reports_a_shard_that_cannot_confirm_its_index() {
     let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
     let id = open_points_in_time(&mut cluster, 1).await.remove(0);
     let expected = read_answer(&cluster.client.search(create_pinned_call(&id)).await.unwrap());
-    cluster.owner.lock().view_delay = Duration::from_secs(20);
+    for shard in cluster.owner.lock().shards.values_mut() {
+        (shard.is_unavailable, shard.serves_unconfirmed_views) = (true, true);
+    }
     let error = cluster.client.search(create_pinned_call(&id)).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::Unavailable);
     for timeout in [None, Some(Duration::from_secs(2))] {
@@ -316,5 +318,37 @@ async fn partial_search_reports_a_shard_that_cannot_confirm_its_index() {
         let response =
             cluster.client.search(SearchCall { options, ..create_pinned_call(&id) }).await.unwrap();
         assert_eq!((&read_answer(&response), response.failures.len()), (&expected, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_search_omits_an_index_of_which_no_shard_answers() {
+    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    let (silent_index, answering_index) = (create_index(1, &[1, 2]), create_index(2, &[1, 3]));
+    for index in [&silent_index, &answering_index] {
+        for shard in &index.shards {
+            cluster.add_segment(index, shard.0, 70, Residence::OwnerAndStore).await;
+        }
+    }
+    let target = create_call(&[&silent_index, &answering_index]).target;
+    let id =
+        cluster.client.open_point_in_time(target, SearchOptions::default(), KEEP_ALIVE).await.unwrap().id;
+    let search_partially = async |timeout| {
+        let options = SearchOptions { allow_partial_results: true, timeout, ..SearchOptions::default() };
+        let response =
+            cluster.client.search(SearchCall { options, ..create_pinned_call(&id) }).await.unwrap();
+        (read_answer(&response), response.failures.len())
+    };
+    for shard in [1, 2] {
+        cluster.owner.lock().shards.get_mut(&ShardId(shard)).unwrap().is_unavailable = true;
+    }
+    for timeout in [None, Some(Duration::from_secs(2))] {
+        assert_eq!(search_partially(timeout).await, (cluster.compute_answer(&[&answering_index]), 3));
+    }
+    cluster.owner.lock().view_delay = Duration::from_secs(20);
+    let error = cluster.client.search(create_pinned_call(&id)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    for timeout in [None, Some(Duration::from_secs(2))] {
+        assert_eq!(search_partially(timeout).await, (cluster.compute_answer(&[]), 4));
     }
 }
