@@ -1,14 +1,8 @@
-"""An aggregation ignores `timeout=1s` and its client's disconnect, and blocks every other search.
+"""An aggregation on one large document ends at its `timeout=1s`, and blocks no other search.
 
 Trigger: a `sum` below two nested histograms, on one document with 500,000 numbers.
-
-Cause: `collect_rows` (dunlin-query/src/execute/aggregate.rs) recurses through every combination of a row
-group's values without `check_interruption`, and the search keeps its core meanwhile.
-
 With --control there is one histogram with 5 buckets.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -1,20 +1,9 @@
-"""On an idle cluster, `terms` aggregations get 429 "the search must be repeated at low priority".
+"""On an idle cluster, a large `terms` aggregation and the searches after it succeed.
 
-Trigger: one `terms` aggregation with about 100,000 distinct values per shard, over the last 15 minutes of
-an index with several shards, on a cluster with more than two searchers. That search may get the 429
-itself. For the next 30 s, so do trivial `terms` aggregations of the same tenant on other searchers, on
-every retry.
-
-Cause: a replica that finds a large result demotes the tenant, and `Isolation::check_result_size`
-(dunlin-scheduler) then fails its ordinary searches with `Overloaded`, expecting `Isolation::run_search` to
-restart them. `serve_shard_search` in dunlin-searcher/src/root/by_shard.rs does not run under `run_search`,
-and passes `Overloaded` on. The root is not demoted itself, so it does not restart either, and the internal
-signal reaches the client.
-
+Trigger: about 100,000 distinct values per shard, over the last 15 minutes of an index with several shards,
+on a cluster with more than two searchers.
 With `--control` the searches have no time range, so they do not run shard by shard.
 """
-
-# Expected failure: depends on timing
 
 import random
 from typing import Any

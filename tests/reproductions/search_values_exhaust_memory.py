@@ -1,19 +1,7 @@
-"""One search by a read-only key, within every limit, ends the searcher.
-
-Strings are copied once per hit, sort key, bucket or requested field, and the copies are not reserved from
-the budget:
-- repeat_missing_sort_value, repeat_sort_key, repeat_top_metric: `Hit::sort_values`
-  (dunlin-query/src/execute/hits.rs).
-- repeat_missing_term: the key of a `terms` bucket in each parent bucket
-  (dunlin-query/src/execute/aggregate.rs).
-- repeat_doc_value_pattern: `FieldWriter::collect_values` (dunlin-dsl/src/response/fields.rs).
-- repeat_query_field: `parse_multi_search` (dunlin-dsl/src/multi_search.rs) keeps 16 MB of field names per
-  search.
+"""A search that repeats a long value for each hit, sort key, bucket, field or clause stays within its budget.
 
 With --control the long strings and lists are short.
 """
-
-# Expected failure: depends on timing
 
 from collections.abc import Iterator
 from typing import Any

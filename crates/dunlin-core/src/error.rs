@@ -57,6 +57,8 @@ pub enum ErrorKind {
     Cancelled,
     /// An API key has reached a daily or storage quota. Nothing was written; retry later.
     QuotaExceeded,
+    /// Work is too large for the thread that runs it, and is repeated at a lower priority. No client sees it.
+    Preempted,
 }
 
 impl ErrorKind {

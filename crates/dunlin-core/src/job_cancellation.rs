@@ -5,7 +5,11 @@
 use std::cell::RefCell;
 use std::sync::Weak;
 
-use crate::{Result, format_error};
+use crate::work_step::CHECK_INTERVAL_WORK;
+use crate::{Result, check_step, is_step_interrupted};
+
+/// Callers check once for each value, hit or clause.
+const WORK_PER_CHECK: usize = 64;
 
 thread_local! {
     /// The future that awaits this thread's job holds the strong reference. `None` outside a job.
@@ -27,15 +31,23 @@ impl Drop for CallerScope {
     }
 }
 
-/// Whether this thread runs a pool job whose caller was dropped. It takes a few nanoseconds.
+pub(crate) fn is_caller_dropped() -> bool {
+    CALLER.with_borrow(|caller| caller.as_ref().is_some_and(|caller| caller.strong_count() == 0))
+}
+
+fn get_check_work() -> usize {
+    if is_caller_dropped() { CHECK_INTERVAL_WORK } else { WORK_PER_CHECK }
+}
+
+/// Whether this thread runs a pool job whose caller was dropped, or an interrupted step. It takes a few nanoseconds.
 #[inline]
 pub fn is_job_cancelled() -> bool {
-    CALLER.with_borrow(|caller| caller.as_ref().is_some_and(|caller| caller.strong_count() == 0))
+    is_step_interrupted(get_check_work())
 }
 
 #[inline]
 pub fn check_job_cancellation() -> Result<()> {
-    if is_job_cancelled() { Err(format_error!(Cancelled, "the request was cancelled")) } else { Ok(()) }
+    check_step(get_check_work())
 }
 
 #[cfg(test)]

@@ -23,6 +23,7 @@ mod timeout;
 mod tokio_host;
 mod usage;
 mod wildcard;
+mod work_step;
 
 pub use document_id::{DocumentId, GeneratedId};
 pub use environment::{CpuPriority, Environment, Host, TaskGuard};
@@ -42,6 +43,7 @@ pub use time::{
 };
 pub use usage::{DailyUsage, Day, UsageCounters, UsageDelta};
 pub use wildcard::{has_common_match, matches_wildcard};
+pub use work_step::{StepOptions, check_step, is_step_interrupted, measure_allocation, record_allocation};
 
 /// A hash map whose iteration order is a function of its operations, so that simulations replay.
 #[allow(clippy::disallowed_types)]

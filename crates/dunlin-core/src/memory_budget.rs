@@ -12,6 +12,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use crate::work_step::record_reservation;
 use crate::{HashMap, Result, format_error};
 
 /// A reservation up to this size has a larger share, so that a tenant's large requests do not starve its small ones.
@@ -136,6 +137,13 @@ impl MemoryReservation {
         }
     }
 
+    #[inline]
+    pub(crate) fn shrink_by(&self, byte_count: usize) {
+        if byte_count > 0 {
+            let _ = self.update_size(false, |old_bytes| old_bytes.saturating_sub(byte_count));
+        }
+    }
+
     fn update_size(&self, may_refuse: bool, compute_size: impl FnOnce(usize) -> usize) -> Result<()> {
         let budget = &*self.budget;
         let mut bytes_by_tenant = budget.bytes_by_tenant.lock();
@@ -178,6 +186,7 @@ impl MemoryReservation {
         budget.excess_bytes.store(other_excess + excess, Ordering::Relaxed);
         budget.reserved_bytes.inc_by(new_bytes as i64 - old_bytes as i64);
         self.byte_count.store(new_bytes, Ordering::Relaxed);
+        record_reservation(old_bytes, new_bytes);
         Ok(())
     }
 }
@@ -208,10 +217,7 @@ impl ReservationPart<'_> {
 impl Drop for ReservationPart<'_> {
     #[inline]
     fn drop(&mut self) {
-        if self.byte_count > 0 {
-            let _ =
-                self.reservation.update_size(false, |old_bytes| old_bytes.saturating_sub(self.byte_count));
-        }
+        self.reservation.shrink_by(self.byte_count);
     }
 }
 

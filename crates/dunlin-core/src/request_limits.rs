@@ -2,7 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use crate::{Environment, MemoryReservation, MonotonicTime, Result, format_error};
+use crate::work_step::CHECK_INTERVAL_WORK;
+use crate::{Environment, MemoryReservation, MonotonicTime, Result, check_step, format_error};
 
 pub struct RequestLimits {
     deadline: Option<(Environment, MonotonicTime)>,
@@ -26,12 +27,16 @@ impl RequestLimits {
 
     /// For work outside a node.
     pub fn create_unlimited() -> Self {
+        Self::from_reservation(MemoryReservation::create_unlimited())
+    }
+
+    pub(crate) fn from_reservation(memory: MemoryReservation) -> Self {
         Self {
             deadline: None,
             is_cancelled: AtomicBool::new(false),
             max_source_bytes: None,
             source_bytes: AtomicUsize::new(0),
-            memory: MemoryReservation::create_unlimited(),
+            memory,
         }
     }
 
@@ -63,8 +68,18 @@ impl RequestLimits {
         Ok(())
     }
 
-    /// Fails with `Cancelled` or `TimedOut`. It reads the clock: call it at least every 10 ms of CPU time, not per row.
+    pub(crate) fn get_monotonic_time(&self) -> Option<MonotonicTime> {
+        self.deadline.as_ref().map(|(environment, _)| environment.get_monotonic_time())
+    }
+
+    /// Fails with `Cancelled`, `TimedOut` or the error of the thread's step. It reads the clock: call it at least every
+    /// 10 ms of CPU time, not per row.
     pub fn check_interruption(&self) -> Result<()> {
+        check_step(CHECK_INTERVAL_WORK)?;
+        self.check_deadline()
+    }
+
+    pub(crate) fn check_deadline(&self) -> Result<()> {
         self.check_cancellation()?;
         match &self.deadline {
             Some((environment, deadline)) if environment.get_monotonic_time() > *deadline => {

@@ -1,10 +1,11 @@
 //! The NDJSON body of `_msearch`: pairs of a header line and a search line.
 
-use dunlin_core::{Result, Timestamp, format_error};
+use std::ops::Range;
+
+use dunlin_core::{Result, format_error};
 
 use crate::json::{Json, Node, trim_body};
 use crate::parameters::Parameters;
-use crate::search::{ParsedSearch, parse_search};
 
 const MAX_SEARCH_COUNT: usize = 1_024;
 
@@ -14,17 +15,13 @@ pub struct MultiSearchItem {
     pub index: Option<String>,
     /// The URL's parameters, followed by the header's other members, such as `ignore_unavailable`.
     pub parameters: Vec<(String, String)>,
-    /// An invalid search fails only its own response.
-    pub search: Result<ParsedSearch>,
+    /// The search's line in the body. A parsed search can be a thousand times larger, so each is parsed when it runs.
+    pub line_range: Range<usize>,
 }
 
 /// Accepts CRLF, a byte order mark and a missing final newline. As in Elasticsearch, a blank line can be a
 /// header; it is one when the next line is not itself a header.
-pub fn parse_multi_search(
-    body: &[u8],
-    parameters: &Parameters,
-    now: Timestamp,
-) -> Result<Vec<MultiSearchItem>> {
+pub fn parse_multi_search(body: &[u8], parameters: &Parameters) -> Result<Vec<MultiSearchItem>> {
     let mut items = Vec::new();
     let mut lines = body.split(|&byte| byte == b'\n').map(trim_body).zip(1_usize..);
     let mut follows_blank_line = false;
@@ -57,11 +54,8 @@ pub fn parse_multi_search(
             }
         };
         follows_blank_line = false;
-        items.push(MultiSearchItem {
-            index,
-            search: parse_search(search_line, &parameters, now),
-            parameters,
-        });
+        let start = search_line.as_ptr().addr() - body.as_ptr().addr();
+        items.push(MultiSearchItem { index, line_range: start..start + search_line.len(), parameters });
     }
     if items.is_empty() {
         return Err(format_error!(InvalidArgument, "[_msearch] has no searches"));

@@ -97,7 +97,9 @@ pub fn check_search_of(body: &[u8], mapping: &Arc<Mapping>, segment: &BuiltSegme
 }
 
 pub fn check_search(body: &[u8]) {
-    accept_client_error(dunlin_dsl::parse_multi_search(body, &[], NOW));
+    for item in accept_client_error(dunlin_dsl::parse_multi_search(body, &[])).into_iter().flatten() {
+        accept_client_error(dunlin_dsl::parse_search(&body[item.line_range], &item.parameters, NOW));
+    }
     check_search_of(body, &SAMPLE_INDEX.mapping, &SAMPLE_INDEX.segment);
 }
 

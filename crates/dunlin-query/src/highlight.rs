@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use dunlin_core::HashSet;
+use dunlin_core::{HashSet, is_step_interrupted};
 
 use crate::SearchPlan;
 use crate::conversion::Conversion;
@@ -36,7 +36,7 @@ impl Highlighter<'_> {
     /// all of `text` for a keyword. They are sorted and disjoint.
     pub fn find_matches(&self, text: &str) -> Vec<Range<usize>> {
         let mut ranges = Vec::new();
-        for leaf in &self.leaves {
+        for leaf in self.leaves.iter().take_while(|_| !is_step_interrupted(text.len())) {
             match leaf {
                 Leaf::Phrase(phrase) => {
                     let phrases = [phrase].into_iter().chain(phrase.unsplit.as_deref());
@@ -49,6 +49,9 @@ impl Highlighter<'_> {
                 Leaf::Pattern(_, matcher) if matcher.matches_term(text) => ranges.push(0..text.len()),
                 _ => {}
             }
+        }
+        if is_step_interrupted(0) {
+            return Vec::new();
         }
         ranges.sort_unstable_by_key(|range| (range.start, std::cmp::Reverse(range.end)));
         ranges.dedup_by(|later, earlier| later.start < earlier.end);

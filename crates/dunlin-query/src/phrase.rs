@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use dunlin_core::HashMap;
+use dunlin_core::{HashMap, is_step_interrupted};
 use dunlin_segment::{
     FilterProbe, MAX_TOKEN_CHARACTERS, TokenFragment, TokenMatcher, tokenize, tokenize_unsplit,
 };
@@ -126,6 +126,9 @@ impl Phrase {
         // The position and the byte range of each token that passes a test, kept at the first of equal tests.
         let mut lists: Vec<Vec<(i64, Range<usize>)>> = vec![Vec::new(); self.tests.len()];
         self.visit_tokens(text, |token, range| {
+            if is_step_interrupted(self.tests.len()) {
+                return;
+            }
             for (index, test) in self.tests.iter().enumerate() {
                 if self.first_equal_tests[index] == index && test.matches_token(token) {
                     lists[index].push((token_count.into(), range.clone()));
@@ -139,7 +142,7 @@ impl Phrase {
             .iter()
             .flat_map(|entry| std::mem::replace(&mut next_start, entry.0 + 1).max(entry.0 - slop)..=entry.0);
         let (mut ranges, mut next_positions) = (Vec::new(), vec![0; self.tests.len()]);
-        for start in starts {
+        for start in starts.take_while(|_| !is_step_interrupted(self.tests.len())) {
             ranges.clear();
             let (mut least, mut greatest) = (i64::MAX, start);
             for (index, &list_index) in self.first_equal_tests.iter().enumerate() {

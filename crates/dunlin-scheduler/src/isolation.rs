@@ -3,7 +3,8 @@
 //! The scheduler can reorder searches only between steps, and one step of a heavy search (compiling its patterns,
 //! merging a million terms) takes up to seconds. Such a search is therefore polled on the background pool, which the
 //! operating system preempts. Its request shows whether a search is heavy, except for the number of distinct terms or
-//! fields: a search that finds many is restarted as a heavy one, and so are its tenant's next ones.
+//! fields: a search that finds many is restarted as a heavy one, and so are its tenant's next ones. A search
+//! with any other long step is restarted too.
 //!
 //! Invariant: a search never changes its class while it runs, so it cannot hold a slot of an ordinary lane while it
 //! waits for the background pool.
@@ -80,7 +81,7 @@ impl Isolation {
             return ticket.limits.check_interruption();
         }
         if self.is_demoted(ticket.get_tenant(), request) {
-            return Err(format_error!(Overloaded, "the search must be repeated at low priority"));
+            return Err(format_error!(Preempted, "the search must be repeated at low priority"));
         }
         Ok(())
     }
@@ -99,7 +100,7 @@ impl Isolation {
             && !self.is_demoted(tenant, request)
         {
             match start_ordinary().await {
-                Err(error) if error.kind == ErrorKind::Overloaded && self.is_demoted(tenant, request) => {}
+                Err(error) if error.kind == ErrorKind::Preempted => {}
                 result => return result,
             }
         }

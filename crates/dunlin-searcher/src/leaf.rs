@@ -13,16 +13,17 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use dunlin_core::codec::measure_message;
 use dunlin_core::{
     Error, ErrorKind, HashMap, MonotonicTime, RequestLimits, ReservationPart, Result, SequenceNumber,
-    TimeRange, Timestamp, format_error,
+    StepOptions, TimeRange, Timestamp, check_step, format_error, measure_allocation,
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, SegmentLocation};
 use dunlin_query::{
-    HitMode, PartialResult, ReadStrategy, RequestKind, SearchPlan, SearchRequest, SegmentContext,
-    TrackTotalHits,
+    HitMode, PartialResult, ReadStrategy, RequestKind, SearchPlan, SearchRequest, SearchResult,
+    SegmentContext, TrackTotalHits,
 };
-use dunlin_scheduler::{InlineSlot, Lane, Ticket};
+use dunlin_scheduler::{InlineSlot, Lane, SearchClass, Ticket};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -42,6 +43,11 @@ const MAX_INLINE_DURATION: Duration = Duration::from_millis(4);
 /// Once a search has run for `MAX_INLINE_DURATION`, a segment of this much goes to the pool too, where it gets
 /// all cores.
 const MIN_PARALLEL_DURATION: Duration = Duration::from_micros(250);
+/// A segment that exceeds its estimate this far, as one with few but large rows does, starts again on the pool.
+const MAX_INLINE_SEGMENT_DURATION: Duration = Duration::from_millis(20);
+/// An ordinary search that compiles, merges or finalizes for longer starts again as a heavy one.
+const MAX_INLINE_STEP_DURATION: Duration = Duration::from_millis(100);
+const MAX_UNRESERVED_RESULT_BYTES: usize = 64 << 10;
 /// What a search is assumed to have measured before its first segment: that its plan's estimate is right.
 const PRIOR_COST: (Duration, u64) = (Duration::from_micros(400), 400_000);
 /// The first round of a search that may end early, since later segments may never be needed.
@@ -127,8 +133,13 @@ struct SegmentWork {
 }
 
 impl SegmentWork {
-    /// Returns `None` if `job` lacks chunks.
-    fn search_segment(&self, reads: &SegmentReads, job: &mut SegmentJob) -> Result<Option<PartialResult>> {
+    /// Returns `None` if `job` lacks chunks. Fails with `Preempted` after `max_duration`.
+    fn search_segment(
+        &self,
+        reads: &SegmentReads,
+        job: &mut SegmentJob,
+        max_duration: Option<Duration>,
+    ) -> Result<Option<PartialResult>> {
         let entry = job.entry.clone();
         let decode_rows = |rows: &[u8]| {
             RoaringBitmap::deserialize_from(rows).map_err(|error| {
@@ -149,13 +160,28 @@ impl SegmentWork {
         if let Some(result) = self.plan.search_summary(&context) {
             return Ok(Some(result));
         }
-        reads.read_segment(
-            job,
-            FillCause::Search,
-            || self.plan.list_first_chunks(&entry.summary),
-            |reader, chunks| self.plan.search_segment(&context, reader, chunks),
-        )
+        self.limits.run_step(StepOptions { max_duration, ..StepOptions::default() }, || {
+            reads.read_segment(
+                job,
+                FillCause::Search,
+                || self.plan.list_first_chunks(&entry.summary),
+                |reader, chunks| self.plan.search_segment(&context, reader, chunks),
+            )
+        })
     }
+}
+
+/// `max_duration`, if the search of `ticket` is polled on an I/O thread.
+fn limit_inline_duration(ticket: &Ticket, max_duration: Duration) -> Option<Duration> {
+    (ticket.get_class() == SearchClass::Ordinary).then_some(max_duration)
+}
+
+fn create_step_options(ticket: &Ticket, ignores_deadline: bool) -> StepOptions {
+    StepOptions { ignores_deadline, max_duration: limit_inline_duration(ticket, MAX_INLINE_STEP_DURATION) }
+}
+
+fn estimate_result_bytes(result: &PartialResult) -> usize {
+    result.get_aggregation_bytes() + result.get_sort_value_bytes()
 }
 
 impl<'a> Execution<'a> {
@@ -170,12 +196,19 @@ impl<'a> Execution<'a> {
     ) -> Result<Self> {
         let mut plans = vec![None; indexes.len()];
         let (mut plan_memory, mut plan_bytes) = (ticket.limits.memory.create_part(), 0);
-        for (request, mapping, positions) in request.group_indexes(indexes) {
-            let plan = Arc::new(SearchPlan::compile_within(&request, mapping, Some(&ticket.limits))?);
-            plan_bytes += plan.get_automaton_bytes();
-            plan_memory.grow_to(plan_bytes)?;
-            positions.into_iter().for_each(|position| plans[position] = Some(plan.clone()));
-        }
+        ticket.limits.run_step(create_step_options(ticket, false), || {
+            for (request, mapping, positions) in request.group_indexes(indexes) {
+                check_step(mapping.fields.len())?;
+                let compile =
+                    || SearchPlan::compile_within(&request, mapping, Some(&ticket.limits)).map(Arc::new);
+                let (plan, allocated_bytes) = measure_allocation(compile);
+                let plan = plan?;
+                plan_bytes += plan.get_automaton_bytes().max(allocated_bytes.max(0) as usize);
+                plan_memory.grow_to(plan_bytes)?;
+                positions.into_iter().for_each(|position| plans[position] = Some(plan.clone()));
+            }
+            Ok(())
+        })?;
         let plans: Vec<_> = plans.into_iter().flatten().collect();
         if tasks.iter().any(|task| task.index as usize >= indexes.len()) {
             return Err(format_error!(Internal, "a segment task names an index that its request lacks"));
@@ -281,6 +314,29 @@ impl<'a> Execution<'a> {
         self.progress.into_inner().response
     }
 
+    /// The result stays reserved until the search ends.
+    pub(crate) fn finalize_result(self) -> Result<SearchResult> {
+        let Self { ticket, request, allows_failures, .. } = self;
+        let partial = self.into_response().result;
+        let (partial_bytes, options) =
+            (estimate_result_bytes(&partial), create_step_options(ticket, allows_failures));
+        let mut partial_memory = ticket.limits.memory.create_part();
+        partial_memory.grow_to(partial_bytes)?;
+        let (result, added_bytes) =
+            measure_allocation(|| ticket.limits.run_step(options, || partial.finalize(request)));
+        drop(partial_memory);
+        let (result, added_bytes) = (result?, added_bytes.max(0) as usize);
+        if partial_bytes + added_bytes > MAX_UNRESERVED_RESULT_BYTES {
+            ticket.limits.memory.grow_by(measure_message(&result)?.max(added_bytes))?;
+        }
+        Ok(result)
+    }
+
+    /// By index into `tasks`.
+    pub(crate) fn take_failures(&self) -> Vec<(u32, Error)> {
+        std::mem::take(&mut self.progress.lock().response.failures)
+    }
+
     /// Returns `None` if the task cannot change the result any more.
     pub(crate) fn select_hit_mode(&self, task: &SegmentTask) -> Option<HitMode> {
         let plan = &self.plans[task.index as usize];
@@ -290,12 +346,13 @@ impl<'a> Execution<'a> {
 
     pub(crate) fn merge_result(&self, result: &PartialResult, cpu_time: Duration) -> Result<()> {
         let Progress { response, memory, .. } = &mut *self.progress.lock();
-        memory.grow_to(response.result.get_aggregation_bytes() + result.get_aggregation_bytes())?;
+        memory.grow_to(estimate_result_bytes(&response.result) + estimate_result_bytes(result))?;
         let byte_count = response.result.get_aggregation_bytes().max(result.get_aggregation_bytes());
         self.node.isolation.check_result_size(self.ticket, self.request, byte_count)?;
         response.cpu_time += cpu_time;
         self.ticket.add_leaf_cpu_time(cpu_time);
-        response.result.merge(result, self.request)
+        let options = create_step_options(self.ticket, self.allows_failures);
+        self.ticket.limits.run_step(options, || response.result.merge(result, self.request))
     }
 
     /// Fails if the search must end: the error is the request's own, or failures are not allowed.
@@ -412,7 +469,7 @@ impl<'a> Execution<'a> {
         node.isolation.check_result_size(self.ticket, self.request, 0)?;
         let reads = node.reads.clone();
         let run_job = move || {
-            let outcome = work.search_segment(&reads, &mut job);
+            let outcome = work.search_segment(&reads, &mut job, None);
             (job, work, outcome)
         };
         let (job, work, outcome) = self.ticket.run_pool_job(run_job).await?;
@@ -440,8 +497,14 @@ impl SegmentOperation for Execution<'_> {
                 expensive.push(job);
             } else {
                 let start_time = node.environment.get_monotonic_time();
-                let outcome = work.search_segment(&node.reads, &mut job);
+                let max_duration = limit_inline_duration(self.ticket, MAX_INLINE_SEGMENT_DURATION);
+                let outcome = work.search_segment(&node.reads, &mut job, max_duration);
                 let duration = node.environment.get_monotonic_time() - start_time;
+                if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Preempted) {
+                    self.progress.lock().cost.0 += duration;
+                    expensive.push(job);
+                    continue;
+                }
                 let store_result = |result| {
                     self.results.iter().for_each(|cache| cache.insert(work.key, Arc::clone(&result)))
                 };

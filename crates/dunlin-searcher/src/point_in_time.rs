@@ -13,6 +13,7 @@ use dunlin_core::{Error, ErrorKind, HashMap, HashSet, Result, Timestamp, format_
 use dunlin_protocol::ViewRequirement;
 use dunlin_views::{Resolved, SegmentList, Snapshot, SnapshotRequest};
 
+use crate::SearchOptions;
 use crate::leaf::is_segment_failure;
 use crate::messages::{
     ChangePointInTimeRequest, CopyStatus, OpenPointInTimeRequest, OpenPointInTimeResponse,
@@ -23,7 +24,6 @@ use crate::pinned::{EndCause, HeldPointInTime, PinnedSnapshot, PointInTimeId};
 use crate::scroll_state::ScrollState;
 use crate::topology::Topology;
 use crate::units::mix_hashes;
-use crate::SearchOptions;
 
 pub const MAX_KEEP_ALIVE: Duration = Duration::from_secs(86_400);
 /// Per holder.

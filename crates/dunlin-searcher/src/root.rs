@@ -17,7 +17,8 @@ use dunlin_cluster::UnitKey;
 use dunlin_core::limits::MAX_SEARCH_DURATION;
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{
-    Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, TimeRange, format_error,
+    Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, StepOptions, TimeRange,
+    format_error,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
 use dunlin_query::{FieldInspection, PartialResult, SearchRequest, SearchResult, StringlessField};
@@ -369,7 +370,8 @@ impl RootSearch<'_> {
         let execution = match execution {
             Err(error) if error.kind == ErrorKind::TimedOut && allows_failures => {
                 outcome.timed_out = true;
-                return PartialResult::default().finalize(request);
+                let options = StepOptions { ignores_deadline: true, ..StepOptions::default() };
+                return self.ticket.limits.run_step(options, || PartialResult::default().finalize(request));
             }
             execution => execution?,
         };
@@ -391,8 +393,7 @@ impl RootSearch<'_> {
                 return Err(format_error!(Unavailable, "it exceeded its timeout of {timeout:.0?}"));
             }
         }
-        let response = execution.into_response();
-        for (task_index, error) in response.failures {
+        for (task_index, error) in execution.take_failures() {
             let SegmentTask { index, entry, .. } = &placement.tasks[task_index as usize];
             if needs_restart(*index, entry.summary.id.shard, &error) {
                 return Err(error);
@@ -400,7 +401,7 @@ impl RootSearch<'_> {
             outcome.failures.entry((*index, entry.summary.id.shard)).or_insert(error);
         }
         slot.acquire().await;
-        response.result.finalize(request)
+        execution.finalize_result()
     }
 }
 

@@ -505,7 +505,8 @@ impl ViewCache {
         allows_unconfirmed_views: bool,
     ) -> (Vec<Arc<IndexMetadata>>, Vec<SnapshotPart>) {
         let create_probe = |index: &Arc<IndexMetadata>| {
-            let shards = index.shards.iter().copied().take(shard_positions.end).skip(shard_positions.start).collect();
+            let shards =
+                index.shards.iter().copied().take(shard_positions.end).skip(shard_positions.start).collect();
             // With this version, only a deletion makes the entry stale.
             Arc::new(IndexMetadata { version: u64::MAX, shards, ..IndexMetadata::clone(index) })
         };

@@ -2,7 +2,7 @@
 //!
 //! mimalloc hands out every block of a page before it reuses a freed one, so short-lived allocations cycle
 //! through megabytes and miss the CPU caches. This returns the block that was freed last instead. See
-//! `journal/allocator.md`.
+//! `journal/allocator.md`. It also counts each thread's bytes, for `RequestLimits::run_step`.
 //!
 //! Invariant: a layout with a size class always gets a mimalloc block of that class's full size, aligned to
 //! `ALIGNMENT`, so any thread may cache it for any layout of the class.
@@ -12,7 +12,7 @@ use std::cell::Cell;
 use std::ptr::null_mut;
 use std::time::Duration;
 
-use dunlin_core::Environment;
+use dunlin_core::{Environment, record_allocation};
 use mimalloc::MiMalloc;
 
 const ALIGNMENT: usize = 16;
@@ -153,6 +153,7 @@ pub struct CachingAllocator;
 unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        record_allocation(layout.size(), 0);
         let Some(class) = classify_layout(layout) else { return unsafe { MiMalloc.alloc(layout) } };
         let cached = CACHE.try_with(|cache| cache.pop_block(class)).ok().flatten();
         cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(get_class_layout(class)) })
@@ -160,6 +161,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        record_allocation(0, layout.size());
         let Some(class) = classify_layout(layout) else { return unsafe { MiMalloc.dealloc(block, layout) } };
         if CACHE.try_with(|cache| unsafe { cache.push_block(class, block) }) != Ok(true) {
             unsafe { MiMalloc.dealloc(block, get_class_layout(class)) };
@@ -169,6 +171,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         if classify_layout(layout).is_none() {
+            record_allocation(layout.size(), 0);
             return unsafe { MiMalloc.alloc_zeroed(layout) };
         }
         let block = unsafe { self.alloc(layout) };
@@ -183,8 +186,14 @@ unsafe impl GlobalAlloc for CachingAllocator {
         // SAFETY: the caller guarantees that `new_size` is valid for this alignment.
         let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
         match (classify_layout(layout), classify_layout(new_layout)) {
-            (None, None) => unsafe { MiMalloc.realloc(block, layout, new_size) },
-            (class, new_class) if class == new_class => block,
+            (None, None) => {
+                record_allocation(new_size, layout.size());
+                unsafe { MiMalloc.realloc(block, layout, new_size) }
+            }
+            (class, new_class) if class == new_class => {
+                record_allocation(new_size, layout.size());
+                block
+            }
             _ => unsafe {
                 let new_block = self.alloc(new_layout);
                 if !new_block.is_null() {

@@ -277,7 +277,7 @@ pub(crate) async fn serve_mapping(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_field_caps(request: &Request<'_>) -> Result<Reply> {
-    let capabilities = request.parse_body(dunlin_dsl::parse_field_caps).await?;
+    let (capabilities, _parsed_memory) = request.parse_body(dunlin_dsl::parse_field_caps).await?;
     let memory = request.reserve_memory(0)?;
     let indexes = list_mappings(request, &capabilities.index_filter, &memory).await?;
     let mut job_bytes = estimate_bytes(&indexes) * (1 + capabilities.estimate_weight() / 16);

@@ -212,7 +212,7 @@ pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {
     let parse = move |body: &[u8], _: &Parameters, _| {
         Node::from_root(&Json::parse(body)?).read_object_with(read_documents)
     };
-    let documents = request.parse_body(parse).await?;
+    let (documents, _parsed_memory) = request.parse_body(parse).await?;
     if documents.is_empty() {
         return Err(create_validation_error("no documents to get"));
     }

@@ -20,7 +20,6 @@ use serde_json::json;
 
 use super::contexts::{ContextKind, SearchContext};
 use super::large_pages::SearchPage;
-use super::search::QUERY_PARSING_WEIGHT;
 use crate::transport::response::{create_missing_context_error, create_validation_error};
 use crate::transport::{Reply, Request};
 
@@ -99,7 +98,7 @@ pub(super) async fn start_scroll(request: &Request<'_>, keep_alive: Duration) ->
         let scroll_search = ScrollSearch { body: body.into(), parameters: parameters.to_vec(), now };
         Ok((search, encode_message(&scroll_search)?))
     };
-    let (search, encoded_search) = request.parse_body(parse).await?;
+    let ((search, encoded_search), _parsed_memory) = request.parse_body(parse).await?;
     let (SearchContext { point_in_time_id, .. }, guard) =
         SearchContext::open_guarded(request, ContextKind::Scroll, keep_alive).await?;
     let send_first_page = async {
@@ -131,12 +130,12 @@ pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
     let encoded_search = id.search.load_value(request, &point_in_time_id).await?;
     // A held search is not covered by the reservation for the request's body.
     let _search_memory = request.reserve_memory(encoded_search.len())?;
-    let cost = encoded_search.len() * QUERY_PARSING_WEIGHT;
+    let byte_count = encoded_search.len();
     let parse = move || {
         let ScrollSearch { body, parameters, now } = decode_message(&encoded_search)?;
         dunlin_dsl::parse_search(&body, &parameters, now)
     };
-    let mut search = request.run_sized_job(cost, parse).await?;
+    let (mut search, _parsed_memory) = request.parse_query_text(byte_count, parse).await?;
     search.writes_total_as_integer = request.read_flag("rest_total_hits_as_int")?;
     search.request.track_total_hits = TrackTotalHits::Disabled;
     if let Some(position) = &id.position {

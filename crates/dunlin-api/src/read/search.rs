@@ -2,7 +2,10 @@
 
 use std::borrow::Borrow;
 
-use dunlin_core::{ErrorKind, MemoryReservation, Result, SessionToken, ShardId, format_error};
+use dunlin_core::codec::measure_message;
+use dunlin_core::{
+    ErrorKind, MemoryReservation, Result, SessionToken, ShardId, format_error, measure_allocation,
+};
 use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{
     MultiSearchItem, Parameters, ParsedSearch, ResponseMetadata, check_response_size, read_flag,
@@ -20,6 +23,12 @@ use crate::transport::response::{create_missing_context_error, write_error_respo
 use crate::transport::{Reply, Request};
 
 const CONCURRENT_SEARCH_COUNT: usize = 16;
+/// The searches of an `_msearch` with a longer line could together exceed their tenant's memory once they are parsed.
+const MAX_SHORT_SEARCH_BYTES: usize = 8 << 10;
+const CONCURRENT_LONG_SEARCH_COUNT: usize = 3;
+/// A parsed search is copied for its call, and again for the call's message or its retry.
+const PARSED_COPY_COUNT: usize = 3;
+const MAX_UNRESERVED_PARSED_BYTES: isize = 64 << 10;
 /// Parsing a query costs about this many times as much per byte as splitting a bulk.
 pub(super) const QUERY_PARSING_WEIGHT: usize = 16;
 const RESPONSE_HEADER_BYTES: usize = 1 << 10;
@@ -133,39 +142,58 @@ impl Request<'_> {
         let hit_bytes: usize =
             response.rows.iter().map(|row| row.source.len() + RESPONSE_BYTES_PER_HIT).sum();
         let bucket_count = count_buckets(&response.result.aggregations);
-        let byte_count = hit_bytes + bucket_count * RESPONSE_BYTES_PER_BUCKET;
-        // Any part of the request may be repeated in each bucket.
+        let byte_count =
+            hit_bytes + (bucket_count * RESPONSE_BYTES_PER_BUCKET).max(measure_message(&response.result)?);
+        // Any part of the request may be repeated in each bucket or hit.
         let cost = byte_count
             + search.borrow().estimate_hit_cost(&response, hit_bytes)
-            + bucket_count * self.body.len() / 8;
+            + (bucket_count + response.rows.len()) * self.body.len() / 8;
         // The rows and buckets, and their copy in the body.
         let memory = self.reserve_memory(2 * byte_count + RESPONSE_HEADER_BYTES)?;
         let took_milliseconds = self.get_elapsed_milliseconds();
-        let write = move || {
+        let write = move |memory: &MemoryReservation| {
             let search = search.borrow();
             let point_in_time_id = search.point_in_time.as_ref().map(|reference| reference.id.as_str());
             let metadata = ResponseMetadata {
                 took_milliseconds,
                 scroll_id: scroll_id.as_deref(),
                 point_in_time_id,
-                memory: Some(&memory),
+                memory: Some(memory),
                 ..metadata
             };
             // See `ResponseStream::send_part`.
             let mut body = Vec::from_iter(metadata.omits_start.then_some(b'}'));
             dunlin_dsl::write_search_response(&mut body, search, &response, metadata)?;
-            Ok((body, memory))
+            Ok(body)
         };
-        self.run_sized_job(cost, write).await
+        self.run_sized_job(cost, move || memory.run_step(write)).await
     }
 
-    /// Parses the body, on the CPU pool if it is large.
+    /// [`Self::parse_query_text`] for the body.
     pub(super) async fn parse_body<T: Send + 'static>(
         &self,
         parse: impl FnOnce(&[u8], &Parameters, i64) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+    ) -> Result<(T, MemoryReservation)> {
         let (body, parameters, now) = (self.body.clone(), self.parameters.to_vec(), self.get_wall_time());
-        self.run_sized_job(body.len() * QUERY_PARSING_WEIGHT, move || parse(&body, &parameters, now)).await
+        self.parse_query_text(body.len(), move || parse(&body, &parameters, now)).await
+    }
+
+    /// Runs `parse` on `byte_count` bytes, on the CPU pool if they are many. The reservation covers its output.
+    pub(crate) async fn parse_query_text<T: Send + 'static>(
+        &self,
+        byte_count: usize,
+        parse: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<(T, MemoryReservation)> {
+        let memory = self.reserve_memory(0)?;
+        self.run_sized_job(byte_count * QUERY_PARSING_WEIGHT, move || {
+            let (result, parsed_bytes) = measure_allocation(|| memory.run_step(|_| parse()));
+            let (output, memory) = result?;
+            if parsed_bytes > MAX_UNRESERVED_PARSED_BYTES {
+                memory.grow_by(PARSED_COPY_COUNT * parsed_bytes as usize)?;
+            }
+            Ok((output, memory))
+        })
+        .await
     }
 
     /// `expression` is `None` if the client named no index.
@@ -210,7 +238,7 @@ pub(crate) async fn serve_search(request: &Request<'_>) -> Result<Reply> {
     if let Some(keep_alive) = request.read_duration("scroll")? {
         return Box::pin(scroll::start_scroll(request, keep_alive)).await;
     }
-    let mut search = request.parse_body(dunlin_dsl::parse_search).await?;
+    let (mut search, _parsed_memory) = request.parse_body(dunlin_dsl::parse_search).await?;
     search.timeout = search.timeout.map(|timeout| timeout.saturating_sub(request.start_time.elapsed()));
     let target = request.select_target(request.index, request.parameters, &search).await?;
     let page = SearchPage::run_search(request, target, &search, request.parameters).await?;
@@ -218,7 +246,7 @@ pub(crate) async fn serve_search(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
-    let search = request.parse_body(dunlin_dsl::parse_count).await?;
+    let (search, _parsed_memory) = request.parse_body(dunlin_dsl::parse_count).await?;
     let mut body = Vec::new();
     dunlin_dsl::write_count_response(
         &mut body,
@@ -228,12 +256,21 @@ pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
-    let items = request.parse_body(dunlin_dsl::parse_multi_search).await?;
+    let (items, _parsed_memory) =
+        request.parse_body(|body, parameters, _| dunlin_dsl::parse_multi_search(body, parameters)).await?;
+    let concurrency = match items.iter().all(|item| item.line_range.len() <= MAX_SHORT_SEARCH_BYTES) {
+        true => CONCURRENT_SEARCH_COUNT,
+        false => CONCURRENT_LONG_SEARCH_COUNT,
+    };
+    let now = request.get_wall_time();
     // This function awaits nothing but the stream: a search that is not polled keeps the core that it was granted.
-    let run_item = |MultiSearchItem { index, parameters, search }| async move {
-        let (search, expression) = (search?, index.as_deref().or(request.index));
+    let run_item = |MultiSearchItem { index, parameters, line_range }| async move {
+        let expression = index.as_deref().or(request.index);
         // Bounds the work between two polls of the sockets, since a cached or refused search never waits.
         tokio::task::yield_now().await;
+        let (line, line_parameters) = (request.body.slice(line_range.clone()), parameters.clone());
+        let parse = move || dunlin_dsl::parse_search(&line, &line_parameters, now);
+        let (search, _parsed_memory) = request.parse_query_text(line_range.len(), parse).await?;
         let response = match request.search_indexes(expression, &parameters, &search).await {
             Err(error) if error.kind == ErrorKind::Overloaded => {
                 tokio::time::sleep(compute_refusal_delay(&error, 0)).await;
@@ -244,7 +281,7 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
         let metadata = ResponseMetadata { has_status: true, ..ResponseMetadata::default() };
         request.create_search_reply(search, response, None, metadata).await
     };
-    let mut results = stream::iter(items).map(run_item).buffered(CONCURRENT_SEARCH_COUNT);
+    let mut results = stream::iter(items).map(run_item).buffered(concurrency);
     let (mut body, memory) = (br#"{"responses":["#.to_vec(), request.reserve_memory(0)?);
     while let Some(result) = results.next().await {
         JsonWriter { output: &mut body }.write_separator();

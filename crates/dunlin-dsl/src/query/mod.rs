@@ -13,7 +13,7 @@ mod term_level;
 use std::cell::Cell;
 
 use dunlin_core::limits::{MAX_QUERY_CLAUSES, MAX_QUERY_DEPTH};
-use dunlin_core::{Result, Timestamp, format_error};
+use dunlin_core::{Result, Timestamp, check_step, format_error};
 use dunlin_query::{BoolQuery, FieldPattern, Query};
 
 pub(crate) use self::options::check_regexp_length;
@@ -45,6 +45,7 @@ impl QueryParser {
     }
 
     pub fn count_clauses(&self, count: usize) -> Result<()> {
+        check_step(count)?;
         self.clause_count.set(self.clause_count.get() + count);
         if self.clause_count.get() > MAX_QUERY_CLAUSES {
             return Err(format_error!(

@@ -1,7 +1,7 @@
 //! `simple_query_string`. Its syntax has no errors: an unmatched quote or parenthesis is skipped. Operators
 //! have no precedence and apply from left to right.
 
-use dunlin_core::Result;
+use dunlin_core::{Result, check_step};
 use dunlin_query::{
     CaseMode, Clause, FieldPattern, FieldQuery, Fuzziness, MatchOptions, Occurrence, Operator, Predicate,
     Query, QuerySyntax,
@@ -151,6 +151,7 @@ impl SimpleParser<'_> {
     fn read_group(&self, text: &str, depth: usize) -> Result<(Option<(Query, usize)>, usize)> {
         // The search for the closing parenthesis is linear, so their number is bounded too.
         self.parser.count_clauses(1)?;
+        check_step(text.len())?;
         let mut open_count = 0;
         let closing = self.find_operators(text).find(|&(_, character)| {
             open_count += i32::from(character == '(') - i32::from(character == ')');

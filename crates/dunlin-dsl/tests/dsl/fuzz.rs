@@ -132,7 +132,9 @@ fn survives_mutated_searches() {
         let mut accepted_count = 0;
         for _ in 0..5_000 {
             let input = generate_input(&mut random, &seed);
-            check_refusal(parse_multi_search(&input, &[], NOW));
+            for item in check_refusal(parse_multi_search(&input, &[])).into_iter().flatten() {
+                check_refusal(parse_search(&input[item.line_range], &item.parameters, NOW));
+            }
             let Some(search) = check_refusal(parse_search(&input, &[], NOW)) else { continue };
             accepted_count += 1;
             let mut output = Vec::new();

@@ -157,15 +157,15 @@ fn point_in_time_adds_a_tiebreaker() {
 #[test]
 fn splits_multi_search_lines() {
     let body = "\u{feff}{\"index\":[\"a\",\"b\"],\"ignore_unavailable\":true}\r\n{\"size\":1}\r\n\n{\"size\":2}\n\n{}\n{\"size\":\"x\"}";
-    let items = parse_multi_search(body.as_bytes(), &[], NOW).unwrap();
-    let summary: Vec<_> = items
-        .iter()
-        .map(|item| (item.index.as_deref(), item.search.as_ref().ok().map(|search| search.request.size)))
-        .collect();
+    let items = parse_multi_search(body.as_bytes(), &[]).unwrap();
+    let read_size =
+        |line: &str| parse_search(line.as_bytes(), &[], NOW).ok().map(|search| search.request.size);
+    let summary: Vec<_> =
+        items.iter().map(|item| (item.index.as_deref(), read_size(&body[item.line_range.clone()]))).collect();
     assert_eq!(summary, [(Some("a,b"), Some(1)), (None, Some(2)), (None, None)]);
     assert_eq!(items[0].parameters, build_parameters("ignore_unavailable=true"));
     for body in ["", "{}", "{\"size\":1}\n{}\n"] {
-        assert!(parse_multi_search(body.as_bytes(), &[], NOW).is_err(), "{body}");
+        assert!(parse_multi_search(body.as_bytes(), &[]).is_err(), "{body}");
     }
 }
 
@@ -186,8 +186,8 @@ fn parses_captured_grafana_searches() {
         .collect();
     assert!(!bodies.is_empty());
     for body in bodies {
-        for item in parse_multi_search(body.as_bytes(), &[], NOW).unwrap() {
-            item.search.unwrap();
+        for item in parse_multi_search(body.as_bytes(), &[]).unwrap() {
+            parse_search(&body.as_bytes()[item.line_range], &item.parameters, NOW).unwrap();
         }
     }
 }

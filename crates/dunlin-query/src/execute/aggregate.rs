@@ -4,7 +4,10 @@
 //! aggregation and parent bucket. A bucket aggregation splits its rows by key and passes each part to its
 //! children, so every kernel sees a batch of rows.
 
-use dunlin_core::{Result, SegmentId, TimeRange, convert_from_milliseconds, convert_to_milliseconds};
+use dunlin_core::{
+    Result, SegmentId, TimeRange, check_step, convert_from_milliseconds, convert_to_milliseconds,
+    is_step_interrupted,
+};
 use dunlin_date::Rounding;
 use dunlin_segment::Bitmap;
 
@@ -27,6 +30,8 @@ const MIN_PREFETCHED_ROW_COUNT: u32 = 4_096;
 const MAX_PREFETCHED_BUCKETS: usize = 24;
 /// Bounds the statistics of one row group, which are accounted for only once they become a run of terms.
 const MAX_TERM_METRIC_COUNT: usize = 8;
+/// One row may have millions of values, so every eighth call of a collector checks the request's limits.
+pub(super) const WORK_PER_COLLECTION: usize = 8_192;
 
 pub(crate) struct Collector<'a> {
     plan: &'a AggregationPlan,
@@ -208,7 +213,7 @@ fn join_child_keys(mut parent: PartialBucket) -> Vec<PartialBucket> {
     else {
         return Vec::new();
     };
-    for bucket in &mut buckets {
+    for bucket in buckets.iter_mut().take_while(|_| !is_step_interrupted(1)) {
         let suffix = match &mut bucket.key {
             BucketKey::Value(value) => std::slice::from_mut(value),
             BucketKey::Composite(values) => &mut values[..],
@@ -282,6 +287,7 @@ impl<'a> Collector<'a> {
     }
 
     fn collect_rows(&mut self, state: &mut State, rows: Rows, context: &mut CollectContext) -> Result<()> {
+        check_step(WORK_PER_COLLECTION)?;
         let (children, partition) = (&mut self.children[..], &mut self.partition);
         match &mut self.reader {
             Reader::Skip => Ok(()),
@@ -468,7 +474,7 @@ impl<'a> Collector<'a> {
                     doc_count,
                     children: convert_states(&mut self.children, children),
                 };
-                let buckets = entries.into_iter().map(convert_bucket);
+                let buckets = entries.into_iter().take_while(|_| !is_step_interrupted(1)).map(convert_bucket);
                 PartialAggregation::Buckets(if self.plan.joins_child_keys {
                     buckets.flat_map(join_child_keys).collect()
                 } else {

@@ -6,8 +6,9 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use dunlin_core::{HashMap, Result};
+use dunlin_core::{HashMap, Result, check_step, is_step_interrupted};
 
+use super::aggregate::WORK_PER_COLLECTION;
 use super::keys::{EXCLUDED, KeyReader};
 use super::partition::Partition;
 use super::rows::Rows;
@@ -95,6 +96,7 @@ impl<'a> CompositeReader<'a> {
         let (mut extended, mut ids) = (KeyParts::default(), HashMap::default());
         let mut new_parts = Vec::new();
         for (prefix_id, rows) in inputs {
+            check_step(WORK_PER_COLLECTION)?;
             self.readers[length].split_rows(rows, needs_rows, partition, |id, row_count, rows| {
                 let start = extended.rows.len();
                 extended.rows.extend_from_slice(rows);
@@ -173,7 +175,7 @@ impl<'a> CompositeReader<'a> {
             page.extend(std::iter::from_fn(|| {
                 old_page.next_if(|entry| request.compare_values(&key, &entry.0).is_gt())
             }));
-            if page.len() >= size {
+            if page.len() >= size || is_step_interrupted(key.len()) {
                 break;
             }
             let entry = old_page

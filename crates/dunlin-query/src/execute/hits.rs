@@ -6,7 +6,7 @@ use std::ops::{Bound, ControlFlow, RangeBounds};
 
 use dunlin_core::{
     Result, SegmentId, SegmentSummary, SequenceNumber, TimeRange, Timestamp, convert_to_milliseconds,
-    find_millisecond_end, find_millisecond_start,
+    find_millisecond_end, find_millisecond_start, is_step_interrupted,
 };
 use dunlin_segment::{Bitmap, Number, NumberColumn, ValueIndex, ValueType};
 
@@ -270,6 +270,9 @@ fn read_sort_value(
     for stored in stored {
         stored.visit_codes(Rows::from_range(row..row + 1), |_, code| {
             if value_count > 0 {
+                if is_step_interrupted(1) {
+                    return;
+                }
                 values.push(output.clone());
             }
             stored.read_value(code, buffer, output);
@@ -567,6 +570,9 @@ impl<'a> HitReader<'a> {
             candidate.sequence = SequenceNumber(sequences.get_i64(row) as u64);
             candidate.score = plan.has_scores.then(|| get_score(row));
             for (index, stored) in self.sort_columns.iter().enumerate() {
+                if is_step_interrupted(1) {
+                    return ControlFlow::Break(());
+                }
                 match &plan.columns[index] {
                     Some(column) => read_sort_value(
                         column,

@@ -3,7 +3,7 @@
 //! Keys get dense ids. Rows are counted or split by their stored codes, and only then is each code that occurs
 //! converted and looked up: once per row group, or once per segment while its dictionary stays the same.
 
-use dunlin_core::{Result, convert_from_milliseconds, convert_to_milliseconds};
+use dunlin_core::{Result, convert_from_milliseconds, convert_to_milliseconds, is_step_interrupted};
 use hashbrown::HashTable;
 
 use super::dates::list_bucket_runs;
@@ -22,6 +22,9 @@ const UNKNOWN: u32 = u32::MAX;
 const NO_VALUE: u32 = u32::MAX - 1;
 /// The value belongs to no bucket. Every real id is below this.
 pub(crate) const EXCLUDED: u32 = u32::MAX - 2;
+
+/// A key may be rounded in a time zone, or matched with a regular expression.
+const WORK_PER_KEY: usize = 64;
 
 /// A power of two.
 const CACHED_INTERVAL_COUNT: usize = 1_024;
@@ -91,6 +94,9 @@ impl KeyTable {
     fn intern_code(&mut self, source: &KeySource, column: &ValueColumn, ids: &mut [u32], code: u32) -> u32 {
         let Some(id) = ids.get_mut(code as usize) else { return NO_VALUE };
         if *id == UNKNOWN {
+            if is_step_interrupted(WORK_PER_KEY) {
+                return NO_VALUE;
+            }
             column.read_value(code, &mut self.buffer, &mut self.value);
             *id = if self.value.is_missing() { NO_VALUE } else { self.intern_value(source) };
         }

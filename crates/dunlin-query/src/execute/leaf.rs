@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::cmp::Ordering;
 use std::ops::Bound;
 
-use dunlin_core::{RequestLimits, Result};
+use dunlin_core::{RequestLimits, Result, is_step_interrupted};
 use dunlin_segment::{
     Bitmap, ColumnId, ColumnInfo, NumberColumn, Postings, Selection, StringColumn, ValueType,
 };
@@ -122,7 +122,7 @@ fn match_converted(leaf: &Leaf, stored: StoredColumn, candidates: &Bitmap) -> Bi
     column.visit_codes(Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() }, |row, code| {
         let test_code = || {
             column.read_value(code, &mut buffer, &mut value);
-            leaf.matches_value(&value)
+            !is_step_interrupted(1 + value.get_heap_size()) && leaf.matches_value(&value)
         };
         if *outcomes[code as usize].get_or_insert_with(test_code) {
             rows.insert(row);

@@ -6,6 +6,8 @@
 
 use std::sync::Arc;
 
+use dunlin_core::is_step_interrupted;
+
 use super::group::{StoredColumn, ValueColumn};
 use super::rows::Rows;
 use crate::Value;
@@ -100,6 +102,9 @@ impl<'a> TermCounter<'a> {
         let (mut buffer, mut value) = (Vec::new(), Value::Missing);
         let can_exclude = source.transform.can_exclude();
         for (code, count) in (0..).zip(self.counts.drain(..)).filter(|entry| entry.1 > 0) {
+            if is_step_interrupted(1) {
+                break;
+            }
             let stats = self
                 .slots
                 .get(code as usize)

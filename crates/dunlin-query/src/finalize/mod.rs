@@ -9,11 +9,13 @@ use std::cmp::Ordering;
 use std::rc::Rc;
 
 use dunlin_core::limits::MAX_BUCKETS;
-use dunlin_core::{Result, convert_from_milliseconds, convert_to_milliseconds, format_error};
+use dunlin_core::{
+    Result, check_step, convert_from_milliseconds, convert_to_milliseconds, format_error, is_step_interrupted,
+};
 use dunlin_date::Rounding;
 use path::{PathTarget, ResolvedPath};
 
-use crate::partial::{PartialAggregation, PartialBucket, PartialStats, QuantileSketch};
+use crate::partial::{PartialAggregation, PartialBucket, PartialStats, QuantileSketch, WORK_PER_BUCKET};
 use crate::*;
 
 /// The results of aggregations in all buckets together; each percentile counts as one.
@@ -48,7 +50,7 @@ impl PartialResult {
 
 fn finalize_hits(mut hits: Vec<Hit>, sort: &[SortField], from: u32) -> Vec<Hit> {
     hits.drain(..hits.len().min(from as usize));
-    for hit in hits.iter_mut().filter(|hit| hit.sort_values.is_empty()) {
+    for hit in hits.iter_mut().filter(|hit| hit.sort_values.is_empty() && !is_step_interrupted(sort.len())) {
         hit.sort_values = sort.iter().map(|field| field.derive_value(hit)).collect();
     }
     hits
@@ -169,6 +171,7 @@ impl Finalizer<'_> {
         partial: Option<&PartialAggregation>,
         parent: Option<ParentBucket>,
     ) -> Result<AggregationResult> {
+        check_step(WORK_PER_BUCKET)?;
         let partial = partial.unwrap_or(&PartialAggregation::Empty);
         let get_stats = || match partial {
             PartialAggregation::Stats(stats) => stats.finalize(),
@@ -244,6 +247,7 @@ impl Finalizer<'_> {
         candidate: &Candidate,
         parent: Option<ParentBucket>,
     ) -> Result<Bucket> {
+        check_step(WORK_PER_BUCKET)?;
         let key = match (&aggregation.kind, candidate.key) {
             (AggregationKind::DateHistogram(_), BucketKey::Value(Value::Integer(milliseconds))) => {
                 BucketKey::Value(Value::Date(convert_from_milliseconds(*milliseconds)))
@@ -271,6 +275,7 @@ impl Finalizer<'_> {
             Some(keys) => keys.iter().map(|key| Candidate::new(key, find_bucket(buckets, key))).collect(),
             None => buckets.iter().map(|bucket| Candidate::new(&bucket.key, Some(bucket))).collect(),
         };
+        check_step(candidates.len())?;
         let mut other_doc_count = 0;
         match &aggregation.kind {
             AggregationKind::Terms(terms) => {
@@ -328,6 +333,7 @@ impl Finalizer<'_> {
     ) -> Result<Vec<Candidate<'a>>> {
         let mut columns = Vec::new();
         for entry in order {
+            check_step(WORK_PER_BUCKET + aggregation.children.len())?;
             let path = ResolvedPath::resolve(&entry.path, &aggregation.children)?;
             let is_key = matches!(path.target, PathTarget::Key);
             let values = candidates.iter().map(|candidate| {
@@ -365,6 +371,7 @@ impl Finalizer<'_> {
         steps: &[usize],
         parent: Option<ParentBucket>,
     ) -> Result<Bucket> {
+        check_step(WORK_PER_BUCKET)?;
         let parent = Some(ParentBucket::new(&aggregation.kind, candidate, parent));
         let mut children = Vec::new();
         if let Some((&index, later_steps)) = steps.split_first() {
@@ -475,7 +482,10 @@ fn list_histogram_keys<Key: Copy + PartialOrd>(
         .reduce(|left, right| if right > left { right } else { left });
     let (Some(first), Some(last)) = (first, last) else { return Ok(Vec::new()) };
     let keys = std::iter::successors(Some(first), |&key| Some(get_next_key(key)).filter(|next| *next > key));
-    let keys: Vec<Key> = keys.take_while(|key| *key <= last).take(MAX_BUCKETS + 1).collect();
+    let keys: Vec<Key> = keys
+        .take_while(|key| *key <= last && !is_step_interrupted(WORK_PER_BUCKET))
+        .take(MAX_BUCKETS + 1)
+        .collect();
     check_bucket_count(keys.len())?;
     Ok(keys)
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, check_step, format_error, is_step_interrupted};
 
 use super::convert_stats;
 use super::path::{PathTarget, ResolvedPath, follow_steps};
@@ -83,6 +83,7 @@ pub(crate) fn apply_sibling_pipelines(
         let Some(AggregationResult::Buckets { buckets, .. }) = follow_steps(&steps, results) else {
             continue;
         };
+        check_step(buckets.len())?;
         path.require_numbers(path_text, buckets)?;
         let (buckets, mut numbers): (Vec<&Bucket>, Vec<f64>) = buckets
             .iter()
@@ -127,9 +128,13 @@ pub(crate) fn apply_parent_pipelines(children: &[Aggregation], buckets: &mut Vec
         let paths = pipeline.paths.iter().map(|path| ResolvedPath::resolve(path, children));
         let paths: Vec<ResolvedPath> = paths.collect::<Result<_>>()?;
         for (path, path_text) in paths.iter().zip(&pipeline.paths) {
+            check_step(buckets.len() + children.len())?;
             path.require_numbers(path_text, buckets)?;
         }
         let read_variables = |bucket: &Bucket| -> Vec<f64> {
+            if is_step_interrupted(paths.len()) {
+                return Vec::new();
+            }
             paths.iter().map(|path| pipeline.read_number(path, bucket).unwrap_or(f64::NAN)).collect()
         };
         match &pipeline.kind {
@@ -164,6 +169,9 @@ fn sort_buckets(
 ) {
     let is_key = |index: usize| matches!(paths[index].target, PathTarget::Key);
     let mut entries: Vec<_> = buckets.drain(..).map(|bucket| (read_variables(&bucket), bucket)).collect();
+    if is_step_interrupted(0) {
+        return;
+    }
     entries.retain(|entry| {
         paths.is_empty()
             || entry.0.iter().enumerate().any(|(index, number)| is_key(index) || !number.is_nan())

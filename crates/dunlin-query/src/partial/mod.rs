@@ -15,7 +15,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 pub(crate) use distinct::DistinctSketch;
-use dunlin_core::{Error, Result, format_error};
+use dunlin_core::{Error, Result, format_error, is_step_interrupted};
 use hit_order::{HitOrder, collapse_hits, compare_with_missing};
 pub(crate) use quantiles::QuantileSketch;
 pub(crate) use ranks::{RankCounts, sort_thresholds};
@@ -31,6 +31,8 @@ use crate::{
 /// The memory that the aggregations of one search may hold before buckets are selected: about three million
 /// terms without sub-aggregations.
 pub const MAX_AGGREGATION_BYTES: usize = 256 << 20;
+/// For merging or finalizing a bucket, in the units of `check_step`.
+pub(crate) const WORK_PER_BUCKET: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PartialResult {
@@ -100,7 +102,7 @@ impl PartialResult {
         &self.hits.hits
     }
 
-    /// Adds `other`, a result of the same `request` on other segments.
+    /// Adds `other`, a result of the same `request` on other segments. An interrupted step leaves `self` invalid.
     pub fn merge(&mut self, other: &Self, request: &SearchRequest) -> Result<()> {
         self.total += other.total;
         let (order, limit) = (HitOrder::new(&request.sort), request.get_hit_limit());
@@ -155,6 +157,11 @@ impl PartialResult {
     pub fn get_aggregation_bytes(&self) -> usize {
         const BYTES_PER_FIELD: usize = 128;
         self.aggregation_bytes + (self.fields.len() + self.inspected_paths.len()) * BYTES_PER_FIELD
+    }
+
+    /// An estimate for the sort values of the hits.
+    pub fn get_sort_value_bytes(&self) -> usize {
+        self.hits.hits.iter().map(Hit::get_heap_size).sum()
     }
 
     /// The number of matching rows that were counted.
@@ -370,7 +377,7 @@ fn merge_buckets(
 ) -> isize {
     let (mut added_bytes, mut start) = (0, 0);
     let mut insertions = Vec::new();
-    for other in others {
+    for other in others.iter().take_while(|_| !is_step_interrupted(WORK_PER_BUCKET)) {
         match seek_bucket(buckets, start, &other.key) {
             Ok(index) => {
                 buckets[index].doc_count += other.doc_count;
@@ -390,6 +397,10 @@ fn merge_buckets(
     let placeholder = PartialBucket { key: BucketKey::Index(0), doc_count: 0, children: Vec::new() };
     buckets.resize(unmoved_count + insertions.len(), placeholder);
     for (earlier_count, &(index, other)) in insertions.iter().enumerate().rev() {
+        if is_step_interrupted(WORK_PER_BUCKET) {
+            buckets.clear();
+            break;
+        }
         (index..unmoved_count).rev().for_each(|source| buckets.swap(source, source + earlier_count + 1));
         buckets[index + earlier_count] = other.clone();
         added_bytes += other.get_memory_size() as isize;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use dunlin_core::{HashMap, Mapping};
+use dunlin_core::{ErrorKind, HashMap, Mapping, RequestLimits, StepOptions};
 use dunlin_query::*;
 use dunlin_segment::GroupLimits;
 use fastrand::Rng;
@@ -94,7 +94,7 @@ fn breadth_first_passes_give_the_same_result_in_less_memory() {
         restricted.apply_selection(level, &result);
     }
     let error = run_search(&request, &Mapping::default(), &segments, &mut Access::Plain).unwrap_err();
-    assert_eq!(error.kind, dunlin_core::ErrorKind::LimitExceeded);
+    assert_eq!(error.kind, ErrorKind::LimitExceeded);
     // Selecting only the root path lifts the limit of a single pass.
     if let AggregationKind::Terms(terms) = &mut request.aggregations[0].kind {
         terms.parent_hashes = Some(vec![0]);
@@ -188,5 +188,25 @@ fn collapse_keeps_the_first_hit_of_each_value() {
                 assert_eq!(search_segments(&request, &segments), expected, "{request:?}");
             }
         }
+    }
+}
+
+#[test]
+fn merging_and_finalizing_stop_when_cancelled() {
+    let (_, segments) = create_fixture();
+    let terms = AggregationKind::Terms(create_terms(&["user", "tags", "tags", "tags"], 10_000));
+    let aggregations = vec![create_aggregation("terms", terms, Vec::new())];
+    let request = SearchRequest { aggregations, ..SearchRequest::default() };
+    let (plan, segment) = (SearchPlan::compile(&request, &Mapping::default()).unwrap(), &segments[0]);
+    let context = segment.create_context(HitMode::Skip);
+    let partial = plan.search_segment(&context, &segment.reader, &segment.built.bytes).unwrap();
+    let limits = std::sync::Arc::new(RequestLimits::create_unlimited());
+    for expected_kind in [None, Some(ErrorKind::Cancelled)] {
+        let errors = [
+            limits.run_step(StepOptions::default(), || partial.clone().merge(&partial, &request)).err(),
+            limits.run_step(StepOptions::default(), || partial.clone().finalize(&request)).err(),
+        ];
+        assert_eq!(errors.map(|error| error.map(|error| error.kind)), [expected_kind; 2]);
+        limits.cancel_request();
     }
 }

@@ -117,7 +117,7 @@ impl RootSearch<'_> {
         }
         let mut slot = InlineSlot::new(ticket);
         slot.acquire().await;
-        let mut result = merged.into_response().result.finalize(request)?;
+        let mut result = merged.finalize_result()?;
         if !FieldInspection::new(request, &mut result).is_result_final() {
             return Ok(None);
         }

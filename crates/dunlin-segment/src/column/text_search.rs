@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use dunlin_core::is_step_interrupted;
+
 use super::substring::search_substring;
 use super::text::TextEntries;
 use crate::analyzer::convert_to_lowercase_bytes;
@@ -123,7 +125,7 @@ impl<'a> CompiledPhrase<'a> {
         anchor_elements.visit_ones(|anchor_element| {
             let Some(start) = anchor_element.checked_sub(anchor_index) else { return };
             let elements = start..start.saturating_add(accepted.len() as u32);
-            if !elements.clone().zip(&*accepted).all(may_accept) {
+            if is_step_interrupted(accepted.len()) || !elements.clone().zip(&*accepted).all(may_accept) {
                 return;
             }
             template = text.template_offsets.find_range(template, start);
@@ -191,6 +193,9 @@ impl<'a> CompiledPhrase<'a> {
         let (mut first_variable, mut count) = (text.variable_offsets.get_start(entry), 0);
         for start in elements.start..elements.end.saturating_sub((self.accepted.len() as u32).wrapping_sub(1))
         {
+            if is_step_interrupted(self.accepted.len()) {
+                break;
+            }
             let mut variable = first_variable;
             count += u32::from(self.accepted.iter().zip(start..).all(|(ids, element)| {
                 let piece = text.elements.get_u32(element);
@@ -224,6 +229,9 @@ impl<'a> CompiledPhrase<'a> {
             }
             count += u32::from(is_match);
             index += 1;
+            if is_step_interrupted(alignment.checks.len()) {
+                break;
+            }
         }
         count
     }

@@ -1,5 +1,7 @@
 //! Conditions on tokens, and their evaluation on sorted token lists and on raw text.
 
+use dunlin_core::is_step_interrupted;
+
 use super::PartSketch;
 use super::substring::{find_substring_candidates, search_substring};
 use crate::analyzer::{
@@ -167,6 +169,9 @@ impl PhraseCounter {
     /// Returns the number of occurrences that end at `token`.
     #[inline(never)]
     fn extend_matches(&mut self, token: &[u8], phrase: &[TokenMatcher<'_>]) -> u32 {
+        if is_step_interrupted(self.partial_lengths.len()) {
+            return 0;
+        }
         let token = convert_to_lowercase_bytes(token, &mut self.buffer);
         let mut occurrence_count = 0;
         self.partial_lengths.push(0);
