@@ -2,12 +2,7 @@
 
 Trigger: the store's `usage` prefix does not answer, while a key with `max_stored_bytes` writes for 45 s.
 The control has no fault.
-
-Cause: `Collector::run_round` (dunlin-usage/src/collector.rs) publishes a measured size only after its swap
-of the ledger, and a node has no count of its own for `max_stored_bytes`.
 """
-
-# Expected failure: depends on timing
 
 import os
 import time

@@ -3,12 +3,7 @@
 Trigger: a searcher is cut off right after its counts were stored, and returns when the collector's wall
 clock is 3 days later. libfaketime (`$LIBFAKETIME`, the path of libfaketimeMT.so.1) advances that clock.
 The control advances it 1 day. Needs root and nft, in a network namespace that has only loopback.
-
-Cause: `Ledger::add_batches` (dunlin-usage/src/ledger.rs) forgets a node's last batch number after 2 days,
-and the node sends the batch again, since it never learned that it was stored.
 """
-
-# Expected failure: depends on timing
 
 import os
 import signal

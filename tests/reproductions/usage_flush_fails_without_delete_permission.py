@@ -4,8 +4,6 @@ Trigger: the store answers every deletion with 403, and a searcher with usage co
 Control: the store allows deletions.
 """
 
-# Expected failure: depends on timing
-
 import signal
 import time
 

@@ -5,8 +5,6 @@ follow on the healthy cluster. A flush that cannot collect every count must fail
 Control: the searcher is not paused.
 """
 
-# Expected failure: depends on timing
-
 import signal
 import time
 

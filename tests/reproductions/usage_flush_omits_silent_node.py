@@ -4,8 +4,6 @@ A searcher acknowledges 100 lines and is paused for the duration of the flush. T
 report success without those lines. The control does not pause the searcher.
 """
 
-# Expected failure: depends on timing
-
 import os
 import signal
 

@@ -2,32 +2,29 @@
 //!
 //! Invariant: a round without usage, and without a change of members or of a measured size, makes no store request.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_catalog::CatalogClient;
-use dunlin_cluster::{ClusterState, Member, Role, RpcServer};
-use dunlin_core::{Day, Error, HashSet, IndexUuid, MonotonicTime, NodeId, Result, TaskGuard, format_error};
+use dunlin_cluster::{ClusterState, Member, RpcServer};
+use dunlin_core::{Day, Error, HashMap, HashSet, IndexUuid, NodeId, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
 use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, ParsedKey, USAGE_LEDGER_KEY};
 use dunlin_store::{ETag, Store, SwapOutcome};
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::ledger::{FINAL_BATCHES_FORMAT, LEDGER_FORMAT, Ledger};
 use crate::messages::*;
-use crate::stored_bytes::{measure_stored_bytes, resolve_indexes};
+use crate::provisional::{PreviewState, run_previews};
+use crate::size_meter::SizeMeter;
+use crate::stored_bytes::resolve_indexes;
 use crate::tree::{ENCODED_BYTES_PER_ENTRY, TreeNode};
 
 pub const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
-const PULL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A line counts as stored only once it is in a segment, so a key is measured for this long after its last write.
-const MEASUREMENT_DURATION: Duration = Duration::from_secs(60);
-/// These bound the delay that an outage of the catalog adds to a round.
-const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Bounds the delay that an outage of the catalog adds to a round.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_FINAL_OBJECTS_PER_ROUND: usize = 256;
 const MAX_QUEUED_FLUSH_COUNT: usize = 64;
@@ -50,9 +47,11 @@ pub(crate) struct Collector {
     stored_ledger: Option<(Arc<Ledger>, Option<ETag>)>,
     /// The topology version before the last listing that left no final batches.
     listed_topology_version: Option<u64>,
-    /// Of the keys with a quota.
-    last_write_times: BTreeMap<String, MonotonicTime>,
-    /// Raised after a pull that missed a node, so that an unreachable relay is replaced.
+    /// The nodes that had final batches in the last listing, and whether `stored_ledger` is known to have them.
+    stopped_nodes: HashMap<NodeId, bool>,
+    _deletion_task: Option<TaskGuard>,
+    size_meter: SizeMeter,
+    preview_state: Arc<Mutex<PreviewState>>,
     rotation: usize,
 }
 
@@ -61,6 +60,9 @@ struct Round {
     summary: PullSummary,
     sum: Batch,
 }
+
+/// The nodes whose counts up to the start of the round are all stored.
+type RoundResult = Result<Arc<HashSet<NodeId>>>;
 
 fn create_not_loaded_error() -> Error {
     format_error!(NotOwner, "the indexer has not loaded it yet")
@@ -90,14 +92,22 @@ impl Collector {
         server: &RpcServer,
     ) -> TaskGuard {
         let environment = node.environment.clone();
+        let preview_state = Arc::new(Mutex::new(PreviewState {
+            ledger: Arc::default(),
+            update_time: environment.get_monotonic_time(),
+            provisional_amounts: Arc::default(),
+        }));
         let collector = Self {
-            node,
+            node: node.clone(),
             store,
-            catalog,
+            catalog: catalog.clone(),
             served_ledger: Arc::new(Mutex::new(Err(create_not_loaded_error()))),
             stored_ledger: None,
             listed_topology_version: None,
-            last_write_times: BTreeMap::new(),
+            stopped_nodes: HashMap::default(),
+            _deletion_task: None,
+            size_meter: SizeMeter::new(node.clone(), catalog.clone()),
+            preview_state: preview_state.clone(),
             rotation: 0,
         };
         collector
@@ -107,17 +117,25 @@ impl Collector {
         });
         let (flush_sender, flush_receiver) = mpsc::channel(MAX_QUEUED_FLUSH_COUNT);
         let served_ledger = collector.served_ledger.clone();
-        server.register_handler(move |FlushRequest| {
+        server.register_handler(move |FlushRequest(nodes)| {
             let (ledger, flush_sender) = (served_ledger.lock().clone(), flush_sender.clone());
             async move {
                 let (sender, receiver) = ledger.map(|_| oneshot::channel())?;
                 flush_sender
                     .try_send(sender)
                     .map_err(|_| format_error!(Overloaded, "{MAX_QUEUED_FLUSH_COUNT} flushes are queued"))?;
-                receiver.await.map_err(|_| create_not_loaded_error())?
+                let result: RoundResult = receiver.await.map_err(|_| create_not_loaded_error())?;
+                let current_nodes = result?;
+                match nodes.iter().find(|node| !current_nodes.contains(node)) {
+                    Some(node) => Err(format_error!(Unavailable, "node {node} has not delivered its counts")),
+                    None => Ok(()),
+                }
             }
         });
-        environment.spawn_guarded_task(collector.run_rounds(flush_receiver))
+        environment.spawn_guarded_task(async move {
+            let previews = run_previews(&node, &preview_state, SizeMeter::new(node.clone(), catalog));
+            join(collector.run_rounds(flush_receiver), previews).await;
+        })
     }
 
     fn register_reader<R: Rpc>(&self, server: &RpcServer, read: fn(&Ledger, R, Day) -> R::Response) {
@@ -128,14 +146,13 @@ impl Collector {
         });
     }
 
-    async fn run_rounds(mut self, mut flush_receiver: mpsc::Receiver<oneshot::Sender<Result<()>>>) {
-        let TreeNode { environment, membership, .. } = &*self.node.clone();
+    async fn run_rounds(mut self, mut flush_receiver: mpsc::Receiver<oneshot::Sender<RoundResult>>) {
+        let node = self.node.clone();
+        let TreeNode { environment, membership, .. } = &*node;
         let help = "Collections of usage that could not be stored; the next one repeats them";
         let failure_count =
             environment.register_metric("usage_failed_collections", help, Counter::<u64>::default());
-        let is_collector = |state: &ClusterState| {
-            find_collector(state).is_some_and(|member| member.id == membership.get_node_id())
-        };
+        let is_collector = |state: &ClusterState| node.is_collector(state);
         let mut flushes = Vec::<oneshot::Sender<_>>::new();
         loop {
             let state = membership.wait_until(is_collector).await;
@@ -168,21 +185,37 @@ impl Collector {
     }
 
     /// After an error `stored_ledger` is `None`, unless the swap is known to have succeeded.
-    async fn run_round(&mut self, state: &ClusterState) -> Result<()> {
+    async fn run_round(&mut self, state: &ClusterState) -> RoundResult {
         let (mut ledger, mut etag) = match self.stored_ledger.take() {
             Some(stored) => stored,
             None => {
+                (self.listed_topology_version, self.stopped_nodes) = Default::default();
                 let result = self.load_ledger().await;
                 *self.served_ledger.lock() = result.clone().map(|(ledger, _)| ledger);
                 result?
             }
         };
-        let mut round = self.pull_round(state, &ledger).await?;
-        let mut final_keys = Vec::new();
+        let provisional_amounts = {
+            let mut preview_state = self.preview_state.lock();
+            preview_state.ledger = ledger.clone();
+            preview_state.provisional_amounts.clone()
+        };
+        let pull = self.node.pull_from_members(
+            state,
+            &ledger,
+            provisional_amounts,
+            PullKind::Collection,
+            &mut self.rotation,
+        );
+        let (summary, sum) = pull.await?;
+        let current_nodes = HashSet::from_iter(summary.current_nodes.iter().copied());
+        let is_current = current_nodes.len() == summary.response_count;
+        let (mut round, mut read_nodes) = (Round { summary, sum }, Vec::new());
         if self.listed_topology_version != Some(state.topology_version) {
-            (round, final_keys) = self.read_final_batches(round, &ledger).await?;
+            (round, read_nodes) = self.read_final_batches(round, &ledger).await?;
         }
-        let sizes = self.measure_changed_sizes(&ledger, &round.sum).await;
+        let mut sizes = self.size_meter.measure_sizes(&ledger, &round.sum).await;
+        sizes.retain(|(key_id, size)| ledger.keys.get(key_id).is_none_or(|key| key.stored_bytes != *size));
         // If a node has seen a later ledger, the swap fails and this one is read again.
         if !round.summary.batch_numbers.is_empty()
             || !sizes.is_empty()
@@ -191,48 +224,55 @@ impl Collector {
             (ledger, etag) = self.swap_ledger(ledger, etag, round, sizes).await?;
             *self.served_ledger.lock() = Ok(ledger.clone());
         }
+        self.preview_state.lock().ledger = ledger.clone();
+        if is_current {
+            self.preview_state.lock().update_time = self.node.environment.get_monotonic_time();
+        }
         self.stored_ledger = Some((ledger, etag));
-        self.store.delete_objects(&final_keys).await?;
-        self.listed_topology_version =
-            (final_keys.len() < MAX_FINAL_OBJECTS_PER_ROUND).then_some(state.topology_version);
-        Ok(())
+        if !read_nodes.is_empty() {
+            self.stopped_nodes.extend(read_nodes.into_iter().map(|node| (node, true)));
+            self.delete_final_batches();
+        }
+        if self.stopped_nodes.values().any(|is_stored| !is_stored) {
+            return Ok(Arc::default());
+        }
+        self.listed_topology_version = Some(state.topology_version);
+        Ok(Arc::new(current_nodes))
     }
 
-    fn get_today(&self) -> Day {
-        Day::from_timestamp(self.node.environment.get_wall_time())
+    /// It runs in the background, so that a store that denies deletions delays no round.
+    fn delete_final_batches(&mut self) {
+        let nodes = self.stopped_nodes.iter().filter(|(_, is_stored)| **is_stored);
+        let mut keys = Vec::from_iter(nodes.map(|(&node, _)| layout::format_final_usage_key(node)));
+        keys.sort_unstable();
+        let store = self.store.clone();
+        self._deletion_task = Some(self.node.environment.spawn_guarded_task(async move {
+            if let Err(error) = store.delete_objects(&keys).await {
+                tracing::warn!(%error, "cannot delete the collected usage of stopped nodes");
+            }
+        }));
     }
 
-    async fn pull_round(&mut self, state: &ClusterState, ledger: &Ledger) -> Result<Round> {
-        let mut members =
-            Vec::from_iter(state.members.values().filter(|member| member.role != Role::Coordinator));
-        members.sort_by_key(|member| member.id != self.node.membership.get_node_id());
-        let create_target = |member: &&Arc<Member>| PullTarget {
-            node: member.id,
-            address: member.rpc_address.clone(),
-            stored_number: ledger.get_stored_number(member.id),
-        };
-        let request = PullRequest {
-            targets: members.iter().map(create_target).collect(),
-            rotation: self.rotation,
-            timeout: PULL_TIMEOUT,
-            quota_table: ledger.create_quota_table(self.get_today()),
-        };
-        let (summary, sum) = self.node.pull_batches(&request).await?;
-        self.rotation += usize::from(summary.response_count < request.targets.len());
-        Ok(Round { summary, sum })
-    }
-
-    /// Adds what stopped nodes have uploaded to `round`, and returns the keys of those objects.
-    async fn read_final_batches(&self, mut round: Round, ledger: &Ledger) -> Result<(Round, Vec<String>)> {
+    /// Adds what stopped nodes have uploaded to `round`, and returns those nodes.
+    async fn read_final_batches(
+        &mut self,
+        mut round: Round,
+        ledger: &Ledger,
+    ) -> Result<(Round, Vec<NodeId>)> {
         let objects = self.store.list_objects(FINAL_USAGE_PREFIX, None).await?;
-        let objects = objects.into_iter().filter_map(|object| match layout::parse_key(&object.key)? {
-            ParsedKey::FinalUsage { node } => Some((node, object.key)),
-            _ => None,
-        });
-        let objects = Vec::from_iter(objects.take(MAX_FINAL_OBJECTS_PER_ROUND));
-        for chunk in objects.chunks(MAX_CONCURRENT_READS) {
-            let contents = try_join_all(chunk.iter().map(|(_, key)| self.store.get_object(key))).await?;
-            for (&(node, _), object) in chunk.iter().zip(contents) {
+        let mut nodes =
+            Vec::from_iter(objects.iter().filter_map(|object| match layout::parse_key(&object.key)? {
+                ParsedKey::FinalUsage { node } => Some(node),
+                _ => None,
+            }));
+        self.stopped_nodes =
+            nodes.iter().map(|node| (*node, self.stopped_nodes.get(node) == Some(&true))).collect();
+        nodes.retain(|node| !self.stopped_nodes[node]);
+        nodes.truncate(MAX_FINAL_OBJECTS_PER_ROUND);
+        for chunk in nodes.chunks(MAX_CONCURRENT_READS) {
+            let keys = Vec::from_iter(chunk.iter().map(|&node| layout::format_final_usage_key(node)));
+            let contents = try_join_all(keys.iter().map(|key| self.store.get_object(key))).await?;
+            for (&node, object) in chunk.iter().zip(contents) {
                 let Some(object) = object else { continue };
                 let (stored_number, entry_count) =
                     (ledger.get_stored_number(node), object.bytes.len() / ENCODED_BYTES_PER_ENTRY);
@@ -248,30 +288,7 @@ impl Collector {
                 round = self.node.run_sized_job(entry_count, add_object).await?;
             }
         }
-        Ok((round, objects.into_iter().map(|(_, key)| key).collect()))
-    }
-
-    /// The stored bytes that differ from the ledger's, of the keys with a storage quota that write or are near a limit.
-    async fn measure_changed_sizes(&mut self, ledger: &Ledger, sum: &Batch) -> Vec<(String, u64)> {
-        let (now, today) = (self.node.environment.get_monotonic_time(), self.get_today());
-        self.last_write_times.retain(|_, time| now - *time < MEASUREMENT_DURATION);
-        self.last_write_times.extend(sum.quotas.keys().map(|key_id| (key_id.clone(), now)));
-        let mut quotas = BTreeMap::new();
-        for (key_id, key) in &ledger.keys {
-            let is_measured = |_: &_| key.is_near_limit(today) || self.last_write_times.contains_key(key_id);
-            quotas.extend(key.quota.as_ref().filter(is_measured).map(|quota| (key_id, quota)));
-        }
-        quotas.extend(&sum.quotas);
-        quotas.retain(|_, quota| quota.limits.stored_bytes > 0);
-        let expressions = Vec::from_iter(quotas.values().map(|quota| quota.expression.clone()));
-        let sizes =
-            measure_stored_bytes(&self.node.environment, &self.node.membership, &self.catalog, &expressions);
-        let sizes =
-            self.node.environment.run_with_timeout(MEASUREMENT_TIMEOUT, sizes).await.unwrap_or_default();
-        let sizes = quotas.into_keys().zip(sizes).filter_map(|(key_id, size)| Some((key_id.clone(), size?)));
-        sizes
-            .filter(|(key_id, size)| ledger.keys.get(key_id).is_none_or(|key| key.stored_bytes != *size))
-            .collect()
+        Ok((round, nodes))
     }
 
     async fn list_existing_indexes(&self) -> Option<HashSet<IndexUuid>> {
@@ -289,17 +306,18 @@ impl Collector {
     ) -> Result<(Arc<Ledger>, Option<ETag>)> {
         let existing_indexes =
             if ledger.is_pruning_due() { self.list_existing_indexes().await } else { None };
-        let (today, nonce) = (self.get_today(), self.node.environment.generate_random_u64());
+        let (today, nonce) = (self.node.get_today(), self.node.environment.generate_random_u64());
         let entry_count = ledger.count_entries() + sum.count_entries();
+        let stopped_nodes = self.stopped_nodes.clone();
         let create_successor = move || {
             let version = ledger.version.max(summary.ledger_version) + 1;
             let mut ledger = Ledger::clone(&ledger);
             (ledger.version, ledger.nonce) = (version, nonce);
             existing_indexes.inspect(|indexes| ledger.prune_indexes(indexes));
+            // Final batches that could not be deleted would be counted again.
+            ledger.prune_batch_numbers(today, |node| stopped_nodes.contains_key(node));
             ledger.add_batches(&sum, &summary.batch_numbers, today);
-            for (key_id, size) in sizes {
-                ledger.keys.entry(key_id).or_default().stored_bytes = size;
-            }
+            ledger.set_stored_bytes(sizes);
             Ok((LEDGER_FORMAT.encode_record(&ledger)?, ledger))
         };
         let (bytes, ledger) = self.node.run_sized_job(entry_count, create_successor).await?;

@@ -6,7 +6,7 @@ use dunlin_core::codec::RecordFormat;
 use dunlin_core::{Day, HashMap, HashSet, IndexUuid, NodeId, UsageCounters};
 use serde::{Deserialize, Serialize};
 
-use crate::messages::{Batch, QuotaTable, Usage, UsageRequest};
+use crate::messages::{Batch, KeyAmounts, QuotaTable, Usage, UsageRequest};
 use crate::quota::{KeyQuota, QuotaAmounts};
 
 pub(crate) const LEDGER_FORMAT: RecordFormat =
@@ -14,8 +14,9 @@ pub(crate) const LEDGER_FORMAT: RecordFormat =
 /// A list of `NumberedBatch`.
 pub(crate) const FINAL_BATCHES_FORMAT: RecordFormat =
     RecordFormat { name: "final usage batches", magic: *b"DLUF", version: 1 };
-/// A node that is unreachable for longer, and then returns, may have one batch counted twice.
+/// A node's last batch number is kept for this long, and until `MIN_BATCH_NUMBER_COUNT` nodes have later ones.
 const BATCH_NUMBER_RETENTION_DAYS: i64 = 2;
+const MIN_BATCH_NUMBER_COUNT: usize = 16_384;
 const MIN_PRUNED_INDEX_COUNT: usize = 1_024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -93,9 +94,22 @@ impl Ledger {
         self.batch_numbers.get(&node).map_or(0, |(number, _)| *number)
     }
 
+    pub(crate) fn prune_batch_numbers(&mut self, today: Day, is_required: impl Fn(&NodeId) -> bool) {
+        let Some(excess_count) = self.batch_numbers.len().checked_sub(MIN_BATCH_NUMBER_COUNT) else { return };
+        let mut days = Vec::from_iter(self.batch_numbers.values().map(|(_, day)| *day));
+        let min_day =
+            Day(today.0 - BATCH_NUMBER_RETENTION_DAYS).min(*days.select_nth_unstable(excess_count).1);
+        self.batch_numbers.retain(|node, (_, day)| *day >= min_day || is_required(node));
+    }
+
+    pub(crate) fn set_stored_bytes(&mut self, sizes: Vec<(String, u64)>) {
+        for (key_id, size) in sizes {
+            self.keys.entry(key_id).or_default().stored_bytes = size;
+        }
+    }
+
     /// `sum` holds exactly the batches after the stored ones, up to `batch_numbers`.
     pub(crate) fn add_batches(&mut self, sum: &Batch, batch_numbers: &[(NodeId, u64)], today: Day) {
-        self.batch_numbers.retain(|_, (_, day)| today.0 - day.0 <= BATCH_NUMBER_RETENTION_DAYS);
         self.batch_numbers.extend(batch_numbers.iter().map(|&(node, number)| (node, (number, today))));
         for (&day, usage) in &sum.delta.0 {
             for (&index, &counters) in &usage.indexes {
@@ -120,10 +134,24 @@ impl Ledger {
         self.pruned_index_count = self.indexes.len();
     }
 
+    fn list_amounts(&self, is_listed: impl Fn(&str, &KeyAccount) -> bool) -> KeyAmounts {
+        let keys = self.keys.iter().filter(|(key_id, key)| is_listed(key_id, key));
+        keys.map(|(key_id, key)| (key_id.clone(), (key.account.day, key.get_used_amounts()))).collect()
+    }
+
     pub(crate) fn create_quota_table(&self, today: Day) -> Arc<QuotaTable> {
-        let keys = self.keys.iter().filter(|(_, key)| key.is_near_limit(today));
-        let keys = keys.map(|(key_id, key)| (key_id.clone(), (key.account.day, key.get_used_amounts())));
-        Arc::new(QuotaTable { ledger_version: self.version, keys: keys.collect() })
+        let keys = self.list_amounts(|_, key| key.is_near_limit(today));
+        Arc::new(QuotaTable { ledger_version: self.version, keys })
+    }
+
+    /// The amounts that storing `sum` and `sizes` would give, of the keys that are near a limit before or after.
+    pub(crate) fn preview_amounts(&self, sum: &Batch, sizes: Vec<(String, u64)>, today: Day) -> KeyAmounts {
+        let mut preview = Self { keys: self.keys.clone(), ..Self::default() };
+        preview.add_batches(sum, &[], today);
+        preview.set_stored_bytes(sizes);
+        preview.list_amounts(|key_id, key| {
+            key.is_near_limit(today) || self.keys.get(key_id).is_some_and(|key| key.is_near_limit(today))
+        })
     }
 
     pub(crate) fn list_usage(&self, request: &UsageRequest, today: Day) -> Vec<Usage> {

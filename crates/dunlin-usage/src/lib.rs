@@ -12,7 +12,9 @@ mod collector;
 mod ledger;
 mod local;
 mod messages;
+mod provisional;
 mod quota;
+mod size_meter;
 mod stored_bytes;
 mod tree;
 
@@ -33,7 +35,7 @@ use self::messages::{FlushRequest, QuotaTableRequest};
 pub use self::messages::{Usage, UsageRequest};
 pub use self::quota::{KeyQuota, QuotaAmounts};
 pub use self::stored_bytes::measure_stored_bytes;
-use self::tree::TreeNode;
+use self::tree::{TreeNode, list_counting_members};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -72,9 +74,11 @@ impl UsageService {
         self.call_collector(request, QUERY_TIMEOUT).await
     }
 
-    /// Collects now. A node whose previous batch was not stored contributes only that one.
+    /// Collects now. Fails unless all counts of every member are then stored.
     pub async fn flush_usage(&self) -> Result<()> {
-        self.call_collector(&FlushRequest, QUERY_TIMEOUT).await
+        let nodes =
+            list_counting_members(&self.node.membership.get_state()).map(|member| member.id).collect();
+        self.call_collector(&FlushRequest(nodes), QUERY_TIMEOUT).await
     }
 
     /// Fails with `QuotaExceeded` if the key has reached a limit of `quota`. Only a new node's first call sends a

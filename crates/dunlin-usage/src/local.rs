@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use dunlin_core::{Day, Environment, HashMap};
 
-use crate::messages::{Batch, NumberedBatch, QuotaTable};
+use crate::messages::{Batch, KeyAmounts, NumberedBatch, QuotaTable};
 use crate::quota::{KeyQuota, QuotaAmounts};
 
 #[derive(Default)]
@@ -17,6 +17,7 @@ pub(crate) struct LocalUsage {
     /// For the next batch.
     quotas: HashMap<String, Arc<KeyQuota>>,
     quota_table: Option<Arc<QuotaTable>>,
+    pub provisional_amounts: Arc<KeyAmounts>,
 }
 
 impl LocalUsage {
@@ -41,38 +42,65 @@ impl LocalUsage {
         }
     }
 
-    /// The quota table's amounts plus this node's later counts.
+    /// The quota table's amounts plus this node's later counts, or the provisional amounts, which overlap those counts.
     pub(crate) fn estimate_used_amounts(
         &self,
         environment: &Environment,
         key_id: &str,
         today: Day,
     ) -> QuotaAmounts {
-        let entry = self.quota_table.as_ref().and_then(|table| table.keys.get(key_id));
-        let (day, mut used) = entry.copied().unwrap_or_default();
-        if day != today {
-            (used.daily_line_count, used.daily_bytes) = (0, 0);
-        }
+        let get_amounts = |amounts: &KeyAmounts| {
+            amounts.get(key_id).map(|&(day, used)| match day == today {
+                true => used,
+                false => QuotaAmounts { stored_bytes: used.stored_bytes, ..QuotaAmounts::default() },
+            })
+        };
+        let mut used =
+            self.quota_table.as_ref().and_then(|table| get_amounts(&table.keys)).unwrap_or_default();
         let mut counters = environment.get_pending_usage().lock().get_key_counters(today, key_id);
         for (_, batch) in &self.sealed_batches {
             counters += batch.delta.get_key_counters(today, key_id);
         }
         used.daily_line_count += counters.line_count;
         used.daily_bytes += counters.ingested_bytes;
-        used
+        get_amounts(&self.provisional_amounts).map_or(used, |provisional| QuotaAmounts {
+            daily_line_count: used.daily_line_count.max(provisional.daily_line_count),
+            daily_bytes: used.daily_bytes.max(provisional.daily_bytes),
+            ..provisional
+        })
     }
 
-    /// Drops the batches up to `stored_number`, and returns the next ones.
+    /// Drops the batches up to `stored_number`, and returns all later counts of the keys with limits.
+    pub(crate) fn preview_counts(&mut self, environment: &Environment, stored_number: u64) -> Batch {
+        self.sealed_batches.retain(|(number, _)| *number > stored_number);
+        let (mut sum, pending_usage) = (Batch::default(), environment.get_pending_usage().lock());
+        let batches = self.sealed_batches.iter();
+        let parts =
+            batches.map(|(_, batch)| (&batch.delta, &batch.quotas)).chain([(&*pending_usage, &self.quotas)]);
+        parts.clone().for_each(|(_, quotas)| sum.quotas.extend(quotas.clone()));
+        sum.quotas.retain(|_, quota| quota.has_limits());
+        for (&day, usage) in parts.flat_map(|(delta, _)| &delta.0) {
+            for (key_id, &counters) in
+                usage.keys.iter().filter(|(key_id, _)| sum.quotas.contains_key(*key_id))
+            {
+                sum.delta.0.entry(day).or_default().add_to_key(Some(key_id), counters);
+            }
+        }
+        sum
+    }
+
+    /// Drops the batches up to `stored_number`. Returns the next ones, and whether they have all counts so far.
     pub(crate) fn advance_batches(
         &mut self,
         environment: &Environment,
         stored_number: u64,
-    ) -> Vec<NumberedBatch> {
+    ) -> (Vec<NumberedBatch>, bool) {
         self.sealed_batches.retain(|(number, _)| *number > stored_number);
-        if self.sealed_batches.is_empty() {
+        let is_current = self.sealed_batches.is_empty();
+        if is_current {
             self.seal_batch(environment);
         }
-        self.sealed_batches.clone()
+        (self.sealed_batches.clone(), is_current)
     }
 
     pub(crate) fn seal_final_batches(&mut self, environment: &Environment) -> Vec<NumberedBatch> {

@@ -37,8 +37,18 @@ impl Batch {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct QuotaTable {
     pub ledger_version: u64,
-    /// Each with the day of its daily amounts.
-    pub keys: HashMap<String, (Day, QuotaAmounts)>,
+    pub keys: KeyAmounts,
+}
+
+/// By API key id, each with the day of its daily amounts.
+pub(crate) type KeyAmounts = HashMap<String, (Day, QuotaAmounts)>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum PullKind {
+    /// Returns sealed batches, for the ledger.
+    Collection,
+    /// Returns all unstored counts of the keys with limits, and leaves them where they are.
+    Preview,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,6 +68,9 @@ pub(crate) struct PullRequest {
     /// For the receiver's own calls.
     pub timeout: Duration,
     pub quota_table: Arc<QuotaTable>,
+    /// Empty unless the ledger is overdue. They include unstored counts.
+    pub provisional_amounts: Arc<KeyAmounts>,
+    pub kind: PullKind,
 }
 
 /// Which nodes a sum covers.
@@ -66,6 +79,8 @@ pub(crate) struct PullSummary {
     /// The last batch of each node that had one.
     pub batch_numbers: Vec<(NodeId, u64)>,
     pub response_count: usize,
+    /// Those that had no later counts than the sum has.
+    pub current_nodes: Vec<NodeId>,
     /// The newest that any of them has seen.
     pub ledger_version: u64,
 }
@@ -78,9 +93,9 @@ pub(crate) struct QuotaTableRequest;
 
 declare_rpc!(411, QuotaTableRequest => Arc<QuotaTable>);
 
-/// Starts a round at once, and is answered with its result.
+/// Starts a round at once, and fails unless that stores all counts of these nodes.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FlushRequest;
+pub(crate) struct FlushRequest(pub Vec<NodeId>);
 
 declare_rpc!(413, FlushRequest => ());
 

@@ -99,3 +99,30 @@ async fn daily_quota_sums_all_nodes_and_resets_on_the_next_day() {
         node.usage.check_quota(KEY_ID, &create_quota(50)).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn daily_quota_sums_all_nodes_while_the_ledger_cannot_be_written() {
+    let (cluster, _, backend) = start_cluster(1, 20).await;
+    let create_quota = |daily_line_count| {
+        let limits = QuotaAmounts { daily_line_count, ..QuotaAmounts::default() };
+        Arc::new(KeyQuota { key_name: "shipper".to_owned(), expression: String::new(), limits })
+    };
+    for has_outage in [false, true, true] {
+        backend.set_outage(has_outage);
+        for node in &cluster.nodes {
+            node.usage.check_quota(KEY_ID, &create_quota(60)).await.unwrap();
+            node.record_lines(0..1);
+        }
+        wait_for_rounds(&cluster, 2).await;
+    }
+    // The amount stays exact through the recovery.
+    for second in 0..90 {
+        backend.set_outage(second < 30);
+        for node in &cluster.nodes {
+            node.usage.check_quota(KEY_ID, &create_quota(61)).await.unwrap();
+            assert!(node.usage.check_quota(KEY_ID, &create_quota(60)).await.is_err(), "second {second}");
+        }
+        cluster.nodes[0].environment.sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, 60);
+}
