@@ -1,16 +1,11 @@
-"""The `_id` of a deleted document stays in the shard's head, after an expunge and after its index is deleted.
+"""The `_id` of a deleted document leaves the shard's head.
 
 Trigger: write and delete a document whose `_id` is an email address, expunge, and delete the index. The
-index fills its objects, so it must leave the bucket within 6 minutes. The run takes 7 minutes.
-With `--keep-index` the index is not deleted, and the run waits for the documented 67 minutes.
-Cause: dunlin-indexer/src/format/manifest_writer.rs, `apply_change`, keeps the removal of an expired
-tombstone as an entry of the head's `recent_changes`, and its key holds the id. Only `rewrite_page` and a
-change of owner drop such an entry. `rewrite_page` runs only when the recent changes exceed 128 KiB, and
-only for the page with the most changes.
+index fills its objects, so it must leave the bucket within 6 minutes. The run takes up to 7 minutes.
+With `--keep-index` the index is not deleted, and the run waits for up to the documented 67 minutes.
 Control: the document is removed only by the deletion of its index.
 """
 
-# Expected failure: depends on timing
 # Duration: 420 s
 
 import sys

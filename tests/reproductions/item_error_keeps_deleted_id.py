@@ -1,12 +1,9 @@
 """The `_id` of a document leaves the bucket within 6 minutes of its index's deletion.
 
 Trigger: a `create` of that id got 409, and its node sends no further write to the shard.
-Cause: the error's text has the id, and is committed in the head as one of the sender's outcomes
-(`BatchOutcome::exceptions`). `forget_expired_entries` in dunlin-indexer/src/state/mod.rs keeps it for an hour.
 Control: the second `create` is not sent.
 """
 
-# Expected failure: depends on timing
 # Duration: 420 s
 
 import time

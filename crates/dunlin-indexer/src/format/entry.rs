@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::record::RowAddress;
 
+/// It is stored, and an outcome with any other message is rewritten.
+const REDACTED_ERROR_MESSAGE: &str = "the operation failed in an earlier attempt of this request";
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Key {
     Index(IndexUuid),
@@ -56,6 +59,17 @@ pub(crate) enum Value {
         number: u64,
     },
     Mapping(#[serde(with = "dunlin_core::shared_mapping")] Arc<Mapping>),
+}
+
+impl Value {
+    /// Whether the entry may hold a document's id, which must not outlive the document in the bucket.
+    pub(super) fn has_document_id(&self) -> bool {
+        match self {
+            Self::Tombstone { .. } => true,
+            Self::Sender(sender) => sender.outcomes.values().any(|outcome| has_error_details(outcome)),
+            _ => false,
+        }
+    }
 }
 
 /// What an object waits for. The times are values of [`super::head::Head::served_time`].
@@ -152,4 +166,25 @@ pub(crate) fn encode_deleted_rows(
 pub(crate) struct SenderState {
     pub lowest_pending_number: u64,
     pub outcomes: BTreeMap<u64, Arc<BatchOutcome>>,
+}
+
+fn has_error_details(outcome: &BatchOutcome) -> bool {
+    let mut errors = outcome.exceptions.iter().filter_map(|(_, result)| result.as_ref().err());
+    errors.any(|error| error.message != REDACTED_ERROR_MESSAGE)
+}
+
+impl SenderState {
+    /// Keeps only the kind of each item error, since its message names the document. Returns whether any changed.
+    pub(crate) fn redact_errors(&mut self) -> bool {
+        let mut has_changed = false;
+        for outcome in self.outcomes.values_mut().filter(|outcome| has_error_details(outcome)) {
+            for error in
+                Arc::make_mut(outcome).exceptions.iter_mut().filter_map(|(_, result)| result.as_mut().err())
+            {
+                error.message = REDACTED_ERROR_MESSAGE.into();
+            }
+            has_changed = true;
+        }
+        has_changed
+    }
 }

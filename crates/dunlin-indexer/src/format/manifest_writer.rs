@@ -16,6 +16,9 @@ use super::manifest::Manifest;
 use super::mapping_table::MappingTable;
 use super::page::{Entries, Page, find_page, is_obsolete_key};
 
+/// Per commit, the pages that are rewritten only to remove document ids.
+const MAX_ERASED_PAGE_COUNT: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct ManifestWriter {
     shard: ShardId,
@@ -119,11 +122,56 @@ impl ManifestWriter {
                     return Ok(previous_segment);
                 }
             }
+            Key::Tombstone(..) if value.is_none() && !self.may_page_hold_id(&key) => {
+                self.recent_changes.remove(&key);
+                return Ok(None);
+            }
             Key::Checkpoint(object) if value.is_some() => drop(self.checkpoints.insert(object)),
             Key::Checkpoint(object) => drop(self.checkpoints.remove(&object)),
             _ => {}
         }
         self.insert_change((key, value)).map(|()| previous_segment)
+    }
+
+    fn may_page_hold_id(&self, key: &Key) -> bool {
+        self.pages.get(find_page(&self.pages, key)).is_some_and(|page| page.has_document_ids)
+    }
+
+    /// The recent changes that may override an entry with a document's id, which then stays in its page.
+    fn list_id_overrides(&self) -> impl Iterator<Item = &Key> {
+        self.recent_changes.iter().filter_map(|(key, (value, _))| {
+            let is_override = matches!((key, value), (Key::Tombstone(..), None) | (Key::Sender(_), _));
+            (is_override && self.may_page_hold_id(key)).then_some(key)
+        })
+    }
+
+    pub(crate) fn has_overridden_ids(&self) -> bool {
+        self.list_id_overrides().next().is_some()
+    }
+
+    /// Rewrites some of the pages for which [`Self::has_overridden_ids`] holds.
+    pub(crate) fn erase_overridden_ids(
+        &mut self,
+        page_bytes: usize,
+        mut allocate_object: impl FnMut() -> ObjectId,
+    ) -> Result<()> {
+        let mut keys = Vec::from_iter(self.list_id_overrides());
+        keys.dedup_by_key(|key| find_page(&self.pages, key));
+        let keys: Vec<Key> = keys.into_iter().take(MAX_ERASED_PAGE_COUNT).cloned().collect();
+        if keys.is_empty() {
+            return Ok(());
+        }
+        // Current ids stay in the head, since in a page each would cause another rewrite.
+        let has_id = |_: &Key, (value, _): &mut (Option<Value>, usize)| {
+            value.as_ref().is_some_and(Value::has_document_id)
+        };
+        let id_changes = Vec::from_iter(self.recent_changes.extract_if(.., has_id));
+        self.recent_changes.extend(id_changes.iter().map(|(key, _)| (key.clone(), (None, 0))));
+        let result = keys.iter().try_for_each(|key| {
+            self.rewrite_page(find_page(&self.pages, key), page_bytes, &mut allocate_object)
+        });
+        self.recent_changes.extend(id_changes);
+        result
     }
 
     fn insert_change(&mut self, (key, value): Change) -> Result<()> {

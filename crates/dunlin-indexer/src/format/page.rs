@@ -35,6 +35,8 @@ pub(super) struct Page {
     pub uncompressed_length: usize,
     /// See [`Head::page_end_times`].
     pub end_time: Option<Timestamp>,
+    /// See [`Value::has_document_id`].
+    pub has_document_ids: bool,
 }
 
 /// Reads the pages of `head` that `cache` lacks.
@@ -86,7 +88,8 @@ impl Page {
             _ => None,
         });
         let (first_key, bytes) = (entries.first()?.0.clone(), Bytes::copy_from_slice(bytes));
-        Some(Self { object, first_key, bytes, uncompressed_length, end_time })
+        let has_document_ids = entries.iter().any(|(_, value)| value.has_document_id());
+        Some(Self { object, first_key, bytes, uncompressed_length, end_time, has_document_ids })
     }
 
     pub fn encode(shard: ShardId, object: ObjectId, entries: &[(Key, Value)]) -> Result<Self> {

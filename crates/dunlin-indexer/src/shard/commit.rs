@@ -85,6 +85,8 @@ pub(crate) struct Committer {
     swap_count: u64,
     allocator: ObjectAllocator,
     names_earlier_streams: bool,
+    /// Whether the last confirmed head lists the removal of a tombstone, whose key has a document's id.
+    has_removed_ids: bool,
 }
 
 /// The changes since the last commit, taken under one hold of the shard's lock.
@@ -112,6 +114,10 @@ struct Upload {
     is_live: bool,
 }
 
+fn has_removed_ids(head: &Head) -> bool {
+    head.recent_changes.iter().any(|change| matches!(change, (Key::Tombstone(..), None)))
+}
+
 impl Committer {
     pub(crate) fn new(manifest: Manifest, head: &Head, etag: ETag, history: Arc<History>) -> Result<Self> {
         Ok(Self {
@@ -124,6 +130,7 @@ impl Committer {
                 next_object: ObjectId { epoch: head.epoch, number: 1 },
             },
             names_earlier_streams: head.streams.len() > 1,
+            has_removed_ids: has_removed_ids(head),
         })
     }
 
@@ -252,6 +259,9 @@ impl Shard {
         let has_changes = !state.uncommitted_records.is_empty()
             || !state.changed_segments.is_empty()
             || !state.checkpoints.is_empty()
+            || state.has_forgotten_ids()
+            || committer.has_removed_ids
+            || committer.manifest.has_overridden_ids()
             || objects.has_unrecorded_waits(self.node.get_time());
         (has_changes
             && (has_interval_ended
@@ -284,6 +294,7 @@ impl Shard {
             return Err(format_error!(NotOwner, "another node has replaced the head of shard {}", self.id));
         };
         (committer.etag, committer.swap_count) = (etag, head.swap_count);
+        committer.has_removed_ids = has_removed_ids(&head);
         *self.commits.swap_time.lock() = swap_time;
         committer.history.objects.lock().apply_commit(
             object_changes,
@@ -433,6 +444,9 @@ impl Shard {
             self.node.config.manifest_page_bytes * if self.get_phase() == Phase::Closing { 4 } else { 1 };
         let Committer { manifest, allocator, .. } = committer;
         let mut allocate_object = || allocator.allocate_object(&self.node.store);
+        if self.get_phase() < Phase::Closing {
+            manifest.erase_overridden_ids(page_bytes, &mut allocate_object)?;
+        }
         let mut pages = manifest.flush_pages(page_bytes, &mut allocate_object)?;
         while !pages.written.is_empty() {
             let objects = pages.written.into_iter().map(|(object, bytes)| (object, vec![bytes])).collect();

@@ -331,6 +331,7 @@ impl ShardState {
         self.changed_keys.insert(Key::Index(uuid));
         let Some(settings) = settings else {
             self.deleted_indexes.insert(uuid);
+            self.tombstones.expire_index(uuid);
             self.changed_keys.insert(Key::DeferredDeletes(uuid));
             self.invisible_deletions.push((sequence, uuid));
             return;
@@ -412,6 +413,12 @@ impl ShardState {
         self.views.lock().apply_change(change);
     }
 
+    /// Whether the next commit may remove a document's id from the manifest.
+    pub(crate) fn has_forgotten_ids(&self) -> bool {
+        !self.tombstones.changes.is_empty()
+            || self.changed_keys.iter().any(|key| matches!(key, Key::Sender(_)))
+    }
+
     /// Forgets old senders. The manifest follows with the next commit.
     pub(crate) fn forget_expired_entries(&mut self, now: MonotonicTime) {
         let senders = self.senders.extract_if(|_, (_, time)| now - *time > SENDER_LIFETIME);
@@ -425,6 +432,9 @@ impl ShardState {
                 && let Some((last_number, _)) = std::mem::take(&mut sender.outcomes).pop_last()
             {
                 sender.lowest_pending_number = last_number + 1;
+                self.changed_keys.insert(Key::Sender(id));
+            }
+            if sender.redact_errors() {
                 self.changed_keys.insert(Key::Sender(id));
             }
         }

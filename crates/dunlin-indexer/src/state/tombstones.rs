@@ -17,6 +17,8 @@ use crate::format::tombstone_group::TombstoneGroup;
 const LIFETIME: Duration = dunlin_core::limits::DELETED_VERSION_LIFETIME;
 /// The memory of a tombstone, apart from its id in a group and in a manifest page.
 const TOMBSTONE_BYTES: usize = 96;
+/// The tombstones of a deleted index are removed in groups of this many.
+const REMOVAL_GROUP_LENGTH: usize = 8_192;
 
 pub(crate) fn estimate_tombstone_bytes(id_length: usize) -> usize {
     TOMBSTONE_BYTES + 2 * id_length
@@ -46,6 +48,8 @@ pub(crate) struct Tombstones {
     reservations: VecDeque<(MonotonicTime, [MemoryReservation; 2])>,
     /// The number of the first of `groups`. Numbers wrap.
     first_group_number: u32,
+    /// The deleted indexes that may still have live entries.
+    deleted_indexes: Vec<IndexUuid>,
     /// What the next commit writes.
     pub changes: Vec<Arc<TombstoneGroup>>,
 }
@@ -72,7 +76,7 @@ impl Tombstones {
 
     pub(crate) fn apply_writes(&mut self, writes: &IndexWrites, payload: &[u8], now: MonotonicTime) {
         let index = writes.index;
-        if self.live_entries.range((index, 0, 0, 0)..).next().is_some_and(|key| key.0 == index) {
+        if self.list_index_keys(index).next().is_some() {
             let written_ids = writes.rows.iter().map(|row| writes.get_bytes(payload, &row.id));
             let keys = Vec::from_iter(written_ids.filter_map(|id| Some((self.find_entry(index, id)?.0, id))));
             self.remove_entries(index, keys.into_iter());
@@ -93,9 +97,28 @@ impl Tombstones {
         self.changes.push(group);
     }
 
+    fn list_index_keys(&self, index: IndexUuid) -> impl Iterator<Item = EntryKey> {
+        self.live_entries.range((index, 0, 0, 0)..).copied().take_while(move |key| key.0 == index)
+    }
+
+    /// Lets all tombstones of the deleted `index` count as expired.
+    pub(crate) fn expire_index(&mut self, index: IndexUuid) {
+        if self.list_index_keys(index).next().is_some() {
+            self.deleted_indexes.push(index);
+        }
+    }
+
     /// Returns false if no group has expired.
     pub(crate) fn remove_expired_group(&mut self, now: MonotonicTime) -> bool {
         while self.reservations.pop_front_if(|(time, _)| now - *time > LIFETIME).is_some() {}
+        if let Some(index) = self.deleted_indexes.pop() {
+            let keys = self.list_index_keys(index).take(REMOVAL_GROUP_LENGTH);
+            let entries =
+                Vec::from_iter(keys.map(|key| (key, self.get_entry(key).unwrap_or_default().0.to_vec())));
+            self.remove_entries(index, entries.iter().map(|(key, id)| (*key, &id[..])));
+            self.expire_index(index);
+            return true;
+        }
         let Some((_, group)) = self.groups.pop_front_if(|(time, _)| now - *time > LIFETIME) else {
             return false;
         };
@@ -110,11 +133,16 @@ impl Tombstones {
         let mut keys =
             self.live_entries.range((index, hash, 0, 0)..).take_while(|key| (key.0, key.1) == (index, hash));
         keys.find_map(|&key| {
-            let (.., number, position) = key;
-            let (_, group) = self.groups.get(number.wrapping_sub(self.first_group_number) as usize)?;
-            let ((_, stored_id), version) = group.get_entry(position as usize);
-            (stored_id == id).then_some((key, version?))
+            let (stored_id, version) = self.get_entry(key)?;
+            (stored_id == id).then_some((key, version))
         })
+    }
+
+    /// The id and the version.
+    fn get_entry(&self, (.., number, position): EntryKey) -> Option<(&[u8], u64)> {
+        let (_, group) = self.groups.get(number.wrapping_sub(self.first_group_number) as usize)?;
+        let ((_, id), version) = group.get_entry(position as usize);
+        Some((id, version?))
     }
 
     /// Skips the keys that are not live.

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod client_ids;
+mod erasure;
 mod expunges;
 mod failover;
 mod files;

@@ -1,0 +1,65 @@
+//! Deleted data leaves every object of the bucket within the documented times.
+
+use dunlin_core::{ErrorKind, ShardId};
+use dunlin_indexer::IndexerConfig;
+use dunlin_protocol::*;
+
+use crate::harness::*;
+
+/// It has no repetition, so a manifest page's compression keeps it as it is.
+const DOCUMENT_ID: &str = "alice.7f3a9c@example.com";
+
+async fn list_keys_with_bytes(cluster: &Cluster, needle: &[u8]) -> Vec<String> {
+    let mut keys = Vec::new();
+    for key in cluster.list_keys("") {
+        let bytes = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+        keys.extend(bytes.windows(needle.len()).any(|window| window == needle).then_some(key));
+    }
+    keys
+}
+
+#[tokio::test(start_paused = true)]
+async fn erases_the_id_of_a_deleted_document_from_heads_and_pages() {
+    // With 20,000 other tombstones, the commit moves the lowest keys to pages.
+    for other_count in [0, 20_000] {
+        for (deletes_index, restarts_owner, allowed_seconds) in
+            [(true, false, 375.0), (true, true, 400.0), (false, false, 450.0)]
+        {
+            let (cluster, index) = (Cluster::start(1, 1, IndexerConfig::default()).await, create_index(1, 1));
+            let ids = (0..other_count).map(|number| format!("other-{number}")).chain([DOCUMENT_ID.into()]);
+            for writes in Vec::from_iter(ids.map(|id| create_delete(&id))).chunks(5_000) {
+                cluster.write_documents(&index, writes).await;
+            }
+            cluster.sleep_seconds(12.0).await;
+            let keys = list_keys_with_bytes(&cluster, DOCUMENT_ID.as_bytes()).await;
+            let expected_prefix = if other_count == 0 { "meta/" } else { "data-" };
+            assert!(keys.iter().any(|key| key.starts_with(expected_prefix)), "{keys:?}");
+            if deletes_index {
+                cluster.change_index(ShardId(1), IndexChange::Delete(index.uuid)).await;
+            }
+            if restarts_owner {
+                cluster.restart_all_nodes().await;
+            }
+            cluster.sleep_seconds(allowed_seconds).await;
+            assert_eq!(list_keys_with_bytes(&cluster, DOCUMENT_ID.as_bytes()).await, [""; 0]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erases_the_id_in_an_item_error_and_still_recognizes_its_batch() {
+    for manifest_page_bytes in [256 << 10, 64] {
+        let config = IndexerConfig { manifest_page_bytes, ..IndexerConfig::default() };
+        let (cluster, index) = (Cluster::start(2, 1, config).await, create_index(1, 1));
+        let batch =
+            cluster.create_batch(&index, &[create_update(DOCUMENT_ID, "{}"), create_lines(0..1).remove(0)]);
+        let outcomes = cluster.send_batch(&batch).await;
+        assert!(outcomes[0].as_ref().unwrap_err().message.contains(DOCUMENT_ID));
+        cluster.sleep_seconds(400.0).await;
+        assert_eq!(list_keys_with_bytes(&cluster, DOCUMENT_ID.as_bytes()).await, [""; 0]);
+        let repeated_outcomes = cluster.send_batch(&batch).await;
+        assert_eq!(repeated_outcomes[0].as_ref().unwrap_err().kind, ErrorKind::DocumentMissing);
+        assert_eq!(repeated_outcomes[1], outcomes[1]);
+        cluster.assert_lines(&index, 1).await;
+    }
+}
