@@ -125,34 +125,15 @@ impl Mapping {
         self.fields.extend(aliases);
     }
 
-    /// Gives each alias that is unchanged since `previous` the `ignore_above` that its target has now.
-    ///
-    /// An alias is stored as a copy of its target with a `source_path`, so the target is found by that copy. If a field
-    /// and its multi-field were equal and now differ, the target is ambiguous and the alias stays as it is.
-    pub fn refresh_aliases(&mut self, previous: &Self) {
-        let is_alias = |name: &str, field: &FieldMapping| {
-            field.source_path.as_ref().is_some_and(|path| {
-                !name.strip_prefix(path.as_str()).is_some_and(|suffix| suffix.starts_with('.'))
-            })
-        };
-        let (aliases, targets): (Vec<_>, Vec<_>) =
-            previous.fields.iter().partition(|(name, field)| is_alias(name, field));
-        if aliases.is_empty() {
-            return;
-        }
-        let mut limits = crate::HashMap::<_, Vec<_>>::default();
-        for (name, target) in targets {
-            let mut alias = target.clone();
-            alias.source_path.get_or_insert_with(|| name.clone());
-            limits.entry(alias).or_default().extend(self.fields.get(name).map(|field| field.ignore_above));
-        }
-        for (name, alias) in aliases {
-            if let Some([limit, others @ ..]) = limits.get(alias).map(Vec::as_slice)
-                && others.iter().all(|other| other == limit)
-                && let Some(field) = self.fields.get_mut(name).filter(|field| *field == alias)
-            {
-                field.ignore_above = *limit;
-            }
+    /// An alias is stored as a copy of its target. Gives the alias `name` the `ignore_above` that `target_name` has now.
+    pub fn refresh_alias(&mut self, name: &str, target_name: &str) {
+        let Some(target) = self.fields.get(target_name).cloned() else { return };
+        let path = target.source_path.as_deref().unwrap_or(target_name);
+        // A later template may have replaced the alias with a field.
+        if let Some(alias) =
+            self.fields.get_mut(name).filter(|alias| alias.source_path.as_deref() == Some(path))
+        {
+            alias.ignore_above = target.ignore_above;
         }
     }
 

@@ -27,13 +27,15 @@ mod value_format;
 pub use lifecycle::{parse_policy_retention, round_up_to_seconds, validate_lifecycle_policy};
 pub use literal::parse_duration;
 pub use mapping::{
-    FieldCapsRequest, FieldCapsWriter, IndexFields, parse_field_caps, parse_mapping, strip_dynamic_templates,
-    write_mapping,
+    FieldCapsRequest, FieldCapsWriter, IndexFields, list_field_aliases, parse_field_caps, parse_mapping,
+    strip_dynamic_templates, write_mapping,
 };
 pub use multi_search::{MultiSearchItem, parse_multi_search};
 pub use parameters::{Parameters, find_parameter, is_search_parameter, read_flag, split_list};
 pub use response::{
     ResponseMetadata, check_response_size, get_error_type, write_count_response, write_search_response,
 };
-pub use search::{ParsedSearch, PointInTimeReference, parse_count, parse_query, parse_search};
+pub use search::{
+    ParsedSearch, PointInTimeReference, parse_count, parse_query, parse_search, validate_alias_filter,
+};
 pub use source_filter::SourceFilter;

@@ -11,7 +11,7 @@ use dunlin_segment::starts_like_date;
 
 use crate::json::{Json, Node, ObjectReader};
 
-static EPOCH_MILLIS: LazyLock<DateFormat> =
+pub(crate) static EPOCH_MILLIS: LazyLock<DateFormat> =
     LazyLock::new(|| DateFormat::parse("epoch_millis").expect("the format is built in"));
 
 /// How the dates of one query or aggregation are read.

@@ -12,7 +12,7 @@ use crate::hit_options::{FieldOrigin, FieldRequest, HitOptions};
 use crate::json::{Json, Node, ObjectReader};
 use crate::literal::read_duration;
 use crate::parameters::{Parameters, apply_parameters, find_parameter, read_flag};
-use crate::query::QueryParser;
+use crate::query::{QueryOrigin, QueryParser};
 use crate::sort::{assign_fraction_orders, take_sort};
 use crate::source_filter::SourceFilter;
 use crate::value_format::ValueFormat;
@@ -69,9 +69,20 @@ impl ParsedSearch {
     }
 }
 
-/// Parses one query, such as an alias filter. `now` is the value of `now` in date math.
+/// Parses the stored filter of an alias. `now` is the value of `now` in date math.
 pub fn parse_query(json: &[u8], now: Timestamp) -> Result<Query> {
-    let query = QueryParser::new(now).read_query(Node::from_root(&Json::parse(json)?), 0)?;
+    parse_alias_filter(json, now, QueryOrigin::StoredAliasFilter)
+}
+
+/// Checks the filter of an alias before it is stored.
+pub fn validate_alias_filter(json: &[u8]) -> Result<()> {
+    parse_alias_filter(json, 0, QueryOrigin::NewAliasFilter).map(drop)
+}
+
+fn parse_alias_filter(json: &[u8], now: Timestamp, origin: QueryOrigin) -> Result<Query> {
+    let mut parser = QueryParser::new(now);
+    parser.origin = origin;
+    let query = parser.read_query(Node::from_root(&Json::parse(json)?), 0)?;
     let request = SearchRequest { query, ..SearchRequest::default() };
     request.validate()?;
     Ok(request.query)

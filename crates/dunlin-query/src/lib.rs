@@ -33,6 +33,7 @@ pub use matcher::{MAX_AUTOMATON_BYTES, MAX_PATTERN_CHARACTERS, MAX_QUERY_AUTOMAT
 pub use partial::{MAX_AGGREGATION_BYTES, PartialResult};
 pub use plan::SearchPlan;
 pub use plan::field::is_tokenized_field;
+pub use plan::negation::NegatedClause;
 pub use request::*;
 pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};
 pub use result::*;

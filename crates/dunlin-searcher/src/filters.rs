@@ -20,7 +20,7 @@ pub(crate) fn combine_filters(indexes: &[SearchIndex]) -> Option<Query> {
     }
     let create_clause = |(filter, names): (&Option<Query>, _)| {
         let is_in_group = Query::Field(FieldQuery {
-            fields: vec![FieldPattern { pattern: "_index".to_owned(), boost: 1.0 }],
+            fields: vec![FieldPattern::new("_index", 1.0)],
             predicate: Predicate::Terms(names),
             tie_breaker: 0.0,
             is_lenient: false,

@@ -36,7 +36,7 @@ pub(super) fn take_definition(object: &mut ObjectReader) -> Result<AliasDefiniti
     }
     object.refuse_enabled(&["is_hidden"])?;
     let filter = object.take_node("filter").map(serialize_node);
-    filter.as_ref().map(|filter| dunlin_dsl::parse_query(filter, 0)).transpose()?;
+    filter.as_deref().map(dunlin_dsl::validate_alias_filter).transpose()?;
     Ok(AliasDefinition {
         filter: filter.map(Into::into),
         is_write_index: object.take_value("is_write_index", Node::read_boolean)?,

@@ -146,7 +146,20 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
             ));
         }
     }
-    mapping.refresh_aliases(&schema.mapping);
+    let changes_limit = |(path, field): (_, &FieldMapping)| {
+        schema
+            .mapping
+            .fields
+            .get::<String>(path)
+            .is_some_and(|earlier| earlier.ignore_above != field.ignore_above)
+    };
+    if addition.fields.iter().any(changes_limit) {
+        for (name, target_name) in
+            mapping_sources.iter().flat_map(|json| dunlin_dsl::list_field_aliases(json)).flatten()
+        {
+            mapping.refresh_alias(&name, &target_name);
+        }
+    }
     mapping.resolve_aliases();
     let mut source_paths = addition.fields.values().filter_map(|field| field.source_path.as_deref());
     if let Some(path) =

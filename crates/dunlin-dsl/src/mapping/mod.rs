@@ -9,7 +9,7 @@ mod parse;
 pub use describe::{IndexFields, write_mapping};
 pub use dynamic_template::strip_dynamic_templates;
 pub use field_caps::{FieldCapsRequest, FieldCapsWriter, parse_field_caps};
-pub use parse::parse_mapping;
+pub use parse::{list_field_aliases, parse_mapping};
 
 use dunlin_core::Result;
 

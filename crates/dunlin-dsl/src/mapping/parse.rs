@@ -54,9 +54,18 @@ const UNSUPPORTED_TYPES: [&str; 13] = [
 
 /// Parses `{"properties": ...}`, which may be empty. [`Mapping::resolve_aliases`] finds targets in another JSON.
 pub fn parse_mapping(json: &[u8]) -> Result<Mapping> {
+    read_mapping(&Json::parse(json)?)?.resolve_references()
+}
+
+/// The name and the target of each field alias in the mapping `json`.
+pub fn list_field_aliases(json: &[u8]) -> Result<Vec<(String, String)>> {
     let tree = Json::parse(json)?;
+    read_mapping(&tree)?.aliases.into_iter().map(|(name, node)| Ok((name, node.read_string()?))).collect()
+}
+
+fn read_mapping<'a>(tree: &'a Json<'a>) -> Result<MappingParser<'a>> {
     let mut parser = MappingParser::default();
-    unwrap_mapping_type(Node::from_root(&tree))?.read_object_with(|root| {
+    unwrap_mapping_type(Node::from_root(tree))?.read_object_with(|root| {
         take_root_options(root)?;
         if let Some(is_enabled) = root.take_value("date_detection", Node::read_boolean)? {
             parser.add_object_rule(String::new(), RuleEffect::DateDetection(is_enabled));
@@ -80,7 +89,7 @@ pub fn parse_mapping(json: &[u8]) -> Result<Mapping> {
         }
         Ok(())
     })?;
-    parser.resolve_references()
+    Ok(parser)
 }
 
 /// Parses one field's definition as if it were declared at `path`.

@@ -5,8 +5,8 @@ use dunlin_query::{FieldPattern, FieldQuery, Literal, MatchOptions, Operator, Pr
 
 use super::QueryParser;
 use super::options::{
-    EXPANSION_KEYS, read_minimum_should_match, select_field, take_field_patterns, take_fuzziness,
-    take_fuzzy_defaults, take_leniency, take_operator, take_tie_breaker,
+    EXPANSION_KEYS, read_minimum_should_match, take_field_patterns, take_fuzziness, take_fuzzy_defaults,
+    take_leniency, take_operator, take_tie_breaker,
 };
 use super::term_level::read_field_options;
 use crate::json::{Node, ObjectReader};
@@ -66,8 +66,8 @@ pub(super) fn read_match(parser: &QueryParser, name: &str, body: Node) -> Result
         "match_bool_prefix" => MatchType::BoolPrefix,
         _ => MatchType::BestFields,
     };
-    read_field_options(body, "query", |field, object| {
-        read_text_query(parser, object, match_type, select_field(field), 0.0)
+    read_field_options(parser, body, "query", |field, object| {
+        read_text_query(parser, object, match_type, vec![field], 0.0)
     })
 }
 

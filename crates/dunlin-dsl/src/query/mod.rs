@@ -23,9 +23,20 @@ use crate::literal::DateOptions;
 
 const MAX_FIELD_NAME_BYTES: usize = 4_096;
 
+/// Where a query comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum QueryOrigin {
+    Request,
+    /// Refuses a `*` in the name of a single field, which a stored filter would expand.
+    NewAliasFilter,
+    /// Keeps its meaning of release 0.3.0: a `*` in any field name is a wildcard, and `gte` overrides `include_lower`.
+    StoredAliasFilter,
+}
+
 /// The state that all queries of one request share.
 pub(crate) struct QueryParser {
     pub dates: DateOptions,
+    pub origin: QueryOrigin,
     clause_count: Cell<usize>,
 }
 
@@ -41,7 +52,7 @@ pub(crate) fn check_depth(depth: usize) -> Result<()> {
 
 impl QueryParser {
     pub fn new(now: Timestamp) -> Self {
-        Self { dates: DateOptions::new(now), clause_count: Cell::new(0) }
+        Self { dates: DateOptions::new(now), origin: QueryOrigin::Request, clause_count: Cell::new(0) }
     }
 
     pub fn count_clauses(&self, count: usize) -> Result<()> {

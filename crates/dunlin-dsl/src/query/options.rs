@@ -49,7 +49,7 @@ pub(super) fn take_field_patterns(object: &mut ObjectReader) -> Result<Vec<Field
     let read_pattern = |node: Node| {
         let text = node.read_text()?;
         let (pattern, boost) = text.rsplit_once('^').unwrap_or((text, "1"));
-        Ok(FieldPattern { pattern: pattern.to_owned(), boost: node.locate_error(parse_boost(boost))? })
+        Ok(FieldPattern::new(pattern, node.locate_error(parse_boost(boost))?))
     };
     let patterns = object.take_value("fields", |node| node.read_list(read_pattern))?;
     Ok(patterns
@@ -58,7 +58,7 @@ pub(super) fn take_field_patterns(object: &mut ObjectReader) -> Result<Vec<Field
 }
 
 pub(super) fn select_field(pattern: &str) -> Vec<FieldPattern> {
-    vec![FieldPattern { pattern: pattern.to_owned(), boost: 1.0 }]
+    vec![FieldPattern::new(pattern, 1.0)]
 }
 
 /// Reads `lenient`, which is on by default when all fields are searched.

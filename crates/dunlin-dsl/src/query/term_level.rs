@@ -1,12 +1,12 @@
 //! Queries whose values are not analyzed.
 
 use dunlin_core::{ErrorKind, Result};
-use dunlin_query::{CaseMode, Fuzziness, MAX_TERM_COUNT, Predicate, Query, RangeBound};
+use dunlin_query::{CaseMode, FieldPattern, Fuzziness, MAX_TERM_COUNT, Predicate, Query, RangeBound};
 
-use super::QueryParser;
 use super::options::{
     EXPANSION_KEYS, apply_boost, check_regexp_length, take_boost, take_fuzziness, take_fuzzy_defaults,
 };
+use super::{QueryOrigin, QueryParser};
 use crate::json::{Node, ObjectReader};
 
 fn read_bounded_list<'a, T>(node: Node<'a>, read: impl FnMut(Node<'a>) -> Result<T>) -> Result<Vec<T>> {
@@ -19,13 +19,18 @@ fn read_bounded_list<'a, T>(node: Node<'a>, read: impl FnMut(Node<'a>) -> Result
     }
 }
 
-/// Takes the `FIELD: VALUE` member of a query on one field. The planner would expand a `*` in `FIELD` as a pattern.
-fn take_single_field<'a>(object: &mut ObjectReader<'a>) -> Result<(&'a str, Node<'a>)> {
-    let (field, value) = object.take_only_member("field")?;
-    if field.contains('*') {
-        return Err(value.create_unsupported_error("[*] in the field name of a single-field query"));
+/// Takes the `FIELD: VALUE` member of a query on one field.
+fn take_single_field<'a>(
+    parser: &QueryParser,
+    object: &mut ObjectReader<'a>,
+) -> Result<(FieldPattern, Node<'a>)> {
+    let (name, value) = object.take_only_member("field")?;
+    match parser.origin {
+        QueryOrigin::NewAliasFilter if name.contains('*') => Err(value
+            .create_unsupported_error("[*] in the field name of a single-field query in an alias filter")),
+        QueryOrigin::StoredAliasFilter => Ok((FieldPattern::new(name, 1.0), value)),
+        _ => Ok((FieldPattern::from_name(name), value)),
     }
-    Ok((field, value))
 }
 
 pub(super) fn read_ids(_: &QueryParser, object: &mut ObjectReader, _: usize) -> Result<Query> {
@@ -39,21 +44,22 @@ pub(super) fn read_exists(_: &QueryParser, object: &mut ObjectReader, _: usize) 
 
 pub(super) fn read_terms(parser: &QueryParser, object: &mut ObjectReader, _: usize) -> Result<Query> {
     object.refuse_enabled(&["_name"])?;
-    let (field, values) = take_single_field(object)?;
+    let (field, values) = take_single_field(parser, object)?;
     if values.is_object() {
         return Err(values.create_unsupported_error("a [terms] lookup"));
     }
     let values = read_bounded_list(values, |value| parser.dates.read_literal(value))?;
-    Ok(Query::from_predicate(field, Predicate::Terms(values)))
+    Ok(Query::from_field(field, Predicate::Terms(values)))
 }
 
 /// Reads `{FIELD: {...}}` with `read`. The short form `{FIELD: VALUE}` stands for `{FIELD: {value_key: VALUE}}`.
 pub(super) fn read_field_options(
+    parser: &QueryParser,
     body: Node,
     value_key: &'static str,
-    read: impl FnOnce(&str, &mut ObjectReader) -> Result<Query>,
+    read: impl FnOnce(FieldPattern, &mut ObjectReader) -> Result<Query>,
 ) -> Result<Query> {
-    let (field, options) = take_single_field(&mut body.read_object()?)?;
+    let (field, options) = take_single_field(parser, &mut body.read_object()?)?;
     let read_boosted = |object: &mut ObjectReader| {
         let boost = take_boost(object)?;
         Ok(apply_boost(read(field, object)?, boost))
@@ -68,10 +74,10 @@ pub(super) fn read_field_options(
 }
 
 pub(super) fn read_field_query(parser: &QueryParser, name: &str, body: Node) -> Result<Query> {
-    read_field_options(body, "value", |field, object| {
+    read_field_options(parser, body, "value", |field, object| {
         let predicate =
             if name == "range" { read_range(parser, object)? } else { read_pattern(parser, name, object)? };
-        Ok(Query::from_predicate(field, predicate))
+        Ok(Query::from_field(field, predicate))
     })
 }
 
@@ -147,7 +153,7 @@ fn read_range(parser: &QueryParser, object: &mut ObjectReader) -> Result<Predica
                 "[range] takes only one of [{inclusive_key}], [{exclusive_key}] and [{legacy_key}]"
             )));
         }
-        if legacy_flag == Some(!is_inclusive) {
+        if legacy_flag == Some(!is_inclusive) && parser.origin != QueryOrigin::StoredAliasFilter {
             let key = if is_inclusive { inclusive_key } else { exclusive_key };
             return Err(node.create_invalid_error(format_args!(
                 "[{key}] contradicts [{legacy_flag_key}: {}]",
@@ -167,16 +173,26 @@ fn read_range(parser: &QueryParser, object: &mut ObjectReader) -> Result<Predica
 
 #[cfg(test)]
 mod tests {
-    use super::{ErrorKind, Node, QueryParser};
-    use crate::json::Json;
+    use super::{ErrorKind, Query};
+    use crate::{parse_query, validate_alias_filter};
 
     fn find_error_kind(query: &str) -> Option<ErrorKind> {
-        let json = Json::parse(query.as_bytes()).unwrap();
-        QueryParser::new(0).read_query(Node::from_root(&json), 0).err().map(|error| error.kind)
+        validate_alias_filter(query.as_bytes()).err().map(|error| error.kind)
     }
 
     #[test]
-    fn refuses_field_patterns_only_in_single_field_queries() {
+    fn stored_alias_filters_keep_their_meaning() {
+        let parse_filter = |json: &str| parse_query(json.as_bytes(), 0).unwrap();
+        assert!(
+            matches!(parse_filter(r#"{"match": {"*": "err"}}"#), Query::Field(query) if !query.fields[0].is_literal)
+        );
+        let range = r#"{"range": {"a": {"gte": 3, "include_lower": false}}}"#;
+        assert_eq!(parse_filter(range), parse_filter(r#"{"range": {"a": {"gte": 3}}}"#));
+        assert_eq!(find_error_kind(range), Some(ErrorKind::InvalidArgument));
+    }
+
+    #[test]
+    fn new_alias_filters_refuse_field_patterns_only_in_single_field_queries() {
         for query in [
             r#"{"term": {"a*": 1}}"#,
             r#"{"terms": {"a*": [1]}}"#,

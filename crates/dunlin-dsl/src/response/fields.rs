@@ -16,6 +16,7 @@ use super::hits::write_value;
 use super::source_walk::{FieldLister, PathCache, PathField, Scalar, visit_scalars};
 use crate::hit_options::{FieldOrigin, FieldRequest, HitOptions};
 use crate::json::{JsonWriter, format_float};
+use crate::literal::EPOCH_MILLIS;
 
 /// One field as one request selects it.
 struct Selection<'a> {
@@ -261,7 +262,10 @@ impl Selection<'_> {
             }
             Some(FieldType::Ip) => Value::parse_ip_address(text),
             Some(FieldType::Date | FieldType::DateNanos) => {
-                let format = self.stored_format.clone().unwrap_or_default();
+                let format = match &self.stored_format {
+                    None if !scalar.is_string => EPOCH_MILLIS.clone(),
+                    format => format.clone().unwrap_or_default(),
+                };
                 let time = format.parse_date(text, &TimeZone::UTC, false).or_else(|| parse_timestamp(text));
                 time.map(|time| self.convert_time(time))
             }

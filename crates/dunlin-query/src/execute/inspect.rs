@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use dunlin_core::{Result, matches_wildcard};
+use dunlin_core::{FieldType, Result, matches_wildcard};
 use dunlin_segment::{ChunkSource, ColumnInfo, RowGroup, SegmentReader, ValueType};
 
 use super::group::GroupReader;
@@ -69,11 +69,32 @@ impl<'a> SegmentInspector<'a, '_> {
         Ok(())
     }
 
-    /// For [`crate::RequestKind::InspectFields`].
+    /// For [`crate::RequestKind::InspectFields`]. A path of a pattern is reported by itself if a dynamic template gives it a
+    /// type other than text or keyword: one path for each such template.
     pub fn inspect_fields(&mut self, result: &mut PartialResult) -> Result<()> {
         for (pattern, usage) in &self.plan.inspected_paths {
-            let mut kinds = self.find_live_kinds(select_columns(self.reader.segment, pattern))?;
+            let (mapping, mut columns, mut templates) =
+                (&self.plan.inspected_mapping, Vec::new(), Vec::new());
             for column in select_columns(self.reader.segment, pattern) {
+                let template = mapping.find_field(column.path).filter(|field| {
+                    !matches!(field.field_type, FieldType::Text | FieldType::Keyword)
+                        && column.path != pattern
+                        && !mapping.fields.contains_key(column.path)
+                });
+                if template.is_none() {
+                    columns.push(column);
+                } else if !templates.contains(&template) {
+                    let kinds = self.find_live_kinds([column].into_iter())?;
+                    if kinds != ValueKinds::default() {
+                        templates.push(template);
+                        result
+                            .fields
+                            .insert(format_field_key(self.reader.context.index_name, column.path), kinds);
+                    }
+                }
+            }
+            let mut kinds = self.find_live_kinds(columns.iter().copied())?;
+            for column in columns {
                 if usage.needs_dates && !kinds.has_dates && column.value_type == ValueType::String {
                     kinds.has_dates = self.has_live_value(column, Conversion::IsoDates)?;
                 }

@@ -1,15 +1,15 @@
 //! Compiles aggregations and sorts. Only what a segment needs is kept; ordering, gap filling and pipelines
 //! are left to finalization.
 
-use std::ops::RangeBounds;
+use std::ops::{Bound, RangeBounds};
 
 use dunlin_core::{Result, ValueOptions, format_error};
 use dunlin_date::Rounding;
 
 use super::Compiler;
 use super::field::{FieldClass, Usage, ValueField};
-use super::node::{BoolNode, FieldSelector, Leaf, Node, SelectedFields};
-use super::predicate::read_range;
+use super::node::{BoolNode, FieldSelector, Leaf, Node, SelectedFields, ValueRange};
+use super::predicate::{create_values_node, read_range};
 use crate::conversion::Conversion;
 use crate::cursor::read_cursor_value;
 use crate::matcher::TermMatcher;
@@ -198,6 +198,14 @@ pub(crate) fn convert_to_sort_value(value: &mut Value) {
     if let Value::Boolean(boolean) = *value {
         *value = Value::Integer(boolean.into());
     }
+}
+
+/// Matches the booleans that are in the numeric `range` as 0 and 1.
+fn select_booleans(conversion: &Conversion, range: &ValueRange) -> Node {
+    let booleans =
+        [false, true].into_iter().filter(|&boolean| range.contains(&Value::Integer(boolean.into())));
+    let bounds = booleans.map(|boolean| Bound::Included(Value::Boolean(boolean)));
+    create_values_node(conversion, bounds.map(|bound| (bound.clone(), bound)).collect())
 }
 
 fn create_metric_key(name: &str) -> SortField {
@@ -534,12 +542,6 @@ impl Compiler<'_> {
         range_type: RangeType,
         range: &BucketRange,
     ) -> Result<Node> {
-        if source.field.contains('*') {
-            return Err(format_error!(
-                Unsupported,
-                "a range aggregation on a field name with [*] is not supported"
-            ));
-        }
         let lower =
             range.from.clone().map(|value| RangeBound { value, is_inclusive: true, is_normalized: false });
         let upper =
@@ -548,9 +550,11 @@ impl Compiler<'_> {
         if let Some(literal) = &source.missing {
             let field = self.resolve_values(&source.field, Usage::Keys)?;
             let contains_missing = |conversion: &Conversion| {
-                Result::<_>::Ok(
-                    read_range(conversion, &lower, &upper)?.contains(&conversion.convert_literal(literal)?),
-                )
+                let value = match literal.text.parse::<bool>() {
+                    Ok(boolean) if *conversion == Conversion::Numbers => Value::Integer(boolean.into()),
+                    _ => conversion.convert_literal(literal)?,
+                };
+                Result::<_>::Ok(read_range(conversion, &lower, &upper)?.contains(&value))
             };
             let is_contained = match field.get_conversion() {
                 _ if range_type == RangeType::Ip => contains_missing(&Conversion::Ip)?,
@@ -559,6 +563,8 @@ impl Compiler<'_> {
                         contains_missing(&Conversion::Date { format: None, has_nanoseconds: false })
                     })?
                 }
+                Conversion::Boolean => contains_missing(&Conversion::Numbers)
+                    .or_else(|_| contains_missing(&Conversion::Boolean))?,
                 conversion => contains_missing(conversion)?,
             };
             if is_contained {
@@ -577,9 +583,10 @@ impl Compiler<'_> {
         upper: &Option<RangeBound>,
     ) -> Result<Node> {
         let predicate = Predicate::Range { lower: lower.clone(), upper: upper.clone() };
+        // Refuses a field that is only in `_source`.
+        self.resolver.resolve_values(name, Usage::Keys)?;
         let mut parts = self.resolver.resolve_name(name)?;
         let class = match (parts.first().map(|(_, class)| class), range_type) {
-            (None, _) => return Ok(Node::None),
             (Some(FieldClass::Undeclared { .. } | FieldClass::Typed(Conversion::Ip)), RangeType::Ip) => {
                 FieldClass::Typed(Conversion::Ip)
             }
@@ -598,13 +605,23 @@ impl Compiler<'_> {
                 let options = ValueOptions { has_text_dates: false, has_text_scalars: false, ..*options };
                 FieldClass::Undeclared { has_keyword_strings: false, is_named: true, options }
             }
+            (Some(class @ FieldClass::Typed(Conversion::Boolean)), _) => class.clone(),
             _ => {
                 // Refuses keyword, text and ip fields.
                 self.resolver.resolve_values(name, Usage::Numbers)?;
-                return self.compile_query(&Query::from_predicate(name, predicate));
+                return self.compile_query(&Query::from_field(FieldPattern::from_name(name), predicate));
             }
         };
-        let node = self.compile_counted(&predicate, &class, false)?;
+        let node = match (&class, read_range(&Conversion::Numbers, lower, upper)) {
+            (FieldClass::Typed(Conversion::Boolean), Ok(range)) => {
+                select_booleans(&Conversion::Boolean, &range)
+            }
+            (FieldClass::Undeclared { .. }, Ok(range)) => Node::create_union(vec![
+                self.compile_counted(&predicate, &class, false)?,
+                select_booleans(&Conversion::Metric, &range),
+            ]),
+            _ => self.compile_counted(&predicate, &class, false)?,
+        };
         let fields = SelectedFields::One { name: name.to_owned(), source: parts.swap_remove(0).0, node };
         Ok(Node::Fields { selectors: vec![FieldSelector { boost: 1.0, fields }], tie_breaker: 0.0 })
     }

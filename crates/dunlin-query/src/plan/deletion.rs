@@ -3,9 +3,10 @@
 //! Invariant: a deletion matches no row that the same search does not. Where a search would guess, and the guess could
 //! add matches, the deletion fails or takes only the rows that match in every reading.
 
+use std::collections::BTreeSet;
 use std::hash::Hash;
 
-use dunlin_core::{Mapping, Result, ValueOptions, format_error, matches_wildcard};
+use dunlin_core::{Error, Mapping, Result, ValueOptions, format_error, matches_wildcard};
 
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
 use super::pattern::split_boost;
@@ -19,7 +20,7 @@ const MAX_UNDECIDED_FIELD_COUNT: usize = 4;
 
 /// Visits the clauses whose value must fit their fields: ranges, and negated clauses. A negated clause that cannot match
 /// selects every row.
-fn visit_checked_clauses(
+pub(super) fn visit_checked_clauses(
     query: &Query,
     is_negated: bool,
     visit: &mut dyn FnMut(&[FieldPattern], &Predicate),
@@ -53,15 +54,28 @@ fn is_range(predicate: &Predicate) -> bool {
     matches!(predicate, Predicate::Range { .. } | Predicate::Match(MatchOptions { comparison: Some(_), .. }))
 }
 
+fn selects_all_fields(fields: &[FieldPattern]) -> bool {
+    fields.iter().any(|field| field.has_wildcard() && field.pattern.bytes().all(|byte| byte == b'*'))
+}
+
+/// How the value of a checked clause fits one field.
+enum Fit {
+    /// The field is undeclared and has no value.
+    Absent,
+    Whole,
+    /// It fits the field's strings, and the error says why it does not fit the other values.
+    OnlyStrings(Error),
+}
+
 /// The names and patterns of `fields`, with the default fields in place of their placeholder.
-fn list_patterns(fields: &[FieldPattern], resolver: &mut FieldResolver) -> Vec<String> {
+fn list_patterns(fields: &[FieldPattern], resolver: &mut FieldResolver) -> Vec<FieldPattern> {
     let defaults = resolver.get_mapping().get_default_fields();
     defaults.hash(&mut resolver.hasher);
     match (fields, defaults) {
-        ([field], Some(defaults)) if field.pattern == DEFAULT_FIELDS_PATTERN => {
-            defaults.iter().map(|text| split_boost(text).0.to_owned()).collect()
+        ([field], Some(defaults)) if field.selects_default_fields() => {
+            defaults.iter().map(|text| FieldPattern::new(split_boost(text).0, 1.0)).collect()
         }
-        _ => fields.iter().map(|field| field.pattern.clone()).collect(),
+        _ => fields.to_vec(),
     }
 }
 
@@ -73,17 +87,24 @@ struct CheckedField {
     inspected_path: Option<String>,
 }
 
+/// Of a pattern's paths, those that a dynamic template types are listed if they are in `inspected_fields`.
 fn list_checked_fields(
     fields: &[FieldPattern],
     predicate: &Predicate,
+    inspected_fields: &[StringlessField],
     resolver: &mut FieldResolver,
 ) -> Vec<CheckedField> {
     let (mapping, mut checked_fields) = (resolver.get_mapping(), Vec::new());
-    for pattern in list_patterns(fields, resolver) {
+    for field in list_patterns(fields, resolver) {
+        let pattern = &field.pattern;
         let mut names = vec![pattern.as_str()];
-        if pattern.contains('*') {
+        if field.has_wildcard() {
             let declared_names = mapping.fields.keys().map(String::as_str).chain([TIMESTAMP_FIELD]);
-            names = declared_names.filter(|name| matches_wildcard(&pattern, name)).collect();
+            let typed_paths = inspected_fields.iter().map(|field| field.pattern.as_str());
+            let typed_paths =
+                typed_paths.filter(|path| !path.contains('*') && mapping.find_field(path).is_some());
+            names =
+                declared_names.chain(typed_paths).filter(|name| matches_wildcard(pattern, name)).collect();
             let options =
                 ValueOptions { has_text_dates: mapping.has_text_dates(), ..ValueOptions::default() };
             options.hash(&mut resolver.hasher);
@@ -94,7 +115,7 @@ fn list_checked_fields(
                     Some(_) => FieldClass::Typed(Conversion::Strings),
                     None => FieldClass::Undeclared { has_keyword_strings: false, is_named: true, options },
                 },
-                inspected_path: Some(path.unwrap_or(&pattern).to_owned()),
+                inspected_path: Some(path.unwrap_or(pattern).to_owned()),
             });
         }
         for name in names {
@@ -179,7 +200,7 @@ fn check_range(
     }
 }
 
-/// Fails unless `predicate` fits one of `kinds`, which has no strings.
+/// Fails unless `predicate` fits the dates, numbers or booleans among `kinds`, if it has any.
 fn check_kinds(predicate: &Predicate, kinds: ValueKinds) -> Result<()> {
     let conversions = [
         (kinds.has_dates, DATE),
@@ -194,7 +215,7 @@ fn check_kinds(predicate: &Predicate, kinds: ValueKinds) -> Result<()> {
 }
 
 /// Makes each clause without a token also compare the whole values of its text fields, as `user.keyword:"-"` does.
-fn add_keyword_fields(query: &mut Query, resolver: &mut FieldResolver) {
+pub(super) fn add_keyword_fields(query: &mut Query, resolver: &mut FieldResolver) {
     let mut add_fields = |query: &mut Query| add_keyword_fields(query, resolver);
     match query {
         Query::ConstantScore(query) | Query::Boost { query, .. } => add_fields(query),
@@ -210,16 +231,21 @@ fn add_keyword_fields(query: &mut Query, resolver: &mut FieldResolver) {
             if list_equal_values(predicate).is_some_and(|values| !values.iter().any(Literal::has_tokens)) =>
         {
             let mut patterns = list_patterns(fields, resolver);
-            for field in list_checked_fields(fields, predicate, resolver) {
+            let is_literal = fields.iter().any(|field| field.is_literal);
+            for field in list_checked_fields(fields, predicate, &[], resolver) {
                 if let FieldClass::Text { .. } | FieldClass::Undeclared { has_keyword_strings: false, .. } =
                     field.class
                 {
                     let declared = resolver.get_mapping().fields.get(&field.name);
                     let path = declared.and_then(|field| field.source_path.as_ref()).unwrap_or(&field.name);
-                    patterns.push(format!("{path}{KEYWORD_SUFFIX}"));
+                    patterns.push(FieldPattern {
+                        pattern: format!("{path}{KEYWORD_SUFFIX}"),
+                        boost: 1.0,
+                        is_literal,
+                    });
                 }
             }
-            *fields = patterns.into_iter().map(|pattern| FieldPattern { pattern, boost: 1.0 }).collect();
+            *fields = patterns;
         }
         Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } | Query::Field(_) => {}
     }
@@ -259,32 +285,49 @@ impl SearchResult {
         };
         fields.iter().filter_map(add_kinds).filter(StringlessField::has_text).collect()
     }
+
+    /// The paths of the patterns in `fields` that this result lists by themselves, because a dynamic template types them.
+    pub fn list_typed_paths(&self, fields: &[StringlessField]) -> Vec<StringlessField> {
+        let keys = BTreeSet::from_iter(
+            fields.iter().map(|field| format_field_key(&field.index_name, &field.pattern)),
+        );
+        let create_field = |(key, &kinds): (&String, _)| {
+            let (index_name, path) = key.split_once('/').filter(|_| !keys.contains(key))?;
+            Some(StringlessField {
+                index_name: index_name.to_owned(),
+                pattern: path.to_owned(),
+                has_text_dates: false,
+                kinds,
+            })
+        };
+        self.fields.iter().filter_map(create_field).collect()
+    }
 }
 
 impl SearchRequest {
-    /// Whether this is a deletion with a range whose check needs to know of dates among other strings.
-    pub fn has_checked_range(&self) -> bool {
-        let mut has_range = false;
+    /// Whether this is a deletion with a clause whose check needs to know of dates among other strings.
+    pub fn checks_dates(&self) -> bool {
+        let mut checks_dates = false;
         visit_checked_clauses(&self.query, false, &mut |fields, predicate| {
-            has_range |= is_range(predicate) && fields.iter().any(|field| field.pattern != TIMESTAMP_FIELD)
+            checks_dates |= (is_range(predicate) || !selects_all_fields(fields))
+                && fields.iter().any(|field| field.pattern != TIMESTAMP_FIELD)
         });
-        self.is_deletion && has_range
+        self.is_deletion && checks_dates
     }
 
     /// The undeclared paths and patterns whose kinds of values [`Self::create_deletion_query`] needs.
     pub(super) fn list_checked_paths(&self, mapping: &Mapping) -> Vec<String> {
         let (mut paths, mut resolver) = (Vec::new(), FieldResolver::new(mapping));
         visit_checked_clauses(&self.query, false, &mut |fields, predicate| {
-            let fields = list_checked_fields(fields, predicate, &mut resolver);
+            let fields = list_checked_fields(fields, predicate, &[], &mut resolver);
             paths.extend(fields.into_iter().filter_map(|field| field.inspected_path));
         });
         paths
     }
 
-    /// Returns whether `field` is declared or has a value.
-    fn check_field(&self, field: &CheckedField, predicate: &Predicate) -> Result<bool> {
+    fn check_field(&self, field: &CheckedField, predicate: &Predicate) -> Result<Fit> {
         compile_predicate(predicate, &field.class)?;
-        let Some(path) = &field.inspected_path else { return Ok(true) };
+        let Some(path) = &field.inspected_path else { return Ok(Fit::Whole) };
         let inspected = self.stringless_fields.iter().find(|field| field.pattern == *path);
         let mut kinds = inspected.map(|field| field.kinds).unwrap_or_default();
         if matches!(field.class, FieldClass::Undeclared { options, .. } if options.has_text_scalars)
@@ -299,34 +342,38 @@ impl SearchRequest {
         if let Predicate::Range { lower, upper } = range {
             let literals: Vec<_> = lower.iter().chain(upper).map(|bound| &bound.value).collect();
             check_range(range, &literals, &field.class, kinds)?;
-        } else if matches!(field.class, FieldClass::Undeclared { .. })
-            && !kinds.has_strings
-            && !inspected.is_some_and(StringlessField::has_text)
+        } else if let FieldClass::Undeclared { options, .. } = field.class
+            && let Err(error) = check_kinds(
+                predicate,
+                ValueKinds { has_dates: kinds.has_dates && !options.has_text_dates, ..kinds },
+            )
         {
-            check_kinds(predicate, kinds)?;
+            let has_text = kinds.has_strings || kinds.has_dates && options.has_text_dates;
+            return if has_text { Ok(Fit::OnlyStrings(error)) } else { Err(error) };
         }
         // Without an entry, the request is compiled before the inspection.
-        Ok(inspected.is_none() || kinds != ValueKinds::default())
+        Ok(if inspected.is_none() || kinds != ValueKinds::default() { Fit::Whole } else { Fit::Absent })
     }
 
-    /// A range must fit each of its fields, and another predicate one of those that exist.
-    fn check_deleting_clause(
+    /// A range must fit each of its fields, and another predicate one of those that exist. If it fits only the strings
+    /// of fields that also hold other values, returns the error for [`super::negation::NegatedClause`].
+    pub(super) fn check_deleting_clause(
         &self,
         fields: &[FieldPattern],
         predicate: &Predicate,
         resolver: &mut FieldResolver,
-    ) -> Result<()> {
-        let mut first_error = None;
-        for field in list_checked_fields(fields, predicate, resolver) {
-            match self.check_field(&field, predicate) {
-                Ok(true) if !is_range(predicate) => return Ok(()),
-                Ok(_) => {}
-                Err(error) => {
-                    first_error.get_or_insert(error.add_context(format_args!("field [{}]", field.name)));
-                }
-            }
+    ) -> Result<Option<Error>> {
+        let (mut first_error, mut strings_error) = (None, None);
+        for field in list_checked_fields(fields, predicate, &self.stringless_fields, resolver) {
+            let (slot, error) = match self.check_field(&field, predicate) {
+                Ok(Fit::OnlyStrings(error)) if !selects_all_fields(fields) => (&mut strings_error, error),
+                Ok(Fit::Whole | Fit::OnlyStrings(_)) if !is_range(predicate) => return Ok(None),
+                Ok(_) => continue,
+                Err(error) => (&mut first_error, error),
+            };
+            slot.get_or_insert(error.add_context(format_args!("field [{}]", field.name)));
         }
-        first_error.map_or(Ok(()), Err)
+        first_error.filter(|_| strings_error.is_none()).map_or(Ok(strings_error), Err)
     }
 
     /// The query of a deletion in the indexes whose `stringless_fields` this request has.
@@ -337,7 +384,7 @@ impl SearchRequest {
                 "no document has the field [{path}]; to delete by the text of its clause, put that in double quotes"
             ));
         }
-        let mut result = Ok(());
+        let mut result = Ok(None);
         visit_checked_clauses(&self.query, false, &mut |fields, predicate| {
             if result.is_ok() {
                 result = self.check_deleting_clause(fields, predicate, resolver);

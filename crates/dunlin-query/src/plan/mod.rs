@@ -6,6 +6,7 @@ mod deletion;
 pub(crate) mod field;
 mod index_names;
 pub(crate) mod mixed;
+pub(crate) mod negation;
 pub(crate) mod node;
 mod pattern;
 mod predicate;
@@ -14,6 +15,7 @@ mod ranking;
 pub(crate) mod tokenless;
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 
 use aggregation::{AggregationPlan, HitPlan};
 use dunlin_core::{
@@ -53,6 +55,8 @@ pub struct SearchPlan {
     pub(crate) term_lists: Vec<AggregationPlan>,
     /// Each segment reports the kinds of its values at these paths. See [`mixed`].
     pub(crate) inspected_paths: BTreeMap<String, InspectedPath>,
+    /// For [`RequestKind::InspectFields`]: the mapping's rules, and the declared fields that those would type.
+    pub(crate) inspected_mapping: Mapping,
     /// Of everything but `time_range` that a partial result depends on.
     hash: u128,
     /// If no column is a costly one.
@@ -168,7 +172,16 @@ impl SearchPlan {
         }
         let time_range =
             extract_time_range(&mut request.query, &mut compiler.resolver, compiler.stringless_fields);
+        let mut inspected_mapping = Mapping::default();
         if request.kind == RequestKind::InspectFields {
+            if request.stringless_fields.iter().any(|field| field.pattern.contains('*')) {
+                inspected_mapping.rules.clone_from(&mapping.rules);
+                let fields =
+                    mapping.fields.iter().filter(|(name, _)| inspected_mapping.find_field(name).is_some());
+                inspected_mapping.fields =
+                    fields.map(|(name, field)| (name.clone(), field.clone())).collect();
+                inspected_mapping.hash(&mut compiler.resolver.hasher);
+            }
             let patterns = request.stringless_fields.iter().map(|field| field.pattern.clone());
             let usage = InspectedPath { needs_dates: request.is_deletion, ..InspectedPath::default() };
             compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, usage)));
@@ -232,6 +245,7 @@ impl SearchPlan {
             aggregations,
             term_lists,
             inspected_paths: compiler.inspected_paths,
+            inspected_mapping,
             hash: compiler.resolver.hasher.digest128(),
         };
         Ok(Self { row_cost: plan.estimate_row_cost(&|_, _| false), ..plan })

@@ -49,10 +49,10 @@ impl Compiler<'_> {
         query: &FieldQuery,
     ) -> Result<Vec<(f32, Vec<SelectedFields>)>> {
         let mapping = self.resolver.get_mapping();
-        let mut patterns: Vec<_> =
-            query.fields.iter().map(|field| (field.pattern.as_str(), field.boost)).collect();
+        let mut patterns = query.fields.clone();
         let mut selected = Vec::new();
-        if let ([(DEFAULT_FIELDS_PATTERN, _)], Some(defaults)) = (&patterns[..], mapping.get_default_fields())
+        if let ([field], Some(defaults)) = (&patterns[..], mapping.get_default_fields())
+            && field.selects_default_fields()
         {
             defaults.hash(&mut self.resolver.hasher);
             // Filebeat lists about 1,000 declared fields, which share a few compiled predicates.
@@ -60,12 +60,14 @@ impl Compiler<'_> {
             let (names, others): (Vec<_>, Vec<_>) = defaults.iter().map(String::as_str).partition(is_plain);
             selected
                 .push((1.0, vec![self.select_names("", &names.into_iter().collect(), &query.predicate)?]));
-            patterns = Vec::from_iter(others.into_iter().map(split_boost));
+            patterns = Vec::from_iter(
+                others.into_iter().map(split_boost).map(|(name, boost)| FieldPattern::new(name, boost)),
+            );
         }
-        for (pattern, boost) in patterns {
-            let fields = self.select_fields(pattern, query);
-            selected
-                .push((boost, fields.map_err(|error| error.add_context(format_args!("field [{pattern}]")))?));
+        for field in patterns {
+            let add_name =
+                |error: dunlin_core::Error| error.add_context(format_args!("field [{}]", field.pattern));
+            selected.push((field.boost, self.select_fields(&field, query).map_err(add_name)?));
         }
         Ok(selected)
     }

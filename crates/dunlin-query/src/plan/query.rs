@@ -128,7 +128,7 @@ impl Compiler<'_> {
         {
             let (value, fragment) = (Literal::from_text(text), Some(FragmentScope::TextAndKeywords));
             let text_query = FieldQuery {
-                fields: vec![FieldPattern { pattern: DEFAULT_FIELDS_PATTERN.to_owned(), boost: 1.0 }],
+                fields: vec![FieldPattern::new(DEFAULT_FIELDS_PATTERN, 1.0)],
                 predicate: Predicate::Phrase { value, slop: 0, is_prefix: false, fragment },
                 is_lenient: true,
                 ..*query
@@ -185,8 +185,12 @@ impl Compiler<'_> {
         })
     }
 
-    pub(super) fn select_fields(&mut self, pattern: &str, query: &FieldQuery) -> Result<Vec<SelectedFields>> {
-        let predicate = &query.predicate;
+    pub(super) fn select_fields(
+        &mut self,
+        field: &FieldPattern,
+        query: &FieldQuery,
+    ) -> Result<Vec<SelectedFields>> {
+        let (pattern, predicate) = (field.pattern.as_str(), &query.predicate);
         let select_one =
             |name: &str, source, node| SelectedFields::One { name: name.to_owned(), source, node };
         if pattern == "_id" {
@@ -206,7 +210,7 @@ impl Compiler<'_> {
             return Ok(vec![select_one(pattern, Source::IndexName, node)]);
         }
         let mut selected = Vec::new();
-        let has_wildcard = pattern.contains('*');
+        let has_wildcard = field.has_wildcard();
         let name = if has_wildcard { TIMESTAMP_FIELD } else { pattern };
         if matches_wildcard(pattern, name) {
             for (position, (source, class)) in self.resolver.resolve_name(name)?.into_iter().enumerate() {
@@ -230,7 +234,7 @@ impl Compiler<'_> {
                 self.adapt_to_mixed_paths(fields, predicate)?;
             }
             selected.push(fields);
-        } else if *predicate == Predicate::Exists {
+        } else if *predicate == Predicate::Exists && !field.is_literal {
             let mut children = self.select_pattern(&format!("{pattern}.*"), predicate)?;
             // The field's own `.keyword` and multi-fields would add values that the field ignores.
             if let SelectedFields::Pattern(fields) = &mut children {

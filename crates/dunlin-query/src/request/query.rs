@@ -122,6 +122,26 @@ pub struct FieldPattern {
     /// A dotted path, `_id` or `_index`. `*` stands for any characters, so `*` alone is every field.
     pub pattern: String,
     pub boost: f32,
+    /// `pattern` is one name, in which `*` is an ordinary character.
+    pub is_literal: bool,
+}
+
+impl FieldPattern {
+    pub fn new(pattern: impl Into<String>, boost: f32) -> Self {
+        Self { pattern: pattern.into(), boost, is_literal: false }
+    }
+
+    pub fn from_name(name: &str) -> Self {
+        Self { is_literal: name.contains('*'), ..Self::new(name, 1.0) }
+    }
+
+    pub(crate) fn has_wildcard(&self) -> bool {
+        !self.is_literal && self.pattern.contains('*')
+    }
+
+    pub(crate) fn selects_default_fields(&self) -> bool {
+        !self.is_literal && self.pattern == DEFAULT_FIELDS_PATTERN
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -272,11 +292,10 @@ impl Query {
 
     /// A strict predicate on one field or pattern.
     pub fn from_predicate(field: impl Into<String>, predicate: Predicate) -> Self {
-        Self::Field(FieldQuery {
-            fields: vec![FieldPattern { pattern: field.into(), boost: 1.0 }],
-            predicate,
-            tie_breaker: 0.0,
-            is_lenient: false,
-        })
+        Self::from_field(FieldPattern::new(field, 1.0), predicate)
+    }
+
+    pub fn from_field(field: FieldPattern, predicate: Predicate) -> Self {
+        Self::Field(FieldQuery { fields: vec![field], predicate, tie_breaker: 0.0, is_lenient: false })
     }
 }

@@ -205,10 +205,8 @@ impl RequestGenerator<'_> {
                 Operator::AndAcrossFields,
             );
         }
-        let fields = patterns
-            .iter()
-            .map(|pattern| FieldPattern { pattern: (*pattern).to_owned(), boost: self.pick(&[1.0, 2.0]) })
-            .collect();
+        let fields =
+            patterns.iter().map(|pattern| FieldPattern::new(*pattern, self.pick(&[1.0, 2.0]))).collect();
         Query::Field(FieldQuery { fields, predicate, tie_breaker: self.pick(&[0.0, 0.5]), is_lenient: true })
     }
 

@@ -435,7 +435,7 @@ impl Oracle<'_> {
 
     fn score_selected_fields(&self, document: &Document, query: &FieldQuery) -> Option<f32> {
         let mut scores = Vec::new();
-        for FieldPattern { pattern, boost } in &query.fields {
+        for FieldPattern { pattern, boost, .. } in &query.fields {
             let mut add_field = |name: &str, weight: f32| {
                 scores.push(
                     self.score_field(document, name, &query.predicate).map(|score| score * boost * weight),

@@ -15,6 +15,12 @@ use crate::SearchResponse;
 use crate::placement::Placement;
 use crate::routing::compute_time_range;
 
+fn check_completeness(response: &SearchResponse) -> Result<()> {
+    let timeout = response.timed_out.then(|| format_error!(Unavailable, "it exceeded its timeout"));
+    let cause = response.failures.first().map(|failure| failure.error.clone()).or(timeout);
+    cause.map_or(Ok(()), |cause| Err(create_incomplete_error(cause)))
+}
+
 impl RootSearch<'_> {
     /// Finds those of `possibly_stringless_fields` that hold no string in their index, and then searches. Segments outside
     /// the time range are read only if those inside it do not decide. Fails if an unread segment could change the answer.
@@ -31,7 +37,7 @@ impl RootSearch<'_> {
                 kind: RequestKind::InspectFields,
                 size: 0,
                 stringless_fields: fields.clone(),
-                is_deletion: self.request.has_checked_range(),
+                is_deletion: self.request.checks_dates(),
                 ..SearchRequest::default()
             });
             let inspection = RootSearch { request, time_range, ..*self };
@@ -39,13 +45,11 @@ impl RootSearch<'_> {
                 inspection.search_and_fetch(snapshot, view_failures.clone(), may_restart).await?;
             if is_deletion {
                 text_fields.extend(response.result.list_text_fields(&fields));
+                text_fields.extend(response.result.list_typed_paths(self.possibly_stringless_fields));
             }
             response.result.retain_stringless_fields(&mut fields);
-            if (is_deletion || !fields.is_empty()) && (response.timed_out || !response.failures.is_empty()) {
-                let cause = response.failures.into_iter().next().map(|failure| failure.error);
-                return Err(create_incomplete_error(
-                    cause.unwrap_or_else(|| format_error!(Unavailable, "it exceeded its timeout")),
-                ));
+            if is_deletion || !fields.is_empty() {
+                check_completeness(&response)?;
             }
             if fields.is_empty() || time_range == TimeRange::ALL {
                 break;
@@ -55,6 +59,17 @@ impl RootSearch<'_> {
         fields.append(&mut text_fields);
         let request =
             &Arc::new(SearchRequest { stringless_fields: fields, ..SearchRequest::clone(self.request) });
+        if request.may_have_negated_clauses() {
+            let (deletion, indexes) = (request.clone(), self.indexes.to_vec());
+            for clause in self.ticket.run_pool_job(move || deletion.list_negated_clauses(&indexes)).await? {
+                let request = &Arc::new(clause.create_count_request());
+                let count = RootSearch { request, time_range: TimeRange::ALL, ..*self };
+                let (response, _) =
+                    count.search_and_fetch(snapshot, view_failures.clone(), may_restart).await?;
+                check_completeness(&response)?;
+                clause.check_counts(&response.result)?;
+            }
+        }
         let search = RootSearch { request, time_range: compute_time_range(request, self.indexes), ..*self };
         search.search_and_fetch(snapshot, view_failures, may_restart).await
     }

@@ -86,7 +86,7 @@ pub fn create_index(number: u64, shards: &[u16]) -> Arc<IndexMetadata> {
 
 pub fn create_term_query(field: &str, value: &str) -> Query {
     Query::Field(FieldQuery {
-        fields: vec![FieldPattern { pattern: field.to_owned(), boost: 1.0 }],
+        fields: vec![FieldPattern::new(field, 1.0)],
         predicate: Predicate::Term { value: Literal::from_text(value), is_case_insensitive: false },
         tie_breaker: 0.0,
         is_lenient: false,

@@ -17,6 +17,9 @@ async fn refuses_ambiguous_deletions() {
         client,
         refuses_conflicting_options,
         refuses_values_that_do_not_fit,
+        refuses_negated_words_on_mostly_numeric_fields,
+        checks_template_types_through_patterns,
+        reads_names_of_single_fields_literally,
         reads_tokenless_clauses_narrowly,
         excludes_indexes_by_alias_and_pattern
     );
@@ -132,6 +135,64 @@ async fn refuses_values_that_do_not_fit(client: Client) {
         assert_eq!(client.fetch_json(&format!("POST /{index}/_count"), search).await["count"], 1);
         assert_eq!(delete_matches(&client, index, json!({"range": {"seen": {"lt": "2027-01-01"}}})).await, 1);
         assert_eq!(delete_matches(&client, index, negate(json!({"term": {"absent": "abc"}}))).await, 1);
+    }
+}
+
+async fn refuses_negated_words_on_mostly_numeric_fields(client: Client) {
+    let sources = [
+        json!({"status": 200, "bytes": 5, "flag": true, "seen": "2026-01-02T03:04:05Z", "message": "sent"}),
+        json!({"status": 503, "bytes": 7, "flag": false, "seen": "2026-01-03T03:04:05Z", "message": "failed"}),
+        json!({"status": "unknown", "bytes": "-", "flag": "", "seen": "never", "message": 404}),
+    ];
+    write_sources(&client, "negated", &sources).await;
+    for field in ["status", "stat*", "bytes", "flag", "seen"] {
+        client
+            .assert_error(&format!("POST /negated/_delete_by_query?q=NOT {field}:abc"), "", 400, "[abc]")
+            .await;
+    }
+    for (text, count) in [
+        ("NOT status:unknown", 2),
+        (r#"NOT bytes.keyword:"-""#, 2),
+        ("NOT status:5*", 2),
+        ("NOT message:abc", 3),
+        ("NOT abc", 3),
+    ] {
+        write_sources(&client, "negated", &sources).await;
+        assert_eq!(delete_matches(&client, "negated", create_query_string(text)).await, count, "{text}");
+    }
+}
+
+async fn checks_template_types_through_patterns(client: Client) {
+    let templates = json!([{"addresses": {"match": "*_ip", "mapping": {"type": "ip"}}}]);
+    client.fetch_json("PUT /typed-paths", json!({"mappings": {"dynamic_templates": templates}})).await;
+    let sources =
+        [json!({"client_ip": "10.0.0.1", "status": 200}), json!({"client_ip": "10.0.0.2", "status": 503})];
+    write_sources(&client, "typed-paths", &sources).await;
+    for text in ["NOT client*:abc", "NOT client*:>abc", "NOT *_ip:abc"] {
+        client
+            .assert_error(&format!("POST /typed-paths/_delete_by_query?q={text}"), "", 400, "client_ip")
+            .await;
+    }
+    for text in ["stat*:<400", "NOT client*:10.0.0.1"] {
+        assert_eq!(delete_matches(&client, "typed-paths", create_query_string(text)).await, 1, "{text}");
+    }
+}
+
+async fn reads_names_of_single_fields_literally(client: Client) {
+    let sources =
+        [json!({"count(*)": 0, "**": "err"}), json!({"count(*)": 7, "count(errors)": 0, "level": "err"})];
+    for query in [
+        json!({"term": {"count(*)": 0}}),
+        json!({"terms": {"count(*)": [0]}}),
+        json!({"range": {"count(*)": {"lt": 1}}}),
+        json!({"range": {"**": {}}}),
+        json!({"match": {"**": "err"}}),
+        json!({"prefix": {"**.keyword": "er"}}),
+        json!({"bool": {"must_not": {"term": {"count(*)": 7}}}}),
+    ] {
+        write_sources(&client, "literal", &sources).await;
+        assert_eq!(delete_matches(&client, "literal", query.clone()).await, 1, "{query}");
+        client.fetch_json("GET /literal/_doc/1", "").await;
     }
 }
 

@@ -13,6 +13,8 @@ async fn reads_values_as_their_fields_do() {
         compares_template_keywords_as_text,
         compares_mixed_keywords_as_numbers,
         refreshes_alias_of_multi_field,
+        counts_or_refuses_range_aggregations,
+        returns_numeric_dates_as_queries_read_them,
         applies_earlier_typed_templates,
         reads_patterns_as_named_fields,
         leaves_only_dates_to_an_earlier_template,
@@ -109,6 +111,44 @@ async fn refreshes_alias_of_multi_field(client: Client) {
     client.fetch_json("PUT /alias-limit/_mapping", json!({"properties": {"url": create_url(30)}})).await;
     check_hits(&client, "alias-limit", json!({"term": {"long": "/checkout"}}), &[0]).await;
     check_hits(&client, "alias-limit", json!({"term": {"short": "/checkout"}}), &[]).await;
+    // The field and its multi-field are equal before the last update.
+    for (limit, expected_ids) in [(2, &[][..]), (30, &[0])] {
+        client
+            .fetch_json("PUT /alias-limit/_mapping", json!({"properties": {"url": create_url(limit)}}))
+            .await;
+        check_hits(&client, "alias-limit", json!({"term": {"long": "/checkout"}}), expected_ids).await;
+        check_hits(&client, "alias-limit", json!({"term": {"short": "/checkout"}}), &[]).await;
+    }
+}
+
+async fn counts_or_refuses_range_aggregations(client: Client) {
+    let properties =
+        json!({"declared": {"type": "boolean"}, "static": {"dynamic": false}, "raw": {"enabled": false}});
+    let sources = [json!(true), json!(true), json!(false), Value::Null]
+        .map(|flag| json!({"declared": flag, "flag(*)": flag, "static": {"a": 1}, "raw": {"a": 1}}));
+    create_index(&client, "range-buckets", json!({"properties": properties}), &sources).await;
+    let create_search = |field| json!({"aggs": {"a": {"range": {"field": field, "missing": true, "ranges": [{"to": 0.5}, {"from": 1, "to": 2}, {"from": 2}]}}}});
+    for field in ["declared", "flag(*)"] {
+        let response = client.fetch_json("POST /range-buckets/_search", create_search(field)).await;
+        assert_eq!(
+            collect_values(&response["aggregations"]["a"]["buckets"], "/doc_count"),
+            json!([1, 3, 0]),
+            "{field}"
+        );
+    }
+    for (field, option) in [("static.a", "dynamic: false"), ("raw.a", "enabled: false")] {
+        let search = json!({"aggs": {"a": {"range": {"field": field, "ranges": [{"from": 0}]}}}});
+        client.assert_error("POST /range-buckets/_search", search, 400, option).await;
+    }
+}
+
+async fn returns_numeric_dates_as_queries_read_them(client: Client) {
+    let sources = [json!({"day": 2026}), json!({"day": "2026"})];
+    create_index(&client, "years", json!({"properties": {"day": {"type": "date"}}}), &sources).await;
+    let search = json!({"fields": ["day"], "sort": {"day": {"format": "strict_date_optional_time"}}});
+    let hits = &client.fetch_json("POST /years/_search", search).await["hits"]["hits"];
+    assert_eq!(collect_values(hits, "/fields/day"), collect_values(hits, "/sort"));
+    assert_eq!(hits[0]["sort"][0], "1970-01-01T00:00:02.026Z");
 }
 
 async fn applies_earlier_typed_templates(client: Client) {
