@@ -1,12 +1,7 @@
 """A bulk within the limit of 1,000,000 actions succeeds on an idle cluster, at least when it is retried.
 
 Trigger: one bulk of 44 MB updates 1,000,000 stored documents. The control updates 100,000.
-
-Cause: the owner resolves about 100,000 stored ids a second, and the router's fixed deadline of 8.5 s
-(dunlin-router/src/write.rs) covers the whole bulk, whose records are logged in order.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

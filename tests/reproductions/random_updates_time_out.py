@@ -3,13 +3,8 @@
 Trigger: 128 clients send bulks of 1,000 updates of random ids to an index of 2,000,000 log lines, for 40
 s, while the indexer has one core. The script also checks that no bulk with a 429 was applied. The
 control has 2 clients.
-
-Cause: admission (dunlin-indexer/src/admission.rs) counts a batch's bytes, not the segment chunks that its
-look-ups read (shard/segment_reads.rs), so admitted bulks queue past the router's deadline and get 503.
-`is_store_unreachable` reads only the age of the last probe, which a node without spare CPU also delays.
 """
 
-# Expected failure: depends on timing
 # Duration: 90 s
 
 import itertools

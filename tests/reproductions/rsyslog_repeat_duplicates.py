@@ -1,14 +1,8 @@
 """Dunlin's own retries never store a line twice.
 
-Trigger: one bulk without ids has rsyslog's headers, and the store stalls for 12 s. The client sends it
-once.
+Trigger: one bulk without ids has rsyslog's headers, and the store stalls for 12 s. The client sends it once.
 The control adds a `User-Agent`.
-
-Cause: `dispatch_request` (dunlin-api/src/transport/dispatch.rs) calls the handler again after a timeout.
-The new call has new batch ids, so the owner does not recognize the batch that it has logged already.
 """
-
-# Expected failure: depends on timing
 
 import time
 from typing import Any

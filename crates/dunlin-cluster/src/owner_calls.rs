@@ -35,6 +35,17 @@ impl Membership {
         &self,
         shard: ShardId,
         deadline: MonotonicTime,
+        attempt: impl FnMut(Arc<Member>) -> F,
+    ) -> Result<T> {
+        let expiry = async { self.get_environment().sleep_until(deadline).await };
+        self.run_at_shard_owner_until(shard, expiry, attempt).await
+    }
+
+    /// As `run_at_shard_owner`, with the completion of `expiry` as the deadline.
+    pub async fn run_at_shard_owner_until<T, F: Future<Output = Result<T>>>(
+        &self,
+        shard: ShardId,
+        expiry: impl Future<Output = ()>,
         mut attempt: impl FnMut(Arc<Member>) -> F,
     ) -> Result<T> {
         let environment = self.get_environment();
@@ -76,8 +87,10 @@ impl Membership {
                 }
             }
         };
-        if let Some(result) = environment.run_until(deadline, attempts).await {
-            return result;
+        tokio::select! {
+            biased;
+            result = attempts => return result,
+            () = expiry => {}
         }
         let cause = match last_error {
             _ if is_attempt_running => "its owner did not answer in time".to_owned(),

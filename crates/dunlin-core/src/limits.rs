@@ -34,8 +34,12 @@ pub const ACKNOWLEDGEMENT_LEASE: Duration = Duration::from_secs(1);
 pub const VIEW_LEASE: Duration = Duration::from_secs(300);
 /// A node waits this many times a lease's duration to outlast it, since monotonic clocks drift under 10%.
 pub const CLOCK_DRIFT_FACTOR: f64 = 1.1;
-/// A write is answered within this time, which is below the 10 s timeout of common clients.
+/// A write fails after this time without progress. It is below the 10 s timeout of common clients.
 pub const WRITE_TIMEOUT: Duration = Duration::from_millis(8_500);
+/// A write fails after this time even if it makes progress.
+pub const MAX_WRITE_DURATION: Duration = Duration::from_secs(300);
+/// An owner logs or refuses a batch this long before its deadline. A later decision would leave the outcome unknown.
+pub const WRITE_RESPONSE_TIME: Duration = Duration::from_secs(1);
 /// By default, an owner refuses a write that it has delayed for this long.
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 /// A search that has no confirmed view after this long is incomplete.

@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 use crate::accounting::Reservation;
 use crate::node::create_not_owner_error;
 use crate::shard::Shard;
+use crate::state::tombstones::estimate_tombstone_bytes;
 
 /// The memory of a buffered operation, apart from its id and source.
 pub(crate) const OPERATION_BYTES: usize = 96;
@@ -84,6 +85,14 @@ fn compute_threshold(shard: &Shard, batch: &BatchSummary) -> f64 {
     let byte_count =
         (batch.byte_count as f64 + operation_count * OPERATION_BYTES as f64).min(MAX_UNCHECKED_BYTES as f64);
     (threshold - overdue_weight * byte_count / node.config.max_uncommitted_bytes as f64).max(MIN_THRESHOLD)
+}
+
+/// For a batch that takes `byte_count` of memory, which exceeds `MAX_UNCHECKED_BYTES`.
+fn compute_large_batch_threshold(shard: &Shard, byte_count: usize) -> f64 {
+    let (weight, min_threshold) =
+        if shard.get_overdue_bytes() > 0 { (5.0, 0.0) } else { (1.0, MIN_THRESHOLD) };
+    let budget = shard.node.config.max_uncommitted_bytes as f64;
+    (HEAVIEST_WRITER_PRESSURE - weight * byte_count as f64 / budget).max(min_threshold)
 }
 
 fn is_store_unreachable(shard: &Shard) -> bool {
@@ -180,14 +189,17 @@ pub(crate) async fn check_admission(shard: &Shard, batch: Option<BatchSummary>) 
     let node = &shard.node;
     if let Some(batch) = batch {
         let start_time = node.get_time();
-        if wait_for_budget(
-            shard,
-            batch.byte_count,
-            compute_threshold(shard, &batch),
-            node.config.admission_timeout,
-        )
-        .await?
-        {
+        let mean_id_length = batch.deleted_id_bytes / batch.delete_count.max(1);
+        shard.reserve_tombstone_memory(
+            batch.tenant,
+            batch.delete_count.saturating_mul(estimate_tombstone_bytes(mean_id_length)),
+        )?;
+        let threshold = match batch.byte_count > MAX_UNCHECKED_BYTES {
+            true => compute_large_batch_threshold(shard, batch.byte_count),
+            false => compute_threshold(shard, &batch),
+        };
+        let delayed_bytes = batch.byte_count.min(2 * MAX_UNCHECKED_BYTES);
+        if wait_for_budget(shard, delayed_bytes, threshold, node.config.admission_timeout).await? {
             check_remaining_time(shard, node.get_time() - start_time)?;
             let (reservation, environment) =
                 (node.expected_bytes.reserve_bytes(batch.byte_count), node.environment.clone());
@@ -210,7 +222,12 @@ pub(crate) async fn check_admission(shard: &Shard, batch: Option<BatchSummary>) 
 fn summarize_batch(batch: &WriteBatch) -> BatchSummary {
     let mut operation_counts: Vec<_> = batch.indexes.iter().map(|index| (index.uuid, 0)).collect();
     batch.operations.iter().for_each(|operation| operation_counts[operation.index as usize].1 += 1);
-    BatchSummary { byte_count: batch.payload.len(), operation_counts, tenant: batch.tenant }
+    BatchSummary {
+        byte_count: batch.payload.len(),
+        operation_counts,
+        tenant: batch.tenant,
+        ..BatchSummary::default()
+    }
 }
 
 /// The memory of `batch` once it is buffered.
@@ -235,9 +252,7 @@ pub(crate) async fn admit_batch(
     let total_bytes = byte_count + column_bytes;
     let timeout = node.config.admission_timeout.min(batch.admission_timeout.unwrap_or(Duration::MAX));
     if total_bytes > MAX_UNCHECKED_BYTES {
-        let (weight, min_threshold) =
-            if shard.get_overdue_bytes() > 0 { (5.0, 0.0) } else { (1.0, MIN_THRESHOLD) };
-        let threshold = (HEAVIEST_WRITER_PRESSURE - weight * total_bytes as f64 / budget).max(min_threshold);
+        let threshold = compute_large_batch_threshold(shard, total_bytes);
         // With its whole size, it would fill the queue of delayed writes alone.
         let wait = wait_for_budget(shard, byte_count.min(2 * MAX_UNCHECKED_BYTES), threshold, timeout);
         // Logging a large batch takes much of the remaining time.

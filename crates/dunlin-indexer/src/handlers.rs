@@ -5,9 +5,9 @@ use std::sync::Arc;
 use dunlin_cluster::RpcServer;
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::{
-    ChangeIndexesRequest, CheckAdmissionRequest, ExpungeDeletesRequest, GetRequest, ReadChunksRequest,
-    ReadLeaseRequest, ReadRowsRequest, RefreshRequest, RenewLeaseRequest, Rpc, ShardStatusRequest,
-    ViewRequest, ViewRequirement, ViewResponse, WriteBatch,
+    BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest, ExpungeDeletesRequest, GetRequest,
+    ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest, RenewLeaseRequest, Rpc,
+    ShardStatusRequest, ViewRequest, ViewRequirement, ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -29,12 +29,15 @@ where
 }
 
 pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
-    register_handler(node, server, |node, batch: WriteBatch| async move {
+    register_handler(node, server, |node, mut batch: WriteBatch| async move {
         if node.get_shard(batch.shard, Shard::is_writable).is_err()
             && node.delayed_bytes.get_bytes() < node.config.max_uncommitted_bytes / 2
         {
             let _reservation = node.delayed_bytes.reserve_bytes(batch.payload.len());
+            let start_time = node.get_time();
             node.park_request(&[batch.shard], |&shard| shard, Shard::is_writable).await;
+            batch.admission_timeout =
+                batch.admission_timeout.map(|timeout| timeout.saturating_sub(node.get_time() - start_time));
         }
         node.get_shard(batch.shard, Shard::is_writable)?.write_batch(batch).await
     });
@@ -42,6 +45,11 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         node.park_request(&[request.shard], |&shard| shard, Shard::is_writable).await;
         let shard = node.get_shard(request.shard, Shard::is_writable)?;
         check_admission(&shard, request.batch).await
+    });
+    register_handler(node, server, |node, request: BatchProgressRequest| async move {
+        let shard = node.get_shard(request.shard, Shard::is_writable)?;
+        check_admission(&shard, None).await?;
+        Ok(shard.running_batches.get_progress_time(request.batch).map(|time| node.get_time() - time))
     });
     register_handler(node, server, |node, request: GetRequest| async move {
         node.wait_for_shard(request.shard).await?.get_documents(&request.documents, request.options).await

@@ -35,6 +35,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(400);
 /// Each has about 8 MiB at most, and one message counts as at most half of them.
 pub(crate) const MAX_DECODED_CONTINUATION_COUNT: usize = 24;
 
+/// The ids of one index that writes may look up in segments at once.
+pub(crate) const LOOKUP_IDS_PER_CORE: usize = 2_048;
+
 pub(crate) struct Node {
     pub environment: Environment,
     pub store: Store,
@@ -69,6 +72,8 @@ pub(crate) struct Node {
     /// By a hash of the index. A batch holds one from its first merge outside the shard's lock until it is logged, so
     /// that concurrent updates of a large document do not void each other's merges.
     pub update_locks: [tokio::sync::Mutex<()>; 256],
+    /// By a hash of the index, so that a segment that cannot be read delays no other index. One permit per id of a batch.
+    pub lookup_permits: [Semaphore; 256],
     pub field_sampler: Arc<FieldSampler>,
     pub recovery: Recovery,
     /// The shards whose history could not be loaded. They are claimed only with their whole manifest.
@@ -124,6 +129,9 @@ impl Node {
             warming_permits: Semaphore::new(config.max_merge_bytes as usize / 2),
             upload_limiter: UploadLimiter::new(environment),
             update_locks: std::array::from_fn(|_| Default::default()),
+            lookup_permits: std::array::from_fn(|_| {
+                Semaphore::new(LOOKUP_IDS_PER_CORE * environment.get_core_count())
+            }),
             field_sampler: Arc::default(),
             recovery: Recovery::default(),
             damaged_histories: Mutex::default(),

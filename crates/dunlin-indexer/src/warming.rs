@@ -76,7 +76,7 @@ pub(crate) async fn warm_shard(shard: &Arc<Shard>, is_failover: bool) {
     let mut segments = shard.list_committed_segments(|_| true);
     let load_id_hashes = |uuid| async move {
         let window = shard.state.lock().indexes.get(&uuid).and_then(|index| node.find_id_window(index));
-        drop(shard.scan_index(uuid, Vec::new(), window, None).await)
+        drop(shard.scan_index(uuid, Vec::new(), window, None, None).await)
     };
     let id_indexes = list_id_indexes(node, segments.iter());
     stream::iter(id_indexes).for_each_concurrent(CONCURRENT_INDEX_COUNT, load_id_hashes).await;

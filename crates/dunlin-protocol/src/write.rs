@@ -34,7 +34,7 @@ pub struct WriteBatch {
     /// The write has passed admission as a whole, and its other batches may be logged already. So this one is
     /// delayed only at the owner's hard limits.
     pub is_admitted: bool,
-    /// Shortens the owner's wait for admission, so that a refusal arrives before the sender's deadline.
+    /// Shortens the owner's wait for admission and look-ups, so that a refusal arrives before the sender's deadline.
     pub admission_timeout: Option<std::time::Duration>,
     /// A hash of the API key's id.
     pub tenant: Option<u64>,
@@ -236,11 +236,13 @@ pub enum Headroom {
 }
 
 /// What admission needs to know of a batch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BatchSummary {
     /// Of the uncompressed payload.
     pub byte_count: usize,
     pub operation_counts: Vec<(IndexUuid, u32)>,
+    pub delete_count: usize,
+    pub deleted_id_bytes: usize,
     pub tenant: Option<u64>,
 }
 
@@ -253,3 +255,13 @@ pub struct CheckAdmissionRequest {
 }
 
 declare_rpc!(109, CheckAdmissionRequest => Headroom);
+
+/// Asks for the time since a running [`WriteBatch`] last made progress. The response is `None` if it has made none or is not
+/// running, and `Unavailable` if the owner does not reach the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchProgressRequest {
+    pub shard: ShardId,
+    pub batch: BatchId,
+}
+
+declare_rpc!(108, BatchProgressRequest => Option<std::time::Duration>);

@@ -13,10 +13,17 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::batch::BatchPlan;
-use crate::{BulkWrite, Router};
+use crate::{BulkWrite, ItemAction, Router};
 
 /// Counted from when the request was sent, so a slow response grants nothing.
 const HEADROOM_LIFETIME: Duration = Duration::from_secs(1);
+/// Headroom does not cover the memory of tombstones, so a write with this many deletes always asks its shards.
+const MIN_CHECKED_DELETE_COUNT: usize = 128;
+
+pub(crate) fn has_many_deletes(write: &BulkWrite) -> bool {
+    let mut deletes = write.items.iter().filter(|item| matches!(item.action, ItemAction::Delete));
+    deletes.nth(MIN_CHECKED_DELETE_COUNT - 1).is_some()
+}
 
 /// Until when each shard counts as having ample headroom.
 #[derive(Default)]
@@ -38,9 +45,14 @@ impl HeadroomCache {
 
 fn summarize_plan(plan: &BatchPlan, write: &BulkWrite) -> BatchSummary {
     let operation_counts = plan.indexes.iter().map(|index| (index.uuid, 0)).collect();
-    let mut summary = BatchSummary { byte_count: 0, operation_counts, tenant: write.tenant };
+    let mut summary = BatchSummary { operation_counts, tenant: write.tenant, ..BatchSummary::default() };
     for planned in &plan.items {
-        summary.byte_count += write.items[planned.item_index].source.len();
+        let item = &write.items[planned.item_index];
+        if let (ItemAction::Delete, Some(id)) = (&item.action, &item.id) {
+            summary.delete_count += 1;
+            summary.deleted_id_bytes += id.len();
+        }
+        summary.byte_count += item.source.len();
         summary.operation_counts[planned.batch_index as usize].1 += 1;
     }
     summary
@@ -55,8 +67,9 @@ impl Router {
         deadline: MonotonicTime,
     ) -> Result<()> {
         let (now, mut checks) = (self.environment.get_monotonic_time(), FuturesUnordered::new());
+        let is_check_required = plans.len() > 1 && has_many_deletes(write);
         for (&shard, plan) in plans {
-            if !self.headroom.is_ample([shard], now) {
+            if is_check_required || !self.headroom.is_ample([shard], now) {
                 let request = CheckAdmissionRequest { shard, batch: Some(summarize_plan(plan, write)) };
                 checks.push(self.check_admission(request, deadline));
             }

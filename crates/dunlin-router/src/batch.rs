@@ -6,29 +6,30 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use dunlin_cluster::Member;
 use dunlin_core::codec::encode_message;
-use dunlin_core::limits::ADMISSION_TIMEOUT;
+use dunlin_core::limits::{MAX_WRITE_DURATION, WRITE_RESPONSE_TIME};
 use dunlin_core::{
-    CpuPriority, Error, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, Result, ShardId, Timestamp,
-    format_error,
+    CpuPriority, Error, ErrorKind, HashMap, HashSet, IndexUuid, Result, ShardId, Timestamp, format_error,
 };
 use dunlin_protocol::{
     Action, BatchId, BatchIndex, BatchOutcome, BatchPayload, BatchResponse, IndexMetadata, Operation,
     WriteBatch,
 };
 
+use crate::delivery::Delivery;
 use crate::{BulkWrite, ItemAction, Router, WriteItem};
 
 /// After an owner first refused a batch. It doubles each time.
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
 /// A refused batch is not repeated this close to its deadline.
 const MIN_RETRY_TIME: Duration = Duration::from_secs(3);
-/// An owner admits or refuses a batch this long before its deadline. A later decision would leave the outcome unknown.
-const RESPONSE_TIME: Duration = Duration::from_secs(1);
+/// A batch is not copied to change its `admission_timeout` by less.
+const TIMEOUT_PRECISION: Duration = Duration::from_millis(100);
 
 /// Compressing this takes about 2 ms, less than waiting for a pool thread that builds a segment.
 const MAX_INLINE_COMPRESSION_BYTES: usize = 1 << 20;
@@ -143,7 +144,7 @@ impl Router {
         plan: &BatchPlan,
         write: &BulkWrite,
         is_admitted: bool,
-        deadline: MonotonicTime,
+        delivery: Delivery,
     ) -> Result<PlanOutcome> {
         let extents = plan.list_extents(&write.items);
         let Some((first_extent, later_extents)) = extents.split_first() else { return Ok(Vec::new()) };
@@ -186,22 +187,27 @@ impl Router {
             };
             batch.continuations.push(encode_message(&continuation)?.into());
         }
-        let is_in_doubt = AtomicBool::new(false);
         let start_time = self.environment.get_monotonic_time();
+        batch.admission_timeout = Some(delivery.get_deadline() - WRITE_RESPONSE_TIME - start_time);
         let result = self
             .membership
-            .run_at_shard_owner(shard, deadline, |owner| {
-                self.deliver_batch(owner, &batch, plan, &is_in_doubt, deadline)
+            .run_at_shard_owner_until(shard, self.wait_for_expiry(&batch, &delivery), |owner| {
+                self.deliver_batch(owner, &batch, plan, &delivery)
             })
             .await;
         let now = self.environment.get_monotonic_time();
         if !write.wait_until_visible {
             self.slow_shards.record_batch(shard, result.is_ok().then(|| now - start_time), now);
         }
+        if let Err(error @ Error { kind: ErrorKind::OutcomeUnknown, .. }) = &result {
+            self.record_failure(shard, error);
+        }
         let (outcome, later_outcomes) =
-            result.map_err(|error| match is_in_doubt.load(Ordering::Relaxed) {
+            result.map_err(|error| match delivery.is_in_doubt.load(Ordering::Relaxed) {
                 true => Error { kind: ErrorKind::OutcomeUnknown, ..error },
-                false if error.kind.is_transient() => Error { kind: ErrorKind::Overloaded, ..error },
+                false if matches!(error.kind, ErrorKind::OutcomeUnknown | ErrorKind::TimedOut) => {
+                    Error { kind: ErrorKind::Unavailable, ..error }
+                }
                 false => error,
             })?;
         for index in plan.indexes.iter().filter(|index| outcome.hot_indexes.contains(&index.uuid)) {
@@ -240,34 +246,36 @@ impl Router {
         Ok(())
     }
 
-    /// Repeats the batch at one owner until it is applied. `is_in_doubt` stays set after a call that was
-    /// dropped or went unanswered, since a later refusal says nothing about that call.
+    /// Repeats the batch at one owner until it is applied.
     async fn deliver_batch(
         &self,
         owner: Arc<Member>,
         batch: &WriteBatch,
         plan: &BatchPlan,
-
-        is_in_doubt: &AtomicBool,
-        deadline: MonotonicTime,
+        delivery: &Delivery,
     ) -> Result<(BatchOutcome, Vec<BatchOutcome>)> {
         let mut batch = Cow::Borrowed(batch);
-        let mut backoff = OVERLOAD_BACKOFF;
+        let (mut backoff, is_in_doubt) = (OVERLOAD_BACKOFF, &delivery.is_in_doubt);
         loop {
-            self.wait_for_gate(batch.shard, deadline).await?;
+            self.wait_for_gate(batch.shard, delivery.get_deadline()).await?;
             let send_time = self.environment.get_monotonic_time();
-            let timeout = deadline - send_time;
-            if timeout < ADMISSION_TIMEOUT + RESPONSE_TIME {
-                batch.to_mut().admission_timeout = Some(timeout.saturating_sub(RESPONSE_TIME));
+            let timeout = delivery.get_deadline() - WRITE_RESPONSE_TIME - send_time;
+            if batch.admission_timeout.is_none_or(|previous| previous.abs_diff(timeout) > TIMEOUT_PRECISION) {
+                batch.to_mut().admission_timeout = Some(timeout);
             }
             let was_in_doubt = is_in_doubt.swap(true, Ordering::Relaxed);
-            let result =
-                self.membership.get_rpc_client().call_with_clone(&owner.rpc_address, &*batch, timeout).await;
+            let result = self
+                .membership
+                .get_rpc_client()
+                .call_with_clone(&owner.rpc_address, &*batch, MAX_WRITE_DURATION)
+                .await;
             let is_unanswered = result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown);
             is_in_doubt.store(was_in_doubt || is_unanswered, Ordering::Relaxed);
             if let Err(error) = &result {
                 self.record_failure(batch.shard, error);
             }
+            let now = self.environment.get_monotonic_time();
+            let remaining_time = delivery.get_deadline() - now;
             match result {
                 Ok(BatchResponse::Applied(outcome, headroom, later_outcomes)) => {
                     self.headroom.record_headroom(batch.shard, headroom, send_time);
@@ -275,13 +283,20 @@ impl Router {
                 }
                 Ok(BatchResponse::NeedMetadata(uuids)) => attach_metadata(batch.to_mut(), plan, uuids)?,
                 Err(error) if error.kind == ErrorKind::Overloaded => {
-                    if !batch.is_admitted
-                        || deadline - self.environment.get_monotonic_time() < MIN_RETRY_TIME + backoff
+                    if !delivery.record_refusal(now)
+                        && (!batch.is_admitted || remaining_time < MIN_RETRY_TIME + backoff)
                     {
                         return Err(error);
                     }
                     self.environment.sleep(self.environment.apply_jitter(backoff)).await;
-                    backoff *= 2;
+                    backoff = MAX_OVERLOAD_BACKOFF.min(2 * backoff);
+                }
+                // Another attempt would still be running at the deadline, and so turn this refusal into an unknown outcome.
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && remaining_time <= WRITE_RESPONSE_TIME + TIMEOUT_PRECISION =>
+                {
+                    return Err(Error { kind: ErrorKind::TimedOut, ..error });
                 }
                 Err(error) => return Err(error),
             }

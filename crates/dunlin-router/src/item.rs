@@ -21,6 +21,8 @@ pub struct BulkWrite {
     pub tenant: Option<u64>,
     /// Limits the indexes that the write creates.
     pub index_quota: Option<Arc<IndexQuota>>,
+    /// Replaces `WRITE_TIMEOUT` if it is longer.
+    pub min_timeout: std::time::Duration,
 }
 
 /// An index, alias or data stream. Several targets of a write may have one name.

@@ -7,6 +7,7 @@
 
 mod admission;
 mod batch;
+mod delivery;
 mod gate;
 mod get;
 mod item;

@@ -14,7 +14,9 @@ use dunlin_date::DateFormat;
 use dunlin_protocol::IndexMetadata;
 use futures::future::{join_all, try_join_all};
 
+use crate::admission::has_many_deletes;
 use crate::batch::{BatchPlan, MAX_BATCH_OPERATION_COUNT, PlanOutcome, PlannedItem};
+use crate::delivery::Delivery;
 use crate::linked_targets::LinkedTargets;
 use crate::shard_choice::choose_shard;
 use crate::{BulkOutcome, BulkWrite, Router, WriteItem, WrittenDocument};
@@ -124,14 +126,14 @@ impl WriteProgress<'_> {
 }
 
 impl Router {
-    /// Returns once every valid item is durable. Fails within `limits::WRITE_TIMEOUT`: with `OutcomeUnknown`
+    /// Returns once every valid item is durable. Fails after `limits::WRITE_TIMEOUT` without progress: with `OutcomeUnknown`
     /// if any item may have been written, and otherwise with `Overloaded`.
     pub async fn write_documents(&self, write: Arc<BulkWrite>) -> Result<BulkOutcome> {
         let arrival_time = self.environment.get_wall_time();
         let mut progress = WriteProgress {
             write: &write,
             arrival_time,
-            deadline: self.environment.get_monotonic_time() + WRITE_TIMEOUT,
+            deadline: self.environment.get_monotonic_time() + WRITE_TIMEOUT.max(write.min_timeout),
             indexes: vec![None; write.targets.len()],
             target_errors: HashMap::default(),
             linked_targets: LinkedTargets::default(),
@@ -249,8 +251,9 @@ impl Router {
 
     /// On success every item has an outcome. Only the first round reads the catalog cache.
     async fn route_items(&self, progress: &mut WriteProgress<'_>) -> Result<()> {
-        let (gate_deadline, mut is_admitted) = (progress.deadline - MIN_SEND_TIME, false);
+        let mut is_admitted = false;
         for round in 0..MAX_ROUTING_ROUNDS {
+            let gate_deadline = progress.deadline - MIN_SEND_TIME;
             let targets = progress.list_targets(progress.list_unrouted_items());
             let outdated_targets = match round {
                 0 => self.resolve_cached_targets(progress, &targets).await,
@@ -280,13 +283,7 @@ impl Router {
             // Consecutive batches for one owner share a system call and its packets.
             let (mut plans, cluster) = (Vec::from_iter(plans), self.membership.get_state());
             plans.sort_by_cached_key(|(shard, _)| cluster.get_shard_owner(*shard).map(|owner| owner.id));
-            let sends = plans.iter().map(|&(shard, ref plan)| {
-                self.send_batch(shard, plan, progress.write, is_admitted, progress.deadline)
-            });
-            let results = join_all(sends).await;
-            progress.may_have_written |= results.iter().any(|result| {
-                result.as_ref().err().is_none_or(|error| error.kind == ErrorKind::OutcomeUnknown)
-            });
+            let results = self.send_plans(progress, &plans, is_admitted).await;
             // The wait for the log has evicted them from the CPU cache, and the response names each.
             progress.indexes.iter().flatten().for_each(|index| index.prefetch());
             for (&(shard, ref plan), result) in plans.iter().zip(results) {
@@ -312,9 +309,51 @@ impl Router {
         Err(format_error!(Unavailable, "an index changed {MAX_ROUTING_ROUNDS} times during the write"))
     }
 
+    /// Sends each plan to its shard. If only some shards refuse theirs, those are repeated, since a retry by the client
+    /// would duplicate the lines of the others.
+    async fn send_plans(
+        &self,
+        progress: &mut WriteProgress<'_>,
+        plans: &[(ShardId, BatchPlan)],
+        is_admitted: bool,
+    ) -> Vec<Result<PlanOutcome>> {
+        let write = progress.write;
+        let send_plan = |plan_index: usize, deadline, is_partly_written| {
+            let delivery = Delivery::new(self.environment.get_monotonic_time(), deadline, is_partly_written);
+            self.send_batch(plans[plan_index].0, &plans[plan_index].1, write, is_admitted, delivery)
+        };
+        let mut results =
+            join_all((0..plans.len()).map(|plan_index| send_plan(plan_index, progress.deadline, false)))
+                .await;
+        let now = self.environment.get_monotonic_time();
+        if now >= progress.deadline {
+            // Either the write fails below, or a batch was applied after its deadline had been extended.
+            progress.deadline = now + WRITE_TIMEOUT;
+        }
+        let (mut refused_plans, mut has_failed) = (Vec::new(), false);
+        for (plan_index, result) in results.iter().enumerate() {
+            let kind = result.as_ref().err().map(|error| error.kind);
+            progress.may_have_written |= matches!(kind, None | Some(ErrorKind::OutcomeUnknown));
+            match kind {
+                Some(ErrorKind::Overloaded) => refused_plans.push(plan_index),
+                _ => has_failed |= kind.is_some_and(ErrorKind::is_transient),
+            }
+        }
+        if progress.may_have_written && !has_failed {
+            let repeats =
+                refused_plans.iter().map(|&plan_index| send_plan(plan_index, progress.deadline, true));
+            for (result, &plan_index) in join_all(repeats).await.into_iter().zip(&refused_plans) {
+                results[plan_index] = result;
+                progress.deadline = self.environment.get_monotonic_time() + WRITE_TIMEOUT;
+            }
+        }
+        results
+    }
+
     fn has_ample_headroom(&self, progress: &WriteProgress<'_>) -> bool {
         let shards = progress.indexes.iter().flatten().flat_map(|index| index.shards.iter().copied());
         self.headroom.is_ample(shards, self.environment.get_monotonic_time())
+            && !has_many_deletes(progress.write)
     }
 
     /// Asks the shards that the items will go to if they are valid.

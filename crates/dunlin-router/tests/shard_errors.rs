@@ -1,6 +1,7 @@
 //! What a write reports when one of its shards fails.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -8,7 +9,8 @@ use dunlin_catalog::{AutoCreate, CatalogClient, CatalogService, CatalogShard};
 use dunlin_cluster::{ClusterState, Member, Membership, MemoryNetwork, Role};
 use dunlin_core::{Environment, Epoch, Error, ErrorKind, NodeId, Result, SequenceNumber, ShardId};
 use dunlin_protocol::{
-    BatchOutcome, BatchResponse, CheckAdmissionRequest, Headroom, WriteBatch, WriteCondition,
+    BatchOutcome, BatchProgressRequest, BatchResponse, CheckAdmissionRequest, Headroom, WriteBatch,
+    WriteCondition,
 };
 use dunlin_router::{BulkWrite, ItemAction, Router, TargetName, WriteItem};
 
@@ -36,9 +38,9 @@ impl CatalogShard for EmptyCatalogShard {
     }
 }
 
-/// Writes one line to each of several indexes while `FAILING_SHARD` answers with `kind`. Returns for each item
-/// whether its index is on that shard, and its error.
-async fn write_lines(kind: ErrorKind) -> Result<Vec<(bool, Option<ErrorKind>)>> {
+/// Writes one line to each of several indexes while `FAILING_SHARD` answers with `kind` for `fault_seconds`.
+/// Returns for each item whether its index is on that shard, and its error.
+async fn write_lines(kind: ErrorKind, fault_seconds: u64) -> Result<Vec<(bool, Option<ErrorKind>)>> {
     let environment = Environment::create_seeded(1);
     let server = MemoryNetwork::new().start_server(&environment, "node:1").await?;
     let membership = Membership::create_static(&environment, server.get_client(), NodeId(0));
@@ -50,9 +52,12 @@ async fn write_lines(kind: ErrorKind) -> Result<Vec<(bool, Option<ErrorKind>)>> 
     let service = CatalogService::start(&environment, &server, membership.clone());
     service.attach_shard(Arc::new(EmptyCatalogShard));
     server.register_handler(|_: CheckAdmissionRequest| std::future::ready(Ok(Headroom::Ample)));
-    server.register_handler(move |batch: WriteBatch| async move {
-        if batch.shard == FAILING_SHARD {
-            return Err(Error { kind, message: "the batch is refused".into() });
+    server.register_handler(|_: BatchProgressRequest| std::future::ready(Ok(None)));
+    let (clock, end_time) =
+        (environment.clone(), environment.get_monotonic_time() + Duration::from_secs(fault_seconds));
+    server.register_handler(move |batch: WriteBatch| {
+        if batch.shard == FAILING_SHARD && clock.get_monotonic_time() < end_time {
+            return std::future::ready(Err(Error { kind, message: "the batch is refused".into() }));
         }
         let outcome = BatchOutcome {
             epoch: Epoch(1),
@@ -61,7 +66,7 @@ async fn write_lines(kind: ErrorKind) -> Result<Vec<(bool, Option<ErrorKind>)>> 
             exceptions: Vec::new(),
             hot_indexes: Vec::new(),
         };
-        Ok(BatchResponse::Applied(outcome, Headroom::Ample, Vec::new()))
+        std::future::ready(Ok(BatchResponse::Applied(outcome, Headroom::Ample, Vec::new())))
     });
 
     let create_target =
@@ -89,7 +94,7 @@ async fn write_lines(kind: ErrorKind) -> Result<Vec<(bool, Option<ErrorKind>)>> 
 #[tokio::test(start_paused = true)]
 async fn permanent_error_of_a_shard_fails_only_its_items() {
     for kind in [ErrorKind::LimitExceeded, ErrorKind::Corrupt] {
-        let mut items = write_lines(kind).await.unwrap();
+        let mut items = write_lines(kind, 3_600).await.unwrap();
         assert_eq!(items.len(), INDEX_COUNT);
         items.sort_by_key(|item| item.0);
         items.dedup();
@@ -100,6 +105,13 @@ async fn permanent_error_of_a_shard_fails_only_its_items() {
 #[tokio::test(start_paused = true)]
 async fn transient_error_of_a_shard_fails_the_write() {
     for kind in [ErrorKind::Overloaded, ErrorKind::Unavailable, ErrorKind::OutcomeUnknown] {
-        assert_eq!(write_lines(kind).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+        assert_eq!(write_lines(kind, 3_600).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partly_applied_write_outlasts_overload_but_not_an_outage() {
+    let items = write_lines(ErrorKind::Overloaded, 70).await.unwrap();
+    assert!(items.len() == INDEX_COUNT && items.iter().all(|(_, error)| error.is_none()));
+    assert_eq!(write_lines(ErrorKind::Unavailable, 9).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
 }

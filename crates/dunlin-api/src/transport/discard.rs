@@ -18,8 +18,6 @@ const TRUNCATED_BYTES: usize = 1 << 20;
 /// With the wait for the body budget, a refusal takes as long as one by a shard's owner.
 const REFUSAL_DELAY: Duration = Duration::from_secs(3);
 const MAX_DELAYED_REFUSAL_COUNT: usize = 2_048;
-/// Lets a client read its response before the connection is reset.
-const RESET_DELAY: Duration = Duration::from_secs(1);
 
 /// Bounds the rate at which refused bodies are received. Each costs a twentieth of the CPU of an accepted one.
 pub(super) struct RefusalLimiter(Semaphore);
@@ -35,15 +33,6 @@ impl RefusalLimiter {
     pub async fn delay_refusal(&self) {
         if let Ok(_permit) = self.0.try_acquire() {
             tokio::time::sleep(REFUSAL_DELAY).await;
-        }
-    }
-
-    /// Waits until a connection with an unread body may be closed. If clients open connections faster than delays
-    /// slow them, the body is not received, and a client that is still blocked in sending it gets a reset.
-    pub async fn drain_connection(&self, stream: &TcpStream) {
-        match self.0.available_permits() > MAX_DELAYED_REFUSAL_COUNT / 8 {
-            true => discard_input(stream).await,
-            false => tokio::time::sleep(RESET_DELAY).await,
         }
     }
 }
@@ -62,7 +51,7 @@ pub(super) async fn discard_short_body(incoming: &mut Incoming) -> bool {
 }
 
 /// Drops input until the client closes the connection. Closing it earlier would reset it, and lose the response.
-async fn discard_input(stream: &TcpStream) {
+pub(super) async fn discard_input(stream: &TcpStream) {
     thread_local! {
         // With `MSG_TRUNC`, Linux drops TCP data without a copy (tcp(7)), so these pages never become resident.
         static BUFFER: std::cell::RefCell<Vec<u8>> = vec![0; TRUNCATED_BYTES].into();

@@ -40,8 +40,9 @@ const MAX_EMPTY_BODY_BYTES: usize = 1 << 10;
 /// Four times Elasticsearch's limit.
 const MAX_URL_BYTES: usize = 16 << 10;
 /// After a failed batch, rsyslog sends each of its lines in a request of its own, which takes minutes. It has no
-/// request timeout, so its write is repeated here for this long instead. See `journal/clients.md`.
-const RSYSLOG_RETRY_TIMEOUT: Duration = Duration::from_secs(300);
+/// request timeout, so its write is repeated for this long instead: here if nothing was written, and otherwise by the
+/// router, whose batches the owners deduplicate. See `journal/clients.md`.
+pub(crate) const RSYSLOG_RETRY_TIMEOUT: Duration = dunlin_core::limits::MAX_WRITE_DURATION;
 /// A quicker failure is a refusal, such as a key's rate limit, and is not repeated.
 const MIN_REPEATED_ATTEMPT_DURATION: Duration = Duration::from_secs(2);
 
@@ -205,6 +206,7 @@ impl Api {
             match (endpoint.handler)(&request).await {
                 Err(error)
                     if error.kind.is_transient()
+                        && error.kind != ErrorKind::OutcomeUnknown
                         && is_rsyslog_write(endpoint.access, head)
                         && attempt_start_time.elapsed() >= MIN_REPEATED_ATTEMPT_DURATION
                         && start_time.elapsed() < RSYSLOG_RETRY_TIMEOUT =>

@@ -207,7 +207,7 @@ async fn serve_connection(
         // In HTTP/1.0 an orderly close ends the body, so only a reset tells the client that it is incomplete.
         let _ = stream.set_zero_linger();
     } else if connection.has_unread_body.load(Ordering::Relaxed) {
-        api.body_reader.refusal_limiter.drain_connection(&stream).await;
+        super::discard::discard_input(&stream).await;
     }
 }
 

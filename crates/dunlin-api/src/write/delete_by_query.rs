@@ -290,7 +290,7 @@ fn create_deletions(response: &SearchResponse, rows: &[HitRow], request: &Reques
         targets: targets.collect(),
         items: rows.iter().map(create_item).collect::<Result<_>>()?,
         wait_until_visible: request.read_refresh()?,
-        index_quota: None,
         tenant: request.principal.key_id.as_deref().map(dunlin_core::hash_tenant),
+        ..BulkWrite::default()
     })
 }

@@ -4,10 +4,11 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_catalog::{repair_index_name, validate_alias_name};
-use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_ID_BYTES};
+use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_ID_BYTES, MAX_WRITE_DURATION};
 use dunlin_core::{Error, ErrorKind, HashSet, Result, Timestamp};
 use dunlin_protocol::{GetOptions, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem};
@@ -21,6 +22,8 @@ use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
 use crate::transport::dispatch::has_rsyslog_headers;
+
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) fn is_ignoring_item_errors(request: &Request) -> bool {
     let user_agent = request.head.headers.get(USER_AGENT);
@@ -158,11 +161,24 @@ async fn write_repaired_items(
     if items.is_empty() {
         return Ok(());
     }
-    let repaired_write =
-        BulkWrite { items, targets: targets.to_vec(), index_quota: write.index_quota.clone(), ..*write };
+    let repaired_write = Arc::new(BulkWrite {
+        items,
+        targets: targets.to_vec(),
+        index_quota: write.index_quota.clone(),
+        ..*write
+    });
     // A refusal would claim that the valid lines were not stored either.
-    let repaired_outcome = (run_metered_write(request, &Arc::new(repaired_write)).await)
-        .map_err(|error| Error { kind: ErrorKind::OutcomeUnknown, ..error })?;
+    let repaired_outcome = loop {
+        match run_metered_write(request, &repaired_write).await {
+            Err(error)
+                if error.kind == ErrorKind::Overloaded
+                    && request.start_time.elapsed() < MAX_WRITE_DURATION =>
+            {
+                request.api.environment.sleep(OVERLOAD_RETRY_DELAY).await;
+            }
+            result => break result.map_err(|error| Error { kind: ErrorKind::OutcomeUnknown, ..error })?,
+        }
+    };
     request.session.record_write(&repaired_outcome.session);
     for (item_index, mut result) in item_indexes.into_iter().zip(repaired_outcome.items) {
         if let Ok(document) = &mut result {

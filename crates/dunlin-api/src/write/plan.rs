@@ -3,10 +3,11 @@
 //! Invariant: a target that a client names is written only after `WritePlan::execute` has authorized it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_catalog::AutoCreate;
-use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
+use dunlin_core::limits::{MAX_INDEX_NAME_BYTES, WRITE_TIMEOUT};
 use dunlin_core::{Error, MemoryReservation, Result, Timestamp, format_error, hash_tenant};
 use dunlin_dsl::SourceFilter;
 use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
@@ -18,6 +19,7 @@ use super::metering::run_metered_write;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
+use crate::transport::dispatch::{RSYSLOG_RETRY_TIMEOUT, has_rsyslog_headers};
 use crate::transport::response::create_validation_error;
 
 /// The memory of an action, its outcome and its part of the response, however short its lines are.
@@ -27,6 +29,7 @@ const MAX_INLINE_ACTION_COUNT: usize = 32_768;
 const MAX_TARGET_COUNT: usize = 100_000;
 /// Before date math is evaluated. Every item may repeat the name.
 pub(super) const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
+const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct WritePlan {
@@ -194,13 +197,24 @@ impl WritePlan {
         }
         self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
-        let write = Arc::new(self.write);
-        let mut outcome = run_metered_write(request, &write).await?;
-        if is_ignoring_item_errors(request) {
-            let actions = self.actions.iter().filter(|action| action.refusal.is_none());
-            let is_renamed = actions.map(|action| action.is_renamed).collect();
-            Box::pin(store_invalid_lines(request, &write, is_renamed, &mut outcome)).await?;
+        if request.privileges == Privileges::CREATE_DOC && has_rsyslog_headers(request.head) {
+            self.write.min_timeout = RSYSLOG_RETRY_TIMEOUT.saturating_sub(request.start_time.elapsed());
         }
+        let write = Arc::new(self.write);
+        let write_items = async {
+            let mut outcome = run_metered_write(request, &write).await?;
+            if is_ignoring_item_errors(request) {
+                let actions = self.actions.iter().filter(|action| action.refusal.is_none());
+                let is_renamed = actions.map(|action| action.is_renamed).collect();
+                Box::pin(store_invalid_lines(request, &write, is_renamed, &mut outcome)).await?;
+            }
+            Ok::<_, Error>(outcome)
+        };
+        let outcome = tokio::select! {
+            biased;
+            result = write_items => result?,
+            error = wait_for_key_invalidation(request) => return Err(error.add_context("some items may have been written")),
+        };
         request.session.record_write(&outcome.session);
         let mut completed = CompletedWrite {
             actions: self.actions,
@@ -242,6 +256,17 @@ impl WritePlan {
                 .map(|error| Box::new(Refusal { index: Some(name.clone()), id: item.id.take(), error }));
             action.refusal.is_none()
         });
+    }
+}
+
+/// Ends a write that outlasts `WRITE_TIMEOUT`. An unreachable catalog does not, since the client's retry would duplicate lines.
+async fn wait_for_key_invalidation(request: &Request<'_>) -> Error {
+    request.api.environment.sleep(WRITE_TIMEOUT).await;
+    loop {
+        match Box::pin(request.check_key_validity()).await {
+            Err(error) if !error.kind.is_transient() => return error,
+            _ => request.api.environment.sleep(KEY_CHECK_INTERVAL).await,
+        }
     }
 }
 

@@ -120,7 +120,7 @@ impl Shard {
                 self.wait_until_durable(last_position).await.map_err(|_| create_not_owner_error(self.id))?;
                 return Ok(response);
             }
-            self.read_missing_segments(&mut lookups, documents, false).await?;
+            self.read_missing_segments(&mut lookups, documents, None).await?;
         }
     }
 }

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, SemaphorePermit, oneshot};
 
 use super::Shard;
+use super::progress::BatchDeadline;
 use crate::format::entry::Segment;
 use crate::node::Node;
 use crate::segment_storage::PinnedSegment;
@@ -53,6 +54,7 @@ struct ScanRequest {
     window: Option<IdWindow>,
     /// An earlier scan for the same `hashes`, whose segments are not scanned again.
     previous: Option<Arc<IdScan>>,
+    deadline: Option<Arc<BatchDeadline>>,
     sender: oneshot::Sender<Result<Arc<IdScan>>>,
 }
 
@@ -258,9 +260,10 @@ impl Shard {
         hashes: Vec<u64>,
         window: Option<IdWindow>,
         previous: Option<Arc<IdScan>>,
+        deadline: Option<Arc<BatchDeadline>>,
     ) -> Result<Arc<IdScan>> {
         let (sender, receiver) = oneshot::channel();
-        let request = ScanRequest { hashes, window, previous: previous.clone(), sender };
+        let request = ScanRequest { hashes, window, previous: previous.clone(), deadline, sender };
         match self.id_loader.queues.lock().entry(uuid) {
             Entry::Occupied(mut queue) => {
                 queue.get_mut().retain(|request| !request.sender.is_closed());
@@ -322,6 +325,9 @@ impl Shard {
                 let Ok((id, found_hashes, loaded)) = result.map_err(|error| first_error = Some(error)) else {
                     break;
                 };
+                for request in self.id_loader.queues.lock().get(&uuid).into_iter().flatten().chain(requests) {
+                    request.deadline.iter().for_each(|deadline| deadline.record_progress());
+                }
                 scan.segments.insert(id);
                 found_hashes.into_iter().for_each(|hash| scan.matches.entry(hash).or_default().push(id));
                 loaded_hashes.extend(loaded.map(|hashes| (id, hashes)));

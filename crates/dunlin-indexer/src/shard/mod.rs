@@ -12,6 +12,7 @@ pub(crate) mod id_hashes;
 mod maintenance;
 mod merge;
 mod phase;
+mod progress;
 mod read_leases;
 mod refresh;
 mod release;
@@ -41,6 +42,7 @@ use self::maintenance::GarbageCollector;
 use self::merge::{MergeState, Merger};
 use self::phase::AtomicPhase;
 pub(crate) use self::phase::Phase;
+use self::progress::RunningBatches;
 use self::read_leases::ReadLeases;
 use self::refresh::RefreshSignals;
 use self::release::ReleaseState;
@@ -61,6 +63,7 @@ pub(crate) struct Shard {
     pub state: Mutex<ShardState>,
     pub id_loader: IdLoader,
     pub admission_queues: AdmissionQueues,
+    pub running_batches: RunningBatches,
     views: Arc<Mutex<Views>>,
     read_leases: Mutex<ReadLeases>,
     history: HistoryCell,
@@ -125,6 +128,7 @@ impl Shard {
             state: Mutex::new(state),
             id_loader: IdLoader::default(),
             admission_queues: AdmissionQueues::default(),
+            running_batches: RunningBatches::default(),
             history: HistoryCell::default(),
             serving_time,
             phase: AtomicPhase::default(),

@@ -10,6 +10,7 @@ use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
+use super::progress::BatchDeadline;
 use crate::format::entry::decode_deleted_rows;
 use crate::format::record::RowAddress;
 use crate::node::create_not_owner_error;
@@ -30,12 +31,12 @@ enum RowKey<'a> {
 }
 
 impl Shard {
-    /// Looks up all of `documents` in each segment that the last attempt lacked.
+    /// Looks up all of `documents` in each segment that the last attempt lacked. `deadline` is `None` for a get.
     pub(super) async fn read_missing_segments(
         self: &Arc<Self>,
         lookups: &mut Lookups,
         documents: &[(IndexUuid, &str)],
-        is_write: bool,
+        deadline: Option<&Arc<BatchDeadline>>,
     ) -> Result<()> {
         let mut ids = HashMap::<IndexUuid, Vec<(u64, &str)>>::default();
         for &(uuid, id) in documents {
@@ -47,6 +48,7 @@ impl Shard {
             let ids = ids.get(&read.index).map_or(&[][..], Vec::as_slice);
             self.find_segment_rows(&read, ids, needs_sources, memory.as_deref(), source_bytes)
                 .await
+                .inspect(|_| deadline.into_iter().for_each(|deadline| deadline.record_progress()))
                 .map(|rows| (read.segment.entry.summary.id, rows))
         };
         let (reads, indexes) = lookups.take_missing_reads();
@@ -56,7 +58,7 @@ impl Shard {
             let prefers_filters = window.is_none()
                 && self.state.lock().indexes.get(&uuid).is_some_and(|index| {
                     index.count_client_ids() >= self.node.config.get_max_id_count()
-                        || ((!is_write || self.node.find_id_window(index).is_some())
+                        || ((deadline.is_none() || self.node.find_id_window(index).is_some())
                             && index.count_unloaded_ids() >= ids.len() as u64 * MIN_UNLOADED_IDS_PER_GET)
                 });
             if prefers_filters {
@@ -65,7 +67,9 @@ impl Shard {
                 let hashes = ids.iter().map(|&(hash, _)| hash).collect();
                 let previous = lookups.scans.get(&uuid).cloned();
                 scans.push(async move {
-                    self.scan_index(uuid, hashes, window, previous).await.map(|scan| (uuid, scan))
+                    self.scan_index(uuid, hashes, window, previous, deadline.cloned())
+                        .await
+                        .map(|scan| (uuid, scan))
                 });
             }
         }

@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::codec::decode_message;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
-    CpuPriority, Error, ErrorKind, IndexUuid, MemoryReservation, MonotonicTime, Result, SequenceNumber,
-    format_error,
+    CpuPriority, Error, ErrorKind, IndexUuid, MemoryReservation, Result, SequenceNumber, format_error,
 };
 use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{
@@ -21,10 +21,11 @@ use dunlin_protocol::{
 use tokio::sync::SemaphorePermit;
 
 use super::Shard;
+use super::progress::BatchDeadline;
 use crate::accounting::Reservation;
 use crate::admission::{MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes};
 use crate::format::record::Record;
-use crate::node::{MAX_DECODED_CONTINUATION_COUNT, Node};
+use crate::node::{LOOKUP_IDS_PER_CORE, MAX_DECODED_CONTINUATION_COUNT, Node};
 use crate::state::lookup::Lookups;
 use crate::state::resolve::{
     RequestProgress, Resolution, find_resume_point, get_operation_id, resolve_batch, validate_batch,
@@ -32,6 +33,11 @@ use crate::state::resolve::{
 use crate::state::tombstones::estimate_tombstone_bytes;
 use crate::state::update::UpdateMerger;
 use crate::state::{ShardState, UncommittedRecord};
+
+/// Between checks of the log's progress, and between attempts of a partly logged batch that found no capacity.
+const POLL_INTERVAL: Duration = Duration::from_millis(400);
+/// An upload reports no progress, so one that has not failed is assumed to advance at this rate.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 
 enum LoggedBatch {
     Applied(Arc<BatchOutcome>, LogPosition),
@@ -74,9 +80,16 @@ async fn decode_continuations<'a>(
     Ok((continuations, permit.ok()))
 }
 
+fn count_tombstone_bytes(batch: &WriteBatch, continuations: &[WriteBatch]) -> usize {
+    let operations = [batch].into_iter().chain(continuations).flat_map(|batch| &batch.operations);
+    let deletes = operations.filter(|operation| matches!(operation.action, Action::Delete));
+    deletes.map(|operation| estimate_tombstone_bytes(operation.id.len())).sum()
+}
+
 impl Shard {
     pub(crate) async fn write_batch(self: &Arc<Self>, mut batch: WriteBatch) -> Result<BatchResponse> {
-        let (environment, deadline) = (&self.node.environment, self.node.get_time() + WRITE_TIMEOUT);
+        let running_batch = self.running_batches.register_batch(&self.node.environment, &batch);
+        let deadline = &running_batch.deadline;
         validate_batch(&batch)?;
         let (continuations, permit) = decode_continuations(&self.node, &mut batch).await?;
         let mut request = RequestProgress::default();
@@ -84,22 +97,28 @@ impl Shard {
         let log_all = async {
             let mut reservation;
             (reservation, headroom) = admit_batch(self, &batch, &continuations).await?;
-            let tombstone_memory = self.reserve_tombstone_memory(&batch, &continuations)?;
+            let tombstone_memory =
+                self.reserve_tombstone_memory(batch.tenant, count_tombstone_bytes(&batch, &continuations))?;
             let remainder = reservation.split_off(continuations.iter().map(count_buffered_bytes).sum());
-            let mut logged_batch = self.log_batch(&batch, reservation, &mut request).await?;
+            let mut logged_batch = self.log_batch(&batch, reservation, &mut request, deadline).await?;
             let LoggedBatch::Applied(outcome, position) = &mut logged_batch else { return Ok(logged_batch) };
             if let Some(memory) = tombstone_memory {
                 self.state.lock().tombstones.keep_reservation(memory, self.node.get_time());
             }
             if !continuations.is_empty() {
                 request.record_outcome(&batch, outcome);
-                later_outcomes =
-                    Box::pin(self.log_continuations(continuations, remainder, &mut request, position))
-                        .await?;
+                later_outcomes = Box::pin(self.log_continuations(
+                    continuations,
+                    remainder,
+                    &mut request,
+                    position,
+                    deadline,
+                ))
+                .await?;
             }
             Ok(logged_batch)
         };
-        let result = environment.run_until(deadline, log_all).await;
+        let result = deadline.run_logging(log_all).await;
         let timeout_error =
             || Err(format_error!(Unavailable, "shard {} could not log the batch in time", self.id));
         let (outcome, position) = match result.unwrap_or_else(timeout_error) {
@@ -125,18 +144,15 @@ impl Shard {
 
     /// Tombstones outlive the commit, so the limit on uncommitted bytes does not bound them. Only their own budget
     /// refuses them: in the node's, the bulk that carries them may hold its tenant's whole share.
-    fn reserve_tombstone_memory(
+    pub(crate) fn reserve_tombstone_memory(
         &self,
-        batch: &WriteBatch,
-        continuations: &[WriteBatch],
+        tenant: Option<u64>,
+        byte_count: usize,
     ) -> Result<Option<[MemoryReservation; 2]>> {
-        let operations = [batch].into_iter().chain(continuations).flat_map(|batch| &batch.operations);
-        let deletes = operations.filter(|operation| matches!(operation.action, Action::Delete));
-        let byte_count = deletes.map(|operation| estimate_tombstone_bytes(operation.id.len())).sum();
         if byte_count == 0 {
             return Ok(None);
         }
-        let tenant = batch.tenant.unwrap_or_default();
+        let tenant = tenant.unwrap_or_default();
         let limited_memory =
             self.node.tombstone_budget.reserve_for_write(tenant, byte_count).map_err(|_| {
                 format_error!(
@@ -157,13 +173,14 @@ impl Shard {
         mut reservation: Reservation,
         request: &mut RequestProgress,
         last_position: &mut LogPosition,
+        deadline: &Arc<BatchDeadline>,
     ) -> Result<Vec<BatchOutcome>> {
         let mut outcomes = Vec::new();
         for batch in continuations {
             tokio::task::yield_now().await;
             let reservation = reservation.split_off(count_buffered_bytes(&batch));
             let LoggedBatch::Applied(outcome, position) =
-                self.log_batch(&batch, reservation, request).await?
+                self.log_batch(&batch, reservation, request, deadline).await?
             else {
                 return Err(format_error!(
                     Internal,
@@ -177,11 +194,46 @@ impl Shard {
         Ok(outcomes)
     }
 
+    /// A request that is partly logged can no longer be refused, so it waits for capacity.
     async fn log_batch(
+        self: &Arc<Self>,
+        batch: &WriteBatch,
+        reservation: Reservation,
+        request: &mut RequestProgress,
+        deadline: &Arc<BatchDeadline>,
+    ) -> Result<LoggedBatch> {
+        let mut result = self.log_records(batch, reservation, request, deadline).await;
+        while request.has_effects && result.as_ref().is_err_and(|error| error.kind == ErrorKind::Overloaded) {
+            deadline.record_progress();
+            self.node.environment.sleep(POLL_INTERVAL).await;
+            let retry = async {
+                let (reservation, _) = admit_batch(self, batch, &[]).await?;
+                self.log_records(batch, reservation, request, deadline).await
+            };
+            result = Box::pin(retry).await;
+        }
+        result
+    }
+
+    /// Refuses a batch that would have too little time left after `wait`.
+    async fn wait_in_queue<T>(&self, deadline: &BatchDeadline, wait: impl Future<Output = T>) -> Result<T> {
+        let timeout = self.node.config.admission_timeout.min(deadline.get_logging_timeout() / 2);
+        self.node.environment.run_with_timeout(timeout, wait).await.ok_or_else(|| {
+            self.node.metrics.refused_batches.inc();
+            format_error!(
+                Overloaded,
+                "shard {} refuses writes: too many wait to change stored documents",
+                self.id
+            )
+        })
+    }
+
+    async fn log_records(
         self: &Arc<Self>,
         batch: &WriteBatch,
         mut reservation: Reservation,
         request: &mut RequestProgress,
+        deadline: &Arc<BatchDeadline>,
     ) -> Result<LoggedBatch> {
         if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
             self.wait_for_history().await?;
@@ -193,6 +245,7 @@ impl Shard {
         lookups.windows = self.list_id_windows(batch);
         let (mut merger, mut update_guard, mut update_memory) = (UpdateMerger::default(), None, None);
         let (node, tenant, mut previous_position) = (&self.node, batch.tenant.unwrap_or_default(), None);
+        let mut lookup_permit = None;
         loop {
             let step = {
                 let mut state = self.lock_writable_state()?;
@@ -223,6 +276,7 @@ impl Shard {
                             tenant,
                         )?;
                         if std::mem::replace(&mut request.has_effects, true) {
+                            deadline.record_progress();
                             // An idle shard looks overdue, and its first large bulk would otherwise delay every writer.
                             self.commits.overdue_bytes.fetch_min(overdue_bytes, Ordering::Relaxed);
                         }
@@ -242,13 +296,17 @@ impl Shard {
             };
             match step {
                 NextStep::Continue(position) => {
+                    (update_guard, lookup_permit) = (None, None);
                     // Other writes queue in the log behind at most two of these records.
-                    self.wait_until_durable(previous_position.replace(position)).await?;
+                    if let Some(previous_position) = previous_position.replace(position) {
+                        self.confirm_record(previous_position, deadline).await?;
+                    }
                     (reservation, _) = admit_batch(self, batch, &[]).await?;
                 }
                 NextStep::MergeUpdates if update_guard.is_none() => {
                     let lock_index = updated_index.unwrap_or_default().0 as usize % node.update_locks.len();
-                    update_guard = Some(node.update_locks[lock_index].lock().await);
+                    update_guard =
+                        Some(self.wait_in_queue(deadline, node.update_locks[lock_index].lock()).await?);
                     // The preceding holders may have logged far more than the bytes that they were admitted with.
                     drop(reservation);
                     (reservation, _) = admit_batch(self, batch, &[]).await?;
@@ -271,7 +329,13 @@ impl Shard {
                             (batch.indexes[operation.index as usize].uuid, get_operation_id(batch, operation))
                         })
                         .collect();
-                    self.read_missing_segments(&mut lookups, &documents, true).await?;
+                    if let Some(uuid) = lookups.find_unread_index().filter(|_| lookup_permit.is_none()) {
+                        let permits = &node.lookup_permits[uuid.0 as usize % node.lookup_permits.len()];
+                        let id_count = documents.iter().filter(|document| document.0 == uuid).count();
+                        let permit = permits.acquire_many(id_count.min(LOOKUP_IDS_PER_CORE / 2) as u32);
+                        lookup_permit = Some(self.wait_in_queue(deadline, permit).await?);
+                    }
+                    self.read_missing_segments(&mut lookups, &documents, Some(deadline)).await?;
                 }
             }
         }
@@ -306,11 +370,33 @@ impl Shard {
         Ok(position)
     }
 
-    async fn confirm_record(&self, position: LogPosition, deadline: MonotonicTime) -> Result<()> {
-        let result = self.node.environment.run_until(deadline, self.log.wait_until_durable(position)).await;
-        result.ok_or_else(|| {
-            format_error!(OutcomeUnknown, "the object store has not confirmed a write to shard {}", self.id)
-        })?
+    /// The confirmation of earlier records counts as progress, and so does a wait that the unconfirmed bytes explain.
+    async fn confirm_record(&self, position: LogPosition, deadline: &BatchDeadline) -> Result<()> {
+        let mut confirmation = std::pin::pin!(self.log.wait_until_durable(position));
+        let start_time = self.node.get_time();
+        let may_be_uploading = || {
+            let max_duration =
+                Duration::from_secs(self.log.get_unconfirmed_bytes() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
+            self.node.get_time() + WRITE_TIMEOUT < start_time + max_duration
+                && !self.log.has_failing_uploads()
+        };
+        loop {
+            let (durable_position, timeout) =
+                (self.log.get_durable_position(), deadline.get_confirmation_timeout());
+            match self.node.environment.run_with_timeout(timeout.min(POLL_INTERVAL), &mut confirmation).await
+            {
+                Some(result) => return result,
+                None if timeout.is_zero() => return Err(self.create_unconfirmed_error()),
+                None if self.log.get_durable_position() > durable_position || may_be_uploading() => {
+                    deadline.record_progress()
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn create_unconfirmed_error(&self) -> Error {
+        format_error!(OutcomeUnknown, "the object store has not confirmed a write to shard {}", self.id)
     }
 
     /// Returns once every later view includes the durable `sequence`.
@@ -341,7 +427,8 @@ impl Shard {
                 self.append_record(&mut state, record, &Bytes::new(), LogPayload::default(), reservation, 0)?,
             )
         };
-        self.confirm_record(position, deadline).await.map(|()| sequence)
+        let result = self.node.environment.run_until(deadline, self.log.wait_until_durable(position)).await;
+        result.ok_or_else(|| self.create_unconfirmed_error())?.map(|()| sequence)
     }
 
     pub(crate) async fn change_indexes(&self, changes: Vec<IndexChange>) -> Result<()> {

@@ -123,6 +123,11 @@ impl Lookups {
         self.deleted_rows.clear();
     }
 
+    /// The index of a segment that the next attempt needs.
+    pub(crate) fn find_unread_index(&self) -> Option<IndexUuid> {
+        self.missing_reads.values().next().map(|read| read.index)
+    }
+
     /// Ends an attempt and returns the reads and the scans that the next one needs.
     pub(crate) fn take_missing_reads(&mut self) -> (Vec<SegmentRead>, BTreeSet<IndexUuid>) {
         self.start_attempt();

@@ -163,8 +163,12 @@ async fn refuses_heaviest_tenant_first_and_finishes_admitted_write() {
     let refused = write_until_refused(&cluster, Some(1), |number| create_index(10 + number, 1)).await;
     for (tenant, expected) in [(1, Err(ErrorKind::Overloaded)), (2, Ok(Headroom::Low))] {
         let operation_counts = vec![(refused.indexes[0].uuid, 100)];
-        let batch =
-            Some(BatchSummary { byte_count: refused.payload.len(), operation_counts, tenant: Some(tenant) });
+        let batch = Some(BatchSummary {
+            byte_count: refused.payload.len(),
+            operation_counts,
+            tenant: Some(tenant),
+            ..BatchSummary::default()
+        });
         let result = cluster.call_node(0, &CheckAdmissionRequest { shard: refused.shard, batch }).await;
         assert_eq!(result.map_err(|error| error.kind), expected);
     }
@@ -211,7 +215,11 @@ async fn check_admission_with_slow_log(upload_delay: Duration) -> [Result<Headro
     let batch = cluster.create_batch(&index, &create_lines(0..1_000));
     let check_admission = async || {
         cluster.sleep_seconds(0.05).await;
-        let summary = BatchSummary { byte_count: 100, operation_counts: vec![(index.uuid, 1)], tenant: None };
+        let summary = BatchSummary {
+            byte_count: 100,
+            operation_counts: vec![(index.uuid, 1)],
+            ..BatchSummary::default()
+        };
         let request = CheckAdmissionRequest { shard: batch.shard, batch: Some(summary) };
         cluster.call_node(0, &request).await.map_err(|error| error.kind)
     };

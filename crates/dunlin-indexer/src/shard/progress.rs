@@ -1,0 +1,90 @@
+//! Tracks the progress of running write batches, which extends their deadlines here and at their senders.
+//!
+//! Invariant: a batch stops logging `WRITE_RESPONSE_TIME` before its sender's deadline, so one that logged nothing is refused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::limits::{MAX_WRITE_DURATION, WRITE_RESPONSE_TIME, WRITE_TIMEOUT};
+use dunlin_core::{Environment, HashMap, MonotonicTime};
+use dunlin_protocol::{BatchId, WriteBatch};
+use parking_lot::Mutex;
+
+pub(crate) struct BatchDeadline {
+    environment: Environment,
+    start_time: MonotonicTime,
+    initial_timeout: Duration,
+    last_progress_time: Mutex<Option<MonotonicTime>>,
+}
+
+impl BatchDeadline {
+    pub(crate) fn record_progress(&self) {
+        *self.last_progress_time.lock() = Some(self.environment.get_monotonic_time());
+    }
+
+    /// Until the batch must be logged.
+    pub(super) fn get_logging_timeout(&self) -> Duration {
+        self.compute_timeout(self.initial_timeout, WRITE_TIMEOUT - WRITE_RESPONSE_TIME)
+    }
+
+    /// Until the batch must be durable.
+    pub(super) fn get_confirmation_timeout(&self) -> Duration {
+        self.compute_timeout(WRITE_TIMEOUT, WRITE_TIMEOUT)
+    }
+
+    fn compute_timeout(&self, initial_timeout: Duration, idle_timeout: Duration) -> Duration {
+        let extended_deadline = self.last_progress_time.lock().map(|time| time + idle_timeout);
+        let deadline = extended_deadline.unwrap_or_default().max(self.start_time + initial_timeout);
+        deadline.min(self.start_time + MAX_WRITE_DURATION) - self.environment.get_monotonic_time()
+    }
+
+    /// `None` if `logging` does not finish within `get_logging_timeout`.
+    pub(super) async fn run_logging<T>(&self, logging: impl Future<Output = T>) -> Option<T> {
+        let mut logging = std::pin::pin!(logging);
+        loop {
+            let result = self.environment.run_with_timeout(self.get_logging_timeout(), &mut logging).await;
+            if result.is_some() || self.get_logging_timeout().is_zero() {
+                return result;
+            }
+        }
+    }
+}
+
+/// The newest attempt of each batch that a shard is working on.
+#[derive(Default)]
+pub(crate) struct RunningBatches(Mutex<HashMap<BatchId, Arc<BatchDeadline>>>);
+
+pub(super) struct RunningBatch<'a> {
+    batches: &'a RunningBatches,
+    id: BatchId,
+    pub deadline: Arc<BatchDeadline>,
+}
+
+impl RunningBatches {
+    pub(super) fn register_batch(&self, environment: &Environment, batch: &WriteBatch) -> RunningBatch<'_> {
+        let deadline = Arc::new(BatchDeadline {
+            environment: environment.clone(),
+            start_time: environment.get_monotonic_time(),
+            initial_timeout: batch
+                .admission_timeout
+                .unwrap_or(WRITE_TIMEOUT)
+                .clamp(WRITE_RESPONSE_TIME / 2, WRITE_TIMEOUT),
+            last_progress_time: Mutex::default(),
+        });
+        self.0.lock().insert(batch.id, deadline.clone());
+        RunningBatch { batches: self, id: batch.id, deadline }
+    }
+
+    pub(crate) fn get_progress_time(&self, id: BatchId) -> Option<MonotonicTime> {
+        *self.0.lock().get(&id)?.last_progress_time.lock()
+    }
+}
+
+impl Drop for RunningBatch<'_> {
+    fn drop(&mut self) {
+        let mut batches = self.batches.0.lock();
+        if batches.get(&self.id).is_some_and(|deadline| Arc::ptr_eq(deadline, &self.deadline)) {
+            batches.remove(&self.id);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Decides how long a batch is repeated.
+//!
+//! Invariant: a batch is given up after `WRITE_TIMEOUT` without progress, and not while its owner works on it. Once a write
+//! may have had an effect, it can no longer be refused as a whole, so a refusal for overload also counts as progress.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use dunlin_core::MonotonicTime;
+use dunlin_core::limits::{MAX_WRITE_DURATION, WRITE_RESPONSE_TIME, WRITE_TIMEOUT};
+use dunlin_protocol::{BatchProgressRequest, WriteBatch};
+use parking_lot::Mutex;
+
+use crate::Router;
+
+/// Later refusals do not count as progress. It exceeds the lifetime of the tombstones for which deletes are refused.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(90);
+
+/// The attempts of one batch.
+pub(crate) struct Delivery {
+    start_time: MonotonicTime,
+    deadline: Mutex<MonotonicTime>,
+    last_refusal_time: Mutex<Option<MonotonicTime>>,
+    is_partly_written: bool,
+    /// Stays set after a call that was dropped or went unanswered, since a later refusal says nothing about that call.
+    pub is_in_doubt: AtomicBool,
+}
+
+impl Delivery {
+    /// `is_partly_written` means that the batch has just been refused, and that another of its write was applied.
+    pub fn new(now: MonotonicTime, deadline: MonotonicTime, is_partly_written: bool) -> Self {
+        Self {
+            start_time: now,
+            deadline: deadline.into(),
+            last_refusal_time: is_partly_written.then_some(now).into(),
+            is_partly_written,
+            is_in_doubt: false.into(),
+        }
+    }
+
+    pub fn get_deadline(&self) -> MonotonicTime {
+        *self.deadline.lock()
+    }
+
+    /// Returns whether the batch must be repeated, since its write may have had an effect.
+    pub fn record_refusal(&self, now: MonotonicTime) -> bool {
+        let must_repeat = self.is_partly_written || self.is_in_doubt.load(Ordering::Relaxed);
+        if must_repeat && now - self.start_time < MAX_REFUSAL_DURATION {
+            *self.last_refusal_time.lock() = Some(now);
+        }
+        must_repeat
+    }
+}
+
+impl Router {
+    /// Returns at the deadline of `delivery`, which it extends while the owner reports progress of `batch`.
+    pub(crate) async fn wait_for_expiry(&self, batch: &WriteBatch, delivery: &Delivery) {
+        let request = BatchProgressRequest { shard: batch.shard, batch: batch.id };
+        let mut deadline = delivery.get_deadline();
+        loop {
+            self.environment.sleep_until(deadline - WRITE_RESPONSE_TIME).await;
+            let send_time = self.environment.get_monotonic_time();
+            let call = Box::pin(self.membership.call_shard_owner(batch.shard, &request, deadline));
+            let Ok(idle_duration) = call.await else { break };
+            let progress_time = idle_duration.map(|duration| send_time - duration);
+            let Some(progress_time) = progress_time.max(*delivery.last_refusal_time.lock()) else { break };
+            deadline =
+                (progress_time + WRITE_TIMEOUT).min(delivery.start_time + MAX_WRITE_DURATION).max(deadline);
+            *delivery.deadline.lock() = deadline;
+            if deadline - WRITE_RESPONSE_TIME <= self.environment.get_monotonic_time() {
+                break;
+            }
+        }
+        self.environment.sleep_until(deadline).await;
+    }
+}
