@@ -3,11 +3,13 @@
 //! Invariant: an object is deleted only after its deletion was decided while this node served the shard, and
 //! a probe that started after the decision has confirmed the ownership.
 
+mod damaged_bundle;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dunlin_core::{IndexUuid, MonotonicTime, Result, SegmentId, Timestamp};
-use dunlin_protocol::ObjectId;
+use dunlin_core::{ErrorKind, IndexUuid, MonotonicTime, Result, SegmentId, Timestamp};
+use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_store::layout::{self, ParsedKey};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -189,11 +191,22 @@ impl GarbageCollector<'_> {
             }
             Ok(())
         };
-        let results: Vec<Result<()>> = stream::iter(segments)
+        let results: Vec<Result<()>> = stream::iter(segments.clone())
             .map(rewrite_segment)
-            .buffer_unordered(CONCURRENT_READ_COUNT)
+            .buffered(CONCURRENT_READ_COUNT)
             .collect()
             .await;
+        let mut damaged_ranges = BTreeMap::<ObjectId, Vec<_>>::new();
+        for (Segment { entry, .. }, result) in segments.iter().zip(&results) {
+            if let SegmentLocation::Committed { object, offset } = entry.location
+                && result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt)
+            {
+                damaged_ranges.entry(object).or_default().push(offset..offset + entry.summary.byte_count);
+            }
+        }
+        for (object, ranges) in damaged_ranges {
+            self.erase_dropped_segments(object, &ranges).await?;
+        }
         results.into_iter().collect()
     }
 

@@ -69,6 +69,9 @@ pub(crate) struct ObjectTable {
     deletion_delay: Duration,
     live_bundles: BTreeMap<ObjectId, BundleUsage>,
     sparse_bundles: BTreeMap<ObjectId, Sparseness>,
+    /// The bundles whose live segments are all damaged, with the time from which their other bytes may be erased.
+    /// `None` once they are.
+    erasure_times: BTreeMap<ObjectId, Option<Duration>>,
     /// Buffer checkpoints are treated as pages throughout.
     pages: BTreeSet<ObjectId>,
     garbage: BTreeMap<ObjectId, Garbage>,
@@ -102,6 +105,7 @@ impl ObjectTable {
             deletion_delay: config.get_deletion_delay(),
             live_bundles: BTreeMap::new(),
             sparse_bundles: BTreeMap::new(),
+            erasure_times: BTreeMap::new(),
             pages: BTreeSet::new(),
             garbage: BTreeMap::new(),
             uploads: BTreeSet::new(),
@@ -223,6 +227,9 @@ impl ObjectTable {
         for (object, change) in changes.live_bytes {
             let Some(usage) = self.live_bundles.get_mut(&object) else { continue };
             usage.live_bytes = usage.live_bytes.saturating_add_signed(change);
+            if change != 0 {
+                self.erasure_times.remove(&object);
+            }
             if usage.live_bytes == 0 {
                 self.live_bundles.remove(&object);
                 self.sparse_bundles.remove(&object);
@@ -250,6 +257,9 @@ impl ObjectTable {
     /// has begun.
     pub(crate) fn renew_lease(&mut self, object: ObjectId, now: MonotonicTime) -> Option<u64> {
         let deletion_time = self.get_served_time(now) + self.deletion_delay;
+        if let Some(Some(erasure_time)) = self.erasure_times.get_mut(&object) {
+            *erasure_time = deletion_time;
+        }
         let Some(garbage) = self.garbage.get_mut(&object) else {
             return (self.live_bundles.contains_key(&object) || self.is_uncommitted(object)).then_some(0);
         };
@@ -263,6 +273,23 @@ impl ObjectTable {
             }
         }
         Some(garbage.snapshot_number)
+    }
+
+    /// Starts the wait for an erasure if `damaged_bytes` are all that is live in `object`. Returns whether it has ended.
+    pub(crate) fn schedule_erasure(
+        &mut self,
+        object: ObjectId,
+        damaged_bytes: u64,
+        now: MonotonicTime,
+    ) -> bool {
+        let served_time = self.get_served_time(now);
+        self.live_bundles.get(&object).is_some_and(|usage| usage.live_bytes == damaged_bytes)
+            && (self.erasure_times.entry(object).or_insert(Some(served_time + self.deletion_delay)))
+                .is_some_and(|time| time <= served_time)
+    }
+
+    pub(crate) fn finish_erasure(&mut self, object: ObjectId) {
+        self.erasure_times.entry(object).and_modify(|time| *time = None);
     }
 
     /// Begins the deletion of the garbage whose leases have ended.

@@ -63,3 +63,49 @@ async fn erases_the_id_in_an_item_error_and_still_recognizes_its_batch() {
         cluster.assert_lines(&index, 1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable() {
+    let config =
+        IndexerConfig { commit_interval: std::time::Duration::from_secs(10), ..create_short_config() };
+    let cluster = Cluster::start(3, 1, config).await;
+    let (indexes, lines) = ([1, 2, 3].map(|uuid| create_index(uuid, 1)), create_lines(0..10));
+    let [deleted_index, damaged_index, intact_index] = &indexes;
+    futures::future::join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines))).await;
+    cluster.get_node(0).indexer.drain().await;
+    cluster.restart_all_nodes().await;
+    let mut entries = Vec::new();
+    for index in &indexes {
+        let view = cluster.get_view(&create_view_request(index, ViewRequirement::Committed)).await;
+        entries.extend_from_slice(get_full_list(&view));
+    }
+    let get_location = |entry: &SegmentEntry| match entry.location {
+        SegmentLocation::Committed { object, offset } => {
+            (object, offset as usize..(offset + entry.summary.byte_count) as usize)
+        }
+        SegmentLocation::Fresh => panic!("a committed view lists {entry:?}"),
+    };
+    let [key] = &cluster.list_keys("data-")[..] else { panic!("expected one bundle") };
+    let original = cluster.store.get_object(key).await.unwrap().unwrap().bytes;
+    let mut damaged = original.to_vec();
+    damaged[get_location(&entries[1]).1.start + 20] ^= 1;
+    cluster.store.put_object(key, vec![damaged.into()]).await.unwrap();
+    cluster.restart_all_nodes().await;
+    cluster.change_index(ShardId(1), IndexChange::Delete(deleted_index.uuid)).await;
+
+    // A renewed view keeps reading the intact segment at its old location.
+    let renewal = RenewLeaseRequest { shard: ShardId(1), objects: vec![get_location(&entries[2]).0] };
+    for _ in 0..6 {
+        cluster.call_owner(ShardId(1), &renewal).await.unwrap();
+        cluster.sleep_seconds(39.0).await;
+        assert_eq!(cluster.read_documents(intact_index, &entries[2..]).await.unwrap().len(), 10);
+    }
+    cluster.sleep_seconds(15.0).await;
+    assert_eq!(list_keys_with_bytes(&cluster, &original[get_location(&entries[0]).1]).await, [""; 0]);
+    cluster.assert_lines(intact_index, 10).await;
+
+    cluster.store.put_object(key, vec![original]).await.unwrap();
+    cluster.sleep_seconds(70.0).await;
+    assert!(!cluster.list_keys("data-").contains(key));
+    cluster.assert_lines(damaged_index, 10).await;
+}

@@ -1,0 +1,56 @@
+//! Erases the dropped segments of a bundle that cannot be rewritten, because its last live segments are damaged.
+//!
+//! Invariant: the bundle keeps its key and the bytes of its live segments, so a backup of the object still restores
+//! them. The other bytes become zeros, under the conditions of a deletion.
+
+use std::ops::Range;
+
+use dunlin_core::{Result, format_error};
+use dunlin_protocol::ObjectId;
+use dunlin_store::SwapOutcome;
+
+use super::GarbageCollector;
+use crate::format::format_object_key;
+
+impl GarbageCollector<'_> {
+    /// `damaged_ranges` are the live segments of `object` that have just failed to be read.
+    pub(super) async fn erase_dropped_segments(
+        &self,
+        object: ObjectId,
+        damaged_ranges: &[Range<u64>],
+    ) -> Result<()> {
+        let (node, objects) = (&self.shard.node, &self.history.objects);
+        let damaged_bytes = damaged_ranges.iter().map(|range| range.end - range.start).sum();
+        {
+            let _state = self.shard.lock_served_state()?;
+            if !objects.lock().schedule_erasure(object, damaged_bytes, node.get_time()) {
+                return Ok(());
+            }
+        }
+        self.shard.log.confirm_ownership(node.get_time()).await?;
+        let key = format_object_key(self.shard.id, object);
+        let erase = async {
+            let create_error =
+                || format_error!(Unavailable, "{key} changed while its dropped segments were erased");
+            let Some(stored) = node.store.get_object(&key).await? else { return Ok(()) };
+            // Damage in transit must not be written back.
+            if node.store.get_object(&key).await?.is_none_or(|other| other.bytes != stored.bytes) {
+                return Err(create_error());
+            }
+            let mut bytes = vec![0; stored.bytes.len()];
+            for range in damaged_ranges {
+                let [start, end] = [range.start, range.end].map(|offset| bytes.len().min(offset as usize));
+                bytes[start..end].copy_from_slice(&stored.bytes[start..end]);
+            }
+            if bytes != stored.bytes
+                && let SwapOutcome::Conflict(_) =
+                    node.store.compare_and_swap(&key, Some(stored.etag), vec![bytes.into()]).await?
+            {
+                return Err(create_error());
+            }
+            objects.lock().finish_erasure(object);
+            Ok(())
+        };
+        node.store.run_unless_slow(&key, erase).await
+    }
+}
