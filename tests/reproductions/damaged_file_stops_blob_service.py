@@ -2,13 +2,7 @@
 
 Trigger 1: the file of one object is truncated while the service is stopped. Trigger 2: the file of one
 object is removed while it runs, and that key is written again. The control changes no file.
-
-Cause: `Storage::open` and `abort_process` (dunlin-blob/src/storage.rs). Both are deliberate, since
-skipping a file could drop a fence, but the key of a damaged file is unknown only because it is stored in
-the file's trailer alone.
 """
-
-# Expected failure: depends on timing
 
 import os
 import time

@@ -22,7 +22,7 @@ pub(crate) struct ObjectAttributes {
     pub(crate) user_metadata: BTreeMap<String, String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ObjectRecord {
     pub(crate) key: String,
     pub(crate) byte_count: u64,

@@ -189,10 +189,7 @@ impl S3 for Operations {
     ) -> S3Result<S3Response<HeadObjectOutput>> {
         admit_object_request!(self, request, Head);
         let input = request.input;
-        let object = self
-            .storage
-            .find_object(&input.key)
-            .ok_or_else(|| self.storage.report_missing_key(&input.key))?;
+        let object = self.storage.get_readable_object(&input.key)?;
         Ok(S3Response::new(describe_object!(HeadObjectOutput, input, object).1))
     }
 

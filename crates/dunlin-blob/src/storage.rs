@@ -1,8 +1,9 @@
-//! Durable objects: one file each in `objects/`, named by a rising number, and an index in memory.
+//! Durable objects: one file each in `objects/`, named by a rising number and the key, and an index in memory.
 //!
 //! Invariants: a write or delete holds its key's lock from the check of its condition until the index shows
 //! it, and the index shows only what is durable. A file is complete before it gets a number; after a crash,
-//! the highest number of a key wins. Keys never become file names. Every method may block on the disk.
+//! the highest number of a key wins. A key whose file is damaged still exists, since a fence or a head must not
+//! vanish. Every method may block on the disk.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
@@ -13,15 +14,36 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use s3s::dto::ETagCondition;
 use s3s::{S3Error, S3Result, s3_error};
 
 use crate::object_file::{ObjectRecord, StagedFile, StagedObject};
 use crate::statistics::Statistics;
 
+const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
+/// A file name has at most 255 bytes. A longer key is only in its file's record.
+const MAX_ENCODED_KEY_BYTES: usize = 225;
+
 pub(crate) struct Object {
     pub(crate) number: u64,
     pub(crate) record: ObjectRecord,
+    path: PathBuf,
+    /// If set, `record` has only the key, and reads fail.
+    is_damaged: bool,
+}
+
+impl Object {
+    /// Fails only if neither the file's record nor its name has the key.
+    fn load_file(number: u64, path: PathBuf) -> io::Result<Self> {
+        let error = match ObjectRecord::read_from_file(&path) {
+            Ok(record) => return Ok(Self { number, record, path, is_damaged: false }),
+            Err(error) => io::Error::other(format!("cannot read {}: {error}", path.display())),
+        };
+        let Some((_, Some(key))) = parse_file_name(&path) else { return Err(error) };
+        tracing::error!(key, %error, "an object's file is damaged");
+        Ok(Self { number, record: ObjectRecord { key, ..ObjectRecord::default() }, path, is_damaged: true })
+    }
 }
 
 pub(crate) type ObjectIndex = BTreeMap<String, Arc<Object>>;
@@ -93,11 +115,8 @@ impl Drop for KeyLock<'_> {
 fn list_numbered_files(directory: &Path) -> io::Result<BTreeMap<u64, PathBuf>> {
     let mut files = BTreeMap::new();
     for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let name = entry.file_name();
-        if let Some(number) = name.to_str().and_then(|name| name.strip_suffix(".blob")?.parse().ok()) {
-            files.insert(number, entry.path());
-        }
+        let path = entry?.path();
+        files.extend(parse_file_name(&path).map(|(number, _)| (number, path)));
     }
     Ok(files)
 }
@@ -106,22 +125,52 @@ fn format_path(directory: &Path, number: u64) -> PathBuf {
     directory.join(format!("{number}.blob"))
 }
 
+fn format_object_path(directory: &Path, number: u64, key: &str) -> PathBuf {
+    let encoded_key = utf8_percent_encode(key, ENCODED_CHARACTERS).to_string();
+    match encoded_key.len() {
+        ..=MAX_ENCODED_KEY_BYTES => directory.join(format!("{number}.{encoded_key}.blob")),
+        _ => format_path(directory, number),
+    }
+}
+
+/// The number, and the key if the name has one.
+fn parse_file_name(path: &Path) -> Option<(u64, Option<String>)> {
+    let mut parts = path.file_name()?.to_str()?.strip_suffix(".blob")?.splitn(2, '.');
+    let number = parts.next()?.parse().ok()?;
+    Some((number, parts.next().map(|key| percent_decode_str(key).decode_utf8_lossy().into_owned())))
+}
+
+/// Releases up to 0.3.0 would skip the files whose names have a key. They lock a file, and so refuse this directory.
+fn acquire_lock(path: &Path) -> io::Result<File> {
+    let open_and_lock = || {
+        let file = File::open(path)?;
+        file.try_lock()
+            .map_err(|error| io::Error::other(format!("another blob service uses it ({error})")))?;
+        Ok(file)
+    };
+    if path.is_file() {
+        open_and_lock().and_then(|_lock| fs::remove_file(path))?;
+    }
+    fs::create_dir_all(path)?;
+    open_and_lock()
+}
+
 impl Storage {
-    /// Fails on an unreadable object file: skipping it could make a fence or a head vanish.
     pub(crate) fn open(directory: &Path, statistics: Arc<Statistics>) -> io::Result<Self> {
         let (objects_path, staging_path) = (directory.join("objects"), directory.join("staging"));
         for path in [&objects_path, &staging_path] {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         }
-        let lock_file = File::create(directory.join("lock"))?;
-        lock_file
-            .try_lock()
-            .map_err(|error| io::Error::other(format!("another blob service uses it ({error})")))?;
+        let lock_file = acquire_lock(&directory.join("lock"))?;
         list_numbered_files(&staging_path)?.into_values().try_for_each(fs::remove_file)?;
         let objects_directory = File::open(&objects_path)?;
         // A killed process may have left renames that are not durable yet.
         objects_directory.sync_all()?;
         File::open(directory)?.sync_all()?;
+        // Any ancestor may be new. One that is unreadable or on a read-only file system is not.
+        for ancestor in fs::canonicalize(directory)?.ancestors().skip(1) {
+            let _ = File::open(ancestor).and_then(|file| file.sync_all());
+        }
         let mut storage = Self {
             objects_path,
             objects_directory,
@@ -134,9 +183,13 @@ impl Storage {
             statistics,
         };
         for (number, path) in list_numbered_files(&storage.objects_path)? {
-            let record = ObjectRecord::read_from_file(&path)
-                .map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))?;
-            storage.publish_object(Object { number, record })?;
+            let mut object = Object::load_file(number, path)?;
+            // Adds the key to a name of an earlier release.
+            let path = format_object_path(&storage.objects_path, number, &object.record.key);
+            if path != object.path {
+                fs::rename(std::mem::replace(&mut object.path, path), &object.path)?;
+            }
+            storage.publish_object(object)?;
             *storage.next_number.get_mut() = number + 1;
         }
         Ok(storage)
@@ -146,8 +199,19 @@ impl Storage {
         self.index.read()
     }
 
-    pub(crate) fn find_object(&self, key: &str) -> Option<Arc<Object>> {
+    fn find_object(&self, key: &str) -> Option<Arc<Object>> {
         self.index.read().get(key).cloned()
+    }
+
+    pub(crate) fn get_readable_object(&self, key: &str) -> S3Result<Arc<Object>> {
+        let Some(object) = self.find_object(key) else {
+            self.statistics.record_missing_read(key);
+            return Err(s3_error!(NoSuchKey, "the key does not exist"));
+        };
+        if object.is_damaged {
+            return Err(s3_error!(InternalError, "the object's file is damaged; write or delete the key"));
+        }
+        Ok(object)
     }
 
     pub(crate) fn allocate_number(&self) -> u64 {
@@ -174,21 +238,14 @@ impl Storage {
 
     pub(crate) fn open_object(&self, key: &str) -> S3Result<(Arc<Object>, File)> {
         let open_file = || {
-            let Some(object) = self.find_object(key) else { return Ok(None) };
-            File::open(format_path(&self.objects_path, object.number)).map(|file| Some((object, file)))
+            self.get_readable_object(key).map(|object| File::open(&object.path).map(|file| (object, file)))
         };
-        let result = open_file().or_else(|_| {
+        open_file()?.or_else(|_| {
             // A concurrent write or delete has removed the file. Its lock outlasts its update of the index.
             let keys = [key.to_owned()];
             let _lock = self.lock_keys(&keys, false)?;
-            open_file().map_err(convert_io_error)
-        });
-        result?.ok_or_else(|| self.report_missing_key(key))
-    }
-
-    pub(crate) fn report_missing_key(&self, key: &str) -> S3Error {
-        self.statistics.record_missing_read(key);
-        s3_error!(NoSuchKey, "the key does not exist")
+            open_file()?.map_err(convert_io_error)
+        })
     }
 
     pub(crate) fn commit_object(&self, staged: StagedObject, condition: &WriteCondition) -> S3Result<()> {
@@ -196,9 +253,11 @@ impl Storage {
         let _lock = self.lock_keys(&keys, condition.is_conditional())?;
         condition.check_object(self.find_object(&keys[0]).as_deref())?;
         let number = self.allocate_number();
-        fs::rename(&staged.file.path, format_path(&self.objects_path, number)).map_err(convert_io_error)?;
+        let path = format_object_path(&self.objects_path, number, &keys[0]);
+        fs::rename(&staged.file.path, &path).map_err(convert_io_error)?;
         self.synchronize_directory();
-        self.publish_object(Object { number, record: staged.record }).unwrap_or_else(abort_process);
+        self.publish_object(Object { number, record: staged.record, path, is_damaged: false })
+            .unwrap_or_else(abort_process);
         Ok(())
     }
 
@@ -208,7 +267,7 @@ impl Storage {
         let replaced = self.index.write().insert(object.record.key.clone(), Arc::new(object));
         let Some(replaced) = replaced else { return Ok(()) };
         self.statistics.record_removal(&replaced, false);
-        fs::remove_file(format_path(&self.objects_path, replaced.number))
+        remove_object_file(&replaced)
     }
 
     /// Missing keys count as deleted.
@@ -221,10 +280,7 @@ impl Storage {
             objects.extend(object.map(|object| (key.clone(), object)));
         }
         for object in objects.values() {
-            match fs::remove_file(format_path(&self.objects_path, object.number)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => abort_process(error),
-                _ => {}
-            }
+            remove_object_file(object).unwrap_or_else(abort_process);
         }
         self.synchronize_directory();
         for (key, object) in objects {
@@ -236,6 +292,14 @@ impl Storage {
 
     fn synchronize_directory(&self) {
         self.objects_directory.sync_all().unwrap_or_else(abort_process);
+    }
+}
+
+/// A missing file counts as removed.
+fn remove_object_file(object: &Object) -> io::Result<()> {
+    match fs::remove_file(&object.path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
     }
 }
 

@@ -367,3 +367,31 @@ async fn acknowledged_writes_survive_sigkill() {
     let error = BlobServer::bind(create_config(directory.path())).await.err().unwrap();
     assert!(error.message.contains("999999.blob"), "{error}");
 }
+
+#[tokio::test]
+async fn damaged_file_fails_only_its_key_which_still_exists() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut child, backend) = start_child_server(directory.path());
+    let keys = ["log-0/a b%.blob".to_owned(), "é".repeat(500)];
+    for key in &keys {
+        backend.put_object(key, vec!["old".into()], PutCondition::IfAbsent).await.unwrap();
+    }
+    child.kill().and_then(|()| child.wait()).unwrap();
+    let mut paths =
+        std::fs::read_dir(directory.path().join("objects")).unwrap().map(|entry| entry.unwrap().path());
+    std::fs::write(paths.find(|path| path.to_string_lossy().contains("log-0")).unwrap(), "").unwrap();
+
+    let (mut child, backend) = start_child_server(directory.path());
+    let damaged_read = backend.get_object(&keys[0], None).await;
+    let intact_read = backend.get_object(&keys[1], None).await;
+    let listing = backend.list_page("", None).await;
+    let creation = backend.put_object(&keys[0], vec!["new".into()], PutCondition::IfAbsent).await;
+    let deletion = backend.delete_objects(&keys[..1]).await;
+    let second_creation = backend.put_object(&keys[0], vec!["new".into()], PutCondition::IfAbsent).await;
+    child.kill().and_then(|()| child.wait()).unwrap();
+    assert!(damaged_read.is_err_and(|error| error != BackendError::NotFound));
+    assert_eq!(intact_read.unwrap().bytes, "old");
+    assert!(listing.unwrap().objects.iter().map(|object| &object.key).eq(&keys));
+    assert_eq!(creation, Err(BackendError::PreconditionFailed));
+    deletion.and(second_creation).unwrap();
+}
