@@ -50,7 +50,7 @@ def create_environment(name: str) -> dict[str, str]:
 def create_elasticdump_command(source: object, target: object, *options: str) -> list[str]:
     """With the retry settings of docs/clients.md."""
     program = CLIENTS_DIRECTORY / "node_modules/.bin/elasticdump"
-    retry_options = ["--retryAttempts=100", "--retryDelay=1000"]
+    retry_options = ["--support-big-int", "--retryAttempts=100", "--retryDelay=1000"]
     return [str(program), f"--input={source}", f"--output={target}", *retry_options, *options]
 
 

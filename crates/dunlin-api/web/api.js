@@ -95,7 +95,7 @@ export async function fetchJson(path, signal, body, method = body ? "POST" : "GE
   if (response.ok && isJson) return result;
   const reason = result?.error?.root_cause?.[0]?.reason ?? result?.error?.reason ?? text.slice(0, 500);
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: reason }));
-  throw new Error(`${reason} (HTTP ${response.status})`);
+  throw new Error(`${reason} (HTTP ${response.status})`, { cause: response.status });
 }
 
 /**

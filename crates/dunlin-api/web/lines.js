@@ -4,8 +4,8 @@ import { createIndexPath, fetchJson, showError } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { createFilterButtons } from "./fields.js";
 import { classifyLevel, flattenSource, formatTime, formatValue, splitJson } from "./format.js";
-import { createSort, fetchFields, LEVEL_FIELDS } from "./search.js";
-import { addFilter } from "./state.js";
+import { createSort, LEVEL_FIELDS } from "./search.js";
+import { addFilter, readState } from "./state.js";
 
 /** @import { Filter } from "./state.js" */
 /**
@@ -35,15 +35,36 @@ export function getLineKey(hit) {
 }
 
 /**
+ * It searches the page's index expression, since an API key may name only an alias.
  * @param {Hit} hit
  * @param {object[]} filter
  * @param {object} options
  * @returns {Promise<{hits: {hits: Hit[]}, aggregations?: any}>}
  */
 function searchIndexOfHit(hit, filter, options) {
-  const path = createIndexPath(hit._index, "_search");
-  const body = { query: { bool: { filter } }, ...options };
+  const path = createIndexPath(readState().index, "_search");
+  const body = { query: { bool: { filter: [{ term: { _index: hit._index } }, ...filter] } }, ...options };
   return fetchJson(path, new AbortController().signal, body);
+}
+
+/** @param {Hit} hit */
+function createTimeFilter(hit) {
+  return { range: { "@timestamp": { gte: hit.sort[0], lt: hit.sort[0] + 1, format: "epoch_millis" } } };
+}
+
+/**
+ * Returns a filter that matches a value of `hit`, or none if the mapping does not index it.
+ * @param {Hit} hit
+ * @param {{name: string, value: string}} originValue
+ */
+async function findOriginFilters(hit, { name, value }) {
+  for (const field of [`${name}.keyword`, name]) {
+    const filter = { match_phrase: { [field]: value } };
+    const search = searchIndexOfHit(hit, [createTimeFilter(hit), filter], { size: 1, _source: false });
+    // Some mappings refuse the query. The search for neighbours reports any other failure.
+    if ((await search.catch(() => undefined))?.hits.hits.length) return [filter];
+  }
+  return [];
 }
 
 /**
@@ -52,11 +73,10 @@ function searchIndexOfHit(hit, filter, options) {
  * @param {Filter} filter
  */
 async function addMatchingFilter(hit, filter) {
-  const range = {
-    range: { "@timestamp": { gte: hit.sort[0], lt: hit.sort[0] + 1, format: "epoch_millis" } },
-  };
-  for (const field of new Set([filter.field, filter.field.replace(/\.keyword$/, "")])) {
-    const clauses = [range, { match_phrase: { [field]: filter.value } }];
+  // An undeclared date is matched by its text, since a query reads it as a whole second or day.
+  const textFields = /^\d{4}[-/]\d/.test(filter.value) ? [`${filter.field}.keyword`] : [];
+  for (const field of new Set([...textFields, filter.field, filter.field.replace(/\.keyword$/, "")])) {
+    const clauses = [createTimeFilter(hit), { match_phrase: { [field]: filter.value } }];
     const own = { filter: { ids: { values: [hit._id] } }, aggs: { values: { terms: { field, size: 2 } } } };
     const aggs = field === filter.field ? { own } : undefined;
     const { hits, aggregations } = await searchIndexOfHit(hit, clauses, { size: 1, _source: false, aggs });
@@ -94,11 +114,7 @@ async function createContext(hit, fields) {
   const origin = listOriginValues(hit).filter(
     ({ kind, isId }, _, values) => !isId || values.every((other) => other.kind !== kind || other.isId),
   );
-  // Other indexes of the search can map these fields differently.
-  const indexFields = await fetchFields(hit._index, new AbortController().signal);
-  const filter = origin.map(({ name, value }) => ({
-    match_phrase: { [indexFields.get(name) || name]: value },
-  }));
+  const filter = (await Promise.all(origin.map((value) => findOriginFilters(hit, value)))).flat();
   /** @param {Hit} line */
   const hasSameOrigin = (line) => {
     const values = listOriginValues(line);

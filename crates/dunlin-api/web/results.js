@@ -9,6 +9,7 @@ import { createTimeRangeHint, listHints, listUnknownFields } from "./hints.js";
 import { renderHistogram } from "./histogram.js";
 import { getLineKey, renderLines } from "./lines.js";
 import {
+  createBoundsAggregation,
   createHistogramRequest,
   createSort,
   fetchFields,
@@ -17,7 +18,6 @@ import {
   parseTime,
   pinTimeRange,
   runSearch,
-  TIME_BOUNDS,
 } from "./search.js";
 
 /** @import { Line } from "./lines.js" */
@@ -109,6 +109,8 @@ class Results {
   lines = [];
   /** @type {Map<string, string>} */
   fields = new Map();
+  /** @type {Set<string>} The fields whose aggregation the mapping of some index refuses. */
+  refusedFields = new Set();
   isPaused = false;
   /** @type {number | undefined} The count that the summary shows. */
   matchCount;
@@ -180,7 +182,7 @@ class Results {
       `range_${index}`,
       { filter: { range: { "@timestamp": { ...range, format: "epoch_millis" } } } },
     ]);
-    const aggregations = { volume, ...TIME_BOUNDS, ...Object.fromEntries(counts) };
+    const aggregations = { volume, ...createBoundsAggregation(state), ...Object.fromEntries(counts) };
     /** @param {number} size */
     const searchLines = (size) =>
       this.searchWithBreakdowns(state, { size, sort: createSort(state.order), version: true }, aggregations);
@@ -210,6 +212,24 @@ class Results {
     return this.state.isLive && this.isPaused && this.matchCount !== undefined;
   }
 
+  /** Tries the aggregation of each level field and open field alone. Returns whether one was refused. */
+  async findRefusedFields() {
+    /** @param {object} aggs */
+    const isRefused = (aggs) =>
+      runSearch(this.state, { size: 0, aggs }, this.signal).then(
+        () => false,
+        (error) => error.cause === 400,
+      );
+    if (await isRefused({})) return false;
+    const previousCount = this.refusedFields.size;
+    for (const name of new Set([...LEVEL_FIELDS, ...openFields])) {
+      const field = this.fields.get(name);
+      if (field && (await isRefused({ values: { terms: { field, size: 1 } } }))) this.refusedFields.add(name);
+    }
+    return this.refusedFields.size > previousCount;
+  }
+
+  /** @returns {Promise<void>} */
   async loadFirstPage() {
     const { state } = this;
     this.fields = await loadFields(state.index, this.signal);
@@ -217,9 +237,14 @@ class Results {
     if (listUnknownFields(state.query, this.fields).length > 0) {
       this.fields = await loadFields(state.index, this.signal, 0);
     }
+    for (const name of this.refusedFields) this.fields = new Map(this.fields).set(name, "");
     const levelFields = LEVEL_FIELDS.flatMap((name) => this.fields.get(name) ?? []);
     const histogram = createHistogramRequest(state, levelFields.filter(Boolean));
-    const { response, lines } = await this.searchNewestLines(histogram.aggregation);
+    const result = await this.searchNewestLines(histogram.aggregation).catch(async (error) => {
+      if (error.cause !== 400 || !(await this.findRefusedFields())) throw error;
+    });
+    if (!result) return this.loadFirstPage();
+    const { response, lines } = result;
     const { hits, aggregations, took, isPartial, _shards } = response;
     if (!isPartial) hideBanner();
     if (this.isViewFrozen()) return;
@@ -235,10 +260,7 @@ class Results {
       createElement("span", "muted", detail),
     );
     getElement("hints").textContent = listHints(state, this.fields, _shards.total, total).join(" ");
-    // Only the server knows the exact value of a relative bound, so the time of the outermost match replaces it.
-    const [from, to] = /** @type {const} */ (["from", "to"]).map((bound) =>
-      parseTime((state[bound].startsWith("now") ? this.pinnedState : state)[bound]),
-    );
+    const [from, to] = [this.pinnedState.from, this.pinnedState.to].map(parseTime);
     const hasErrorCounts = levelFields.length > 0 && levelFields.every(Boolean);
     renderHistogram(aggregations?.volume.buckets ?? [], histogram.intervalMs, { from, to }, hasErrorCounts);
     this.lines = lines;

@@ -13,10 +13,6 @@ const INTERVALS = "1ms 10ms 50ms 200ms 1s 2s 5s 10s 30s 1m 2m 5m 10m 30m 1h 3h 6
 const MAX_BUCKET_COUNT = 130;
 const MAX_PAGE_SIZE = 2000;
 const KEEP_ALIVE = "10m";
-export const TIME_BOUNDS = {
-  oldest: { min: { field: "@timestamp" } },
-  newest: { max: { field: "@timestamp" } },
-};
 export const LEVEL_FIELDS = ["level", "log.level", "severity_text", "severity"];
 
 /** @param {string} text Such as `15m`. */
@@ -130,12 +126,22 @@ export async function runSearch(state, options, signal) {
 }
 
 /**
- * Narrows the time range to that of a search's matches, so that it no longer moves with `now`.
+ * An aggregation whose bucket has the bounds as the server resolved them.
  * @param {State} state
- * @param {{oldest: {value: number}, newest: {value: number}}} bounds The result of `TIME_BOUNDS`.
  */
-export function pinTimeRange(state, { oldest, newest }) {
-  return { ...state, from: formatTime(oldest.value), to: formatTime(newest.value + 1) };
+export function createBoundsAggregation(state) {
+  const ranges = [{ from: createBound(state.from), to: createBound(state.to) }];
+  return { bounds: { date_range: { field: "@timestamp", ranges } } };
+}
+
+/**
+ * Replaces `now` with the time of a search. A narrower range could change which fields are mixed.
+ * @param {State} state
+ * @param {{bounds: {buckets: {from: number, to: number}[]}}} aggregations Include `createBoundsAggregation`.
+ */
+export function pinTimeRange(state, aggregations) {
+  const [{ from, to }] = aggregations.bounds.buckets;
+  return { ...state, from: formatTime(from), to: formatTime(to) };
 }
 
 /** Reads the matches of a search from one point in time, so that no write omits or repeats a line. */
@@ -170,7 +176,7 @@ export class LineReader {
         search_after: this.hits.at(-1)?.sort,
         version: true,
         track_total_hits: false,
-        aggs: this.hits.length === 0 ? TIME_BOUNDS : undefined,
+        aggs: this.hits.length === 0 ? createBoundsAggregation(this.state) : undefined,
       });
       this.pointInTimeId = page.pit_id ?? this.pointInTimeId;
       this.hits.push(...page.hits.hits);

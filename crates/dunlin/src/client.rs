@@ -101,6 +101,12 @@ impl RetrySchedule {
     }
 }
 
+/// A URL has no path segment for these names, so the request would select every index.
+pub fn parse_index_expression(text: &str) -> Result<String> {
+    anyhow::ensure!(!matches!(text, "" | "." | ".."), "[{text}] is not an index name");
+    Ok(text.to_owned())
+}
+
 impl ClusterClient {
     pub fn new(arguments: &ClusterArguments) -> Result<Self> {
         if !matches!(arguments.url.scheme(), "http" | "https") {

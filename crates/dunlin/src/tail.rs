@@ -68,16 +68,19 @@ impl BucketProgress {
         self.highest_doc_values.get(&(hit.index.clone(), get_shard(hit))) >= Some(&hit.sort.0)
     }
 
-    /// Reads the bucket from `start_milliseconds` to before `end_milliseconds`, and returns its new lines, oldest first.
+    /// Reads the bucket that starts at `bucket_key`, and returns its new lines, oldest first.
     async fn fetch_new_hits(
         &mut self,
         client: &ClusterClient,
         selection: &QueryArguments,
-        start_milliseconds: i64,
-        end_milliseconds: i64,
+        poll_start_milliseconds: i64,
+        bucket_key: i64,
     ) -> Result<Vec<Hit>> {
-        let mut request =
-            create_doc_order_request(selection, json!({"gte": start_milliseconds, "lt": end_milliseconds}));
+        // The query's time range decides which fields are mixed, so it is that of the poll.
+        let mut request = create_doc_order_request(selection, json!({"gte": poll_start_milliseconds}));
+        let bounds =
+            json!({"gte": bucket_key, "lt": bucket_key + BUCKET_MILLISECONDS, "format": "epoch_millis"});
+        request["post_filter"] = json!({"range": {"@timestamp": bounds}});
         request["size"] = PAGE_SIZE.into();
         let mut new_hits = Vec::new();
         self.line_count = 0;
@@ -180,8 +183,8 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
             if progress.line_count == line_count {
                 continue;
             }
-            let (start, end) = (key.max(start_milliseconds), key + BUCKET_MILLISECONDS);
-            writer.write_hits(&progress.fetch_new_hits(&client, selection, start, end).await?)?;
+            writer
+                .write_hits(&progress.fetch_new_hits(&client, selection, start_milliseconds, key).await?)?;
         }
         if buckets.len() > MAX_BUCKET_COUNT && start_milliseconds == arguments.since {
             eprintln!(

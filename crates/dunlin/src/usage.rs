@@ -11,7 +11,7 @@ use crate::terminal::escape_text;
 #[derive(Args, Debug)]
 pub struct UsageArguments {
     /// Index names or wildcards, separated by commas.
-    #[arg(env = "DUNLIN_INDEX", default_value = "*")]
+    #[arg(env = "DUNLIN_INDEX", default_value = "*", value_parser = crate::client::parse_index_expression)]
     index: String,
     /// Show API keys and their quotas instead of indexes.
     #[arg(long, env = "DUNLIN_KEYS")]

@@ -54,7 +54,7 @@ pub fn is_partial_log(members: &[(String, &str)], message: &str) -> bool {
 /// repeats the time as `date`.
 pub fn format_source_key(members: &[(String, &str)], time_key: &str) -> String {
     let identifies_source =
-        |key: &str| ![time_key, "log", "date"].contains(&key) && !PART_TAG_KEYS.contains(&key);
+        |key: &str| ![time_key, "@timestamp", "log", "date"].contains(&key) && !PART_TAG_KEYS.contains(&key);
     let members = members.iter().filter(|(key, _)| identifies_source(key));
     members.flat_map(|(key, value)| [key, "\n", value, "\n"]).collect()
 }

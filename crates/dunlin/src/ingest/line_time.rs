@@ -233,7 +233,9 @@ impl TimeParser {
     pub fn parse_value(&mut self, text: &str) -> Option<Timestamp> {
         if let Some(format) = &self.arguments.time_format {
             let (fields, _) = BrokenDownTime::parse_prefix(format, text).ok()?;
-            return fields.to_timestamp().ok().or_else(|| self.resolve_fields(&fields));
+            let time = fields.to_timestamp().ok().or_else(|| self.resolve_fields(&fields))?;
+            self.history.previous_time = Some(time);
+            return Some(time);
         }
         if text.parse::<f64>().is_err() {
             return self.parse_prefix(text).or_else(|| text.parse().ok());

@@ -112,7 +112,7 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding> {
 pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let IngestArguments { file, index, format, .. } = &arguments;
     let describe_input = || format!("cannot read {}", file.display());
-    ensure!(!matches!(index.as_str(), "" | "." | ".."), "--index [{index}] is not an index name");
+    crate::client::parse_index_expression(index).context("--index")?;
     let client = ClusterClient::new(&arguments.cluster)?;
     let (input, modification_time, progress) = open_input(file).with_context(describe_input)?;
     client.fetch_text(&[], "").await?;

@@ -53,6 +53,7 @@ enum Source {
 struct TextLine<'a> {
     source: Source,
     time: Option<Timestamp>,
+    /// It starts with `{` if the document has its own `@timestamp`, and otherwise with a member.
     json_prefix: &'a str,
     message: String,
     json_suffix: &'a str,
@@ -145,6 +146,32 @@ fn is_absent_value(value: &str) -> bool {
 fn split_around<'a>(json: &'a str, value: &str) -> (&'a str, &'a str) {
     let offset = value.as_ptr().addr() - json.as_ptr().addr();
     (&json[..offset], &json[offset + value.len()..])
+}
+
+/// Reads a record of Docker or Fluent Bit. The values of `members` are slices of `json`.
+fn parse_container_line<'a>(
+    json: &'a str,
+    members: &[(String, &'a str)],
+    time_key: &str,
+    time: Timestamp,
+) -> Option<TextLine<'a>> {
+    let log = find_member(members, "log")?;
+    let stream = parse_stream(find_member(members, "stream")?.trim_matches('"').as_bytes())?;
+    let message = serde_json::from_str::<String>(log).ok()?;
+    let (json_prefix, json_suffix) = split_around(json, log);
+    let source = Source::Container(stream, format_source_key(members, time_key));
+    let is_partial = is_partial_log(members, &message);
+    Some(TextLine { source, time: Some(time), json_prefix, message, json_suffix, is_partial })
+}
+
+/// Whether `text` is a year-first date, or epoch seconds or milliseconds. A mapping's `format` may read any other
+/// spelling differently.
+fn is_unambiguous_time(text: &str) -> bool {
+    match text.bytes().take_while(u8::is_ascii_digit).count() {
+        4 => text[4..].starts_with(['-', '/']),
+        10 | 13 => text.starts_with('1'),
+        _ => false,
+    }
 }
 
 impl RecordReader {
@@ -296,7 +323,14 @@ impl RecordReader {
                 let (before, after) = split_around(&json, value);
                 [before, &new_value, after].concat()
             });
-            self.push_document(number, document.unwrap_or(json));
+            let document = document.unwrap_or(json);
+            if document.contains(r#""stream""#)
+                && let Some(time) = self.times.last_time
+                && let Some(line) = parse_container_line(&document, &list_members(&document), "time", time)
+            {
+                return self.add_message(number, line);
+            }
+            self.push_document(number, document);
             return Ok(());
         }
         let mut read_field = |path| {
@@ -314,18 +348,9 @@ impl RecordReader {
             u64::from(time.is_none() && self.times.last_time.is_some() && has_time_member());
         let body = &json.trim_start()[1..];
         if let Some(time_key) = time_key.filter(|_| stored_value.is_none())
-            && let Some(log) = find_member(&members, "log")
-            && let Some(stream) = find_member(&members, "stream")
-                .and_then(|name| parse_stream(name.trim_matches('"').as_bytes()))
-            && let Ok(message) = serde_json::from_str::<String>(log)
+            && let Some(line) = time.and_then(|time| parse_container_line(body, &members, time_key, time))
         {
-            let (json_prefix, json_suffix) = split_around(body, log);
-            let source = Source::Container(stream, format_source_key(&members, time_key));
-            let is_partial = is_partial_log(&members, &message);
-            return self.add_message(
-                number,
-                TextLine { source, time, json_prefix, message, json_suffix, is_partial },
-            );
+            return self.add_message(number, line);
         }
         let time = self.assign_time(time);
         let document = match stored_value.map(|value| split_around(&json, value)) {
@@ -345,10 +370,7 @@ impl RecordReader {
         };
         let time =
             if self.parser.arguments.no_parse_time { own_time } else { self.assign_time(Some(own_time)) };
-        // The mapping's `format` may read any other spelling differently, so a tie alone must not replace one.
-        let is_unambiguous =
-            decode_value(value).parse::<Timestamp>().is_ok() && value.as_bytes().get(5) == Some(&b'-');
-        (own_time != server_time || is_unambiguous && time != own_time)
+        (own_time != server_time || time != own_time && is_unambiguous_time(&decode_value(value)))
             .then(|| format_timestamp_value(time, value))
     }
 
@@ -382,14 +404,17 @@ impl RecordReader {
         // A file may indent every line.
         let may_start_trace = self.joins_traces
             && (line.source == Source::Plain && line.time.is_some() || !text.starts_with([' ', '\t']));
-        let time = self.assign_time(line.time);
+        let json_prefix = match line.json_prefix.trim_start().starts_with('{') {
+            true => line.json_prefix.to_owned(),
+            false => format!("{{\"@timestamp\":\"{}\",{}", self.assign_time(line.time), line.json_prefix),
+        };
         let record = OpenRecord {
             first_number: number,
             last_number: number,
             last_time: line.time,
             first_read_time: read_time,
             last_read_time: read_time,
-            json_prefix: format!("{{\"@timestamp\":\"{time}\",{}", line.json_prefix),
+            json_prefix,
             trace_state: may_start_trace.then(|| TraceState::from_first_line(text)),
             message: line.message,
             json_suffix: line.json_suffix.to_owned(),

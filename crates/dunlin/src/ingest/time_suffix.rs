@@ -65,7 +65,11 @@ pub fn read_time_suffix<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Optio
     // Syslog has neither a year nor a weekday, and a host name follows its time.
     let may_have_host = fields.year().is_none() && fields.weekday().is_none();
     let text = read_meridiem(fields, text, may_have_host).unwrap_or(text);
-    let zone = read_zone(text).or_else(|| {
+    // After a space, `EST-web01` and `-1200.50` start the message. PostgreSQL appends a process id, as in `EST-512`.
+    let is_whole_word = |(_, rest): &(Zone, &str)| {
+        !text.starts_with(' ') || !continues_word(rest) || matches!(rest.as_bytes(), [b'-', b'0'..=b'9', ..])
+    };
+    let zone = read_zone(text).filter(is_whole_word).or_else(|| {
         // `date` prints any abbreviation before the year.
         let (name, rest) =
             text.strip_prefix(' ').filter(|_| fields.year().is_none() && !may_have_host)?.split_once(' ')?;

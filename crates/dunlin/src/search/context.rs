@@ -1,6 +1,6 @@
 //! `dunlin search --context`: the lines around each hit from its index, host, pod and container, whatever the query is.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
@@ -13,24 +13,40 @@ use super::{Hit, PAGE_SIZE, create_time_sort, format_cursor};
 
 const CONCURRENT_HIT_COUNT: usize = 4;
 
-/// On a text field, the filter also matches other values. `capabilities` is a `_field_caps` response.
-fn create_origin_filter(path: &str, value: &str, capabilities: &Value) -> Value {
-    let keyword_path = format!("{path}.keyword");
-    let field = if capabilities["fields"][&keyword_path].is_null() { path } else { &keyword_path };
-    json!({"match_phrase": {field: {"query": value, "zero_terms_query": "all"}}})
+/// A filter that matches `value` at `path` in `hit`, or `None` if the mapping does not index it. On a text field, the
+/// filter also matches other values.
+async fn find_origin_filter(
+    point_in_time: &PointInTime,
+    hit: &Hit,
+    path: &str,
+    value: &str,
+) -> Option<Value> {
+    let milliseconds = hit.sort.0.div_euclid(1_000_000) as i64;
+    let range = json!({"range": {"@timestamp": {"gte": milliseconds, "lt": milliseconds + 1, "format": "epoch_millis"}}});
+    for field in [&format!("{path}.keyword"), path] {
+        let filter = json!({"match_phrase": {field: value}});
+        let request = json!({
+            "query": {"bool": {"filter": [{"term": {"_index": hit.index}}, range, filter]}},
+            "sort": create_time_sort("desc"),
+            "size": 1,
+            "track_total_hits": false,
+        });
+        // Some mappings refuse the query. The search for neighbors reports any other failure.
+        if point_in_time.send_search(request).await.is_ok_and(|response| !response.hits.hits.is_empty()) {
+            return Some(filter);
+        }
+    }
+    None
 }
 
-/// `capabilities` is the `_field_caps` response for the index of `hit`.
 async fn fetch_neighbors(
     point_in_time: &PointInTime,
     hit: &Hit,
-    capabilities: &Value,
+    filters: &[Value],
     order: &str,
     line_count: usize,
 ) -> Result<Vec<Hit>> {
     let origin_values = list_origin_values(hit.source.get());
-    let mut filters = vec![json!({"term": {"_index": hit.index}})];
-    filters.extend(origin_values.iter().map(|(path, value)| create_origin_filter(path, value, capabilities)));
     let (mut neighbors, mut cursor, mut page_size) = (Vec::new(), Some(hit.sort), line_count);
     while let Some(key) = cursor.filter(|_| neighbors.len() < line_count) {
         let request = json!({
@@ -57,19 +73,14 @@ pub async fn write_contexts(
     line_count: u16,
     writer: &mut HitWriter,
 ) -> Result<()> {
-    let mut capabilities = HashMap::<&str, Value>::new();
-    for index in hits.iter().map(|hit| hit.index.as_str()).collect::<HashSet<_>>() {
-        let response = point_in_time.client.fetch_text(&[index, "_field_caps"], "fields=*.keyword").await?;
-        capabilities.insert(index, serde_json::from_str(&response)?);
-    }
-    let contexts = stream::iter(hits).map(|hit| {
-        let capabilities = &capabilities[hit.index.as_str()];
-        async move {
-            let fetch_side =
-                |order| fetch_neighbors(point_in_time, hit, capabilities, order, line_count.into());
-            let (earlier, later) = futures::try_join!(fetch_side("desc"), fetch_side("asc"))?;
-            anyhow::Ok((earlier, hit, later))
+    let contexts = stream::iter(hits).map(|hit| async move {
+        let mut filters = vec![json!({"term": {"_index": hit.index}})];
+        for (path, value) in list_origin_values(hit.source.get()) {
+            filters.extend(find_origin_filter(point_in_time, hit, &path, &value).await);
         }
+        let fetch_side = |order| fetch_neighbors(point_in_time, hit, &filters, order, line_count.into());
+        let (earlier, later) = futures::try_join!(fetch_side("desc"), fetch_side("asc"))?;
+        anyhow::Ok((earlier, hit, later))
     });
     let mut contexts = contexts.buffered(CONCURRENT_HIT_COUNT);
     let match_keys: HashSet<_> = hits.iter().map(|hit| hit.sort).collect();

@@ -38,20 +38,23 @@ impl CsvWriter {
     }
 
     pub fn add_row(&mut self, hit: &Hit) -> Result<()> {
-        let mut values = vec![""; self.column_indexes.len()];
+        let mut values = vec![Vec::new(); self.column_indexes.len()];
         for (path, value) in flatten_members(hit.source.get()) {
             if let Some(&index) = self.column_indexes.get(&path) {
-                values[index] = value;
+                values[index].push(value);
             } else {
                 self.header += &format!(",{}", self.format_cell(&path, true));
                 self.column_indexes.insert(path, values.len());
-                values.push(value);
+                values.push(vec![value]);
             }
         }
         let mut row = self.format_cell(&hit.index, true);
-        for value in &values {
+        for cell_values in &values {
+            // A repeated key, or `"a.b"` beside `"a": {"b"}`, gives a path several values.
+            let value = cell_values.join(",");
+            let value = if cell_values.len() > 1 { format!("[{value}]") } else { value };
             row.push(',');
-            row += &self.format_cell(&decode_value(value), value.starts_with('"'));
+            row += &self.format_cell(&decode_value(&value), value.starts_with('"'));
         }
         self.rows.write_all([values.len(), row.len()].map(usize::to_ne_bytes).as_flattened())?;
         self.rows.write_all(row.as_bytes())

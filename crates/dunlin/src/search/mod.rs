@@ -17,7 +17,7 @@ use self::csv::CsvWriter;
 pub use self::output::ignore_broken_pipe;
 use self::output::{HitWriter, OutputFormat};
 use self::point_in_time::PointInTime;
-use crate::client::{ClusterArguments, ClusterClient};
+use crate::client::{ClusterArguments, ClusterClient, parse_index_expression};
 
 const PAGE_SIZE: usize = 2_000;
 
@@ -27,7 +27,7 @@ pub struct QueryArguments {
     #[arg(default_value = "*")]
     query: String,
     /// Index names or patterns, separated by commas.
-    #[arg(long, env = "DUNLIN_INDEX", default_value = "*")]
+    #[arg(long, env = "DUNLIN_INDEX", default_value = "*", value_parser = parse_index_expression)]
     index: String,
     /// Print each document as one line of JSON.
     #[arg(long, env = "DUNLIN_JSON")]
