@@ -35,7 +35,7 @@ export function classifyLevel(level) {
   return /^warn/i.test(String(level)) ? "warning" : "normal";
 }
 
-const JSON_TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]]|[^\s"{}[\],:]+/g;
+const JSON_TOKEN = /"[^"]*"|[{}[\]]|[^\s"{}[\],:]+/g;
 
 /**
  * Returns the text of an array's elements, or of an object's keys and values in turn.
@@ -45,7 +45,8 @@ const JSON_TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]]|[^\s"{}[\],:]+/g;
 export function splitJson(json) {
   const parts = [];
   let [depth, start] = [0, 0];
-  for (const { 0: token, index } of json.matchAll(JSON_TOKEN)) {
+  // Escapes are masked, since a pattern that skips them keeps backtracking state for each.
+  for (const { 0: token, index } of json.replace(/\\./g, "__").matchAll(JSON_TOKEN)) {
     if (depth === 1) start = index;
     if (token === "{" || token === "[") depth += 1;
     else if (token === "}" || token === "]") depth -= 1;

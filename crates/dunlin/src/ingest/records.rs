@@ -164,16 +164,6 @@ fn parse_container_line<'a>(
     Some(TextLine { source, time: Some(time), json_prefix, message, json_suffix, is_partial })
 }
 
-/// Whether `text` is a year-first date, or epoch seconds or milliseconds. A mapping's `format` may read any other
-/// spelling differently.
-fn is_unambiguous_time(text: &str) -> bool {
-    match text.bytes().take_while(u8::is_ascii_digit).count() {
-        4 => text[4..].starts_with(['-', '/']),
-        10 | 13 => text.starts_with('1'),
-        _ => false,
-    }
-}
-
 impl RecordReader {
     pub fn new(
         receiver: mpsc::Receiver<InputLine>,
@@ -240,6 +230,10 @@ impl RecordReader {
             (
                 self.times.unread_count,
                 "have a time member in an unknown format, and got the previous line's time; pass --time-format",
+            ),
+            (
+                self.times.unordered_count,
+                "repeat an @timestamp that was left unchanged, so their order is not kept; --time-field @timestamp keeps it",
             ),
             (
                 self.parser.history.unknown_zone_count,
@@ -370,8 +364,12 @@ impl RecordReader {
         };
         let time =
             if self.parser.arguments.no_parse_time { own_time } else { self.assign_time(Some(own_time)) };
-        (own_time != server_time || time != own_time && is_unambiguous_time(&decode_value(value)))
-            .then(|| format_timestamp_value(time, value))
+        // The mapping's `format` may read any other spelling differently, so a tie alone must not replace one.
+        let starts_with_year =
+            matches!(value.as_bytes(), [b'"', b'0'..=b'9', _, b'0'..=b'9', _, b'-' | b'/', ..]);
+        let is_replaced = own_time != server_time || starts_with_year && time != own_time;
+        self.times.unordered_count += u64::from(!is_replaced && time != own_time);
+        is_replaced.then(|| format_timestamp_value(time, value))
     }
 
     /// Fails if a flag says where or how the time is written, and none was found.

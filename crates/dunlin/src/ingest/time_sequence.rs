@@ -23,6 +23,8 @@ pub struct TimeSequence {
     pub undated_count: u64,
     /// The JSON records that got an earlier record's time, since their own could not be read.
     pub unread_count: u64,
+    /// Lines whose `@timestamp` ties, and could not take the nanoseconds.
+    pub unordered_count: u64,
 }
 
 impl TimeSequence {

@@ -1,5 +1,7 @@
 //! The fields that identify the host, pod and container that wrote a line.
 
+use std::collections::BTreeSet;
+
 use serde_json::value::RawValue;
 
 use crate::json_members::{decode_value, flatten_members};
@@ -12,7 +14,7 @@ const REMOTE_OBJECTS: &str = "backend client database db dest destination dns ds
                               headers http net peer proxy redis remote req request res response target upstream \
                               uri url";
 
-/// Only the fields of a line's lowest rank identify its writer.
+/// For each of host, pod and container, the fields of the lowest rank identify the writer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum FieldRank {
     /// Such as `host.name`, `_HOSTNAME` or `kubernetes.pod_name`.
@@ -23,26 +25,27 @@ enum FieldRank {
     NestedName,
 }
 
-fn rank_field(path: &str) -> Option<FieldRank> {
+/// The rank of `path`, and whether it names a `host`, a `pod` or a `container`.
+fn rank_field(path: &str) -> Option<(FieldRank, &'static str)> {
     let path = path.to_ascii_lowercase();
     let id_stem = path.strip_suffix("id");
     let stem = id_stem.or(path.strip_suffix("name"));
     let stem = stem.map_or(&*path, |stem| stem.strip_suffix(['.', '_']).unwrap_or(stem));
     let mut components = stem.rsplit('.');
     let name = components.next()?;
-    if !matches!(name.strip_prefix('_').unwrap_or(name), "host" | "pod" | "container") {
-        return None;
-    }
+    let kind = ["host", "pod", "container"]
+        .into_iter()
+        .find(|kind| name.strip_prefix('_').unwrap_or(name) == *kind)?;
     let is_listed = |names: &str, component| names.split(' ').any(|name| name == component);
     if components.clone().all(|component| is_listed(WRITER_OBJECTS, component)) {
-        return Some(if id_stem.is_some() { FieldRank::Id } else { FieldRank::Name });
+        return Some((if id_stem.is_some() { FieldRank::Id } else { FieldRank::Name }, kind));
     }
     let is_remote = components.any(|component| is_listed(REMOTE_OBJECTS, component));
-    (id_stem.is_none() && !is_remote).then_some(FieldRank::NestedName)
+    (id_stem.is_none() && !is_remote).then_some((FieldRank::NestedName, kind))
 }
 
 /// Each path of `source` that has a rank, with each of its strings, numbers and booleans.
-fn list_ranked_values(source: &str) -> Vec<(FieldRank, String, String)> {
+fn list_ranked_values(source: &str) -> Vec<((FieldRank, &'static str), String, String)> {
     let mut ranked_values = Vec::new();
     for (path, json) in flatten_members(source) {
         let Some(rank) = rank_field(&path) else { continue };
@@ -57,8 +60,11 @@ fn list_ranked_values(source: &str) -> Vec<(FieldRank, String, String)> {
 /// The paths and values that identify the writer of `source`.
 pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
     let ranked_values = list_ranked_values(source);
-    let lowest_rank = ranked_values.iter().map(|(rank, ..)| *rank).min();
-    let selected_values = ranked_values.into_iter().filter(|(rank, ..)| Some(*rank) == lowest_rank);
+    let ranks = BTreeSet::from_iter(ranked_values.iter().map(|(rank, ..)| *rank));
+    // A nested name counts only if the line has no other field.
+    let selected_values = ranked_values.into_iter().filter(|&((rank, kind), ..)| {
+        !ranks.iter().any(|other| other.0 < rank && (other.1 == kind || rank == FieldRank::NestedName))
+    });
     selected_values.map(|(_, path, value)| (path, value)).collect()
 }
 
@@ -85,6 +91,7 @@ mod tests {
             ),
             (r#"{"resource":{"attributes":{"k8s.pod.name":"p"}}}"#, "resource.attributes.k8s.pod.name=p"),
             (r#"{"host":null,"container_id":"1"}"#, "container_id=1"),
+            (r#"{"host":"a","container_id":"1"}"#, "host=a container_id=1"),
             (r#"{"host":["a", 2, null]}"#, "host=a host=2"),
         ] {
             let values = list_origin_values(source);
