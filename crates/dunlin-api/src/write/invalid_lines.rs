@@ -57,6 +57,16 @@ pub(super) fn repair_action(action: &mut Action, now: Timestamp) -> bool {
     !is_valid
 }
 
+pub(super) fn is_repairable(item: &WriteItem) -> bool {
+    matches!((&item.action, item.condition), (ItemAction::Index | ItemAction::Create, WriteCondition::None))
+}
+
+/// The repaired form of `name`, if the API key may add documents to it.
+pub(super) fn find_authorized_repair(request: &Request, name: &str) -> Option<String> {
+    Some(repair_index_name(name))
+        .filter(|name| request.principal.has_privileges(name, Privileges::CREATE_DOC))
+}
+
 /// Stores the lines that failed for an invalid index name or document, and replaces their errors in `outcome`.
 /// Only the router can tell which are invalid, since an alias may have uppercase letters, and the mapping decides the
 /// format of `@timestamp`. `is_renamed` has the result of `repair_action` for each item.
@@ -73,8 +83,7 @@ pub(super) async fn store_invalid_lines(
             return None;
         }
         if !is_target_renamed[item.target] {
-            let name = repair_index_name(&targets[item.target].name);
-            request.principal.has_privileges(&name, Privileges::CREATE_DOC).then_some(())?;
+            let name = find_authorized_repair(request, &targets[item.target].name)?;
             (targets[item.target].name, is_target_renamed[item.target]) = (name, true);
         }
         is_renamed[item_index] = true;
@@ -139,12 +148,7 @@ fn repair_failed_items<T>(
     mut repair_item: impl FnMut(usize, &WriteItem, &Error) -> Option<T>,
 ) -> (Vec<usize>, Vec<T>) {
     (write.items.iter().zip(&outcome.items).enumerate())
-        .filter(|(_, (item, _))| {
-            matches!(
-                (&item.action, item.condition),
-                (ItemAction::Index | ItemAction::Create, WriteCondition::None)
-            )
-        })
+        .filter(|(_, (item, _))| is_repairable(item))
         .filter_map(|(item_index, (item, result))| {
             Some((item_index, repair_item(item_index, item, result.as_ref().err()?)?))
         })

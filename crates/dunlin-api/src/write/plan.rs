@@ -14,7 +14,9 @@ use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
-use super::invalid_lines::{is_ignoring_item_errors, repair_action, store_invalid_lines};
+use super::invalid_lines::{
+    find_authorized_repair, is_ignoring_item_errors, is_repairable, repair_action, store_invalid_lines,
+};
 use super::metering::run_metered_write;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
@@ -192,6 +194,9 @@ impl WritePlan {
         request.admit_write().await?;
         if !request.principal.is_cluster_admin() {
             environment.run_blocking(self.actions.len() > MAX_INLINE_ACTION_COUNT, || {
+                if is_ignoring_item_errors(request) {
+                    self.rename_unauthorized_targets(request);
+                }
                 self.refuse_unauthorized_items(request)
             });
         }
@@ -227,6 +232,28 @@ impl WritePlan {
             Box::pin(completed.fetch_updated_documents(request)).await;
         }
         Ok(completed)
+    }
+
+    /// An API key may allow a name only in lowercase.
+    fn rename_unauthorized_targets(&mut self, request: &Request) {
+        let BulkWrite { items, targets, .. } = &mut self.write;
+        let mut replacements = vec![None; targets.len()];
+        for (target, replacement) in replacements.iter_mut().enumerate() {
+            let TargetName { ref name, auto_create } = targets[target];
+            if !request.principal.has_privileges(name, Privileges::CREATE_DOC)
+                && let Some(name) = find_authorized_repair(request, name)
+            {
+                *replacement = Some(targets.len());
+                targets.push(TargetName { name, auto_create });
+            }
+        }
+        for (item, action) in
+            items.iter_mut().zip(self.actions.iter_mut().filter(|action| action.refusal.is_none()))
+        {
+            if let Some(target) = replacements[item.target].filter(|_| is_repairable(item)) {
+                (item.target, item.action, action.is_renamed) = (target, ItemAction::Create, true);
+            }
+        }
     }
 
     fn refuse_unauthorized_items(&mut self, request: &Request) {
