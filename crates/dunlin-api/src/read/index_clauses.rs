@@ -38,7 +38,8 @@ impl Request<'_> {
         for (terms, scope) in [(&patterns, self.create_scope()), (&exact_names, None)] {
             if !terms.is_empty() {
                 let catalog = self.get_catalog()?.with_scope(scope);
-                let indexes = catalog.resolve_expression(&terms.join(","), options).await?;
+                // No shard would reveal that a cached name is outdated, since its index need not be searched.
+                let indexes = catalog.fetch_expression(&terms.join(","), options).await?;
                 names.extend(indexes.iter().map(|index| index.metadata.name.clone()));
             }
         }

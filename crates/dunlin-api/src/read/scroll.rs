@@ -13,7 +13,7 @@ use dunlin_core::codec::{RecordFormat, decode_message, encode_message};
 use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_dsl::json::{Json, JsonWriter, Node};
 use dunlin_dsl::{Parameters, ParsedSearch, parse_duration, split_list};
-use dunlin_query::{Hit, TotalHits, TrackTotalHits};
+use dunlin_query::{AliasedIndexes, Hit, TotalHits, TrackTotalHits};
 use dunlin_searcher::{ScrollValueKey, SearchTarget};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -23,7 +23,7 @@ use super::large_pages::SearchPage;
 use crate::transport::response::{create_missing_context_error, create_validation_error};
 use crate::transport::{Reply, Request};
 
-const ID_FORMAT: RecordFormat = RecordFormat { name: "scroll id", magic: *b"DLSI", version: 2 };
+const ID_FORMAT: RecordFormat = RecordFormat { name: "scroll id", magic: *b"DLSI", version: 3 };
 /// For each of the search and the position. It keeps an id within the 8 KiB that proxies allow for a URL.
 const MAX_INLINE_BYTES: usize = 2 << 10;
 /// A larger position stays in the id, where it takes no memory of the holders. Elasticsearch's terms end at 32 KiB.
@@ -50,6 +50,8 @@ struct ScrollSearch {
     parameters: Vec<(String, String)>,
     /// The value of `now` in the search.
     now: Timestamp,
+    /// As of the first page, since an alias may move later.
+    aliased_indexes: Option<AliasedIndexes>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,10 +97,15 @@ pub(super) async fn start_scroll(request: &Request<'_>, keep_alive: Duration) ->
         }
         let mut body = Vec::new();
         JsonWriter { output: &mut body }.write_tree(&tree);
-        let scroll_search = ScrollSearch { body: body.into(), parameters: parameters.to_vec(), now };
-        Ok((search, encode_message(&scroll_search)?))
+        Ok((
+            search,
+            ScrollSearch { body: body.into(), parameters: parameters.to_vec(), now, aliased_indexes: None },
+        ))
     };
-    let ((search, encoded_search), _parsed_memory) = request.parse_body(parse).await?;
+    let ((mut search, mut scroll_search), _parsed_memory) = request.parse_body(parse).await?;
+    request.resolve_index_clauses(&mut search.request).await?;
+    scroll_search.aliased_indexes.clone_from(&search.request.aliased_indexes);
+    let encoded_search = encode_message(&scroll_search)?;
     let (SearchContext { point_in_time_id, .. }, guard) =
         SearchContext::open_guarded(request, ContextKind::Scroll, keep_alive).await?;
     let send_first_page = async {
@@ -132,8 +139,10 @@ pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
     let _search_memory = request.reserve_memory(encoded_search.len())?;
     let byte_count = encoded_search.len();
     let parse = move || {
-        let ScrollSearch { body, parameters, now } = decode_message(&encoded_search)?;
-        dunlin_dsl::parse_search(&body, &parameters, now)
+        let ScrollSearch { body, parameters, now, aliased_indexes } = decode_message(&encoded_search)?;
+        let mut search = dunlin_dsl::parse_search(&body, &parameters, now)?;
+        search.request.aliased_indexes = aliased_indexes;
+        Ok(search)
     };
     let (mut search, _parsed_memory) = request.parse_query_text(byte_count, parse).await?;
     search.writes_total_as_integer = request.read_flag("rest_total_hits_as_int")?;
