@@ -1,5 +1,7 @@
 //! Phrases of token tests, and matching them against tokenized text.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use dunlin_core::{HashMap, is_step_interrupted};
@@ -29,6 +31,9 @@ impl TokenTest {
         }
     }
 }
+
+/// The position and the byte range of each token that passes a test, kept at the first of equal tests.
+type TokenLists = Vec<Vec<(i64, Range<usize>)>>;
 
 /// A single token is a phrase too.
 #[derive(Clone, Debug)]
@@ -109,6 +114,63 @@ impl Phrase {
         action(&matchers.collect::<Vec<_>>())
     }
 
+    /// Also returns the number of tokens of `text`.
+    fn list_matching_tokens(&self, text: &str) -> (TokenLists, u32) {
+        let mut token_count = 0_u32;
+        let mut lists: TokenLists = vec![Vec::new(); self.tests.len()];
+        self.visit_tokens(text, |token, range| {
+            if is_step_interrupted(self.tests.len()) {
+                return;
+            }
+            for (index, test) in self.tests.iter().enumerate() {
+                if self.first_equal_tests[index] == index && test.matches_token(token) {
+                    lists[index].push((token_count.into(), range.clone()));
+                }
+            }
+            token_count += 1;
+        });
+        (lists, token_count)
+    }
+
+    /// The number of tokens of `text`, and the phrase's frequency in it, which is 0 exactly if it has no occurrence.
+    pub fn measure_frequency(&self, text: &str) -> (u32, f32) {
+        let is_distinct_word = |(index, test): (usize, &TokenTest)| {
+            test.get_exact_token().is_some() && self.first_equal_tests[index] == index
+        };
+        if self.slop > 0 && self.tests.iter().enumerate().all(is_distinct_word) {
+            let (lists, token_count) = self.list_matching_tokens(text);
+            return (token_count, self.sum_window_weights(&lists));
+        }
+        let mut frequency = 0.0;
+        let token_count =
+            self.visit_occurrences(text, |_, distance| frequency += 1.0 / (1.0 + distance as f32));
+        (token_count, frequency)
+    }
+
+    /// Lucene's `SloppyPhraseMatcher` for distinct words. It advances the leftmost word until it passes the next one,
+    /// and counts only the narrowest of those windows.
+    fn sum_window_weights(&self, lists: &TokenLists) -> f32 {
+        // A cursor is `position - index in phrase`, that index, and the offset in its list.
+        let get_cursor =
+            |index: usize, offset: usize| Some((lists[index].get(offset)?.0 - index as i64, index, offset));
+        let cursors = (0..lists.len()).map(|index| get_cursor(index, 0).map(Reverse));
+        let mut cursors = cursors.collect::<Option<BinaryHeap<_>>>().unwrap_or_default();
+        let (mut end, mut frequency) = (cursors.iter().map(|cursor| cursor.0.0).max().unwrap_or(0), 0.0);
+        while let (Some(Reverse(mut first)), Some(Reverse(second))) = (cursors.pop(), cursors.peek().copied())
+        {
+            while let Some(next) = get_cursor(first.1, first.2 + 1).filter(|next| next.0 <= second.0) {
+                first = next;
+            }
+            if end - first.0 <= self.slop.into() {
+                frequency += 1.0 / (1 + end - first.0) as f32;
+            }
+            let Some(next) = get_cursor(first.1, first.2 + 1) else { break };
+            end = end.max(next.0);
+            cursors.push(Reverse(next));
+        }
+        frequency
+    }
+
     /// Calls `visit(byte ranges of the tokens, distance)` for each occurrence in `text`, and returns the
     /// number of tokens of `text`. As in Lucene, the distance is the spread of `position - index in phrase`
     /// over the tokens, so swapping two neighbours costs 2, and no position serves two tests.
@@ -123,19 +185,7 @@ impl Phrase {
             });
             return token_count;
         }
-        // The position and the byte range of each token that passes a test, kept at the first of equal tests.
-        let mut lists: Vec<Vec<(i64, Range<usize>)>> = vec![Vec::new(); self.tests.len()];
-        self.visit_tokens(text, |token, range| {
-            if is_step_interrupted(self.tests.len()) {
-                return;
-            }
-            for (index, test) in self.tests.iter().enumerate() {
-                if self.first_equal_tests[index] == index && test.matches_token(token) {
-                    lists[index].push((token_count.into(), range.clone()));
-                }
-            }
-            token_count += 1;
-        });
+        let (lists, token_count) = self.list_matching_tokens(text);
         // `start` is the least `position - index` of an occurrence.
         let (slop, mut next_start) = (i64::from(self.slop), -(self.tests.len() as i64));
         let starts = lists[0]

@@ -239,16 +239,8 @@ pub(crate) fn visit_sloppy_frequencies(
             for value_index in column.get_value_index().get_value_range(row) {
                 let ordinal = column.get_ordinal(value_index);
                 let Some(outcome) = outcomes.get_mut(get_class(ordinal) as usize) else { continue };
-                let outcome = outcome.get_or_insert_with(|| {
-                    let mut frequency = 0.0;
-                    let text = column.get_entry(ordinal, &mut buffer);
-                    (
-                        phrase.visit_occurrences(text, |_, distance| {
-                            frequency += 1.0 / (1.0 + distance as f32)
-                        }),
-                        frequency,
-                    )
-                });
+                let outcome = outcome
+                    .get_or_insert_with(|| phrase.measure_frequency(column.get_entry(ordinal, &mut buffer)));
                 token_count += outcome.0;
                 frequency += outcome.1;
             }
