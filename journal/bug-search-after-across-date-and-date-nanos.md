@@ -6,6 +6,5 @@
 - **Fix.** The root reads all mappings (`dunlin-query/src/cursor.rs`). One `date_nanos` index puts the key in nanoseconds. If types differ, no index rounds or converts a number of the cursor.
   In a key in nanoseconds, dates and plain numbers compare as the numbers that are shown, since the cursor cannot tell them apart.
 - **Rejected.** Reading plain numbers as epoch milliseconds in a key in nanoseconds: numbers beyond the year 9999 would all tie.
-- **Not changed.** Without a point in time, the unit changes between pages if the first `date_nanos` index is created meanwhile.
 - **Cost**, by design: the root and the response writer resolve each sort key once for each mapping. Sort values of `date` beside `date_nanos` change their unit. `SearchRequest` has new members.
 - **Test.** `tests/reproductions/search_after_across_date_and_date_nanos.py`, `search_after_over_date_and_date_nanos.py` beside it, and the seeded property test in `crates/dunlin/tests/api/cursors.rs`, which fails on 0.3.0.

@@ -5,8 +5,6 @@ Trigger: the new index, which is empty, matches the pattern and declares `@times
 `--control` declares it as `date`.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

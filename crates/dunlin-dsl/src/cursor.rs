@@ -3,7 +3,8 @@
 //! Invariant: a returned cursor identifies its position exactly. A shown value may not: a `format` can drop a part of a
 //! date, and a string can be a keyword in one index and an address in another. The cursor then has one more element,
 //! `exact:` followed by one token for each key, separated by commas. A token is empty if the shown value is enough, the
-//! nanoseconds since the epoch for a date, and otherwise the value's type.
+//! nanoseconds since the epoch for a date, and otherwise the value's type. A further token, `missing`, marks the collapsed
+//! group without a value if the sort gives it one.
 
 use dunlin_core::{Result, convert_from_nanoseconds, convert_to_nanoseconds};
 use dunlin_date::{DateFormat, TimeZone};
@@ -14,6 +15,7 @@ use crate::literal::DateOptions;
 use crate::value_format::format_date;
 
 const EXACT_PREFIX: &str = "exact:";
+const MISSING_GROUP_SUFFIX: &str = ",missing";
 /// The name of the extra element in `after_key` and `after`.
 pub(crate) const EXACT_MEMBER: &str = "_exact";
 
@@ -21,11 +23,19 @@ pub(crate) fn is_exact_element(node: Node) -> bool {
     node.find_text().is_some_and(|text| text.starts_with(EXACT_PREFIX))
 }
 
+pub(crate) fn marks_missing_group(exact_element: Node) -> bool {
+    exact_element.find_text().is_some_and(|text| text.ends_with(MISSING_GROUP_SUFFIX))
+}
+
+pub(crate) fn mark_missing_group(exact_element: Option<String>) -> String {
+    exact_element.unwrap_or_else(|| EXACT_PREFIX.to_owned()) + MISSING_GROUP_SUFFIX
+}
+
 /// The values that `node`, the extra element of a cursor, puts in place of `literals`.
 pub(crate) fn read_exact_values(node: Node, literals: &[Option<Literal>]) -> Result<Vec<Option<Value>>> {
     let text = node.read_text()?;
     let read_token = |(token, literal): (&str, &Option<Literal>)| match (token, literal) {
-        ("", _) => Some(None),
+        ("", _) | ("missing", None) => Some(None),
         ("string", Some(literal)) => Some(Some(Value::String(literal.text.clone()))),
         ("ip", Some(literal)) => Value::parse_ip_address(&literal.text).map(Some),
         ("boolean", Some(literal)) => literal.text.parse().ok().map(|boolean| Some(Value::Boolean(boolean))),

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use dunlin_core::limits::MAX_RESULT_WINDOW;
 use dunlin_core::{Result, Timestamp, format_error, matches_wildcard};
-use dunlin_query::{BoolQuery, HitContent, Query, SearchRequest, SortField, SortKey, TrackTotalHits};
+use dunlin_query::{
+    BoolQuery, HitContent, Query, SearchRequest, SortField, SortKey, SortMissing, TrackTotalHits,
+};
 
 use crate::aggregation::{AggregationFormat, take_aggregations};
-use crate::cursor::{is_exact_element, read_exact_values};
+use crate::cursor::{is_exact_element, marks_missing_group, read_exact_values};
 use crate::hit_options::{FieldOrigin, FieldRequest, HitOptions};
 use crate::json::{Json, Node, ObjectReader};
 use crate::literal::read_duration;
@@ -163,6 +165,8 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
         request.sort.push(SortField::new(SortKey::Doc, order));
         assign_fraction_orders(&mut request.sort);
     }
+    let may_tie_groups =
+        is_sorted_by_collapse_field(&request) && matches!(request.sort[0].missing, SortMissing::Value(_));
     if let Some(node) = search_after {
         let (value_count, key_count) = (cursor.len(), request.sort.len());
         if value_count != key_count {
@@ -175,8 +179,9 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
             dates.format = sort_formats.get(index).cloned().flatten();
             dates.read_cursor_literal(value)
         };
-        let literals: Vec<_> = cursor.into_iter().enumerate().map(read_value).collect::<Result<_>>()?;
+        let mut literals: Vec<_> = cursor.into_iter().enumerate().map(read_value).collect::<Result<_>>()?;
         if let Some(node) = exact_element {
+            literals.extend((may_tie_groups && marks_missing_group(node)).then_some(None));
             request.exact_search_after = read_exact_values(node, &literals)?;
         }
         request.search_after = Some(literals);
@@ -195,6 +200,9 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
     hit_options.sort_formats = sort_formats;
     hit_options.has_cursors = !is_scroll;
     hit_options.sort_keys = request.sort.iter().map(|field| field.key.clone()).collect();
+    if may_tie_groups {
+        add_group_tiebreaker(&mut request);
+    }
     let aggregations;
     (request.aggregations, aggregations) = take_aggregations(&parser, object, 0)?;
     Ok(ParsedSearch {
@@ -232,6 +240,16 @@ pub(crate) fn take_window(object: &mut ObjectReader, default_size: u32, limit: u
 
 fn is_sorted_by_collapse_field(request: &SearchRequest) -> bool {
     matches!(&request.sort[..], [SortField { key: SortKey::Field(name), .. }] if Some(name) == request.collapse_field.as_ref())
+}
+
+/// The group without a value sorts as the key's `missing` value, and so may tie with another group. A second key, which
+/// responses do not show, puts it first.
+fn add_group_tiebreaker(request: &mut SearchRequest) {
+    request.sort.push(SortField { missing: SortMissing::First, ..request.sort[0].clone() });
+    if let Some(literals) = request.search_after.as_mut().filter(|literals| literals.len() == 1) {
+        literals.extend_from_within(..);
+        request.exact_search_after.extend_from_within(..);
+    }
 }
 
 fn check_paging(request: &SearchRequest, is_scroll: bool, has_point_in_time: bool) -> Result<()> {

@@ -4,6 +4,7 @@
 //! chooses one unit for each key, and records the fields whose types differ between the indexes.
 
 use std::mem::discriminant;
+use std::ops::Range;
 
 use dunlin_core::{
     FieldType, Mapping, Result, convert_from_milliseconds, convert_from_nanoseconds, convert_to_milliseconds,
@@ -12,8 +13,14 @@ use dunlin_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::conversion::Conversion;
+use crate::plan::aggregation::convert_to_sort_value;
 use crate::plan::field::{FieldResolver, KEYWORD, Usage};
 use crate::*;
+
+/// Epoch milliseconds from 1973 to 9999, which as nanoseconds are in the first three days of 1970.
+const MILLISECOND_CURSORS: Range<i128> = 100_000_000_000..253_402_300_800_000;
+/// Epoch nanoseconds from 1973 to 2255, which as milliseconds are no date.
+const NANOSECOND_CURSORS: Range<i128> = 100_000_000_000_000_000..9_000_000_000_000_000_000;
 
 /// How the types of one field differ between the indexes of a search.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +121,8 @@ pub struct CursorKey {
     /// Distinct, and empty for `_score` and `_doc`.
     conversions: Vec<Conversion>,
     conflict: TypeConflict,
+    /// Only some of the indexes put the key in nanoseconds, so a cursor in [`MILLISECOND_CURSORS`] would change its unit.
+    has_unit_conflict: bool,
 }
 
 impl CursorKey {
@@ -125,7 +134,9 @@ impl CursorKey {
         } else {
             TypeConflict::WithoutKeywords
         };
-        Self { conversions, conflict }
+        let has_unit_conflict =
+            conversions.windows(2).any(|pair| pair[0].has_nanoseconds() != pair[1].has_nanoseconds());
+        Self { conversions, conflict, has_unit_conflict }
     }
 
     /// Skips a mapping that refuses `name`, which fails the search when it is compiled.
@@ -142,7 +153,7 @@ impl CursorKey {
     }
 
     /// The key is in nanoseconds if `numeric_type` says so, or if it is absent and any index declares `date_nanos`.
-    pub fn from_sort_field(field: &SortField, mappings: &[&Mapping]) -> Self {
+    fn from_sort_field(field: &SortField, mappings: &[&Mapping]) -> Self {
         let SortKey::Field(name) = &field.key else { return Self::new(Vec::new()) };
         let mut key =
             Self::from_field(name, Usage::Sort { has_nanoseconds: field.nanosecond_override }, mappings);
@@ -150,6 +161,36 @@ impl CursorKey {
             key.conversions.iter_mut().for_each(|conversion| *conversion = conversion.with_precision(true));
         }
         key
+    }
+
+    /// The sort key of `request` at `index`. It keeps the unit of `search_after` if the first `date_nanos` index was
+    /// created, or the last one deleted, after that cursor was returned.
+    pub fn from_search_key(request: &SearchRequest, index: usize, mappings: &[&Mapping]) -> Self {
+        let field = &request.sort[index];
+        let key = Self::from_sort_field(field, mappings);
+        match key.find_earlier_unit(request, index) {
+            None => key,
+            nanosecond_override => {
+                Self::from_sort_field(&SortField { nanosecond_override, ..field.clone() }, mappings)
+            }
+        }
+    }
+
+    /// If the cursor of `request` at `index` is in another unit than this key, whether that is nanoseconds.
+    fn find_earlier_unit(&self, request: &SearchRequest, index: usize) -> Option<bool> {
+        let literal = request.search_after.as_ref()?.get(index)?.as_ref()?;
+        if request.sort[index].nanosecond_override.is_some()
+            || literal.get_formatted_time().is_some()
+            || request.exact_search_after.get(index).is_some_and(Option::is_some)
+        {
+            return None;
+        }
+        let count = literal.text.parse().ok()?;
+        if self.has_unit_conflict && MILLISECOND_CURSORS.contains(&count) {
+            return Some(false);
+        }
+        let has_only_dates = !self.conversions.is_empty() && self.conversions.iter().all(Conversion::is_date);
+        (has_only_dates && !self.has_nanoseconds() && NANOSECOND_CURSORS.contains(&count)).then_some(true)
     }
 
     pub fn from_composite_source(source: &CompositeSource, mappings: &[&Mapping]) -> Self {
@@ -161,6 +202,18 @@ impl CursorKey {
 
     fn has_nanoseconds(&self) -> bool {
         self.conversions.iter().any(Conversion::has_nanoseconds)
+    }
+
+    /// Reads a sort's `missing` as an index does that declares a date, or else any type.
+    fn read_missing_value(&self, literal: &Literal) -> Option<Value> {
+        let declared = self
+            .conversions
+            .iter()
+            .filter(|conversion| !matches!(conversion, Conversion::Raw | Conversion::RawWithDates { .. }));
+        let conversion = declared.min_by_key(|conversion| !conversion.is_date())?;
+        let mut value = read_cursor_value(conversion, self.conflict, literal).ok()?;
+        convert_to_sort_value(&mut value);
+        Some(value)
     }
 
     pub fn has_type_conflict(&self) -> bool {
@@ -178,12 +231,23 @@ impl CursorKey {
                 self.conversions.iter().all(|conversion| matches!(conversion, Conversion::Keyword { .. }))
             }
             Value::Ip(_) => false,
+            _ if self.has_unit_conflict
+                && get_displayed_integer(value).is_some_and(|count| MILLISECOND_CURSORS.contains(&count)) =>
+            {
+                false
+            }
             _ => self.has_type_conflict() || !self.conversions.iter().any(reads_strings),
         }
     }
 
     /// Whether every index reads `literal` as `value`.
     pub fn restores_value(&self, literal: &Literal, value: &Value) -> bool {
+        if self.has_unit_conflict
+            && literal.get_formatted_time().is_none()
+            && literal.text.parse().is_ok_and(|count| MILLISECOND_CURSORS.contains(&count))
+        {
+            return false;
+        }
         // If the field is mixed, its indexes read a quoted number as a number.
         if self.conflict == TypeConflict::WithoutKeywords
             && matches!(value, Value::String(text) if Value::parse_scalar(text).is_some())
@@ -223,6 +287,11 @@ fn unify_sort(sort: &mut [SortField], mappings: &[&Mapping], conflicts: &mut Typ
         if key.has_nanoseconds() {
             field.nanosecond_override = Some(true);
         }
+        if let (SortMissing::Value(literal), TypeConflict::WithoutKeywords) = (&field.missing, key.conflict)
+            && let Some(value) = key.read_missing_value(literal)
+        {
+            field.missing = SortMissing::Exact(value);
+        }
         if let (SortKey::Field(name), true) = (&field.key, key.has_type_conflict()) {
             conflicts.push((name.clone(), key.conflict));
         }
@@ -256,6 +325,10 @@ impl SearchRequest {
     pub fn unify_key_types(&self, mappings: &[&Mapping]) -> Option<Self> {
         let (mut sort, mut aggregations) = (self.sort.clone(), self.aggregations.clone());
         let mut type_conflicts = Vec::new();
+        for (index, field) in sort.iter_mut().enumerate().filter(|_| self.search_after.is_some()) {
+            let earlier_unit = CursorKey::from_sort_field(field, mappings).find_earlier_unit(self, index);
+            field.nanosecond_override = earlier_unit.or(field.nanosecond_override);
+        }
         unify_sort(&mut sort, mappings, &mut type_conflicts);
         unify_aggregations(&mut aggregations, mappings, &mut type_conflicts);
         (sort != self.sort || aggregations != self.aggregations || type_conflicts != self.type_conflicts)

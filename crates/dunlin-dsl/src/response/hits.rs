@@ -14,7 +14,7 @@ use dunlin_query::{CursorKey, Hit, HitRow, SearchResponse, SortKey, TotalHits, V
 use super::fields::FieldWriter;
 use super::highlight::{HighlightWriter, compile_highlights};
 use super::{ResponseWriter, check_response_size, create_mismatch_error};
-use crate::cursor::{CursorKeyWriter, create_exact_element};
+use crate::cursor::{CursorKeyWriter, create_exact_element, mark_missing_group};
 use crate::hit_options::HitOptions;
 use crate::json::JsonWriter;
 use crate::value_format::format_date;
@@ -62,11 +62,15 @@ impl ResponseWriter<'_> {
     /// One for each sort key of the search.
     fn create_cursor_writers(&self, options: &HitOptions) -> Vec<CursorKeyWriter> {
         let mappings = self.list_mappings();
-        let create_writer = |(index, field)| {
+        let create_writer = |index| {
             let format = options.sort_formats.get(index).cloned().flatten();
-            CursorKeyWriter::new(CursorKey::from_sort_field(field, &mappings), format, TimeZone::UTC)
+            CursorKeyWriter::new(
+                CursorKey::from_search_key(&self.search.request, index, &mappings),
+                format,
+                TimeZone::UTC,
+            )
         };
-        self.search.request.sort.iter().enumerate().map(create_writer).collect()
+        (0..options.sort_keys.len()).map(create_writer).collect()
     }
 
     pub(super) fn write_hit_elements(&mut self, list: &HitList, options: &HitOptions) -> Result<()> {
@@ -131,7 +135,9 @@ impl ResponseWriter<'_> {
             }
             if !hit.sort_values.is_empty() && !options.sort_formats.is_empty() {
                 json.write_raw(r#","sort":["#);
-                for (key_index, value) in hit.sort_values.iter().enumerate() {
+                let (shown_values, group_tiebreaker) =
+                    hit.sort_values.split_at(options.sort_keys.len().min(hit.sort_values.len()));
+                for (key_index, value) in shown_values.iter().enumerate() {
                     let format = options.sort_formats.get(key_index).and_then(Option::as_ref);
                     let has_type_conflict =
                         cursor_writers.get(key_index).is_some_and(|writer| writer.key.has_type_conflict());
@@ -145,7 +151,11 @@ impl ResponseWriter<'_> {
                         _ => write_value(json, value, format, &TimeZone::UTC),
                     }
                 }
-                if let Some(text) = create_exact_element(&cursor_writers, &hit.sort_values) {
+                let mut exact_element = create_exact_element(&cursor_writers, shown_values);
+                if group_tiebreaker == [Value::Missing] {
+                    exact_element = Some(mark_missing_group(exact_element));
+                }
+                if let Some(text) = exact_element {
                     json.write_separator().write_string(&text);
                 }
                 json.write_raw("]");

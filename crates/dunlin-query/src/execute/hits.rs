@@ -291,6 +291,11 @@ fn read_sort_value(
     if value_count == 0 || output.is_missing() {
         output.clone_from(&column.missing);
     }
+    // Values that tie in the sort must share a group.
+    if let (true, Value::DateNanos(timestamp)) = (column.is_collapse_key && column.uses_nanoseconds, &output)
+    {
+        *output = Value::from_integer(dunlin_core::convert_to_nanoseconds(*timestamp));
+    }
 }
 
 impl<'a> HitReader<'a> {

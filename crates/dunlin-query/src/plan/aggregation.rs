@@ -185,6 +185,7 @@ pub(crate) struct SortColumn {
     pub uses_nanoseconds: bool,
     /// For a metric of `top_metrics`. In a sort, booleans become 0 and 1.
     pub keeps_booleans: bool,
+    pub is_collapse_key: bool,
 }
 
 impl HitPlan {
@@ -286,6 +287,7 @@ impl Compiler<'_> {
                     convert_to_sort_value(&mut value);
                     value
                 }
+                SortMissing::Exact(value) => value.clone(),
                 _ => Value::Missing,
             };
             let default_mode = if key.order == SortOrder::Ascending { SortMode::Min } else { SortMode::Max };
@@ -296,6 +298,7 @@ impl Compiler<'_> {
                 mode,
                 uses_nanoseconds: key.uses_nanoseconds(),
                 keeps_booleans: false,
+                is_collapse_key: false,
             }));
         }
         let is_ordered_by_ties =
@@ -357,12 +360,15 @@ impl Compiler<'_> {
         let collapse_key = request.collapse_field.as_deref().map(create_metric_key).map(|key| {
             match &request.sort[..] {
                 // A cursor can skip a group only if all its rows have one sort value.
-                [field] if field.key == key.key => SortField { missing: SortMissing::Last, ..field.clone() },
+                [field, ..] if request.sort.iter().all(|field| field.key == key.key) => {
+                    SortField { missing: SortMissing::Last, ..field.clone() }
+                }
                 _ => key,
             }
         });
         let mut plan = self.compile_hits(&request.sort, collapse_key.as_slice(), request.get_hit_limit())?;
         plan.is_collapsed = request.collapse_field.is_some();
+        plan.columns[plan.sort.len()..].iter_mut().flatten().for_each(|column| column.is_collapse_key = true);
         if let Some(literals) = &request.search_after {
             let mut values = Vec::new();
             for (index, (literal, key)) in literals.iter().zip(&plan.sort).enumerate() {

@@ -157,6 +157,8 @@ pub enum SortMissing {
     First,
     Last,
     Value(Literal),
+    /// A `Value` that the root has read, because the field's type differs between the indexes.
+    Exact(Value),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -215,6 +215,19 @@ async fn check_seed(client: &Client, seed: u64) {
         let sources = (0..random.usize(1..3)).map(|index| generate_composite_source(random, index)).collect();
         check_composite(client, path, sources, 2 * page_size).await;
     }
+    for _ in 0..SEARCHES_PER_SEED {
+        let mut sort = generate_sort_key(random);
+        let name = list_keys(&sort)[0].to_owned();
+        match name.as_str() {
+            "f0" | "f3" => sort[&name]["missing"] = json!(random.i64(-3..4)),
+            "f1" | "f4" if sort[&name]["format"].is_null() => {
+                sort[&name]["missing"] = json!("2026-01-01T03:04:01Z")
+            }
+            _ => {}
+        }
+        let search = json!({"sort": sort, "collapse": {"field": name}});
+        check_search_after(client, path, search, random.usize(1..4)).await;
+    }
 }
 
 #[tokio::test]
@@ -265,6 +278,32 @@ async fn check_units(client: Client) {
     );
 }
 
+async fn keeps_the_unit_of_a_cursor(client: Client) {
+    let values = [1, 2, 3].map(|second| json!(format!("2026-01-02T03:04:0{second}.000500Z")));
+    create_typed_indexes(&client, "units", &["date"], &values).await;
+    let definition = json!({"mappings": {"properties": {"value": {"type": "date_nanos"}}}}).to_string();
+    for (request_line, body) in [("PUT /units-1", definition.as_str()), ("DELETE /units-1", "")] {
+        let mut search = json!({"sort": "value"});
+        let hits = list_hits(&client.fetch_json("POST /units-*/_search", &search).await);
+        client.fetch_json(request_line, body).await;
+        search["search_after"] = hits[0][1].clone();
+        assert_eq!(
+            list_hits(&client.fetch_json("POST /units-*/_search", &search).await),
+            hits[1..],
+            "{request_line}"
+        );
+    }
+}
+
+async fn reads_missing_in_the_declared_type(client: Client) {
+    create_typed_indexes(&client, "sparse", &["long"], &[json!(200)]).await;
+    create_index(&client, "sparse-1", json!({}), [json!({"id": 1})].into_iter()).await;
+    assert_eq!(
+        fetch_sort_values(&client, "sparse", json!({"missing": "0"})).await,
+        json!([[0, 1], [200, 0]])
+    );
+}
+
 async fn check_modes(client: Client) {
     create_typed_indexes(
         &client,
@@ -296,5 +335,12 @@ async fn check_collapse(client: Client) {
 #[tokio::test]
 async fn sort_values_are_exact_and_have_one_unit() {
     let (_cluster, client) = start_cluster(&[]).await;
-    run_cases!(client, check_units, check_modes, check_collapse);
+    run_cases!(
+        client,
+        check_units,
+        keeps_the_unit_of_a_cursor,
+        reads_missing_in_the_declared_type,
+        check_modes,
+        check_collapse
+    );
 }
