@@ -1,17 +1,10 @@
-"""A keyword field holds a reformatted float in place of a JSON number's text.
+"""A keyword field holds a JSON number's text as it was sent, as in Elasticsearch.
 
 Trigger: a document has an unquoted number such as `1.10`, `20.50`, `0.00001` or a 23-digit id in a
-declared `keyword` field or behind `.keyword`. `_source` and `fields` show that text, but `term` does not
-find it, `1.1` also finds `1.10`, and `terms` merges different values into one bucket. Elasticsearch
-indexes the text as it was sent.
-
-Cause: `format_number` (dunlin-query/src/conversion.rs) prints the stored 64-bit float with `{:?}`. The
-original spelling is only in the row's shape.
+declared `keyword` field or behind `.keyword`.
 
 The control quotes the same values.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any

@@ -23,7 +23,9 @@ def compute_results(is_control: bool) -> tuple[Any, Any]:
             return require_status(send_with_retries(port, method, path, body))
 
         send_json("PUT", "/logs-1", {"aliases": {"current": {}}})
-        send_json("POST", "/current/_bulk", encode_bulk([{"index": {}}, {"message": "line"}] * DOCUMENT_COUNT))
+        send_json(
+            "POST", "/current/_bulk", encode_bulk([{"index": {}}, {"message": "line"}] * DOCUMENT_COUNT)
+        )
         page = send_json("POST", f"/logs-*/_search?scroll=1m&size={PAGE_SIZE}&q=_index:current")
         send_json("PUT", "/logs-2")
         if not is_control:

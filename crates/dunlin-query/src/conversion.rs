@@ -98,7 +98,8 @@ fn format_number(number: Number) -> String {
     match number {
         Number::Integer(integer) => integer.to_string(),
         Number::Unsigned(integer) => integer.to_string(),
-        Number::Float(float) => format!("{float:?}"),
+        Number::Float(float) if float.fract() == 0.0 => format!("{float}.0"),
+        Number::Float(float) => float.to_string(),
         Number::Boolean(boolean) => boolean.to_string(),
     }
 }
@@ -195,6 +196,18 @@ impl Conversion {
             *has_nanoseconds = keeps_nanoseconds;
         }
         conversion
+    }
+
+    /// If numbers are read as their source text, the conversion of that text.
+    pub fn get_number_text_conversion(&self) -> Option<Self> {
+        match *self {
+            Self::Keyword { ignore_above }
+            | Self::Adjusted(_, ValueOptions { has_text_scalars: true, ignore_above, .. }) => {
+                Some(Self::Keyword { ignore_above })
+            }
+            Self::ScalarText => Some(Self::Strings),
+            _ => None,
+        }
     }
 
     pub fn is_date(&self) -> bool {

@@ -43,4 +43,6 @@ pub use document::{parse_timestamp, starts_like_date, validate_document, validat
 pub use filter::{FilterProbe, hash_client_id};
 pub use packed::PackedArray;
 pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};
-pub use read::{ColumnId, ColumnInfo, FetchedRow, RowGroup, RowMetadata, SegmentReader, verify_segment};
+pub use read::{
+    ColumnId, ColumnInfo, FetchedRow, NumberTexts, RowGroup, RowMetadata, SegmentReader, verify_segment,
+};

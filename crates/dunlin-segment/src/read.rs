@@ -1,6 +1,7 @@
 //! Reading a segment. Nothing here does I/O: an operation that lacks chunks names them and is called again.
 
 mod fetch;
+mod number_texts;
 mod row_group;
 mod source_writer;
 
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use dunlin_core::{ChunkRange, Result, SegmentSummary, SequenceNumber, TimeRange, Timestamp};
 
 pub use self::fetch::{FetchedRow, RowMetadata};
+pub use self::number_texts::NumberTexts;
 pub(crate) use self::row_group::Column;
 pub use self::row_group::RowGroup;
 use crate::document::TIMESTAMP_FIELD;

@@ -18,10 +18,10 @@ pub(super) struct BestRanks<'a> {
 impl<'a> BestRanks<'a> {
     /// `columns` are those of the collapse field. `None` unless `rows` often share a code.
     pub fn new(columns: &[ValueColumn<'a>], rows: Rows) -> Option<Self> {
-        let &[column] = columns else { return None };
+        let [column] = columns else { return None };
         let has_missing_rows = column.get_value_index().is_some_and(|index| !index.is_dense());
         (!column.may_be_multi_valued() && column.code_count <= rows.count_rows() / 8).then(|| Self {
-            column,
+            column: column.clone(),
             ranks: vec![f64::INFINITY; column.code_count as usize + 1],
             unseen_code_count: column.code_count + u32::from(has_missing_rows),
             max_rank: f64::NEG_INFINITY,

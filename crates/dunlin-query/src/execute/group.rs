@@ -3,10 +3,12 @@
 //! Invariant: a read whose chunks are missing is recorded and the caller goes on, so that one pass names
 //! every chunk of a round. Whatever is computed after a miss is discarded.
 
+use std::rc::Rc;
+
 use dunlin_core::Result;
 use dunlin_segment::{
-    ColumnId, ColumnInfo, MissingChunks, NumberColumn, PackedArray, Postings, ReadError, ReadResult,
-    RowGroup, SegmentReader, StringColumn, ValueIndex, ValueType,
+    ColumnId, ColumnInfo, MissingChunks, NumberColumn, NumberTexts, PackedArray, Postings, ReadError,
+    ReadResult, RowGroup, SegmentReader, StringColumn, ValueIndex, ValueType,
 };
 
 use super::SegmentContext;
@@ -38,6 +40,8 @@ pub(crate) struct GroupReader<'a> {
     pub opened_columns: Vec<(Option<ColumnId>, bool)>,
     /// A pattern visits fields in the order of their paths, so the search for the next one starts here.
     pub last_leaf_column: ColumnId,
+    /// The first row of a group, and its [`RowGroup::list_irregular_number_columns`].
+    pub irregular_columns: Option<(u32, Vec<ColumnId>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +56,7 @@ pub(crate) enum StoredColumn<'a> {
 /// A column with the conversion that gives its values their meaning.
 ///
 /// Each value has a code below `code_count`. Equal codes mean equal values, so work is done once per code.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct ValueColumn<'a> {
     pub stored: StoredColumn<'a>,
     pub conversion: &'a Conversion,
@@ -61,6 +65,8 @@ pub(crate) struct ValueColumn<'a> {
     pub postings: Option<Postings<'a>>,
     /// For numbers: the code is the stored key, not the value's index.
     has_key_codes: bool,
+    /// For numbers that are read as text, unless their values determine it. It comes with the conversion of that text.
+    texts: Option<Rc<(NumberTexts<'a>, Conversion)>>,
 }
 
 impl<'a> GroupReader<'a> {
@@ -130,6 +136,38 @@ impl<'a> GroupReader<'a> {
         })
     }
 
+    /// Opens `column` for `conversion`. Every chunk that it lacks is recorded in one round.
+    pub fn read_value_column<'b>(
+        &mut self,
+        column: ColumnInfo,
+        conversion: &'b Conversion,
+    ) -> Result<Option<ValueColumn<'b>>>
+    where
+        'a: 'b,
+    {
+        let values = self.read_column(column)?.map(|stored| ValueColumn::new(stored, conversion));
+        let has_numbers = !matches!(column.value_type, ValueType::String | ValueType::Boolean);
+        if let Some(text_conversion) = conversion.get_number_text_conversion().filter(|_| has_numbers)
+            && self.has_irregular_numbers(column.id)?
+            && let Some(values) = &values
+        {
+            let code_count = values.get_value_index().map_or(0, ValueIndex::get_value_count);
+            let texts = self.record_read(self.group.read_number_texts(column.id, code_count))?;
+            let texts = texts.map(|texts| Rc::new((texts, text_conversion)));
+            return Ok(Some(ValueColumn { code_count, has_key_codes: false, texts, ..*values }));
+        }
+        Ok(values)
+    }
+
+    fn has_irregular_numbers(&mut self, column: ColumnId) -> Result<bool> {
+        let first_row = self.group.get_first_row();
+        if self.irregular_columns.as_ref().is_none_or(|(row, _)| *row != first_row) {
+            let columns = self.record_read(self.group.list_irregular_number_columns())?;
+            self.irregular_columns = columns.map(|columns| (first_row, columns));
+        }
+        Ok(self.irregular_columns.as_ref().is_some_and(|(_, columns)| columns.binary_search(&column).is_ok()))
+    }
+
     /// Replaces `columns` with those of `field`.
     pub fn read_field(&mut self, field: &'a ValueField, columns: &mut Vec<ValueColumn<'a>>) -> Result<()> {
         self.read_field_with_postings(field, false, columns)
@@ -154,10 +192,9 @@ impl<'a> GroupReader<'a> {
                 }
                 Source::Columns(path) => {
                     for column in self.find_columns(path, conversion) {
-                        let stored = self.read_column(column)?;
+                        let values = self.read_value_column(column, conversion)?;
                         let postings = if needs_postings { self.read_postings(column.id)? } else { None };
-                        columns
-                            .extend(stored.map(|stored| ValueColumn { postings, ..create_column(stored) }));
+                        columns.extend(values.map(|values| ValueColumn { postings, ..values }));
                     }
                 }
             }
@@ -214,7 +251,7 @@ impl<'a> ValueColumn<'a> {
                 value_count => (value_count, false),
             },
         };
-        Self { stored, conversion, code_count, postings: None, has_key_codes }
+        Self { stored, conversion, code_count, postings: None, has_key_codes, texts: None }
     }
 
     pub fn get_value_index(&self) -> Option<&ValueIndex<'a>> {
@@ -334,7 +371,12 @@ impl<'a> ValueColumn<'a> {
             StoredColumn::Numbers(column) => {
                 let number =
                     if self.has_key_codes { column.decode_key(code.into()) } else { column.get_number(code) };
-                *output = self.conversion.convert_number(number);
+                match self.texts.as_deref() {
+                    Some((texts, conversion)) => {
+                        conversion.convert_string(texts.get_text(code, number, buffer), output)
+                    }
+                    None => *output = self.conversion.convert_number(number),
+                }
             }
         }
     }

@@ -70,7 +70,9 @@ impl Leaf {
             (_, ValueType::String) => self.get_conversion().accepts_some(value_type),
             (Self::Phrase(_) | Self::Keyword { conversion: Conversion::Strings, .. }, _) => false,
             (Self::Keyword { text, .. }, ValueType::Boolean) => text.parse::<bool>().is_ok(),
-            (Self::Keyword { text, .. }, _) => Value::parse_number(text).is_some(),
+            (Self::Keyword { text, .. }, _) => {
+                text.ends_with(|last: char| last.is_ascii_digit()) && text.parse::<f64>().is_ok()
+            }
             (Self::Values(Conversion::Scalars, values), _) => {
                 let is_boolean = value_type == ValueType::Boolean;
                 // Booleans sort before numbers, and a range of scalars is one of booleans.
@@ -115,8 +117,7 @@ fn count_union(selections: Vec<Selection>, all_rows: &Bitmap) -> u32 {
 }
 
 /// Converts and tests each distinct value of the candidates.
-fn match_converted(leaf: &Leaf, stored: StoredColumn, candidates: &Bitmap) -> Bitmap {
-    let column = ValueColumn::new(stored, leaf.get_conversion());
+fn match_converted(leaf: &Leaf, column: ValueColumn, candidates: &Bitmap) -> Bitmap {
     let mut outcomes = vec![None; column.code_count as usize];
     let (mut rows, mut buffer, mut value) = (Bitmap::new_empty(candidates.len()), Vec::new(), Value::Missing);
     column.visit_codes(Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() }, |row, code| {
@@ -220,7 +221,7 @@ pub(crate) fn match_stored(leaf: &Leaf, stored: StoredColumn, candidates: &Bitma
     if select_stored(leaf, (&stored, None), candidates, None, &mut add_selection) {
         return union;
     }
-    Some(match_converted(leaf, stored, candidates))
+    Some(match_converted(leaf, ValueColumn::new(stored, leaf.get_conversion()), candidates))
 }
 
 /// Calls `visit(row, tokens in the row, sloppy frequency)` for each of `rows`, by tokenizing its values.
@@ -362,6 +363,11 @@ impl<'a> GroupReader<'a> {
                 }
                 selection
             }
+            _ if column.value_type != ValueType::String
+                && leaf.get_conversion().get_number_text_conversion().is_some() =>
+            {
+                return Ok(false);
+            }
             _ => {
                 let (stored, postings) = (self.read_column(column)?, self.read_postings(column.id)?);
                 let interruption = ScanInterruption::new(self.context.limits);
@@ -384,7 +390,9 @@ impl<'a> GroupReader<'a> {
     ) -> Result<Option<Bitmap>> {
         match leaf {
             Leaf::Phrase(phrase) => self.match_sloppy_phrase(phrase, column.id, candidates),
-            _ => Ok(self.read_column(column)?.map(|stored| match_converted(leaf, stored, candidates))),
+            _ => Ok(self
+                .read_value_column(column, leaf.get_conversion())?
+                .map(|values| match_converted(leaf, values, candidates))),
         }
     }
 

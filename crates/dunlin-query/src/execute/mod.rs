@@ -183,6 +183,7 @@ impl SearchPlan {
             unchecked_row_count: 0,
             opened_columns: Vec::new(),
             last_leaf_column: Default::default(),
+            irregular_columns: None,
         };
         let mut inspector =
             SegmentInspector { plan: self, reader: &mut reader, chunks, group_range: group_range.clone() };

@@ -67,7 +67,7 @@ impl<'a> TermCounter<'a> {
         });
         if !has_same_codes {
             self.flush_counts(source);
-            self.column = Some(*column);
+            self.column = Some(column.clone());
             self.counts.resize(column.code_count as usize + 1, 0);
         }
         if self.metric_count == 0 && column.count_codes(rows, &mut self.counts) {

@@ -207,7 +207,7 @@ impl<'a> RowGroup<'a> {
 
     /// The index of `column` in [`Self::get_column_locations`].
     #[inline]
-    fn find_position(&self, column: ColumnId) -> Option<usize> {
+    pub(super) fn find_position(&self, column: ColumnId) -> Option<usize> {
         let locations = self.get_column_locations();
         match locations.get(column.0 as usize) {
             Some(location) if location.column == column.0 => Some(column.0 as usize),

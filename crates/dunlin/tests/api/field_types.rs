@@ -10,6 +10,7 @@ async fn reads_values_as_their_fields_do() {
     run_cases!(
         client,
         tokenizes_scalars_of_text_fields,
+        keeps_the_text_of_numbers,
         compares_template_keywords_as_text,
         compares_mixed_keywords_as_numbers,
         refreshes_alias_of_multi_field,
@@ -55,6 +56,47 @@ async fn tokenizes_scalars_of_text_fields(client: Client) {
     let search = json!({"query": {"prefix": {"message": "40"}}, "highlight": {"fields": {"message": {}}}, "sort": "_doc"});
     let response = client.fetch_json("POST /scalars/_search", search).await;
     assert_eq!(response["hits"]["hits"][1]["highlight"]["message"], json!(["code <em>404</em>"]));
+}
+
+async fn keeps_the_text_of_numbers(client: Client) {
+    let mut texts = [
+        "1.1",
+        "1.10",
+        "11e-1",
+        "1E+3",
+        "1000",
+        "1000.0",
+        "0",
+        "-0",
+        "-0.0",
+        "0.00001",
+        "1e99",
+        "9007199254740993.5",
+        "0.30000000000000004",
+    ];
+    texts.sort_unstable();
+    let mappings = json!({"properties": {"value": {"type": "keyword"}, "tags": {"type": "flattened"}}});
+    client.fetch_json("PUT /spelled", json!({"mappings": mappings})).await;
+    let format_item = |(id, text)| {
+        format!(
+            "{}\n{{\"value\": {text},\"tags\":{{\"a\":[7.50,{text},8.5]}}}}\n",
+            json!({"index": {"_id": id}})
+        )
+    };
+    client
+        .fetch_json(
+            "POST /spelled/_bulk?refresh",
+            String::from_iter(texts.iter().enumerate().map(format_item)),
+        )
+        .await;
+    for (id, text) in (0..).zip(texts) {
+        check_hits(&client, "spelled", json!({"term": {"value": text}}), &[id]).await;
+        check_hits(&client, "spelled", json!({"wildcard": {"tags.a": text}}), &[id]).await;
+    }
+    let search = json!({"size": 20, "_source": false, "sort": "value", "aggs": {"a": {"terms": {"field": "value", "size": 20}}}});
+    let response = client.fetch_json("POST /spelled/_search", search).await;
+    assert_eq!(collect_values(&response["hits"]["hits"], "/sort/0"), json!(texts));
+    assert_eq!(collect_values(&response["aggregations"]["a"]["buckets"], "/key"), json!(texts));
 }
 
 async fn compares_template_keywords_as_text(client: Client) {
