@@ -1,16 +1,9 @@
-"""A `terms` query of many CIDR blocks or dates keeps a core busy long after its timeout.
+"""A `terms` query of many CIDR blocks uses no CPU time after its response.
 
 Trigger: `terms` with 65,536 CIDR blocks, the documented limit, on an `ip` field of 30,000 distinct
-addresses, with `"timeout": "1s"`. The client gets a 503 after 1 s, but the scan continues for over 10 s.
-Dates behave alike, since each is a range of nanoseconds.
-
-Cause: `ValueRanges::contains` (dunlin-query/src/plan/node.rs) tests every range for each distinct value,
-and `match_converted` (dunlin-query/src/execute/leaf.rs) does not check for an interruption.
-
-The control sends as many single addresses, which are found by binary search.
+addresses, with `"timeout": "1s"`. Dates behave alike, since each is a range of nanoseconds.
+The control sends as many single addresses.
 """
-
-# Expected failure: depends on timing
 
 import os
 import time

@@ -178,7 +178,23 @@ pub(crate) type ValueRange = (Bound<Value>, Bound<Value>);
 pub(crate) struct ValueRanges {
     /// Sorted and distinct.
     pub points: Vec<Value>,
+    /// Ascending by both bounds: none contains another.
     pub ranges: Vec<ValueRange>,
+}
+
+/// Orders lower bounds, the one that admits more values first.
+fn rank_lower_bound(bound: &Bound<Value>) -> Option<(&Value, bool)> {
+    match bound {
+        Bound::Unbounded => None,
+        Bound::Included(value) => Some((value, false)),
+        Bound::Excluded(value) => Some((value, true)),
+    }
+}
+
+/// Orders upper bounds, the one that admits more values last.
+fn rank_upper_bound(bound: &Bound<Value>) -> (bool, Option<(&Value, bool)>) {
+    let rank = rank_lower_bound(bound).map(|(value, is_excluded)| (value, !is_excluded));
+    (rank.is_none(), rank)
 }
 
 impl ValueRanges {
@@ -190,13 +206,20 @@ impl ValueRanges {
             .collect();
         points.sort_unstable();
         points.dedup();
+        ranges.sort_unstable_by(|left, right| {
+            let compare_uppers = || rank_upper_bound(&right.1).cmp(&rank_upper_bound(&left.1));
+            rank_lower_bound(&left.0).cmp(&rank_lower_bound(&right.0)).then_with(compare_uppers)
+        });
+        ranges.dedup_by(|later, earlier| rank_upper_bound(&later.1) <= rank_upper_bound(&earlier.1));
         Self { points, ranges }
     }
 
     pub fn contains(&self, value: &Value) -> bool {
+        let started_count =
+            self.ranges.partition_point(|range| (range.0.as_ref(), Bound::Unbounded).contains(value));
         !value.is_missing()
             && (self.points.binary_search(value).is_ok()
-                || self.ranges.iter().any(|range| range.contains(value)))
+                || self.ranges[..started_count].last().is_some_and(|range| range.contains(value)))
     }
 
     pub fn list_ranges(&self) -> impl Iterator<Item = (Bound<&Value>, Bound<&Value>)> {
