@@ -25,6 +25,7 @@ def send_request(
     body: Any = None,
     timeout: float = 60.0,
     headers: Any = None,
+    max_parsed_bytes: int | None = None,
 ) -> Response:
     """Sends one request on a new connection. `status` is 0 if no response arrived within `timeout` seconds."""
     if body is not None and not isinstance(body, bytes):
@@ -36,7 +37,7 @@ def send_request(
     try:
         connection.request(method, path, body, headers)
         response = connection.getresponse()
-        content = response.read()
+        content = response.read()[:max_parsed_bytes]
     except (OSError, http.client.HTTPException) as error:
         return Response(0, repr(error), None, start_time, time.monotonic())
     finally:

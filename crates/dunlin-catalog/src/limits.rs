@@ -25,8 +25,8 @@ pub const MAX_ALIAS_ADDITION_COUNT: usize = 250_000;
 /// Comparisons of a name or pattern with an index's aliases, for the removals of one request. One with several
 /// wildcards counts as its steps do in an index expression.
 pub const MAX_ALIAS_COMPARISON_COUNT: usize = 4_000_000;
-/// The memory of all distinct mappings and of all indexes' settings and aliases, apart from a small allowance for
-/// each. Any node may have to hold every mapping.
+/// The memory of all distinct mappings, templates, policies and indexes' settings and aliases, apart from a small
+/// allowance for each. Any node may have to hold every mapping.
 pub const MAX_TOTAL_DEFINITION_BYTES: usize = 384 << 20;
 /// A request that adds more than `LARGE_DEFINITION_BYTES` has this limit instead, which leaves room for small ones.
 pub const MAX_TOTAL_LARGE_DEFINITION_BYTES: usize = 256 << 20;

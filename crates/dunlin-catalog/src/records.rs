@@ -106,6 +106,34 @@ impl Schema {
     }
 }
 
+impl Template {
+    /// Its part of `MAX_TOTAL_DEFINITION_BYTES`.
+    pub(crate) fn count_definition_bytes(&self) -> usize {
+        let Self { patterns, composed_of, definition, source, .. } = self;
+        let texts = (
+            patterns,
+            composed_of,
+            source,
+            &definition.mapping_source,
+            &definition.settings,
+            &definition.aliases,
+        );
+        let entry_count =
+            patterns.len() + composed_of.len() + definition.settings.other.len() + definition.aliases.len();
+        let byte_count = definition.mapping.estimate_memory_bytes()
+            + measure_message(&texts).unwrap_or_default()
+            + entry_count * SETTING_OVERHEAD_BYTES;
+        byte_count.saturating_sub(UNCOUNTED_DEFINITION_BYTES)
+    }
+}
+
+impl LifecyclePolicy {
+    /// Its part of `MAX_TOTAL_DEFINITION_BYTES`.
+    pub(crate) fn count_definition_bytes(&self) -> usize {
+        self.source.len().saturating_sub(UNCOUNTED_DEFINITION_BYTES)
+    }
+}
+
 /// Encodes `value`, and fails if it is too large to store.
 pub(crate) fn encode_definition(noun: &str, value: &impl Serialize) -> Result<Vec<u8>> {
     check_definition_size(noun, value)?;

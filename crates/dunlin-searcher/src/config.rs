@@ -44,6 +44,18 @@ pub struct SearcherConfig {
     pub min_owner_fetch_bytes: u64,
 }
 
+impl SearcherConfig {
+    /// For a node that has `fraction` of the memory that the default caches of footers and views need.
+    pub fn scale_caches(self, fraction: f64) -> Self {
+        let scale_bytes = |byte_count: u64| (byte_count as f64 * fraction) as u64;
+        Self {
+            reader_cache_bytes: scale_bytes(self.reader_cache_bytes),
+            view_cache_bytes: scale_bytes(self.view_cache_bytes),
+            ..self
+        }
+    }
+}
+
 impl Default for SearcherConfig {
     fn default() -> Self {
         Self {

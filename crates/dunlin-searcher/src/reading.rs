@@ -27,6 +27,8 @@ use crate::working_set::WorkingSet;
 pub(crate) const MAX_ROUND_BYTES: u64 = 48 << 20;
 /// A larger round of recent segments is queued apart, so that it delays no search that lacks only a few chunks.
 const MAX_SMALL_ROUND_BYTES: u64 = 2 << 20;
+/// A blocked job leaves a larger reader to the cache, since all segments of a search may be blocked at once.
+const MAX_BLOCKED_READER_BYTES: usize = 1 << 20;
 const PREFETCH_BATCH_BYTES: u64 = 768 << 10;
 /// The rounds of all searches on a node, per core, for each class of rounds.
 const PINNED_KIB_PER_CORE: usize = 64 << 10;
@@ -175,6 +177,7 @@ impl SegmentReads {
                 let mut distinct = HashSet::default();
                 chunks.retain(|chunk| !job.pinned.contains_key(chunk) && distinct.insert(*chunk));
                 job.missing = chunks;
+                job.reader.take_if(|reader| reader.get_memory_size() > MAX_BLOCKED_READER_BYTES);
                 match job.is_blocked() {
                     true => Ok(None),
                     false => Err(format_error!(

@@ -12,6 +12,8 @@ const SEARCHER_MIB_PER_CORE: u64 = 512;
 const INDEXER_UNCACHED_MIB: u64 = 1_728;
 const BUILD_MIB_PER_CORE: u64 = 324;
 const UNRESERVED_MEMORY_TENANT: u64 = u64::MAX;
+/// The copies of the largest bulk. A node releases its free pages before they leave less than this.
+const LARGEST_WRITE_MIB: u64 = 400;
 const MIN_UNCACHED_MIB: u64 = 32;
 
 #[derive(Debug, PartialEq)]
@@ -50,6 +52,11 @@ impl MemoryPlan {
         Ok(Self { cache_mib, budget_mib: uncached_mib * budget_percent / 100, build_mib })
     }
 
+    /// The fraction of its default caches of footers and views that a searcher has memory for.
+    pub fn get_cache_fraction(&self) -> f64 {
+        (2.0 * self.budget_mib as f64 / SEARCHER_MIB_PER_CORE as f64).min(1.0)
+    }
+
     /// The fraction of its default buffers that an indexer has memory for.
     pub fn get_buffer_fraction(&self) -> f64 {
         (2.0 * self.budget_mib as f64 / INDEXER_UNCACHED_MIB as f64).min(1.0)
@@ -61,10 +68,12 @@ impl MemoryPlan {
 pub async fn charge_unreserved_memory(environment: Environment, limit_mib: u64) {
     // An admitted write grows further when it is built.
     let usable_bytes = (limit_mib << 20) as usize / 4 * 3;
+    let release_bytes =
+        ((limit_mib.saturating_sub(LARGEST_WRITE_MIB) << 20) as usize).clamp(usable_bytes / 2, usable_bytes);
     let budget = environment.get_memory_budget();
     let charge = budget.create_reservation(UNRESERVED_MEMORY_TENANT);
     while let Some(resident_bytes) = memory_stats::memory_stats().map(|memory| memory.physical_mem) {
-        if resident_bytes > usable_bytes {
+        if resident_bytes > release_bytes {
             environment.run_blocking(true, crate::allocator::release_free_memory);
         }
         let reserved_bytes = budget.get_reserved_bytes() - charge.get_byte_count();

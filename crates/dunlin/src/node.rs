@@ -272,7 +272,7 @@ fn create_node_config(
         },
         searcher: SearcherConfig {
             result_cache_bytes: convert_to_bytes(arguments.result_cache_mb),
-            ..SearcherConfig::default()
+            ..SearcherConfig::default().scale_caches(memory.get_cache_fraction())
         },
     })
 }

@@ -1,6 +1,6 @@
 //! Reads and decompresses request bodies.
 //!
-//! Invariant: the bodies that a node holds total at most `BUDGET_BYTES`, plus those being decompressed.
+//! Invariant: the bodies that a node holds total at most `budget_bytes`, plus those being decompressed.
 //! Bytes count from when they arrive, so a client cannot hold the budget by announcing a length.
 
 use std::io::Read;
@@ -19,7 +19,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::body_gate::{BodyGate, GatePermit};
 use super::discard::RefusalLimiter;
 
-const BUDGET_BYTES: usize = 256 << 20;
+/// Between these, the bodies get as much as the node's memory budget. The minimum holds the largest body and some others.
+const MIN_BUDGET_BYTES: usize = 128 << 20;
+const MAX_BUDGET_BYTES: usize = 256 << 20;
 /// Smaller bodies take no budget, so that a flood of bulks cannot delay a search.
 const UNBUDGETED_BYTES: usize = 32 << 10;
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,6 +55,7 @@ impl Default for KeyBodyBudget {
 pub(crate) struct BodyReader {
     environment: Environment,
     decompression_priority: CpuPriority,
+    budget_bytes: usize,
     budget: Semaphore,
     keyless_gate: BodyGate,
     pub(super) refusal_limiter: RefusalLimiter,
@@ -71,10 +74,13 @@ pub(crate) struct RequestBody<'a> {
 
 impl BodyReader {
     pub fn new(environment: &Environment, decompression_priority: CpuPriority) -> Self {
+        let budget_bytes =
+            environment.get_memory_budget().get_capacity().clamp(MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
         Self {
             environment: environment.clone(),
             decompression_priority,
-            budget: Semaphore::new(BUDGET_BYTES),
+            budget_bytes,
+            budget: Semaphore::new(budget_bytes),
             keyless_gate: BodyGate::default(),
             refusal_limiter: RefusalLimiter::default(),
         }
@@ -166,7 +172,7 @@ impl BodyReader {
     ) -> Result<GatePermit<'a>> {
         let (gate, max_limit, owner) = match key_budget {
             Some(budget) => (&budget.gate, MAX_BODY_BYTES, "API key"),
-            None => (&self.keyless_gate, BUDGET_BYTES, "node"),
+            None => (&self.keyless_gate, self.budget_bytes, "node"),
         };
         let get_limit =
             || max_limit.min(self.budget.available_permits() * self.environment.get_core_count() / 2);

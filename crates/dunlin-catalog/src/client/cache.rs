@@ -63,6 +63,7 @@ pub(super) struct CatalogCache {
     /// By address, the mappings that entries may hold, with their memory. `mapping_bytes` is the total.
     mappings: HashMap<usize, (Weak<Mapping>, usize)>,
     mapping_bytes: usize,
+    max_mapping_bytes: usize,
 }
 
 fn hash_name(name: &str) -> u64 {
@@ -70,7 +71,8 @@ fn hash_name(name: &str) -> u64 {
 }
 
 impl CatalogCache {
-    pub fn new() -> Self {
+    /// The mappings get what a searcher with a memory budget of `budget_bytes` has beside that and its cache.
+    pub fn new(budget_bytes: usize) -> Self {
         let hasher = FixedState::default;
         Self {
             indexes: Cache::with(MAX_NAME_COUNT as u64, UnitWeighter, hasher(), DefaultLifecycle::default()),
@@ -88,6 +90,7 @@ impl CatalogCache {
             ),
             mappings: HashMap::default(),
             mapping_bytes: 0,
+            max_mapping_bytes: MAX_TOTAL_DEFINITION_BYTES.min(budget_bytes / 3 * 2),
         }
     }
 
@@ -142,12 +145,11 @@ impl CatalogCache {
         if self.mappings.contains_key(&Arc::as_ptr(mapping).addr()) {
             return;
         }
-        if self.mappings.len() == self.mappings.capacity() || self.mapping_bytes > MAX_TOTAL_DEFINITION_BYTES
-        {
+        if self.mappings.len() == self.mappings.capacity() || self.mapping_bytes > self.max_mapping_bytes {
             self.mappings.retain(|_, (mapping, _)| mapping.strong_count() > 0);
             self.mapping_bytes = self.mappings.values().map(|(_, byte_count)| byte_count).sum();
         }
-        if self.mapping_bytes > MAX_TOTAL_DEFINITION_BYTES {
+        if self.mapping_bytes > self.max_mapping_bytes {
             self.evict_large_mappings();
         }
         let byte_count = mapping.estimate_memory_bytes();

@@ -81,7 +81,7 @@ impl CatalogClient {
             Arc::new(ClientState {
                 environment: environment.clone(),
                 membership,
-                cache: Mutex::new(CatalogCache::new()),
+                cache: Mutex::new(CatalogCache::new(environment.get_memory_budget().get_capacity())),
                 queues: Default::default(),
                 tenant_semaphores: Mutex::default(),
                 peers: Mutex::default(),

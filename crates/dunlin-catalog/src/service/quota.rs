@@ -67,7 +67,7 @@ fn check_limit(owner: &str, byte_count: usize, limit: usize) -> Result<()> {
         format_error!(
             LimitExceeded,
             "the mappings, settings and aliases of {owner} would take {} MiB of memory, above the limit of {} MiB; \
-             delete indexes or aliases, declare fewer fields, or give indexes equal mappings, which count once",
+             delete indexes, aliases or templates, declare fewer fields, or give indexes equal mappings, which count once",
             byte_count.div_ceil(1 << 20),
             limit >> 20
         )

@@ -29,7 +29,7 @@ pub(super) struct CatalogState {
     pub completed_request_ids: HashSet<u64>,
     pub last_request_number: u64,
     pub index_change_count: u64,
-    /// Of all schemas and index records.
+    /// Of all schemas, index records, templates and policies.
     pub definition_bytes: usize,
     records_by_uuid: HashMap<IndexUuid, Arc<IndexRecord>>,
     /// Pairs of an alias and an index that has `is_write_index` set for it.
@@ -89,11 +89,19 @@ impl CatalogState {
                 previous.map(Entry::Schema)
             }
             EntryKey::Template(kind, name) => {
-                replace_value(&mut self.templates, (kind, name), extract_payload!(Template, entry))
-                    .map(Entry::Template)
+                let template = extract_payload!(Template, entry);
+                self.definition_bytes += template.as_deref().map_or(0, Template::count_definition_bytes);
+                let previous = replace_value(&mut self.templates, (kind, name), template);
+                self.definition_bytes -= previous.as_deref().map_or(0, Template::count_definition_bytes);
+                previous.map(Entry::Template)
             }
             EntryKey::Policy(name) => {
-                replace_value(&mut self.policies, name, extract_payload!(Policy, entry)).map(Entry::Policy)
+                let policy = extract_payload!(Policy, entry);
+                self.definition_bytes += policy.as_deref().map_or(0, LifecyclePolicy::count_definition_bytes);
+                let previous = replace_value(&mut self.policies, name, policy);
+                self.definition_bytes -=
+                    previous.as_deref().map_or(0, LifecyclePolicy::count_definition_bytes);
+                previous.map(Entry::Policy)
             }
             EntryKey::Resource(namespace, key) => {
                 replace_value(&mut self.resources, (namespace, key), extract_payload!(Resource, entry))

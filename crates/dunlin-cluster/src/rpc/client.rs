@@ -290,15 +290,21 @@ impl Connection {
         };
         self.state.lock().calls.phase = Phase::Established;
         self.phase_changed.notify_waiters();
-        let error = run_connection(stream, &self.state, false, |header, body| {
-            let calls = &mut self.state.lock().calls;
-            calls.expects_input = false;
-            if header.kind == FrameKind::Response
-                && let Some(sender) = calls.pending.remove(&header.call_id)
-            {
-                let _ = sender.send(body.into_owned());
-            }
-        });
+        let error = run_connection(
+            stream,
+            &self.state,
+            false,
+            |_, _| true,
+            |header, body| {
+                let calls = &mut self.state.lock().calls;
+                calls.expects_input = false;
+                if header.kind == FrameKind::Response
+                    && let Some(sender) = calls.pending.remove(&header.call_id)
+                {
+                    let _ = sender.send(body.into_owned());
+                }
+            },
+        );
         self.close(error.await.to_string());
     }
 

@@ -56,11 +56,13 @@ pub(super) struct ConnectionState<T> {
 }
 
 /// Runs until the stream fails or ends, and returns the cause. With `limits_reading`, reading pauses while
-/// the outbox is full. Only one end may do so, or both could wait for each other.
+/// the outbox is full. Only one end may do so, or both could wait for each other. A large message for whose call id and
+/// size `admit_large_message` returns false is delivered with an empty body.
 pub(super) async fn run_connection<T>(
     mut stream: Box<dyn ByteStream>,
     state: &Mutex<ConnectionState<T>>,
     limits_reading: bool,
+    mut admit_large_message: impl FnMut(u32, usize) -> bool,
     mut handle_message: impl FnMut(Header, Body<'_>),
 ) -> io::Error {
     let mut parser = FrameParser::default();
@@ -89,6 +91,12 @@ pub(super) async fn run_connection<T>(
                 state.lock().has_received = true;
                 while let Some((header, body)) = parser.parse_message(&mut input).map_err(convert_error)? {
                     handle_message(header, body);
+                }
+                if parser
+                    .get_large_message()
+                    .is_some_and(|(call_id, length)| !admit_large_message(call_id, length))
+                {
+                    parser.discard_large_body();
                 }
             }
             let has_written = poll_write_batch(&mut stream, state, &mut batch, context)?.is_ready();

@@ -2,8 +2,8 @@
 //!
 //! A frame is `length (u32) | call id (u32) | method (u16) | kind (u16) | body`, little-endian. A message of
 //! up to [`FRAGMENT_BYTES`] is one frame. A larger one is a series of `Fragment` frames that ends with a frame
-//! of its own kind. Invariants: at most one message per direction is partly sent, and a small message waits
-//! for at most one fragment.
+//! of its own kind. In a `Fragment`, the method is the number of frames that follow. Invariants: at most one message per
+//! direction is partly sent, and a small message waits for at most one fragment.
 
 use std::collections::VecDeque;
 
@@ -133,8 +133,11 @@ impl FrameQueue {
         if let Some((header, body)) = self.large_messages.front_mut() {
             fragment = body.split_to(body.len().min(FRAGMENT_BYTES));
             self.large_byte_count -= fragment.len();
-            let kind = if body.is_empty() { header.kind } else { FrameKind::Fragment };
-            frames.extend(Header { kind, ..*header }.encode(fragment.len()));
+            let header = match body.len().div_ceil(FRAGMENT_BYTES) {
+                0 => *header,
+                frame_count => Header { kind: FrameKind::Fragment, method: frame_count as u16, ..*header },
+            };
+            frames.extend(header.encode(fragment.len()));
             if body.is_empty() {
                 self.large_messages.pop_front();
             }
@@ -155,9 +158,21 @@ pub(super) struct FrameParser {
     current_frame: Option<(Header, usize)>,
     small_body: Vec<u8>,
     large_body: Option<(u32, Vec<u8>)>,
+    is_large_body_discarded: bool,
 }
 
 impl FrameParser {
+    /// The call id of the large message that is arriving, and the bytes that are allocated for all of it.
+    pub fn get_large_message(&self) -> Option<(u32, usize)> {
+        self.large_body.as_ref().map(|(call_id, body)| (*call_id, body.capacity()))
+    }
+
+    /// That message then ends with an empty body.
+    pub fn discard_large_body(&mut self) {
+        self.large_body.iter_mut().for_each(|(_, body)| *body = Vec::new());
+        self.is_large_body_discarded = true;
+    }
+
     /// Consumes `input` up to the end of the next message, or all of it if no message ends there.
     pub fn parse_message<'a>(&mut self, input: &mut &'a [u8]) -> Result<Option<(Header, Body<'a>)>> {
         loop {
@@ -212,8 +227,12 @@ impl FrameParser {
             }
             _ => return Ok(false),
         }
-        let (_, body) =
-            self.large_body.get_or_insert_with(|| (header.call_id, Vec::with_capacity(2 * FRAGMENT_BYTES)));
+        self.is_large_body_discarded &= is_continuation;
+        if self.is_large_body_discarded {
+            return Ok(true);
+        }
+        let capacity = MAX_MESSAGE_BYTES.min((usize::from(header.method) + 1) * FRAGMENT_BYTES);
+        let (_, body) = self.large_body.get_or_insert_with(|| (header.call_id, Vec::with_capacity(capacity)));
         if body.len() + bytes.len() > MAX_MESSAGE_BYTES {
             return Err(format_error!(LimitExceeded, "an RPC message exceeds {MAX_MESSAGE_BYTES} bytes"));
         }

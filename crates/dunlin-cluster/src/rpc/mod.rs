@@ -4,6 +4,7 @@ mod client;
 mod connection;
 mod frame;
 mod handshake;
+mod large_requests;
 mod memory;
 mod metrics;
 mod read_ahead;

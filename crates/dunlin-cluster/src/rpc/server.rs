@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{Environment, Error, HashMap, NodeId, Result, TaskGuard, format_error};
+use dunlin_core::{Environment, Error, HashMap, MemoryReservation, NodeId, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -20,6 +20,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use super::connection::{ConnectionState, run_connection};
 use super::frame::{FrameKind, Header, Message};
 use super::handshake::{HANDSHAKE_TIMEOUT, run_server_handshake};
+use super::large_requests::{ArrivingRequest, LargeRequests};
 use super::metrics::RpcMetrics;
 use super::{Address, ByteStream, Listener, RpcClient, Transport};
 
@@ -104,6 +105,7 @@ struct ServerState {
     node_id: NodeId,
     /// The accept loop under key 0, and the connections. `None` once stopped.
     tasks: Mutex<Option<HashMap<u64, TaskGuard>>>,
+    large_requests: LargeRequests,
     connection_count: Gauge,
     metrics: Arc<RpcMetrics>,
 }
@@ -126,6 +128,7 @@ impl RpcServer {
             cluster_secret: config.cluster_secret.unwrap_or_default().into(),
             node_id: config.node_id.unwrap_or_default(),
             tasks: Mutex::new(Some(HashMap::default())),
+            large_requests: LargeRequests::new(environment),
             connection_count: environment.register_metric("rpc_inbound_connections", help, Gauge::default()),
             metrics: Arc::new(RpcMetrics::new(environment)),
         });
@@ -198,7 +201,7 @@ impl Drop for ServerHandle {
 }
 
 /// The tasks of the calls that are waiting, by call id.
-type InboundConnection = Mutex<ConnectionState<HashMap<u32, TaskGuard>>>;
+type InboundConnection = Mutex<ConnectionState<HashMap<u32, (TaskGuard, Option<MemoryReservation>)>>>;
 
 /// Aborts a connection's calls, whose tasks would otherwise keep their own guards alive.
 struct AbortCallsGuard(Arc<InboundConnection>);
@@ -254,9 +257,13 @@ impl ServerState {
 
     async fn serve_connection(&self, stream: Box<dyn ByteStream>) {
         let AbortCallsGuard(connection) = &AbortCallsGuard(Arc::default());
-        let io = run_connection(stream, connection, true, |header, body| match header.kind {
-            FrameKind::Request => self.handle_request(connection, header, &body),
-            FrameKind::Cancel => drop(connection.lock().calls.remove(&header.call_id)),
+        let arriving_request = Mutex::new(ArrivingRequest::default());
+        let admit_request =
+            |call_id, length| arriving_request.lock().admit_request(&self.large_requests, call_id, length);
+        let take_memory = |header: Header| arriving_request.lock().take_memory(header.call_id);
+        let io = run_connection(stream, connection, true, admit_request, |header, body| match header.kind {
+            FrameKind::Request => self.handle_request(connection, header, &body, take_memory(header)),
+            FrameKind::Cancel => drop((take_memory(header), connection.lock().calls.remove(&header.call_id))),
             FrameKind::Ping => connection
                 .lock()
                 .outbox
@@ -269,8 +276,18 @@ impl ServerState {
         {}
     }
 
-    fn handle_request(&self, connection: &Arc<InboundConnection>, header: Header, request: &[u8]) {
+    fn handle_request(
+        &self,
+        connection: &Arc<InboundConnection>,
+        header: Header,
+        request: &[u8],
+        memory: Result<Option<MemoryReservation>>,
+    ) {
         let response_header = Header::new(FrameKind::Response, header.call_id);
+        let memory = match memory {
+            Ok(memory) => memory,
+            Err(error) => return connection.lock().outbox.send_message(response_header, encode_error(error)),
+        };
         if connection.lock().calls.len() >= MAX_CALLS_PER_CONNECTION {
             let error = format_error!(
                 Overloaded,
@@ -300,6 +317,6 @@ impl ServerState {
         };
         // The lock is held so that the task cannot finish before it is recorded.
         let mut state = connection.lock();
-        state.calls.insert(header.call_id, self.environment.spawn_guarded_task(task));
+        state.calls.insert(header.call_id, (self.environment.spawn_guarded_task(task), memory));
     }
 }

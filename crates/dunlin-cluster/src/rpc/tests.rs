@@ -204,3 +204,26 @@ async fn counts_remote_calls_and_bytes_by_method_on_both_sides() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_request_is_refused_while_others_fill_the_budget() {
+    #[derive(Serialize, Deserialize)]
+    struct LargeRequest(Bytes);
+    declare_rpc!(98, LargeRequest => usize);
+
+    let environment = Environment::create_seeded(1).with_memory_budget(1 << 20);
+    let network = MemoryNetwork::new();
+    let server = network.start_server(&environment, "server:1").await.unwrap();
+    let caller = network.start_server(&Environment::create_seeded(2), "client:1").await.unwrap();
+    server.register_handler(move |LargeRequest(bytes)| {
+        futures::FutureExt::map(environment.sleep(Duration::from_secs(1)), move |()| Ok(bytes.len() >> 20))
+    });
+    let send_mib = async |mib: usize, timeout| {
+        let request = LargeRequest(vec![0; mib << 20].into());
+        caller.get_client().call(server.get_address(), &request, timeout).await.map_err(|error| error.kind)
+    };
+    let results = futures::future::join_all([30, 30, 30, 3].map(|mib| send_mib(mib, TIMEOUT))).await;
+    assert_eq!(results, [Ok(30), Ok(30), Err(ErrorKind::Overloaded), Ok(3)]);
+    assert_eq!(send_mib(30, Duration::from_millis(500)).await, Err(ErrorKind::OutcomeUnknown));
+    assert_eq!(send_mib(100, TIMEOUT).await, Ok(100));
+}

@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use std::rc::Rc;
 
 use dunlin_core::{
-    FieldType, Mapping, Result, Timestamp, find_millisecond_start, format_error, matches_wildcard,
+    FieldType, Mapping, Result, Timestamp, check_step, find_millisecond_start, format_error,
+    is_step_interrupted, matches_wildcard,
 };
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
@@ -111,6 +112,7 @@ impl<'a> FieldWriter<'a> {
         for values in self.values.chunk_by(|(left, _), (right, _)| left.field.name == right.field.name) {
             json.write_key(&values[0].0.field.name).write_raw("[");
             for (selection, value) in values {
+                check_step(1)?;
                 selection.write_field_value(json.write_separator(), value, &mut self.date_text);
             }
             json.write_raw("]");
@@ -126,7 +128,10 @@ impl<'a> FieldWriter<'a> {
                 if path == TIMESTAMP_FIELD { Vec::new() } else { select_fields(options, &self.fields, path) }
             };
             self.selections.visit_entries(path, create_selections, |selection| {
-                self.values.extend(selection.convert_scalar(scalar).map(|value| (selection.clone(), value)));
+                if !is_step_interrupted(1) {
+                    self.values
+                        .extend(selection.convert_scalar(scalar).map(|value| (selection.clone(), value)));
+                }
             });
         };
         for request in &options.fields {

@@ -98,12 +98,16 @@ pub(crate) fn visit_selected_fields<'a>(
                 if previous_path.replace(column.path) != Some(column.path) {
                     pattern.collect_fields(column.path, &mut fields);
                 }
+                fields.drain(..).try_for_each(|(field, node)| visit(field, node))
             };
             match &pattern.matching_paths {
-                Some(paths) => paths.iter().flat_map(|path| segment.find_columns(path)).for_each(add_column),
-                None => segment.find_columns_with_prefix(pattern.get_path_prefix()).for_each(&mut add_column),
+                Some(paths) => {
+                    paths.iter().flat_map(|path| segment.find_columns(path)).try_for_each(add_column)
+                }
+                None => {
+                    segment.find_columns_with_prefix(pattern.get_path_prefix()).try_for_each(&mut add_column)
+                }
             }
-            fields.into_iter().try_for_each(|(field, node)| visit(field, node))
         }
     }
 }
