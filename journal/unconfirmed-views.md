@@ -1,5 +1,7 @@
 # What a partial result searches
 
+The chosen option was later replaced by leaving the shard out: [bug-partial-result-has-deleted-document.md](bug-partial-result-has-deleted-document.md).
+
 ## Problem
 
 In a store outage no owner can renew its lease, so no view is confirmed. A search that allowed partial results then ran on the root's cached

@@ -98,7 +98,6 @@ RULES = [
         ".map(|base| base.segments).unwrap_or_default()",
         ("Freshness",),
     ),
-    Rule("successor-check", "indexer", "self.may_have_successor()", "!self.is_serving()", ("Freshness",)),
     Rule("lease-invalidation", "indexer", "self.end_read_leases(sequence).await", "()", STALE_READ),
     Rule(
         "lease-confirmation",

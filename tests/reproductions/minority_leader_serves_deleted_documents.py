@@ -1,19 +1,11 @@
-"""When the leader is cut off with one of three indexers, partial results on that side have documents deleted
-long before.
+"""When the leader is cut off with one of three indexers, partial results on that side have no deleted document.
 
 Trigger: a zone with the leader, one of three indexers and one searcher loses the other nodes and the
 store. The standby and the other two indexers take over, and a document is deleted there. 8 s later, the
 searcher in the zone still returns it with `allow_partial_search_results=true`. Needs `nft` and a network
 namespace.
-Cause: the leader's record counts as fresh for 4 s, so `remove_silent_members`
-(dunlin-cluster/src/coordinator/leader.rs) removes the two silent indexers after 1 s.
-`has_contact_with_all_indexers` then holds for the one that is left, and `is_assignment_current` stays true
-for good. The deposed owner takes that for a store outage, and answers in `get_unconfirmed_view`
-(dunlin-indexer/src/shard/view.rs).
 Control: the zone has the standby in place of the leader.
 """
-
-# Expected failure: depends on timing
 
 import time
 

@@ -3,12 +3,7 @@
 Trigger: the leading coordinator, its only indexer and a searcher are cut off together from the store and
 from new nodes, which take over and delete a document. The control cuts only the indexer and the searcher
 off. Needs root and nft, in a network namespace that has only loopback.
-
-Cause: `Shard::may_have_successor` (dunlin-indexer/src/shard/view.rs) trusts a leader whose own record is
-not fresh.
 """
-
-# Expected failure: depends on timing
 
 import sys
 import time

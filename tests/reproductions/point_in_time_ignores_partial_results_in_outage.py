@@ -1,6 +1,6 @@
-"""With `allow_partial_search_results=true`, a point in time answers from the cache in a store outage.
+"""With `allow_partial_search_results=true`, a search on a point in time is answered in a store outage.
 
-Trigger: the store is unavailable. An ordinary search with that parameter still returns the cached hits.
+Trigger: the store is unavailable. Like an ordinary search, it has no hit, since its index may have been deleted.
 Control: no outage.
 """
 
@@ -26,13 +26,16 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             )
             if response.status != 200:
                 return f"{response.status} {response.body['error']['reason']}"
-            return len(response.body["hits"]["hits"])
+            hit_count = len(response.body["hits"]["hits"])
+            is_labelled = response.body["_shards"]["failed"] > 0
+            return hit_count if is_labelled == (hit_count < DOCUMENT_COUNT) else response.body["_shards"]
 
         searches = [("/logs/_search", {}), ("/_search", {"pit": point_in_time})]
         assert [count_hits(*search) for search in searches] == [DOCUMENT_COUNT] * 2
         cluster.set_store_faults({"outage": not is_control})
         time.sleep(5)
-        return [DOCUMENT_COUNT] * 2, [count_hits(*search) for search in searches]
+        expected_counts = [DOCUMENT_COUNT if is_control else 0] * 2
+        return expected_counts, [count_hits(*search) for search in searches]
 
 
 run_script(check_behaviour)

@@ -8,7 +8,6 @@ mod link_probes;
 mod relay;
 mod store_probes;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,8 +85,8 @@ struct LocalState {
     leader: Option<LeaderLocation>,
     /// When the last answered heartbeat was sent, so that a response that waited through a pause counts as old.
     contact_time: Option<MonotonicTime>,
-    /// The last period that heartbeats answered with `is_assignment_current` have covered without a gap.
-    assignment_period: Range<MonotonicTime>,
+    /// `ASSIGNMENT_LIFETIME` after the last heartbeat that was answered with `is_assignment_current`.
+    assignment_deadline: MonotonicTime,
     expected_shards: Vec<ShardId>,
     departing_shards: Vec<ShardId>,
     active_shard_count: usize,
@@ -166,7 +165,7 @@ impl Membership {
                 leader_response_time: None,
                 leader: None,
                 contact_time: None,
-                assignment_period: Range::default(),
+                assignment_deadline: MonotonicTime::default(),
                 expected_shards: Vec::new(),
                 departing_shards: Vec::new(),
                 active_shard_count: 0,
@@ -249,12 +248,6 @@ impl Membership {
         self.link.has_leader_contact()
     }
 
-    /// Whether this node has known the current assignment from `start_time` until now. It needs no store access.
-    pub fn is_assignment_known_since(&self, start_time: MonotonicTime) -> bool {
-        let period = self.link.local.lock().assignment_period.clone();
-        period.start <= start_time && self.link.environment.get_monotonic_time() < period.end
-    }
-
     /// The number of shards that are loaded and served by an indexer that reaches the store, as last reported by
     /// a leader. It may be of any age unless [`Self::has_leader_contact`] holds.
     pub fn get_active_shard_count(&self) -> usize {
@@ -283,8 +276,8 @@ impl Membership {
     }
 
     fn is_verdict_current(&self) -> bool {
-        let LocalState { assignment_period, is_static, .. } = &*self.link.local.lock();
-        !is_static && self.link.environment.get_monotonic_time() < assignment_period.end + EJECTION_LIFETIME
+        let LocalState { assignment_deadline, is_static, .. } = &*self.link.local.lock();
+        !is_static && self.link.environment.get_monotonic_time() < assignment_deadline + EJECTION_LIFETIME
     }
 
     pub fn set_status(&self, status: MemberStatus) {
@@ -588,16 +581,10 @@ impl Link {
             local.active_shard_count = active_shard_count.unwrap_or(local.active_shard_count);
         }
         if is_assignment_current {
-            self.extend_assignment_period(send_time);
+            self.local.lock().assignment_deadline = send_time + ASSIGNMENT_LIFETIME;
         }
         self.set_planned_shards(expected_shards, departing_shards);
         Ok(false)
-    }
-
-    fn extend_assignment_period(&self, send_time: MonotonicTime) {
-        let period = &mut self.local.lock().assignment_period;
-        let has_gap = self.environment.get_monotonic_time() >= period.end;
-        *period = (if has_gap { send_time } else { period.start })..send_time + ASSIGNMENT_LIFETIME;
     }
 }
 

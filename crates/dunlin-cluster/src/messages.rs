@@ -16,8 +16,7 @@ use crate::delay_meter::NodeDelays;
 use crate::leader_record::{LeaderRecord, RecordVersion};
 use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, ReplicaReport, Role};
 
-/// For how long a heartbeat shows that no successor has acknowledged a write to the sender's shards. It is below
-/// an indexer's silence timeout plus `ACKNOWLEDGEMENT_LEASE`.
+/// For how long a heartbeat shows that its sender follows this leader. Only readiness depends on it.
 pub(crate) const ASSIGNMENT_LIFETIME: Duration = Duration::from_secs(2);
 
 impl Role {

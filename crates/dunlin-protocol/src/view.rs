@@ -54,9 +54,6 @@ pub struct ViewRequest {
     pub shards: Vec<ShardViewRequest>,
 }
 
-/// The longest time that an owner takes to answer a check with [`ViewRequirement::Unconfirmed`].
-pub const UNCONFIRMED_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ViewResponse {
     /// In the order of the request.
@@ -87,7 +84,7 @@ pub enum ViewRequirement {
     Acknowledged,
     /// As `Acknowledged`, and every segment is committed. For scrolls and points in time.
     Committed,
-    /// Every write that this owner has acknowledged, even without its lease. Only for results labelled partial.
+    /// No node sends it.
     Unconfirmed,
 }
 

@@ -185,7 +185,6 @@ impl SearcherNode {
             requirement: ViewRequirement::Committed,
             timeout: VIEW_TIMEOUT,
             may_use_lease: false,
-            allows_unconfirmed_views: false,
         };
         let snapshot = match self.views.acquire_snapshot(snapshot_request).await {
             Resolved::Current(snapshot) => snapshot,
@@ -261,7 +260,7 @@ impl SearcherNode {
         let timeout = timeout.mul_f64(time_share).min(VIEW_TIMEOUT);
         let check_shards = async |indexes: &[_], shard_positions, timeout| {
             let (deleted_indexes, parts) =
-                self.views.list_deleted_indexes(indexes, shard_positions, timeout, allows_failures).await;
+                self.views.list_deleted_indexes(indexes, shard_positions, timeout).await;
             let Some(index) = deleted_indexes.first() else { return Ok(parts) };
             self.catalog.wait_for_deletions(&deleted_indexes).await?;
             self.close_all_copies(number);
@@ -278,16 +277,14 @@ impl SearcherNode {
                 return Err(error);
             }
             failures.insert(part.index, (part.shard, error));
-            if part.is_unanswered {
-                unanswered_indexes.push(pinned.indexes[part.index as usize].clone());
-            }
+            unanswered_indexes.push(pinned.indexes[part.index as usize].clone());
         }
         if failures.is_empty() {
             return Ok(None);
         }
         let mut omitted_uuids: HashSet<_> = unanswered_indexes.iter().map(|index| index.uuid).collect();
         for part in check_shards(&unanswered_indexes, 1..usize::MAX, timeout / 4).await? {
-            if !part.is_unanswered {
+            if part.failure.is_none() {
                 omitted_uuids.remove(&unanswered_indexes[part.index as usize].uuid);
             }
         }

@@ -202,7 +202,6 @@ impl RootSearch<'_> {
                     false => ViewRequirement::Recent,
                 },
                 may_use_lease: restart_count == 0,
-                allows_unconfirmed_views: self.options.allow_partial_results,
                 // The shards that do answer need time too.
                 timeout: (self.deadline - now)
                     .mul_f64(if self.options.allow_partial_results { 0.75 } else { 1.0 })

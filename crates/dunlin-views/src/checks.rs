@@ -22,8 +22,6 @@ pub(crate) enum CheckClass {
     MayRefresh,
     /// The owner may have to commit first.
     MayCommit,
-    /// The owner need not wait for its lease.
-    Unconfirmed,
 }
 
 pub(crate) type CheckResult = Result<Arc<ShardView>>;

@@ -18,8 +18,7 @@ use dunlin_core::{
 };
 use dunlin_protocol::{
     IndexMetadata, IndexView, IndexViewRequest, InvalidateLeaseRequest, ReadLeaseRequest, RenewLeaseRequest,
-    SegmentEntry, SegmentListUpdate, SegmentLocation, ShardViewRequest, UNCONFIRMED_VIEW_TIMEOUT,
-    ViewRequirement, ViewVersion,
+    SegmentEntry, SegmentListUpdate, SegmentLocation, ShardViewRequest, ViewRequirement, ViewVersion,
 };
 use futures::future::join_all;
 
@@ -28,7 +27,7 @@ use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::checks::{CheckClass, CheckResult};
+use crate::checks::CheckClass;
 use crate::leases::{LeaseTable, ReadLease, ViewKey};
 use crate::parking::ShardChecker;
 
@@ -83,10 +82,8 @@ pub struct SnapshotPart {
     pub segments: SegmentList,
     #[serde(skip)]
     pub announced: Vec<Arc<SegmentEntry>>,
-    /// Why `segments` may lack writes.
+    /// Why the shard gave no view. `segments` is then empty.
     pub failure: Option<Error>,
-    /// Whether the shard gave no view at all, not even an unconfirmed one. The index may then have been deleted.
-    pub is_unanswered: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -102,8 +99,6 @@ pub struct SnapshotRequest<'a> {
     pub session: &'a SessionToken,
     pub requirement: ViewRequirement,
     pub timeout: Duration,
-    /// A shard without a confirmed view gets its owner's unconfirmed one, within a sixth of `timeout` more.
-    pub allows_unconfirmed_views: bool,
     /// False after a segment of an earlier view was unavailable, since a leased view would list it again.
     pub may_use_lease: bool,
 }
@@ -261,7 +256,6 @@ impl ViewCache {
                     segments: base.segments.clone(),
                     announced: base.announced.clone(),
                     failure: None,
-                    is_unanswered: false,
                 })
             };
             if cached_sequence >= session_sequence
@@ -282,14 +276,7 @@ impl ViewCache {
             requirement: request.requirement,
             indexes: keys.iter().zip(&bases).map(create_index_request).collect(),
         };
-        let mut result = self.checker.check_shard(class, &check, request.timeout).await;
-        let failure = result.as_ref().err().cloned();
-        if failure.is_some()
-            && request.allows_unconfirmed_views
-            && let Some(Ok(view)) = Box::pin(self.fetch_unconfirmed_view(&check, request.timeout / 6)).await
-        {
-            result = Ok(view);
-        }
+        let result = self.checker.check_shard(class, &check, request.timeout).await;
         let checked = result.and_then(|view| {
             if view.indexes.len() != indexes.len() || view.sequence < check.minimum_sequence {
                 return Err(format_error!(Internal, "the view of shard {shard} does not match its request"));
@@ -313,8 +300,7 @@ impl ViewCache {
                         shard,
                         segments,
                         announced: update.announced.clone(),
-                        failure: failure.clone(),
-                        is_unanswered: false,
+                        failure: None,
                     }),
                 }
             }
@@ -330,7 +316,6 @@ impl ViewCache {
                 segments: SegmentList::default(),
                 announced: Vec::new(),
                 failure: Some(error.clone()),
-                is_unanswered: true,
             };
             Resolved::Current((session_sequence, indexes.iter().map(create_empty_part).collect()))
         })
@@ -374,17 +359,6 @@ impl ViewCache {
         };
         self.leases.insert_lease(shard, lease);
         Some((response.event_number, response.renewal_delay.min(VIEW_TIMEOUT)))
-    }
-
-    /// Makes one attempt. Returns `None` if the owner does not answer in time.
-    async fn fetch_unconfirmed_view(
-        &self,
-        check: &ShardViewRequest,
-        timeout: Duration,
-    ) -> Option<CheckResult> {
-        let check = ShardViewRequest { requirement: ViewRequirement::Unconfirmed, ..check.clone() };
-        let attempt = self.checker.check_with_owner(CheckClass::Unconfirmed, &check);
-        self.environment.run_with_timeout(timeout.min(UNCONFIRMED_VIEW_TIMEOUT * 5 / 4), attempt).await
     }
 
     /// Returns the segments after `update`, or `None` if the index was deleted.
@@ -502,7 +476,6 @@ impl ViewCache {
         indexes: &[Arc<IndexMetadata>],
         shard_positions: Range<usize>,
         timeout: Duration,
-        allows_unconfirmed_views: bool,
     ) -> (Vec<Arc<IndexMetadata>>, Vec<SnapshotPart>) {
         let create_probe = |index: &Arc<IndexMetadata>| {
             let shards =
@@ -516,7 +489,6 @@ impl ViewCache {
             session: &SessionToken::default(),
             requirement: ViewRequirement::Recent,
             timeout,
-            allows_unconfirmed_views,
             may_use_lease: true,
         };
         match self.acquire_snapshot(request).await {

@@ -138,7 +138,7 @@ impl Link {
             expected_shards: Vec::new(),
             departing_shards: Vec::new(),
             is_record_fresh: local.contact_time.is_some(),
-            is_assignment_current: local.assignment_period.end > now,
+            is_assignment_current: local.assignment_deadline > now,
             active_shard_count: Some(local.active_shard_count),
             record_version: self.lineage.get_known_version(),
             hold_duration: self.environment.get_monotonic_time() - now,

@@ -6,17 +6,13 @@ use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, OWNERSHIP_LEASE};
 use dunlin_core::{HashMap, Result, SequenceNumber, format_error};
 use dunlin_protocol::{
     IndexViewRequest, ObjectId, SegmentEntry, SegmentListUpdate, SegmentLocation, ShardView,
-    ShardViewRequest, UNCONFIRMED_VIEW_TIMEOUT, ViewRequirement, ViewVersion,
+    ShardViewRequest, ViewRequirement, ViewVersion,
 };
 
 use super::Shard;
-use crate::node::create_not_owner_error;
 
 impl Shard {
     pub(crate) async fn get_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {
-        if request.requirement == ViewRequirement::Unconfirmed {
-            return Box::pin(self.get_unconfirmed_view(request)).await;
-        }
         if self.views.lock().needs_history(&request.indexes) {
             Box::pin(self.wait_for_history()).await?;
         }
@@ -55,38 +51,6 @@ impl Shard {
             ViewRequirement::Committed => self.get_committed_view(&request.indexes).await,
             _ => self.refresh_view(&request.indexes).await,
         }
-    }
-
-    /// The view of every durable write. It times out if applying a delete needs a segment that only the store has.
-    async fn get_unconfirmed_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {
-        let create_view = async {
-            let sequence = self.get_durable_sequence();
-            if request.minimum_sequence > sequence || self.views.lock().needs_history(&request.indexes) {
-                return Err(create_not_owner_error(self.id));
-            }
-            self.wait_until_visible(sequence).await?;
-            loop {
-                let result = self.views.lock().create_view(&request.indexes);
-                match result {
-                    _ if self.may_have_successor() => return Err(create_not_owner_error(self.id)),
-                    Ok(view) => return Ok(view),
-                    Err(stale_indexes) => self.refresh_for_request(stale_indexes).await?,
-                }
-            }
-        };
-        let result = self.node.environment.run_with_timeout(UNCONFIRMED_VIEW_TIMEOUT, create_view).await;
-        result.ok_or_else(|| {
-            format_error!(Unavailable, "shard {} has no view after {UNCONFIRMED_VIEW_TIMEOUT:?}", self.id)
-        })?
-    }
-
-    /// False if the shard has stayed assigned to this node since the end of its lease.
-    fn may_have_successor(&self) -> bool {
-        let lease_end = self.log.get_last_confirmation_time() + ACKNOWLEDGEMENT_LEASE;
-        !(self.is_serving()
-            && self.node.membership.is_assignment_known_since(lease_end)
-            && self.node.is_assigned(self.id))
-            || self.release.is_requested()
     }
 
     /// Tokens hold only durable sequence numbers. So either a successor or another cluster issued this one.

@@ -168,7 +168,6 @@ impl SearcherNode {
             session: &session,
             requirement: ViewRequirement::Recent,
             may_use_lease: true,
-            allows_unconfirmed_views: false,
             timeout: SHARD_VIEW_TIMEOUT,
         };
         let snapshot =

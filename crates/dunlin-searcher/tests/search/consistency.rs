@@ -145,18 +145,14 @@ async fn refuses_or_labels_a_search_without_a_confirmed_view() {
         "{error}"
     );
 
-    // The cached view of shard 1 would give a total of 30. The owner's gives 40, and shard 2 alone has 20.
-    for (serves_unconfirmed_views, session_sequence, expected_total) in
-        [(false, 0, 20), (true, 0, 40), (true, 140, 40), (true, 141, 20), (false, 0, 20)]
-    {
-        cluster.owner.lock().shards.entry(ShardId(1)).or_default().serves_unconfirmed_views =
-            serves_unconfirmed_views;
+    // The cached view of shard 1 would give a total of 30. Shard 2 alone has 20.
+    for session_sequence in [0, 140, 141] {
         let mut call = create_partial_call(&[&index]);
         call.options.session.advance_shard(ShardId(1), SequenceNumber(session_sequence));
         let (response, duration) = cluster.measure(cluster.client.search(call)).await;
         let response = response.unwrap();
         assert!(duration < Duration::from_millis(500));
-        assert_eq!(read_answer(&response).0, expected_total);
+        assert_eq!(read_answer(&response).0, 20);
         assert_eq!(response.failures.iter().map(|failure| failure.shard).collect::<Vec<_>>(), [ShardId(1)]);
     }
 

@@ -20,8 +20,6 @@ pub struct MockShard {
     /// Every state of each index's segment list. The version number is the position plus 1.
     pub history: BTreeMap<IndexUuid, Vec<Segments>>,
     pub is_unavailable: bool,
-    /// Even while `is_unavailable` is set.
-    pub serves_unconfirmed_views: bool,
 }
 
 #[derive(Default)]
@@ -79,8 +77,7 @@ impl MockShard {
 impl OwnerState {
     fn create_shard_view(&mut self, request: &ShardViewRequest) -> Result<ShardView> {
         let shard = self.shards.entry(request.shard).or_default();
-        let is_exempt = shard.serves_unconfirmed_views && request.requirement == ViewRequirement::Unconfirmed;
-        if (shard.is_unavailable && !is_exempt) || shard.sequence < request.minimum_sequence {
+        if shard.is_unavailable || shard.sequence < request.minimum_sequence {
             return Err(format_error!(Unavailable, "ownership of shard {} is not confirmed", request.shard));
         }
         let create_view = |index: &IndexViewRequest| match request.requirement {

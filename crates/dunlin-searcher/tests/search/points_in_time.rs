@@ -304,24 +304,6 @@ async fn keep_alive_counts_from_the_end_of_a_request_on_both_holders() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn partial_search_reports_a_shard_that_cannot_confirm_its_index() {
-    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
-    let id = open_points_in_time(&mut cluster, 1).await.remove(0);
-    let expected = read_answer(&cluster.client.search(create_pinned_call(&id)).await.unwrap());
-    for shard in cluster.owner.lock().shards.values_mut() {
-        (shard.is_unavailable, shard.serves_unconfirmed_views) = (true, true);
-    }
-    let error = cluster.client.search(create_pinned_call(&id)).await.unwrap_err();
-    assert_eq!(error.kind, ErrorKind::Unavailable);
-    for timeout in [None, Some(Duration::from_secs(2))] {
-        let options = SearchOptions { allow_partial_results: true, timeout, ..SearchOptions::default() };
-        let response =
-            cluster.client.search(SearchCall { options, ..create_pinned_call(&id) }).await.unwrap();
-        assert_eq!((&read_answer(&response), response.failures.len()), (&expected, 1));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn partial_search_omits_an_index_of_which_no_shard_answers() {
     let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
     let (silent_index, answering_index) = (create_index(1, &[1, 2]), create_index(2, &[1, 3]));

@@ -1,19 +1,16 @@
 //! Searches that allow partial results during a store outage.
 
-use std::time::Duration;
-
 use reqwest::Method;
-use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, DevCluster, wait_until};
 
 const SEARCH: &str = "_search?allow_partial_search_results=true&sort=number";
 
-/// Waits for a result of `/kept` that is labelled partial, and returns the sources of its hits.
-async fn fetch_partial_sources(api: &Api) -> Value {
+/// Waits for a result of `index` that is labelled partial, and returns the sources of its hits.
+async fn fetch_partial_sources(api: &Api, index: &str) -> Value {
     wait_until(async || {
-        let response = api.fetch_json(Method::GET, &format!("/kept/{SEARCH}"), "").await;
+        let response = api.fetch_json(Method::GET, &format!("/{index}/{SEARCH}"), "").await;
         let sources = response["hits"]["hits"].as_array().unwrap().iter().map(|hit| hit["_source"].clone());
         (response["_shards"]["failed"] == 1).then(|| sources.collect()).ok_or(response.to_string())
     })
@@ -21,7 +18,7 @@ async fn fetch_partial_sources(api: &Api) -> Value {
 }
 
 #[tokio::test]
-async fn store_outage_returns_newest_documents_and_no_deleted_ones() {
+async fn store_outage_returns_labelled_results_without_deleted_documents() {
     let cluster = DevCluster::start(&["--profile", "none", "--indexers", "1", "--searchers", "1"]).await;
     let [store, indexer, searcher] = ["blob", "indexer", "searcher"]
         .map(|role| Api::new(format!("http://{}", cluster.list_processes(role)[0].address)));
@@ -38,17 +35,9 @@ async fn store_outage_returns_newest_documents_and_no_deleted_ones() {
     indexer.fetch_json(Method::PUT, "/kept/_doc/b", json!({"number": 3})).await;
 
     store.fetch_json(Method::PUT, "/_admin/faults", json!({"outage": true})).await;
-    assert_eq!(fetch_partial_sources(&searcher).await, json!([{"number": 3}]));
-    // The catalog cannot confirm that the name is still unused.
-    let (status, response) = searcher.send_request(Method::GET, &format!("/deleted/{SEARCH}"), "").await;
-    assert_eq!(status, 503, "{response}");
-
-    // Without the store and a leader, the owner cannot rule out a successor.
-    let coordinators = cluster.list_processes("coordinator");
-    coordinators.iter().for_each(|coordinator| coordinator.send_signal(Signal::STOP));
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    assert_eq!(fetch_partial_sources(&searcher).await, json!([]));
-    coordinators.iter().for_each(|coordinator| coordinator.send_signal(Signal::CONT));
+    // Without the store, the owner cannot rule out a successor that has deleted any document.
+    assert_eq!(fetch_partial_sources(&searcher, "kept").await, json!([]));
+    assert_eq!(fetch_partial_sources(&searcher, "deleted").await, json!([]));
 
     store.fetch_json(Method::PUT, "/_admin/faults", json!({"outage": false})).await;
     assert_eq!(searcher.read_numbers("kept").await, [3].into());
