@@ -1,16 +1,9 @@
-"""Indexers that died long ago count towards a "more than doubled" cluster, which adds shards that are never
-removed.
+"""Dead indexers do not count towards a "more than doubled" cluster, which gets more shards at once.
 
 Trigger: both indexers and the searcher are killed while the coordinator runs, as when their node pool is
-lost. Three indexers then start on new addresses. The cluster gets 40 shards at once, where three indexers
-call for at most 24.
-Cause: a leader that hears from no worker removes nobody until 2 s after the next heartbeat
-(`discount_own_silence`, dunlin-cluster/src/coordinator/leader.rs), and `update_shard_count` counts those
-silent members as ready.
+lost. Three indexers then start on new addresses. They call for at most 24 shards.
 Control: the searcher survives, so the dead indexers are removed first.
 """
-
-# Expected failure: depends on timing
 
 import time
 

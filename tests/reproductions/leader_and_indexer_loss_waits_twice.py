@@ -1,15 +1,8 @@
-"""When one machine runs the leader and an indexer and fails, requests wait over 7 s although a standby is
-running.
+"""When the leader and an indexer are killed together, requests wait at most 4 s if a standby is running.
 
 Trigger: the leader and one of three indexers get SIGKILL together, on a store with the `cloud` profile.
-Cause: the waits add up. The standby waits `ELECTION_TIMEOUT` (2.5 s,
-dunlin-cluster/src/coordinator/election.rs). `Leader::adopt_snapshot` (leader.rs) then sets a grace of 2.4
-s, in which `plan_successors` neither probes the silent indexer nor lets successors prepare, although the
-other indexers have reconnected and its port refuses connections. The takeover follows.
 Control: the standby is killed in place of the leader.
 """
-
-# Expected failure: depends on timing
 
 import time
 

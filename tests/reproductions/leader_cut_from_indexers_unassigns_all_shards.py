@@ -1,16 +1,10 @@
-"""A leader that loses only its links to the indexers stops all writes and searches, which would continue
-without any leader.
+"""Writes and searches continue when the leader loses only its links to the indexers.
 
 Trigger: the links between the leader and both indexers are cut. The searcher, the standby and the store
 still reach the indexers, which keep serving their shards. With one indexer, this is a single link. Needs
 `nft` and a network namespace.
-Cause: a searcher's heartbeats count as contact in `discount_own_silence`, so `remove_silent_members`
-(dunlin-cluster/src/coordinator/leader.rs) removes every indexer, although no successor exists. The leader
-publishes a state without owners, and never resigns.
 Control: the leader is cut off from every node.
 """
-
-# Expected failure: depends on timing
 
 import time
 

@@ -1,14 +1,10 @@
-"""A leader that reaches no indexer or searcher keeps the leadership as long as it hears from one standby.
+"""A leader that reaches no indexer or searcher is replaced, even if it hears from one standby.
 
 Trigger: of three coordinators, the leader and one standby are cut off from all other nodes, but not from
-the store, as when their zone loses its peering. The third coordinator reaches every indexer and the store,
-yet stays a standby. An indexer that dies is then never replaced. Needs `nft` and a network namespace.
-Cause: `Leader::run_tick` (dunlin-cluster/src/coordinator/leader.rs) derives `is_isolated` from
-`contact_time`, which a standby's heartbeat renews, and not from `worker_contact_time`.
+the store, as when their zone loses its peering. The third coordinator reaches every indexer and the store.
+An indexer then dies. Needs `nft` and a network namespace.
 Control: only the leader is cut off, so it resigns.
 """
-
-# Expected failure: depends on timing
 
 import time
 

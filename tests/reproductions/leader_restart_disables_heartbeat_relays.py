@@ -1,16 +1,9 @@
-"""After the leader restarts on its address, many searchers bypass their heartbeat relays until the next
-election.
+"""Searchers keep using their heartbeat relays after the leader restarts on its address.
 
 Trigger: with 150 searchers, the leader is killed and restarts at once on the same address, up to six
 times, since it is a race. Needs 400 free ports.
-Cause: `Leader::adopt_snapshot` (dunlin-cluster/src/coordinator/leader.rs) announces the new term only to
-members without a tracker, and heartbeats or relay batches that arrive earlier create trackers. Those
-members reach the same address, so they never read the record again, and `Link::select_relay`
-(membership/relay.rs) finds that their leader's term differs from that of their state.
 Control: the leader is not restarted, and a standby takes over.
 """
-
-# Expected failure: depends on timing
 
 import time
 

@@ -2,7 +2,7 @@
 
 Trigger: a zone with the leader, one of three indexers and one searcher loses the other nodes and the
 store. The standby and the other two indexers take over, and a document is deleted there. 8 s later, the
-searcher in the zone still returns it with `allow_partial_search_results=true`. Needs `nft` and a network
+searcher in the zone searches for it with `allow_partial_search_results=true`. Needs `nft` and a network
 namespace.
 Control: the zone has the standby in place of the leader.
 """

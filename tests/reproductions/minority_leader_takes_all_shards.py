@@ -3,12 +3,8 @@
 Trigger: the links between the leading coordinator and four of five indexers are cut. A standby reaches
 every node, and all reach the store. The control cuts the leader off from every node, so that it resigns.
 Needs root and nft, in a network namespace that has only loopback.
-
-Cause: `Leader::remove_silent_members` (dunlin-cluster/src/coordinator/leader.rs) suspends removals only if
-it hears from nobody.
 """
 
-# Expected failure: depends on timing
 # Duration: 80 s
 
 import time

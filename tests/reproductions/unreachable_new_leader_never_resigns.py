@@ -1,18 +1,12 @@
-"""A coordinator that wins the election before it has met the cluster keeps the leadership although nobody
-reaches it.
+"""A coordinator that wins the election before it has met the cluster is replaced if nobody reaches it.
 
 Trigger: the leader is restarted, and meanwhile a second coordinator starts whose internal port is
-firewalled. It reaches the store and claims the record. The healthy coordinator stays a standby, so a
-killed indexer is never replaced. A coordinator of the previous release, or with another secret, has the
+firewalled. It reaches the store and claims the record. An indexer is then killed.
+A coordinator of the previous release, or with another secret, has the
 same effect. Needs `nft` and a network namespace.
-Cause: `Leader::run_tick` (dunlin-cluster/src/coordinator/leader.rs) sets `is_isolated` only if its own
-state lists a standby, and this leader's state is empty. `try_election` (election.rs) never claims a record
-that is being renewed.
 Control: the second coordinator joins the cluster before its port is firewalled, so it knows the standby
 and resigns.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import subprocess

@@ -8,13 +8,14 @@ use dunlin_core::{NodeId, Result};
 use dunlin_store::layout::COORDINATOR_KEY;
 use serde::{Deserialize, Serialize};
 
-use crate::Address;
+use crate::{Address, Role};
 
 /// Raise the version with that of the shard head. An earlier release then finds no leader, and so changes nothing.
 const LEADER_RECORD_FORMAT: RecordFormat =
-    RecordFormat { name: "leader record", magic: *b"DLCO", version: 2 };
+    RecordFormat { name: "leader record", magic: *b"DLCO", version: 3 };
 /// A node that misses more elections cannot confirm its lineage, and restarts.
 const MAX_EARLIER_TERM_COUNT: usize = 128;
+pub(crate) const MAX_LOST_WORKER_COUNT: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LeaderLocation {
@@ -37,6 +38,34 @@ impl fmt::Display for RecordVersion {
     }
 }
 
+/// An indexer or a searcher.
+pub(crate) type Worker = (Role, Address);
+
+/// One more indexer ranks above any number of searchers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct WorkerCounts {
+    pub indexer_count: u32,
+    pub searcher_count: u32,
+}
+
+impl WorkerCounts {
+    pub fn count_roles(roles: impl Iterator<Item = Role>) -> Self {
+        roles.fold(Self::default(), |counts, role| Self {
+            indexer_count: counts.indexer_count + u32::from(role == Role::Indexer),
+            searcher_count: counts.searcher_count + u32::from(role == Role::Searcher),
+        })
+    }
+}
+
+/// How much of the cluster a leader reaches. It is in the record, since a standby may reach only the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaderReach {
+    /// Of the workers whose heartbeats arrive.
+    pub counts: WorkerCounts,
+    /// Up to `MAX_LOST_WORKER_COUNT` of those that have fallen silent without leaving, indexers first.
+    pub lost_workers: Vec<Worker>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaderRecord {
     pub location: LeaderLocation,
@@ -48,21 +77,39 @@ pub(crate) struct LeaderRecord {
     pub is_resigned: bool,
     /// The last write of each earlier term, newest first.
     pub earlier_terms: Vec<RecordVersion>,
+    /// `None` while members reconnect after the election.
+    pub reach: Option<LeaderReach>,
 }
 
 impl LeaderRecord {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         LEADER_RECORD_FORMAT
             .decode_record(bytes)
+            .or_else(|error| Self::decode_version_2(bytes).map_err(|_| error))
             .or_else(|error| Self::decode_version_1(bytes).map_err(|_| error.add_context(COORDINATOR_KEY)))
     }
 
-    /// Version 1 lacks `earlier_terms` and the node id of the address.
+    /// Version 2 lacks `reach`.
+    fn decode_version_2(bytes: &[u8]) -> Result<Self> {
+        let (location, leader, counter, shard_count, is_resigned, earlier_terms) =
+            RecordFormat { version: 2, ..LEADER_RECORD_FORMAT }.decode_record(bytes)?;
+        Ok(Self { location, leader, counter, shard_count, is_resigned, earlier_terms, reach: None })
+    }
+
+    /// Version 1 also lacks `earlier_terms` and the node id of the address.
     fn decode_version_1(bytes: &[u8]) -> Result<Self> {
         let (term, address, leader, counter, shard_count, is_resigned): (_, String, _, _, _, _) =
             RecordFormat { version: 1, ..LEADER_RECORD_FORMAT }.decode_record(bytes)?;
         let location = LeaderLocation { term, address: Address::new(address).with_node_id(Some(leader)) };
-        Ok(Self { location, leader, counter, shard_count, is_resigned, earlier_terms: Vec::new() })
+        Ok(Self {
+            location,
+            leader,
+            counter,
+            shard_count,
+            is_resigned,
+            earlier_terms: Vec::new(),
+            reach: None,
+        })
     }
 
     pub fn encode(&self) -> Result<Vec<Bytes>> {

@@ -5,6 +5,7 @@
 
 mod bucket_proof;
 mod link_probes;
+mod peer_updates;
 mod relay;
 mod store_probes;
 
@@ -18,6 +19,8 @@ use dunlin_store::Store;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+pub(crate) use self::link_probes::WITNESS_COUNT;
+use self::peer_updates::RecordObservation;
 use self::relay::{RELAY_RETRY_DELAY, RELAY_TIMEOUT, RelayState};
 use crate::delay_meter::DelayMeter;
 use crate::leader_record::{LeaderLocation, LeaderRecord};
@@ -30,6 +33,8 @@ use crate::{
 
 /// How long after its hold time a heartbeat may be answered, and leader contact is assumed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(800);
+/// How long after its hold time a heartbeat's response is overdue.
+const OVERDUE_DELAY: Duration = Duration::from_millis(200);
 /// The timeout of a heartbeat. A snapshot for thousands of nodes at once may take seconds.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Only a leader ends an ejection, and the other nodes may fail while there is none.
@@ -68,6 +73,7 @@ struct Link {
     delay_meter: DelayMeter,
     /// Replaces the pending heartbeat, whose content or target is outdated.
     heartbeat_outdated: Notify,
+    heartbeat_failed: Notify,
     relay: RelayState,
 }
 
@@ -82,11 +88,17 @@ struct LocalState {
     relay_retry_time: MonotonicTime,
     /// When the leader itself last answered a heartbeat.
     leader_response_time: Option<MonotonicTime>,
+    /// The same for the leader or a relay.
+    response_time: Option<MonotonicTime>,
+    /// The same for a peer that has contact with the leader.
+    peer_response_time: Option<MonotonicTime>,
+    record_observation: RecordObservation,
+    has_heartbeat_failed: bool,
     leader: Option<LeaderLocation>,
     /// When the last answered heartbeat was sent, so that a response that waited through a pause counts as old.
     contact_time: Option<MonotonicTime>,
     /// `ASSIGNMENT_LIFETIME` after the last heartbeat that was answered with `is_assignment_current`.
-    assignment_deadline: MonotonicTime,
+    assignment_deadline: Option<MonotonicTime>,
     expected_shards: Vec<ShardId>,
     departing_shards: Vec<ShardId>,
     active_shard_count: usize,
@@ -116,6 +128,7 @@ impl Membership {
             environment.spawn_guarded_task(link.clone().send_heartbeats()),
             environment.spawn_guarded_task(link.clone().measure_event_loop_lag()),
             environment.spawn_guarded_task(link.clone().forward_batches()),
+            environment.spawn_guarded_task(link.clone().fetch_peer_updates()),
         ];
         if config.role != Role::Coordinator {
             membership.tasks.lock().push(environment.spawn_guarded_task(link.clone().probe_failed_links()));
@@ -127,6 +140,8 @@ impl Membership {
                 .push(environment.spawn_guarded_task(link.clone().probe_silent_store(store)));
         }
         link.register_relay_handlers(server);
+        link.clone().register_update_handler(server);
+        link.clone().register_probe_handler(server);
         server.register_handler(move |AnnounceLeaderRequest(record)| {
             link.follow_leader(&record);
             std::future::ready(Ok(()))
@@ -163,9 +178,13 @@ impl Membership {
                 log: UpdateLog::default(),
                 relay_retry_time: MonotonicTime::default(),
                 leader_response_time: None,
+                response_time: None,
+                peer_response_time: None,
+                record_observation: RecordObservation::default(),
+                has_heartbeat_failed: false,
                 leader: None,
                 contact_time: None,
-                assignment_deadline: MonotonicTime::default(),
+                assignment_deadline: None,
                 expected_shards: Vec::new(),
                 departing_shards: Vec::new(),
                 active_shard_count: 0,
@@ -173,6 +192,7 @@ impl Membership {
             }),
             delay_meter: DelayMeter::default(),
             heartbeat_outdated: Notify::new(),
+            heartbeat_failed: Notify::new(),
             relay: RelayState::default(),
         };
         Self { link: Arc::new(link), tasks: Arc::default() }
@@ -267,17 +287,18 @@ impl Membership {
     }
 
     /// Whether this node is [`Member::is_cut_off`], is a searcher without the store, or is not listed by the leader. An
-    /// indexer without the store can still route requests. It expires like [`Self::is_slow`].
+    /// indexer without the store can still route requests. It expires like [`Self::is_slow`]. It also holds
+    /// while a partition separates this node from a running leader and all its members.
     pub fn is_cut_off(&self) -> bool {
         let is_cut_off = self.link.state.read().get_member(self.link.node_id).is_none_or(|member| {
             member.is_cut_off || (member.role == Role::Searcher && member.is_isolated_from_store)
         });
-        is_cut_off && self.is_verdict_current()
+        is_cut_off && self.is_verdict_current() || self.link.local.lock().is_partitioned()
     }
 
     fn is_verdict_current(&self) -> bool {
-        let LocalState { assignment_deadline, is_static, .. } = &*self.link.local.lock();
-        !is_static && self.link.environment.get_monotonic_time() < assignment_deadline + EJECTION_LIFETIME
+        let deadline = self.link.local.lock().assignment_deadline;
+        deadline.is_some_and(|time| self.link.environment.get_monotonic_time() < time + EJECTION_LIFETIME)
     }
 
     pub fn set_status(&self, status: MemberStatus) {
@@ -356,6 +377,18 @@ impl Membership {
         }
     }
 
+    /// Whether the last heartbeat failed, or the pending one should have been answered.
+    pub(crate) fn is_heartbeat_overdue(&self) -> bool {
+        let (local, now) = (self.link.local.lock(), self.link.environment.get_monotonic_time());
+        let timeout = self.link.role.get_hold_time() + OVERDUE_DELAY;
+        local.has_heartbeat_failed || local.response_time.is_some_and(|time| now - time > timeout)
+    }
+
+    /// Returns when a heartbeat fails after one that succeeded.
+    pub(crate) async fn wait_for_heartbeat_failure(&self) {
+        self.link.heartbeat_failed.notified().await;
+    }
+
     pub(crate) fn follow_leader(&self, record: &LeaderRecord) {
         self.link.follow_leader(record);
     }
@@ -393,12 +426,16 @@ impl Link {
         StateUpdate::create_snapshot(&self.state.read(), local.log.get_stamp())
     }
 
-    /// Copies the state only if a reader still holds it.
-    fn apply_updates(&self, updates: Vec<Bytes>) -> Result<()> {
+    /// Copies the state only if a reader still holds it. Drops `updates` if the state has advanced from `known_stamp`,
+    /// which they follow.
+    fn apply_updates(&self, mut known_stamp: StateStamp, updates: Vec<Bytes>) -> Result<()> {
         for bytes in updates {
             let update: StateUpdate = decode_message(&bytes)?;
             {
                 let (mut local, mut state) = (self.local.lock(), self.state.write());
+                if local.log.get_stamp() != std::mem::replace(&mut known_stamp, update.stamp) {
+                    break;
+                }
                 local.log.append_update(update.stamp, bytes);
                 update.apply_to_state(Arc::make_mut(&mut state));
             }
@@ -418,10 +455,17 @@ impl Link {
     async fn discover_leader(self: Arc<Self>, store: Store) {
         let mut last_error = None;
         loop {
-            if !self.has_leader_contact() {
+            // A relay passes on the state of a leader whose announcement this node has missed.
+            let state_term = self.local.lock().log.get_stamp().term;
+            if !self.has_leader_contact() || self.get_leader().is_some_and(|leader| leader.term < state_term)
+            {
                 match self.find_leader(&store).await {
                     Ok(record) => {
-                        record.iter().for_each(|record| self.follow_leader(record));
+                        if let Some(record) = &record {
+                            let now = self.environment.get_monotonic_time();
+                            self.local.lock().record_observation.record_read(record, now);
+                            self.follow_leader(record);
+                        }
                         last_error = None;
                     }
                     Err(error) if last_error.as_ref() == Some(&error) => {}
@@ -467,6 +511,9 @@ impl Link {
                     Ok(needs_snapshot) => (includes_snapshot, last_error) = (needs_snapshot, None),
                     Err(error) => {
                         self.set_planned_shards(Vec::new(), Vec::new());
+                        if !std::mem::replace(&mut self.local.lock().has_heartbeat_failed, true) {
+                            self.heartbeat_failed.notify_waiters();
+                        }
                         if last_error.replace(error.clone()).is_none_or(|last_error| last_error != error) {
                             tracing::warn!(%error, "a heartbeat to the coordinator failed");
                         }
@@ -560,6 +607,7 @@ impl Link {
                 snapshot,
             }
         };
+        let known_stamp = request.known_stamp;
         let HeartbeatResponse::Updates {
             updates,
             expected_shards,
@@ -574,14 +622,17 @@ impl Link {
             return Ok(true);
         };
         record_version.into_iter().for_each(|version| self.lineage.advance_version(version));
-        self.apply_updates(updates)?;
+        self.apply_updates(known_stamp, updates)?;
         {
             let mut local = self.local.lock();
+            (local.response_time, local.has_heartbeat_failed) =
+                (Some(self.environment.get_monotonic_time()), false);
+            local.record_observation = RecordObservation::default();
             local.contact_time = is_record_fresh.then_some(send_time);
             local.active_shard_count = active_shard_count.unwrap_or(local.active_shard_count);
         }
         if is_assignment_current {
-            self.local.lock().assignment_deadline = send_time + ASSIGNMENT_LIFETIME;
+            self.local.lock().assignment_deadline = Some(send_time + ASSIGNMENT_LIFETIME);
         }
         self.set_planned_shards(expected_shards, departing_shards);
         Ok(false)

@@ -228,3 +228,23 @@ pub(crate) struct FindObjectRequest {
 }
 
 declare_rpc!(24, FindObjectRequest => bool);
+
+/// Allows for the round trips of a TLS connection between zones.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// From a coordinator: whether the receiver can open a connection to this address within `PROBE_TIMEOUT`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbeAddressRequest(pub Address);
+
+declare_rpc!(25, ProbeAddressRequest => bool);
+
+/// From a node that the leader does not answer, to any member. The response has the encoded [`StateUpdate`]s that
+/// follow `known_stamp`, or none unless the receiver's state is of `term`. It fails with `Unavailable` if the leader does
+/// not answer the receiver either.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListUpdatesRequest {
+    pub known_stamp: StateStamp,
+    pub term: u64,
+}
+
+declare_rpc!(26, ListUpdatesRequest => Vec<Bytes>);

@@ -1,7 +1,9 @@
 //! Election by compare-and-swap on the leader record, and the leader's loops.
 //!
 //! The leader rewrites the record continually. A standby claims it once it has stayed unchanged while the
-//! store was answering. Invariant: a term has one leader, since it is claimed by a successful swap.
+//! store was answering, or sooner if [`Standby`] says so.
+//!
+//! Invariant: a term has one leader, since it is claimed by a successful swap.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +11,15 @@ use std::time::Duration;
 use dunlin_core::{MonotonicTime, Result};
 use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{ETag, SwapOutcome};
-use futures::StreamExt;
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
 
 use super::SharedState;
 use super::leader::{Leader, TICK_INTERVAL};
+use super::standby::Standby;
 use crate::Address;
 use crate::leader_record::{LeaderLocation, LeaderRecord};
-use crate::messages::AnnounceLeaderRequest;
+use crate::messages::{AnnounceLeaderRequest, PROBE_TIMEOUT, ProbeAddressRequest};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
@@ -25,7 +29,6 @@ const ELECTION_TIMEOUT: Duration = Duration::from_millis(2_500);
 const REACHABLE_ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slower read means that the store stalled, which may have held up the leader's renewal too.
 const STALLED_READ_DURATION: Duration = Duration::from_secs(2);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_ANNOUNCEMENTS: usize = 512;
 
@@ -44,16 +47,14 @@ impl Drop for LeadershipGuard<'_> {
 impl SharedState {
     pub(super) async fn run_elections(self: Arc<Self>) {
         self.membership.wait_for_start().await;
+        let mut claim_time = None;
         loop {
-            let (record, etag) = self.win_election().await;
+            let (record, etag) = self.win_election(Standby::new(&self.membership, claim_time)).await;
+            claim_time = Some(self.environment.get_monotonic_time());
             let term = record.location.term;
             tracing::info!(term, "this coordinator leads");
-            let is_isolated = self.run_leadership(record, etag).await;
-            tracing::info!(term, is_isolated, "this coordinator no longer leads");
-            if is_isolated {
-                self.write_resignation().await;
-                self.environment.sleep(ELECTION_TIMEOUT).await;
-            }
+            self.run_leadership(record, etag).await;
+            tracing::info!(term, "this coordinator no longer leads");
         }
     }
 
@@ -61,10 +62,10 @@ impl SharedState {
         self.membership.get_rpc_client().get_local_address()
     }
 
-    async fn win_election(&self) -> (LeaderRecord, ETag) {
+    async fn win_election(&self, mut standby: Standby<'_>) -> (LeaderRecord, ETag) {
         let mut observation = None;
         loop {
-            match self.try_election(&mut observation).await {
+            match self.try_election(&mut standby, &mut observation).await {
                 Ok(Some(claim)) => return claim,
                 Ok(None) => {}
                 Err(error) => {
@@ -72,30 +73,24 @@ impl SharedState {
                     observation = None;
                 }
             }
-            self.environment.sleep(self.environment.apply_jitter(POLL_INTERVAL)).await;
+            let interval = self.environment.apply_jitter(POLL_INTERVAL);
+            self.environment.run_with_timeout(interval, self.membership.wait_for_heartbeat_failure()).await;
         }
     }
 
     /// `observation` holds the last ETag that was read, and since when it has been the same.
     async fn try_election(
         &self,
+        standby: &mut Standby<'_>,
         observation: &mut Option<(ETag, MonotonicTime)>,
     ) -> Result<Option<(LeaderRecord, ETag)>> {
         let start_time = self.environment.get_monotonic_time();
-        let current = self.membership.get_lineage().read_record(&self.store).await?;
+        let mut current = self.membership.get_lineage().read_record(&self.store).await?;
         let end_time = self.environment.get_monotonic_time();
         // The running nodes would follow this leader, which would then admit the indexers that list its copy.
         if self.membership.get_lineage().has_copied_store() {
             return Ok(None);
         }
-        let mut claim = LeaderRecord {
-            location: LeaderLocation { term: 1, address: self.get_address().clone() },
-            leader: self.membership.get_node_id(),
-            counter: 0,
-            shard_count: super::placement::compute_shard_count(1, &self.config),
-            is_resigned: false,
-            earlier_terms: Vec::new(),
-        };
         if let Some((record, etag)) = &current {
             observation
                 .take_if(|(last_etag, _)| last_etag != etag || end_time - start_time > STALLED_READ_DURATION);
@@ -105,13 +100,36 @@ impl SharedState {
             } else {
                 ELECTION_TIMEOUT
             };
-            // A record with this node's address is its own or that of a process that it has replaced.
-            if !record.is_resigned
-                && record.location.address.as_str() != self.get_address().as_str()
-                && unchanged_duration < timeout
-            {
-                return Ok(None);
+            // Another process with this node's address was replaced by it, unless that process has deposed it.
+            let is_abandoned = record.is_resigned
+                || record.location.address.as_str() == self.get_address().as_str()
+                    && !standby.has_led()
+                || record.leader == self.membership.get_node_id()
+                || unchanged_duration >= timeout
+                // The swap fails if the leader renews the record during the probes.
+                || standby.has_leader_failed(record, unchanged_duration + PROBE_TIMEOUT >= RENEWAL_INTERVAL).await;
+            if !is_abandoned {
+                if !unchanged_duration.is_zero() || !standby.has_higher_reach(record).await {
+                    return Ok(None);
+                }
+                tracing::warn!(reach = ?record.reach, "the leader reaches too few workers, so this coordinator claims its record");
+                let term = record.location.term;
+                current = self.membership.get_lineage().read_record(&self.store).await?;
+                if current.as_ref().is_none_or(|(record, _)| record.location.term != term) {
+                    return Ok(None);
+                }
             }
+        }
+        let mut claim = LeaderRecord {
+            location: LeaderLocation { term: 1, address: self.get_address().clone() },
+            leader: self.membership.get_node_id(),
+            counter: 0,
+            shard_count: super::placement::compute_shard_count(1, &self.config),
+            is_resigned: false,
+            earlier_terms: Vec::new(),
+            reach: None,
+        };
+        if let Some((record, _)) = &current {
             (claim.location.term, claim.earlier_terms) = (record.location.term + 1, record.list_terms());
             (claim.counter, claim.shard_count) = (record.counter + 1, record.shard_count);
         } else if let Some(last_shard) = self.store.list_claimed_shards().await?.last() {
@@ -146,8 +164,8 @@ impl SharedState {
         }
     }
 
-    /// Returns true if the leader hears from nobody and should make way, and false if it was replaced.
-    async fn run_leadership(&self, record: LeaderRecord, etag: ETag) -> bool {
+    /// Returns once this leader was replaced.
+    async fn run_leadership(&self, record: LeaderRecord, etag: ETag) {
         let now = self.environment.get_monotonic_time();
         *self.leader.lock() =
             Some(Leader::new(&record, self.config.clone(), self.membership.create_snapshot(), now));
@@ -155,8 +173,8 @@ impl SharedState {
         self.membership.follow_leader(&record);
         tokio::select! {
             biased;
-            () = self.renew_record(record.clone(), etag) => false,
-            () = self.run_ticks(&record) => true,
+            () = self.renew_record(record.clone(), etag) => {}
+            () = self.run_ticks(&record) => {}
         }
     }
 
@@ -164,8 +182,9 @@ impl SharedState {
     async fn renew_record(&self, mut record: LeaderRecord, mut etag: ETag) {
         loop {
             self.environment.run_with_timeout(RENEWAL_INTERVAL, self.renewal_needed.notified()).await;
-            let Ok(shard_count) = self.with_leader(|leader| leader.get_desired_shard_count()) else { return };
-            (record.counter, record.shard_count) = (record.counter + 1, shard_count);
+            let content = self.with_leader(|leader| (leader.get_desired_shard_count(), leader.get_reach()));
+            let Ok((shard_count, reach)) = content else { return };
+            (record.counter, record.shard_count, record.reach) = (record.counter + 1, shard_count, reach);
             let start_time = loop {
                 let start_time = self.environment.get_monotonic_time();
                 match self.swap_record(Some(etag.clone()), &record).await {
@@ -183,30 +202,34 @@ impl SharedState {
         }
     }
 
-    /// Returns once the leader is isolated.
     async fn run_ticks(&self, record: &LeaderRecord) {
         let mut announcements = Vec::new();
         let mut probes = futures::stream::FuturesUnordered::new();
         loop {
             let (now, wall_time) = (self.environment.get_monotonic_time(), self.environment.get_wall_time());
             let Ok(outcome) = self.with_leader(|leader| leader.run_tick(now, wall_time)) else { return };
-            if outcome.is_isolated {
-                return;
-            }
             if outcome.is_published {
                 self.state_published.notify_waiters();
             }
             if outcome.has_new_successors {
                 self.successors_changed.notify_waiters();
             }
-            if outcome.needs_shards {
+            if outcome.needs_shards || outcome.needs_handover {
                 self.renewal_needed.notify_waiters();
             }
             if !outcome.announcement_targets.is_empty() {
                 announcements.push(self.announce_leader(record, outcome.announcement_targets));
             }
             self.update_metrics();
-            probes.extend(outcome.probe_targets.into_iter().map(|member| self.probe_indexer(record, member)));
+            probes.extend(
+                outcome
+                    .probe_targets
+                    .into_iter()
+                    .map(|member| self.probe_indexer(record, member).left_future()),
+            );
+            for standby in outcome.handover_candidates {
+                probes.push(self.probe_from_standby(standby, outcome.silent_indexers.clone()).right_future());
+            }
             let run_probes = async {
                 while probes.next().await.is_some() {}
                 std::future::pending::<()>().await
@@ -225,6 +248,22 @@ impl SharedState {
             let _ = self.with_leader(|leader| leader.handle_refused_connection(indexer.id));
         }
         client.close_idle_connection(&indexer.rpc_address);
+    }
+
+    /// Tells the leader if `standby` has exited, or can connect to none of `indexers`.
+    async fn probe_from_standby(&self, standby: Address, indexers: Vec<Address>) {
+        let client = self.membership.get_rpc_client();
+        let requests: Vec<_> = indexers.into_iter().map(ProbeAddressRequest).collect();
+        let calls =
+            join_all(requests.iter().map(|request| client.call(&standby, request, 4 * PROBE_TIMEOUT)));
+        let is_negative = |result: &Result<bool>| match result {
+            Ok(is_reachable) => !is_reachable,
+            Err(error) => error.kind == dunlin_core::ErrorKind::Unavailable,
+        };
+        let results = self.environment.run_with_timeout(3 * PROBE_TIMEOUT, calls).await;
+        if results.is_some_and(|results| results.iter().all(is_negative)) {
+            let _ = self.with_leader(|leader| leader.reach_monitor.remove_candidate(&standby));
+        }
     }
 
     /// A member that misses the announcement finds the leader in the store.

@@ -3,7 +3,8 @@
 //! Invariants: a new leader continues from the newest state that it can find, so an election moves nothing.
 //! Silence counts against a member only while the leader was itself running and hearing from others. Shards
 //! leave their owner only while the leader's own record is fresh, since it may otherwise be deposed, and
-//! during a store outage no successor could take them.
+//! during a store outage no successor could take them. A silent indexer without a successor stays a member, unless its
+//! peers cannot reach it either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,13 +18,15 @@ use super::ejection::{HealthSample, OutlierDetector};
 use super::history::StateHistory;
 use super::links::LinkJudge;
 use super::moves::PlannedMoves;
-use super::placement::{IndexerLoad, ShardPlacer, compute_shard_count};
+use super::placement::{BUSY_UTILIZATION, IndexerLoad, ShardPlacer, compute_shard_count};
+use super::reach::ReachMonitor;
 use super::relays::assign_relays;
 use super::replicas::ReplicaPlanner;
 use super::shard_count::ShardCountPolicy;
 use super::silence::IndexerSilence;
 use crate::delay_meter::NodeDelays;
-use crate::leader_record::{LeaderRecord, RecordVersion};
+use crate::leader_record::{LeaderReach, LeaderRecord, MAX_LOST_WORKER_COUNT, RecordVersion, WorkerCounts};
+use crate::membership::WITNESS_COUNT;
 use crate::messages::*;
 use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, MemberStatus, Role};
 
@@ -32,10 +35,17 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const STARVED_TICK_GAP: Duration = Duration::from_millis(300);
 /// Hearing from no other node for this long means that the leader may be the one that is cut off.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(700);
-/// After this long it makes way for a standby.
+/// After this long its record says so, and a standby can replace it.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time that members get to reconnect after an election or the leader's isolation.
 const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
+/// After an election, indexers get their silence timeout and this much per member, since all reconnect at once.
+const INDEXER_GRACE_PER_MEMBER: Duration = Duration::from_millis(5);
+/// The leader is in a minority while most indexers have been silent for this long. Standbys' probes end before any
+/// indexer's timeout.
+const MINORITY_SILENCE: Duration = Duration::from_millis(500);
+/// A heartbeat that is this much later than a silent indexer's last one shows that its sender lacks that fault.
+const SUCCESSOR_HEARTBEAT_MARGIN: Duration = Duration::from_millis(250);
 /// How long a new leader with no state waits for a member to offer one.
 const RECOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// How long a new leader with a state waits for a newer one.
@@ -83,6 +93,8 @@ struct Tracker {
     /// From the last heartbeat, or from an adopted state.
     member: Member,
     heartbeat_time: MonotonicTime,
+    /// False while `heartbeat_time` is that of the adoption.
+    has_heartbeat: bool,
     cpu_utilization: f32,
     delays: NodeDelays,
     load: LoadReport,
@@ -102,7 +114,7 @@ impl Tracker {
         Self {
             member,
             heartbeat_time,
-
+            has_heartbeat: false,
             cpu_utilization: 0.0,
             delays: NodeDelays::default(),
             load,
@@ -140,7 +152,11 @@ pub(super) struct TickOutcome {
     pub is_published: bool,
     /// The expected or departing shards of an indexer have changed.
     pub has_new_successors: bool,
-    pub is_isolated: bool,
+    /// The record should tell the standbys at once that most indexers are silent.
+    pub needs_handover: bool,
+    /// The standbys that should probe `silent_indexers`.
+    pub handover_candidates: Vec<Address>,
+    pub silent_indexers: Vec<Address>,
     /// The desired shard count is above the persisted one.
     pub needs_shards: bool,
     pub announcement_targets: Vec<Address>,
@@ -165,6 +181,12 @@ pub(super) struct Leader {
     changed_nodes: Vec<NodeId>,
     departure_times: HashMap<NodeId, MonotonicTime>,
     indexer_silence: IndexerSilence,
+    pub reach_monitor: ReachMonitor,
+    /// For the next renewal, and the indexer count of the last.
+    reach: Option<LeaderReach>,
+    persisted_indexer_count: Option<u32>,
+    /// The failed indexers that are members only because they have no successor.
+    retained_indexers: Vec<NodeId>,
     link_judge: LinkJudge,
     placer: ShardPlacer,
     planned_moves: PlannedMoves,
@@ -182,7 +204,8 @@ pub(super) struct Leader {
     recovery_deadline: Option<MonotonicTime>,
     /// The newest state that was asked for, and when.
     snapshot_request: (StateStamp, MonotonicTime),
-    announcement_targets: Vec<Address>,
+    /// The members of adopted states that the next tick announces this leader to.
+    adopted_members: Vec<Arc<Member>>,
     tick_time: MonotonicTime,
     publish_time: MonotonicTime,
     sample_time: MonotonicTime,
@@ -193,6 +216,10 @@ pub(super) struct Leader {
     worker_contact_time: MonotonicTime,
     /// Nobody is removed for silence before this time.
     grace_deadline: MonotonicTime,
+    /// The same for all roles but indexers.
+    adoption_grace_deadline: MonotonicTime,
+    /// `reach` is not updated before this time.
+    reach_grace_deadline: MonotonicTime,
     /// `LOST_RELAY_TIMEOUT_FACTOR` applies until this time.
     relay_grace_deadline: MonotonicTime,
     /// No shard is moved for balance before this time.
@@ -220,6 +247,10 @@ impl Leader {
             changed_nodes: Vec::new(),
             departure_times: HashMap::default(),
             indexer_silence: IndexerSilence::default(),
+            reach_monitor: ReachMonitor::default(),
+            reach: None,
+            persisted_indexer_count: None,
+            retained_indexers: Vec::new(),
             link_judge: LinkJudge::default(),
             placer: ShardPlacer::default(),
             planned_moves: PlannedMoves::default(),
@@ -234,7 +265,7 @@ impl Leader {
             election_time: now,
             recovery_deadline: Some(if term == 1 { now } else { now + RECOVERY_TIMEOUT }),
             snapshot_request: Default::default(),
-            announcement_targets: Vec::new(),
+            adopted_members: Vec::new(),
             tick_time: now,
             publish_time: MonotonicTime::default(),
             sample_time: MonotonicTime::default(),
@@ -242,6 +273,8 @@ impl Leader {
             contact_time: now,
             worker_contact_time: now,
             grace_deadline: now,
+            adoption_grace_deadline: now,
+            reach_grace_deadline: now,
             relay_grace_deadline: now,
             probation_deadline: now,
             config,
@@ -255,15 +288,24 @@ impl Leader {
             return;
         }
         self.history = StateHistory::new(snapshot);
-        self.state = self.history.get_state().clone();
-        for member in self.state.members.values() {
+        let old_state = std::mem::replace(&mut self.state, self.history.get_state().clone());
+        for member in self.state.members.values().filter(|member| old_state.get_member(member.id).is_none()) {
+            // A member whose relay has forwarded its heartbeat has a tracker, but may not know this leader.
+            self.adopted_members.push(member.clone());
             self.trackers.entry(member.id).or_insert_with(|| {
-                self.announcement_targets.push(member.rpc_address.clone());
+                if member.role == Role::Indexer {
+                    self.indexer_silence.record_heartbeat(member.id, false, now);
+                }
                 Tracker::new(Member::clone(member), now)
             });
         }
+        self.placer.adopt_indexers(self.state.list_members(Role::Indexer).map(|member| member.id).collect());
         self.recovery_deadline = Some(now + ADOPTION_TIMEOUT);
-        self.grace_deadline = now + RECONNECTION_GRACE + MAX_PUBLISH_INTERVAL;
+        self.adoption_grace_deadline = now + RECONNECTION_GRACE + MAX_PUBLISH_INTERVAL;
+        let indexer_grace =
+            Role::Indexer.get_silence_timeout() + INDEXER_GRACE_PER_MEMBER * self.state.members.len() as u32;
+        self.grace_deadline = self.adoption_grace_deadline.min(now + indexer_grace);
+        self.reach_grace_deadline = self.grace_deadline;
     }
 
     fn record_heartbeat(&mut self, request: HeartbeatRequest, now: MonotonicTime) {
@@ -284,7 +326,8 @@ impl Leader {
             }
         }
         if member.role == Role::Indexer {
-            self.indexer_silence.record_heartbeat(member.id, now);
+            let is_busy = cpu_utilization.max(load.queue_pressure) > BUSY_UTILIZATION;
+            self.indexer_silence.record_heartbeat(member.id, is_busy, now);
         }
         for &(shard, epoch) in &load.shard_epochs {
             let highest_epoch = self.state.shard_epochs.entry(shard).or_default();
@@ -299,11 +342,12 @@ impl Leader {
                 if member.role == Role::Indexer && known_stamp.term > 0 && self.recovery_deadline.is_none() {
                     self.probation_deadline = now + REJOIN_PROBATION;
                 }
+                self.reach_monitor.record_arrival(&member.rpc_address);
                 Tracker::new(member.clone(), now)
             });
             tracker.store_failure_time =
                 load.is_store_unreachable.then(|| tracker.store_failure_time.unwrap_or(now));
-            (tracker.member, tracker.heartbeat_time) = (member, now);
+            (tracker.member, tracker.heartbeat_time, tracker.has_heartbeat) = (member, now, true);
             (tracker.cpu_utilization, tracker.delays, tracker.load) = (cpu_utilization, delays, load);
             tracker.unreachable_indexers = unreachable_indexers;
         }
@@ -414,6 +458,63 @@ impl Leader {
     pub fn record_renewal(&mut self, start_time: MonotonicTime, record: &LeaderRecord) {
         (self.renewal_time, self.persisted_shard_count) = (start_time, record.shard_count);
         self.record_version = record.get_version();
+        self.persisted_indexer_count = record.reach.as_ref().map(|reach| reach.counts.indexer_count);
+    }
+
+    pub fn get_reach(&self) -> Option<LeaderReach> {
+        self.reach.clone()
+    }
+
+    /// Whether the node of `tracker` has been silent for its timeout, which a grace period may extend.
+    fn has_timed_out(&self, tracker: &Tracker, now: MonotonicTime) -> bool {
+        let Tracker { member, heartbeat_time, .. } = tracker;
+        now - *heartbeat_time > member.role.get_silence_timeout()
+            && (member.role != Role::Indexer
+                || self.indexer_silence.has_failed(member.id, *heartbeat_time, now))
+    }
+
+    fn list_trackers(&self, role: Role) -> impl Iterator<Item = &Tracker> {
+        self.trackers.values().filter(move |tracker| tracker.member.role == role)
+    }
+
+    fn detect_minority(&mut self, now: MonotonicTime, outcome: &mut TickOutcome) {
+        let (silent_trackers, other_trackers): (Vec<_>, Vec<_>) = self
+            .list_trackers(Role::Indexer)
+            .partition(|tracker| now - tracker.heartbeat_time > MINORITY_SILENCE);
+        if !(1..silent_trackers.len()).contains(&other_trackers.len()) {
+            return self.reach_monitor.end_minority();
+        }
+        outcome.silent_indexers = silent_trackers
+            .iter()
+            .take(WITNESS_COUNT)
+            .map(|tracker| tracker.member.rpc_address.clone())
+            .collect();
+        let standbys = self.state.list_members(Role::Coordinator).filter(|member| member.id != self.node_id);
+        outcome.handover_candidates = self
+            .reach_monitor
+            .start_minority(standbys.map(|member| member.rpc_address.clone()).collect(), now);
+    }
+
+    /// Returns [`TickOutcome::needs_handover`].
+    fn update_reach(&mut self, now: MonotonicTime) -> bool {
+        if now < self.reach_grace_deadline
+            || (SUSPICION_TIMEOUT..ISOLATION_TIMEOUT).contains(&(now - self.worker_contact_time))
+        {
+            return false;
+        }
+        let (lost_trackers, trackers): (Vec<_>, Vec<_>) = (self.trackers.values())
+            .filter(|tracker| tracker.member.role != Role::Coordinator)
+            .partition(|tracker| self.has_timed_out(tracker, now));
+        let mut lost_workers: Vec<_> = (lost_trackers.iter())
+            .map(|tracker| (tracker.member.role, tracker.member.rpc_address.clone()))
+            .chain(self.reach_monitor.list_removed_workers(now))
+            .collect();
+        lost_workers.sort_by_key(|worker| worker.0);
+        lost_workers.truncate(MAX_LOST_WORKER_COUNT);
+        let counts = WorkerCounts::count_roles(trackers.iter().map(|tracker| tracker.member.role));
+        self.reach = Some(LeaderReach { counts, lost_workers });
+        self.reach_monitor.is_handover_expected(now)
+            && self.persisted_indexer_count != Some(counts.indexer_count)
     }
 
     pub fn get_desired_shard_count(&self) -> u16 {
@@ -424,8 +525,14 @@ impl Leader {
         if self.state.shard_owners.iter().all(Option::is_none) {
             self.shard_count_policy.expect_arrivals(now);
         }
-        let count_indexers =
-            |status| self.state.list_members(Role::Indexer).filter(|member| member.status == status).count();
+        // A grace period keeps dead indexers listed beside their replacements.
+        let count_indexers = |status| {
+            let is_running = |tracker: &&Tracker| tracker.has_heartbeat && !self.has_timed_out(tracker, now);
+            self.list_trackers(Role::Indexer)
+                .filter(is_running)
+                .filter(|tracker| tracker.member.status == status)
+                .count()
+        };
         let shard_count = compute_shard_count(count_indexers(MemberStatus::Ready), &self.config);
         self.shard_count_policy.add_sample(shard_count, count_indexers(MemberStatus::Draining) > 0, now);
     }
@@ -447,18 +554,25 @@ impl Leader {
     }
 
     pub fn run_tick(&mut self, now: MonotonicTime, wall_time: Timestamp) -> TickOutcome {
-        let mut outcome = TickOutcome {
-            announcement_targets: std::mem::take(&mut self.announcement_targets),
-            ..Default::default()
-        };
+        let mut outcome = TickOutcome::default();
+        self.adopted_members.sort_by_key(|member| member.role);
+        for member in self.adopted_members.drain(..) {
+            outcome.announcement_targets.push(member.rpc_address.clone());
+            // It may have failed together with the previous leader.
+            if self.indexer_silence.start_probe(member.id) {
+                outcome.probe_targets.push(member);
+            }
+        }
         self.discount_own_silence(now);
         self.recovery_deadline.take_if(|deadline| *deadline <= now);
         let is_sample_due = now - self.sample_time >= SAMPLE_INTERVAL;
         if self.recovery_deadline.is_none() {
             let is_record_fresh = self.is_record_fresh();
             self.state.leader = Some(self.node_id);
+            self.detect_minority(now, &mut outcome);
             self.remove_silent_members(now, is_record_fresh);
             self.admit_changed_nodes(wall_time);
+            outcome.needs_handover = self.update_reach(now);
             self.detect_store_isolation(Role::Indexer, now);
             self.detect_store_isolation(Role::Searcher, now);
             if is_sample_due {
@@ -488,9 +602,6 @@ impl Leader {
         if is_sample_due {
             self.sample_load(now);
         }
-        let is_standby = |member: &Arc<Member>| member.id != self.node_id;
-        outcome.is_isolated = now - self.contact_time > ISOLATION_TIMEOUT
-            && self.state.list_members(Role::Coordinator).any(is_standby);
         outcome
     }
 
@@ -521,6 +632,7 @@ impl Leader {
             (self.contact_time, self.worker_contact_time) = (now, now);
             // Twice the gap lets the queued heartbeats be read and the next ones arrive.
             self.grace_deadline = self.grace_deadline.max(now + RECONNECTION_GRACE.min(2 * gap));
+            self.reach_grace_deadline = self.grace_deadline;
         } else if self.state.members.values().any(|member| {
             let contact_time =
                 if member.role == Role::Coordinator { self.contact_time } else { self.worker_contact_time };
@@ -541,9 +653,28 @@ impl Leader {
         }
     }
 
+    /// Whether the removal of the silent `indexer` takes no shard out of service.
+    fn is_removable(&self, indexer: &Tracker, now: MonotonicTime) -> bool {
+        let list_peers = |role| {
+            self.list_trackers(role).filter(move |tracker| {
+                tracker.heartbeat_time > indexer.heartbeat_time + SUCCESSOR_HEARTBEAT_MARGIN
+                    && !self.has_timed_out(tracker, now)
+            })
+        };
+        list_peers(Role::Indexer)
+            .any(|tracker| tracker.member.is_ready() && tracker.store_failure_time.is_none())
+            || [Role::Indexer, Role::Searcher].into_iter().any(|role| {
+                let reporters = list_peers(role)
+                    .filter(|tracker| tracker.unreachable_indexers.contains(&indexer.member.id));
+                2 * reporters.count() > list_peers(role).count().min(WITNESS_COUNT)
+            })
+    }
+
     fn remove_silent_members(&mut self, now: MonotonicTime, is_record_fresh: bool) {
         self.departure_times.retain(|_, time| now - *time < DEPARTURE_RETENTION);
-        let mut removals: Vec<_> = self.departure_times.keys().map(|id| (*id, "it left")).collect();
+        for id in Vec::from_iter(self.departure_times.keys().copied()) {
+            self.remove_member(id, "it left");
+        }
         let is_relay = |tracker: &Tracker| {
             self.state.get_member(tracker.member.id).is_some_and(|member| member.is_relay)
         };
@@ -554,9 +685,10 @@ impl Leader {
         {
             self.relay_grace_deadline = now + RECONNECTION_GRACE;
         }
+        let exited_ids = self.indexer_silence.list_exited_indexers().filter(|_| is_record_fresh);
+        let mut removals: Vec<_> =
+            exited_ids.map(|id| (id, "it was silent and refused a connection")).collect();
         if now >= self.grace_deadline {
-            let exited_ids = self.indexer_silence.list_exited_indexers().filter(|_| is_record_fresh);
-            removals.extend(exited_ids.map(|id| (id, "it was silent and refused a connection")));
             let is_silent = |tracker: &Tracker, factor: u32| {
                 now - tracker.heartbeat_time > factor * tracker.member.role.get_silence_timeout()
             };
@@ -569,6 +701,7 @@ impl Leader {
                     is_record_fresh
                         && self.indexer_silence.has_failed(tracker.member.id, tracker.heartbeat_time, now)
                 }
+                _ if now < self.adoption_grace_deadline => false,
                 _ if is_mass_silence => is_silent(tracker, MASS_SILENCE_TIMEOUT_FACTOR),
                 _ if now < self.relay_grace_deadline && !is_relay(tracker) => {
                     is_silent(tracker, LOST_RELAY_TIMEOUT_FACTOR)
@@ -582,7 +715,22 @@ impl Leader {
                     .map(|tracker| (tracker.member.id, "it was silent")),
             );
         }
-        removals.into_iter().for_each(|(id, cause)| self.remove_member(id, cause));
+        self.retained_indexers.clear();
+        if self.reach_monitor.is_handover_expected(now) {
+            return;
+        }
+        for (id, cause) in removals {
+            let Some(tracker) = self.trackers.get(&id) else { continue };
+            match tracker.member.role {
+                Role::Indexer if !self.is_removable(tracker, now) => {
+                    self.retained_indexers.push(id);
+                    continue;
+                }
+                Role::Indexer | Role::Searcher => self.reach_monitor.record_removal(&tracker.member, now),
+                Role::Coordinator => {}
+            }
+            self.remove_member(id, cause);
+        }
     }
 
     fn admit_changed_nodes(&mut self, wall_time: Timestamp) {
@@ -670,7 +818,8 @@ impl Leader {
         let links = reporters
             .flat_map(|tracker| tracker.unreachable_indexers.iter().map(|id| (tracker.member.id, *id)))
             .filter(|(_, id)| self.trackers.get(id).filter(is_heartbeating).is_some());
-        self.has_unpublished_changes |= self.link_judge.update_members(&mut self.state.members, links, now);
+        self.has_unpublished_changes |=
+            self.link_judge.update_members(&mut self.state.members, links, &self.retained_indexers, now);
     }
 
     fn update_ejections(&mut self, now: MonotonicTime) {

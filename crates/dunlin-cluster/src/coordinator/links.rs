@@ -47,11 +47,12 @@ impl LinkJudge {
         self.unreachable_owners.contains(&id)
     }
 
-    /// Called once a second. Returns whether it changed any of `members`.
+    /// Called once a second. Returns whether it changed any of `members`. The witnesses also probe `silent_indexers`.
     pub fn update_members(
         &mut self,
         members: &mut BTreeMap<NodeId, Arc<Member>>,
         reported_links: impl Iterator<Item = ReportedLink>,
+        silent_indexers: &[NodeId],
         now: MonotonicTime,
     ) -> bool {
         let links =
@@ -60,7 +61,9 @@ impl LinkJudge {
             links.map(|link| (link, self.report_times.get(&link).copied().unwrap_or(now))).collect();
         let cut_off_ids = self.choose_cut_off_members(members, now);
         let is_open = |(reporter, _): &&ReportedLink| !cut_off_ids.contains(reporter);
-        let reported_ids: BTreeSet<_> = self.report_times.keys().filter(is_open).map(|link| link.1).collect();
+        let mut reported_ids: BTreeSet<_> =
+            self.report_times.keys().filter(is_open).map(|link| link.1).collect();
+        reported_ids.extend(silent_indexers);
         let mut has_changes = false;
         for member in members.values_mut() {
             let flags = (cut_off_ids.contains(&member.id), reported_ids.contains(&member.id));

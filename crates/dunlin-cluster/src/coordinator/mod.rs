@@ -10,10 +10,12 @@ mod leader;
 mod links;
 mod moves;
 mod placement;
+mod reach;
 mod relays;
 mod replicas;
 mod shard_count;
 mod silence;
+mod standby;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -161,10 +161,14 @@ impl ShardPlacer {
     ) {
         let mut new_owners = self.choose_new_owners(owners, indexers);
         if self.track_arrivals(indexers, now)
-            && 2 * new_owners.len() > owners.len()
             && usize::from(compute_shard_count(self.eligible_indexers.len(), config)) < owners.len()
         {
-            new_owners.retain(|&(index, _)| indexers.iter().any(|indexer| indexer.serves_shard(index)));
+            let are_most_orphaned = 2 * new_owners.len() > owners.len();
+            // After an election without a state, a missing indexer may be serving an unassigned shard.
+            new_owners.retain(|&(index, _)| {
+                !are_most_orphaned && owners[index].is_some()
+                    || indexers.iter().any(|indexer| indexer.serves_shard(index))
+            });
         }
         for (index, owner) in new_owners {
             let remaining_owner =
@@ -173,6 +177,11 @@ impl ShardPlacer {
             owners[index] = owner.or(remaining_owner);
             self.change_time = now;
         }
+    }
+
+    /// The indexers `ids` of an adopted state do not count as arrivals.
+    pub fn adopt_indexers(&mut self, ids: Vec<NodeId>) {
+        self.eligible_indexers = ids;
     }
 
     /// Returns whether more indexers are probably about to arrive.

@@ -3,6 +3,8 @@
 //! A false verdict is costly: successors replay its log and warm its segments, which can make them miss their
 //! own heartbeats. So the timeout is 1 s only while heartbeats are punctual. It grows with recent delays, and
 //! after a failover. `journal/overload.md` has the collapse that this prevents.
+//!
+//! Invariant: a pause or a partition of an otherwise punctual indexer with spare CPU leaves its timeout at 1.2 s or less.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +18,11 @@ const GAP_FACTOR: u32 = 3;
 const MAX_TIMEOUT: Duration = Duration::from_secs(12);
 /// A longer gap is a pause or a partition, which says nothing about load.
 const MAX_COUNTED_GAP: Duration = Duration::from_secs(10);
+/// An indexer is steady once it has had spare CPU, and no longer gap than `PUNCTUAL_GAP`, for `STEADY_DURATION`.
+const PUNCTUAL_GAP: Duration = Duration::from_millis(300);
+const STEADY_DURATION: Duration = Duration::from_secs(1);
+/// The earlier gaps of a steady indexer count as at most this, which keeps its failover within 4 s.
+const MAX_STEADY_GAP: Duration = Duration::from_millis(400);
 const GAP_HALF_LIFE: Duration = Duration::from_secs(8);
 /// For this long after a failure, indexers that outlived it get `TAKEOVER_TIMEOUT`.
 const TAKEOVER_PERIOD: Duration = Duration::from_secs(8);
@@ -29,6 +36,8 @@ struct GapRecord {
     heartbeat_time: MonotonicTime,
     /// The longest gap, decayed until `heartbeat_time`.
     longest_gap: Duration,
+    /// The sum of the consecutive punctual gaps that ended with spare CPU.
+    punctual_duration: Duration,
     /// Since `heartbeat_time`: whether the leader has tried to connect to it, and whether that failed at once.
     is_probed: bool,
     has_refused_connection: bool,
@@ -42,7 +51,7 @@ pub(super) struct IndexerSilence {
 }
 
 impl IndexerSilence {
-    pub fn record_heartbeat(&mut self, id: NodeId, now: MonotonicTime) {
+    pub fn record_heartbeat(&mut self, id: NodeId, is_busy: bool, now: MonotonicTime) {
         let Some(record) = self.records.get_mut(&id) else {
             self.records.retain(|_, record| now - record.heartbeat_time < RECORD_RETENTION);
             self.records.insert(id, GapRecord { heartbeat_time: now, ..Default::default() });
@@ -52,6 +61,18 @@ impl IndexerSilence {
         let gap = now - std::mem::replace(&mut record.heartbeat_time, now);
         let decayed_gap = record.longest_gap.mul_f64(0.5_f64.powf(gap.div_duration_f64(GAP_HALF_LIFE)));
         record.longest_gap = if gap <= MAX_COUNTED_GAP { decayed_gap.max(gap) } else { decayed_gap };
+        // Queues grow gradually, so a steady indexer that exceeds its whole timeout at once was paused or cut off.
+        let is_interruption =
+            record.punctual_duration >= STEADY_DURATION && gap > Role::Indexer.get_silence_timeout();
+        record.punctual_duration = match is_busy {
+            false if gap <= PUNCTUAL_GAP => record.punctual_duration + gap,
+            // One punctual heartbeat makes it steady again, and a second long gap counts in full.
+            false if is_interruption => STEADY_DURATION - Role::Indexer.get_hold_time(),
+            _ => Duration::ZERO,
+        };
+        if record.punctual_duration >= STEADY_DURATION || is_interruption && !is_busy {
+            record.longest_gap = record.longest_gap.min(MAX_STEADY_GAP);
+        }
     }
 
     pub fn record_failure(&mut self, now: MonotonicTime) {
@@ -112,7 +133,7 @@ mod tests {
         for (id, interval) in (0..).zip(intervals) {
             (0..=6_000)
                 .step_by(interval)
-                .for_each(|time| silence.record_heartbeat(NodeId(id), create_time(time)));
+                .for_each(|time| silence.record_heartbeat(NodeId(id), false, create_time(time)));
         }
         silence
     }
@@ -127,6 +148,24 @@ mod tests {
         assert!(!has_failed_after(&one_slow, 0, 950) && has_failed_after(&one_slow, 0, 1_050));
         assert!(!has_failed_after(&one_slow, 2, 2_000) && has_failed_after(&one_slow, 2, 2_500));
         assert!(!has_failed_after(&simulate_heartbeats([200, 750, 750]), 0, 2_000));
+    }
+
+    #[test]
+    fn interruption_raises_the_timeout_only_of_a_busy_or_repeatedly_late_indexer() {
+        for (is_busy, heartbeat_times, expects_failure) in [
+            (false, &[12_000][..], true),
+            (false, &[8_000, 8_200, 12_000], true),
+            (false, &[7_500, 9_000, 11_000, 11_200, 11_400, 11_600, 11_800, 12_000], true),
+            (false, &[9_000, 12_000], false),
+            (true, &[11_000, 11_200, 11_400, 11_600, 11_800, 12_000], false),
+        ] {
+            let mut silence = simulate_heartbeats([200; 3]);
+            heartbeat_times
+                .iter()
+                .for_each(|&time| silence.record_heartbeat(NodeId(0), is_busy, create_time(time)));
+            let has_failed = silence.has_failed(NodeId(0), create_time(12_000), create_time(13_250));
+            assert_eq!(has_failed, expects_failure, "{heartbeat_times:?}");
+        }
     }
 
     #[test]

@@ -10,16 +10,27 @@ use std::time::Duration;
 use futures::future::join_all;
 
 use super::Link;
-use crate::{ClusterState, Member, Role};
+use crate::messages::{PROBE_TIMEOUT, ProbeAddressRequest};
+use crate::{ClusterState, Member, Role, RpcServer};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the probes of one round, and so the size of a heartbeat.
 const MAX_TARGET_COUNT: usize = 32;
 /// This many members of each role also probe an indexer that another node has reported. Their results show which end
 /// of the link is faulty.
-const WITNESS_COUNT: usize = 8;
+pub(crate) const WITNESS_COUNT: usize = 8;
 
 impl Link {
+    pub(super) fn register_probe_handler(self: Arc<Self>, server: &RpcServer) {
+        server.register_handler(move |ProbeAddressRequest(address)| {
+            let link = self.clone();
+            async move {
+                let probe = link.client.probe_address(&address);
+                Ok(link.environment.run_with_timeout(PROBE_TIMEOUT, probe).await == Some(true))
+            }
+        });
+    }
+
     fn is_witness(&self, state: &ClusterState) -> bool {
         state.list_members(self.role).take(WITNESS_COUNT).any(|member| member.id == self.node_id)
     }

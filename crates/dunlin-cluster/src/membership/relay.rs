@@ -107,7 +107,7 @@ impl Link {
         let local = self.local.lock();
         let may_use_relay = self.role == Role::Searcher
             && self.environment.get_monotonic_time() >= local.relay_retry_time
-            && local.leader.as_ref()?.term == local.log.get_stamp().term;
+            && local.leader.as_ref()?.term <= local.log.get_stamp().term;
         may_use_relay.then(|| self.state.read().select_relay(self.node_id).cloned())?
     }
 
@@ -138,7 +138,7 @@ impl Link {
             expected_shards: Vec::new(),
             departing_shards: Vec::new(),
             is_record_fresh: local.contact_time.is_some(),
-            is_assignment_current: local.assignment_deadline > now,
+            is_assignment_current: local.assignment_deadline > Some(now),
             active_shard_count: Some(local.active_shard_count),
             record_version: self.lineage.get_known_version(),
             hold_duration: self.environment.get_monotonic_time() - now,

@@ -3,6 +3,7 @@
 mod buckets;
 mod fixture;
 mod lasting_faults;
+mod leadership;
 mod relays;
 
 use std::time::Duration;

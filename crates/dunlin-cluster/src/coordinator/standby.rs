@@ -1,0 +1,154 @@
+//! Decides whether a standby claims the record before its timeout: because the workers confirm that the leader has
+//! failed, or because the standby reaches more of them than the leader.
+//!
+//! Invariants: only failed connections count, so a slow store or a queue of requests changes no leader. A claim by
+//! reach raises the leader's reach, so lasting faults cannot make two coordinators alternate, unless neither reaches
+//! any indexer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dunlin_core::{Environment, MonotonicTime};
+use futures::StreamExt;
+use futures::future::join_all;
+
+use crate::leader_record::{LeaderReach, LeaderRecord, Worker, WorkerCounts};
+use crate::membership::WITNESS_COUNT;
+use crate::messages::{PROBE_TIMEOUT, ProbeAddressRequest};
+use crate::{Address, Membership, Role};
+
+const MAX_CONCURRENT_PROBES: usize = 64;
+/// Of the probes of an unchanged list of lost workers.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// The same after probes of every worker have shown no higher reach than the leader's.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(20);
+/// Unless the leader lacks most indexers, a link to it must have failed for this long.
+const CONFIRMATION_DURATION: Duration = Duration::from_secs(3);
+/// A leader without indexers is replaced after this long. Indexers that neither coordinator knows may reach only one.
+const EMPTY_LEADER_TIMEOUT: Duration = Duration::from_secs(15);
+/// Unless the leader lacks most indexers, a coordinator claims a renewed record at most once in this time.
+const CLAIM_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Lasts from the end of one leadership to the start of the next.
+pub(super) struct Standby<'a> {
+    environment: &'a Environment,
+    membership: &'a Membership,
+    /// When this coordinator last won an election.
+    claim_time: Option<MonotonicTime>,
+    /// The term and the lost workers of the last probes, and the time of the next.
+    probed_list: (u64, Vec<Worker>),
+    next_probe_time: MonotonicTime,
+    /// Since when each lost worker has reached this node and not the leader.
+    link_failure_times: BTreeMap<Worker, MonotonicTime>,
+    /// Since when the record has listed no indexer.
+    empty_time: Option<MonotonicTime>,
+}
+
+impl<'a> Standby<'a> {
+    pub fn new(membership: &'a Membership, claim_time: Option<MonotonicTime>) -> Self {
+        Self {
+            environment: membership.get_environment(),
+            membership,
+            claim_time,
+            probed_list: Default::default(),
+            next_probe_time: MonotonicTime::default(),
+            link_failure_times: BTreeMap::new(),
+            empty_time: None,
+        }
+    }
+
+    pub fn has_led(&self) -> bool {
+        self.claim_time.is_some()
+    }
+
+    /// Whether `worker` can connect to `target`. `None` if it does not answer.
+    async fn request_probe(&self, worker: &Address, target: &Address) -> Option<bool> {
+        let (client, request) = (self.membership.get_rpc_client(), ProbeAddressRequest(target.clone()));
+        let result = client.call(worker, &request, PROBE_TIMEOUT * 3 / 2).await;
+        client.close_idle_connection(worker);
+        result.ok()
+    }
+
+    /// Those of `workers` that can connect to this node and, if `leader` is given, not to that.
+    async fn list_reached_workers(&self, workers: Vec<Worker>, leader: Option<&Address>) -> Vec<Worker> {
+        let own_address = self.membership.get_rpc_client().get_local_address();
+        let probe_worker = move |worker: Worker| async move {
+            let probe_leader = async {
+                let Some(leader) = leader else { return Some(false) };
+                self.request_probe(&worker.1, leader).await
+            };
+            let results = futures::join!(self.request_probe(&worker.1, own_address), probe_leader);
+            (results == (Some(true), Some(false))).then_some(worker)
+        };
+        let probes = futures::stream::iter(workers).map(probe_worker).buffer_unordered(MAX_CONCURRENT_PROBES);
+        probes.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    /// Whether the leader of `record` has stopped answering this node and at least half of the indexers that are asked,
+    /// and answers no witness. Unless `is_renewal_overdue`, it must also refuse connections.
+    pub async fn has_leader_failed(&self, record: &LeaderRecord, is_renewal_overdue: bool) -> bool {
+        let (state, leader) = (self.membership.get_state(), &record.location.address);
+        // The two sides of a partition would otherwise claim the record from each other.
+        if state.leader != Some(record.leader) || !self.membership.is_heartbeat_overdue() {
+            return false;
+        }
+        if !is_renewal_overdue {
+            let probe = self.membership.get_rpc_client().probe_address(leader);
+            if self.environment.run_with_timeout(PROBE_TIMEOUT / 3, probe).await != Some(false) {
+                return false;
+            }
+        }
+        let ask_witnesses = |role| {
+            let witnesses = state.list_members(role).take(WITNESS_COUNT);
+            join_all(witnesses.map(|witness| self.request_probe(&witness.rpc_address, leader)))
+        };
+        let (indexer_results, searcher_results) =
+            futures::join!(ask_witnesses(Role::Indexer), ask_witnesses(Role::Searcher));
+        let failure_count = indexer_results.iter().filter(|result| **result == Some(false)).count();
+        2 * failure_count >= indexer_results.len().max(1)
+            && !indexer_results.contains(&Some(true))
+            && !searcher_results.contains(&Some(true))
+    }
+
+    /// Whether this node should replace the running leader of `record`.
+    pub async fn has_higher_reach(&mut self, record: &LeaderRecord) -> bool {
+        let now = self.environment.get_monotonic_time();
+        let is_empty = record.reach.as_ref().is_some_and(|reach| reach.counts.indexer_count == 0);
+        self.empty_time = is_empty.then(|| self.empty_time.unwrap_or(now));
+        let Some(LeaderReach { counts: leader_counts, lost_workers }) = &record.reach else { return false };
+        let may_claim = self.claim_time.is_none_or(|time| now - time >= CLAIM_INTERVAL);
+        if may_claim && self.empty_time.is_some_and(|time| now - time >= EMPTY_LEADER_TIMEOUT) {
+            return true;
+        }
+        let list = (record.location.term, lost_workers.clone());
+        if std::mem::replace(&mut self.probed_list, list) == self.probed_list && now < self.next_probe_time {
+            return false;
+        }
+        let mut workers =
+            self.list_reached_workers(lost_workers.clone(), Some(&record.location.address)).await;
+        self.link_failure_times = (workers.iter())
+            .map(|worker| (worker.clone(), self.link_failure_times.get(worker).copied().unwrap_or(now)))
+            .collect();
+        let count_workers =
+            |workers: &[Worker]| WorkerCounts::count_roles(workers.iter().map(|worker| worker.0));
+        // A swap that loses to a renewal is repeated at the next poll.
+        self.next_probe_time = now;
+        if count_workers(&workers).indexer_count > leader_counts.indexer_count {
+            return true;
+        }
+        if !may_claim || self.link_failure_times.values().all(|time| now - *time < CONFIRMATION_DURATION) {
+            self.next_probe_time = now + PROBE_INTERVAL;
+            return false;
+        }
+        let listed_workers = (self.membership.get_state().members.values())
+            .map(|member| (member.role, member.rpc_address.clone()))
+            .filter(|worker| worker.0 != Role::Coordinator && !lost_workers.contains(worker))
+            .collect();
+        workers.extend(self.list_reached_workers(listed_workers, None).await);
+        let has_higher_reach = count_workers(&workers) > *leader_counts;
+        if !has_higher_reach {
+            self.next_probe_time = now + COMPARISON_INTERVAL;
+        }
+        has_higher_reach
+    }
+}

@@ -1,0 +1,199 @@
+//! Which coordinator leads when links fail, and how soon failed indexers are replaced around an election.
+
+use dunlin_cluster::Role;
+use dunlin_core::NodeId;
+
+use crate::fixture::{TestCluster, TestNode};
+use crate::{Nodes, start_cluster};
+
+fn partition_nodes<'a>(
+    cluster: &TestCluster,
+    first_side: &[&TestNode],
+    second_side: impl IntoIterator<Item = &'a TestNode>,
+) {
+    for second in second_side.into_iter().map(|node| node.server.get_address()) {
+        for first in first_side.iter().map(|node| node.server.get_address()) {
+            cluster.network.block_link(first, second);
+            cluster.network.block_link(second, first);
+        }
+    }
+}
+
+/// Returns a cluster whose first coordinator leads, and may claim the record again.
+async fn start_ordered_cluster(coordinator_count: usize) -> (TestCluster, Nodes) {
+    let (cluster, mut nodes) = start_cluster().await;
+    let leader_index = nodes.find_leader();
+    nodes.coordinators.swap(0, leader_index);
+    nodes.coordinators.truncate(coordinator_count);
+    cluster.advance_time(60.0).await;
+    (cluster, nodes)
+}
+
+/// Advances the time, and returns the index of each coordinator that begins to lead.
+async fn record_elections(cluster: &TestCluster, coordinators: &[TestNode], seconds: u32) -> Vec<usize> {
+    let mut leader_flags: Vec<_> = coordinators.iter().map(TestNode::is_leader).collect();
+    let mut winners = Vec::new();
+    for _ in 0..10 * seconds {
+        cluster.advance_time(0.1).await;
+        for (index, node) in coordinators.iter().enumerate() {
+            let was_leader = std::mem::replace(&mut leader_flags[index], node.is_leader());
+            winners.extend((node.is_leader() && !was_leader).then_some(index));
+        }
+    }
+    winners
+}
+
+/// Returns the seconds until `observer` sees no shard assigned to `id`.
+async fn measure_reassignment(cluster: &TestCluster, observer: &TestNode, id: NodeId) -> f64 {
+    let start_time = cluster.environment.get_monotonic_time();
+    observer.membership.wait_until(|state| state.list_assigned_shards(id).next().is_none()).await;
+    (cluster.environment.get_monotonic_time() - start_time).as_secs_f64()
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_loses_most_indexers_is_replaced_once_and_no_shard_moves() {
+    for lost_count in [2, 3] {
+        let (cluster, nodes) = start_ordered_cluster(2).await;
+        partition_nodes(&cluster, &[&nodes.coordinators[0]], &nodes.indexers[..lost_count]);
+        let action = async { assert_eq!(record_elections(&cluster, &nodes.coordinators, 200).await, [1]) };
+        Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, action).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_on_the_larger_side_of_a_partition_takes_over() {
+    let (cluster, Nodes { coordinators, indexers, searchers }) = start_ordered_cluster(3).await;
+    let larger_side = coordinators[2..].iter().chain(&indexers[1..]).chain(&searchers);
+    partition_nodes(&cluster, &[&coordinators[0], &coordinators[1], &indexers[0]], larger_side);
+    assert_eq!(record_elections(&cluster, &coordinators, 200).await, [2]);
+    assert_eq!(searchers[0].count_shards(&indexers), [0, 12, 12]);
+    assert!(indexers[0].membership.is_cut_off() && !indexers[1].membership.is_cut_off());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_failed_link_changes_the_leader_only_for_a_standby_with_higher_reach() {
+    let (cluster, Nodes { coordinators, indexers, searchers }) = start_ordered_cluster(2).await;
+    partition_nodes(&cluster, &[&coordinators[0]], &indexers[..1]);
+    assert_eq!(record_elections(&cluster, &coordinators, 100).await, [1]);
+    assert_eq!(searchers[0].count_shards(&indexers), [8, 8, 8]);
+    partition_nodes(&cluster, &[&coordinators[1]], &indexers[1..2]);
+    assert!(record_elections(&cluster, &coordinators, 200).await.is_empty());
+    partition_nodes(&cluster, &[&coordinators[1]], &searchers[..1]);
+    assert_eq!(record_elections(&cluster, &coordinators, 200).await, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_workers_short_link_failures_and_a_store_outage_change_no_leader() {
+    let (cluster, Nodes { coordinators, mut indexers, searchers }) = start_ordered_cluster(2).await;
+    for _ in 0..10 {
+        partition_nodes(&cluster, &[&coordinators[0]], [&indexers[0], &searchers[0]]);
+        assert!(record_elections(&cluster, &coordinators, 3).await.is_empty());
+        cluster.network.restore_links();
+        assert!(record_elections(&cluster, &coordinators, 4).await.is_empty());
+    }
+    indexers.pop();
+    cluster.network.isolate_address(searchers[0].server.get_address());
+    for is_outage in [false, true, false] {
+        cluster.backend.set_outage(is_outage);
+        assert!(record_elections(&cluster, &coordinators, 60).await.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_coordinator_keeps_silent_indexers_until_searchers_lose_them_too() {
+    let (cluster, nodes) = start_ordered_cluster(1).await;
+    partition_nodes(&cluster, &[&nodes.coordinators[0]], &nodes.indexers);
+    Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, cluster.advance_time(100.0)).await;
+    assert!(!nodes.indexers.iter().any(|node| node.membership.is_cut_off()));
+    cluster.network.isolate_address(nodes.indexers[0].server.get_address());
+    cluster.advance_time(4.0).await;
+    assert_eq!(nodes.searchers[0].count_shards(&nodes.indexers)[0], 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_that_lose_only_the_leader_get_its_state_from_peers_and_stay_ready() {
+    let (cluster, Nodes { coordinators, indexers, searchers }) = start_ordered_cluster(1).await;
+    let workers = [&indexers[0], &searchers[0]];
+    partition_nodes(&cluster, &[&coordinators[0]], workers);
+    cluster.advance_time(5.0).await;
+    for worker in workers {
+        assert_eq!(worker.count_shards(&indexers), [0, 12, 12]);
+        assert!(!worker.membership.is_cut_off() && !worker.membership.has_leader_contact());
+    }
+    cluster.network.restore_links();
+    cluster.advance_time(30.0).await;
+    assert!(workers.iter().all(|worker| worker.get_layout() == searchers[1].get_layout()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_leader_without_a_state_is_replaced_by_a_standby_without_one() {
+    let (mut cluster, mut nodes) = start_cluster().await;
+    nodes.coordinators = cluster.start_nodes(Role::Coordinator, 1).await;
+    cluster.network.isolate_address(nodes.coordinators[0].server.get_address());
+    cluster.advance_time(10.0).await;
+    nodes.coordinators.push(cluster.start_node(Role::Coordinator).await);
+    let action = async { assert_eq!(record_elections(&cluster, &nodes.coordinators, 200).await, [1]) };
+    Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, action).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_most_indexers_is_not_delayed_by_standbys_that_lost_them_too() {
+    let (cluster, nodes) = start_ordered_cluster(3).await;
+    nodes.indexers[..2].iter().for_each(|node| cluster.network.isolate_address(node.server.get_address()));
+    cluster.advance_time(1.2).await;
+    assert_eq!(nodes.searchers[0].count_shards(&nodes.indexers), [0, 0, 24]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn indexer_that_fails_with_the_leader_is_replaced_without_both_timeouts() {
+    for (has_exited, max_seconds) in [(true, 1.5), (false, 3.6)] {
+        for phase_index in 0..8 {
+            let (cluster, mut nodes) = start_ordered_cluster(2).await;
+            cluster.advance_time(0.37 * f64::from(phase_index)).await;
+            let mut victims = vec![nodes.coordinators.remove(0), nodes.indexers.remove(0)];
+            let id = victims[1].id;
+            victims.retain(|_| !has_exited);
+            victims.iter().for_each(|node| cluster.network.isolate_address(node.server.get_address()));
+            drop(victims);
+            let seconds = measure_reassignment(&cluster, &nodes.searchers[0], id).await;
+            assert!(seconds < max_seconds, "has_exited={has_exited}: {seconds} s");
+            assert_eq!(nodes.searchers[0].count_shards(&nodes.indexers), [12, 12]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_heartbeats_do_not_delay_the_next_failover() {
+    let (cluster, nodes) = start_ordered_cluster(1).await;
+    cluster.network.isolate_address(nodes.coordinators[0].server.get_address());
+    cluster.advance_time(6.0).await;
+    cluster.network.restore_links();
+    cluster.advance_time(3.0).await;
+    cluster.network.isolate_address(nodes.indexers[0].server.get_address());
+    let seconds = measure_reassignment(&cluster, &nodes.searchers[0], nodes.indexers[0].id).await;
+    assert!(seconds < 1.3, "{seconds} s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn coordinators_with_one_address_do_not_claim_the_record_from_each_other() {
+    let (mut cluster, mut nodes) = start_ordered_cluster(1).await;
+    let address = nodes.coordinators[0].server.get_address().to_string();
+    nodes.coordinators.push(cluster.start_node_at(Role::Coordinator, &address).await);
+    assert_eq!(record_elections(&cluster, &nodes.coordinators, 100).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_without_a_state_waits_for_the_owner_that_arrives_last() {
+    let (mut cluster, mut nodes) = start_cluster().await;
+    let expected_owners = nodes.searchers[0].get_layout().0;
+    nodes.coordinators = cluster.start_nodes(Role::Coordinator, 1).await;
+    cluster.network.isolate_address(nodes.coordinators[0].server.get_address());
+    cluster.advance_time(10.0).await;
+    cluster.network.restore_links();
+    cluster.network.isolate_address(nodes.indexers[2].server.get_address());
+    cluster.advance_time(1.0).await;
+    assert_eq!(nodes.coordinators[0].count_shards(&nodes.indexers), [8, 8, 0]);
+    cluster.network.restore_links();
+    cluster.advance_time(3.0).await;
+    assert_eq!(nodes.searchers[0].get_layout().0, expected_owners);
+}
