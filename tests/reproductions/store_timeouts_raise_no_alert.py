@@ -1,12 +1,8 @@
-"""No alert about the store can fire while the store does not answer: timeouts are not counted as errors.
+"""Store requests that time out count as errors, so that `DunlinStoreFailing` fires.
 
 Trigger: the blob service holds every request for 40 s, so every request of every node times out.
-Cause: `MeteredBackend::count_request` (dunlin-store/src/metrics.rs) counts an error only when the
-request's future completes, and every timeout drops that future.
 Control: the outage answers 503 instead of holding the requests.
 """
-
-# Expected failure: depends on timing
 
 import time
 

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use dunlin_core::Environment;
+use dunlin_core::{Environment, MonotonicTime};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 
@@ -13,8 +14,27 @@ use crate::backend::*;
 
 type CounterFamily = Family<[(&'static str, &'static str); 1], Counter>;
 
+/// A request that is dropped sooner has lost to a hedge, or its caller was cancelled. Every timeout is at least this.
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Counts a timeout, which drops the request's future. `start_time` is `None` once the request has completed.
+struct TimeoutGuard<'a> {
+    backend: &'a MeteredBackend,
+    start_time: Option<MonotonicTime>,
+}
+
+impl Drop for TimeoutGuard<'_> {
+    fn drop(&mut self) {
+        let MeteredBackend { environment, errors, .. } = self.backend;
+        if self.start_time.is_some_and(|time| environment.get_monotonic_time() - time >= MIN_TIMEOUT) {
+            errors.get_or_create(&[("cause", "timeout")]).inc();
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct MeteredBackend {
+    environment: Environment,
     backend: Arc<dyn StoreBackend>,
     requests: CounterFamily,
     errors: CounterFamily,
@@ -28,10 +48,11 @@ impl MeteredBackend {
         let register_counter = |name, help| environment.register_metric(name, help, Counter::default());
         let errors = register_family("store_errors", "Store requests that failed");
         // A series must start at 0 for Prometheus's `rate` to see its first errors.
-        for cause in ["race", "throttled", "unreachable", "rejected", "outcome_unknown"] {
+        for cause in ["race", "throttled", "unreachable", "rejected", "outcome_unknown", "timeout"] {
             drop(errors.get_or_create(&[("cause", cause)]));
         }
         Self {
+            environment: environment.clone(),
             backend,
             requests: register_family("store_requests", "Requests sent to the store"),
             errors,
@@ -46,7 +67,10 @@ impl MeteredBackend {
         request: impl Future<Output = BackendResult<T>>,
     ) -> BackendResult<T> {
         self.requests.get_or_create(&[("operation", operation)]).inc();
+        let mut guard =
+            TimeoutGuard { backend: self, start_time: Some(self.environment.get_monotonic_time()) };
         let result = request.await;
+        guard.start_time = None;
         let cause = match &result {
             Ok(_) | Err(BackendError::NotFound | BackendError::PreconditionFailed) => return result,
             Err(BackendError::Race) => "race",
