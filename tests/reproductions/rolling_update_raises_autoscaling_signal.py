@@ -1,15 +1,9 @@
-"""A rolling update of an idle cluster raises the autoscaling signal when it also replaces the leader.
+"""A rolling update of an idle cluster does not raise the autoscaling signal, even when it replaces the leader.
 
 Trigger: as in `helm upgrade`, which rolls the three Deployments at once, one new node of each role starts.
-The old leader is drained first, and the old indexer and searcher 3 s later. The signal then stays at 3 for
-120 s for searchers, and for 600 s for indexers, although the manual says two minutes for both.
-Cause: `TierScaler::add_sample` (dunlin-cluster/src/coordinator/autoscaling.rs) takes `current_count`,
-surge nodes included, as the desired count during a new leader's first `ADOPTION_SAMPLE_COUNT` samples. The
-previous leader's signal is not part of the state that it adopts.
+The old leader is drained first, and the old indexer and searcher 3 s later.
 Control: the leader is not replaced.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import time

@@ -51,6 +51,7 @@ pub(crate) struct StateUpdate {
     pub shard_owners: Vec<(ShardId, Option<NodeId>)>,
     pub shard_epochs: Vec<(ShardId, Epoch)>,
     pub assignment: AssignmentDelta,
+    pub desired_counts: Option<(u32, u32)>,
 }
 
 impl StateUpdate {
@@ -62,6 +63,7 @@ impl StateUpdate {
         let mut update =
             Self { stamp, leader: new.leader, shard_count: new.shard_owners.len() as u16, ..Self::default() };
         update.assignment = AssignmentDelta::compute_delta(&old.assignment, &new.assignment);
+        update.desired_counts = new.desired_counts;
         let mut old_members = old.members.iter().peekable();
         for (id, member) in &new.members {
             while let Some((old_id, _)) = old_members.next_if(|(old_id, _)| *old_id < id) {
@@ -107,7 +109,7 @@ impl StateUpdate {
                 ..ClusterState::default()
             };
         }
-        state.leader = self.leader;
+        (state.leader, state.desired_counts) = (self.leader, self.desired_counts);
         state.shard_epochs.extend(self.shard_epochs);
         self.assignment.apply_to_table(&mut state.assignment);
         self.removed_members.into_iter().for_each(|id| drop(state.members.remove(&id)));

@@ -105,7 +105,7 @@ impl Member {
 pub struct ClusterState {
     /// Raised by every change that this node sees. It is 0 until the first, and means nothing on another node.
     pub version: u64,
-    /// The last `version` at which anything but `assignment`, `shard_epochs` or a `load_percent` changed.
+    /// The last `version` at which anything but `assignment`, `shard_epochs`, `desired_counts` or a `load_percent` changed.
     pub topology_version: u64,
     pub leader: Option<NodeId>,
     /// A node that is silent or has left is absent.
@@ -115,6 +115,9 @@ pub struct ClusterState {
     /// The highest epoch that each shard has been served in. A head with a lower one was restored from an older version.
     pub shard_epochs: BTreeMap<ShardId, Epoch>,
     pub assignment: Arc<AssignmentTable>,
+    /// The autoscaling signal for searchers and for indexers, from which the next leader continues. `None` while the
+    /// first members join.
+    pub desired_counts: Option<(u32, u32)>,
 }
 
 impl ClusterState {

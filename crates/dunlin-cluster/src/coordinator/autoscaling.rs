@@ -24,7 +24,7 @@ const SATURATED_GROWTH: (f32, f32) = (2.0, 8.0);
 const MIN_NODE_COUNT: u32 = 2;
 /// Growth needs this many consecutive samples, so that one spike starts no nodes.
 const CONFIRMATION_SAMPLE_COUNT: usize = 3;
-/// A new leader adopts the current count during this many samples, while members reconnect.
+/// A leader that inherits no signal adopts the current count during this many samples, while members join.
 const ADOPTION_SAMPLE_COUNT: usize = 10;
 
 #[derive(Clone, Copy)]
@@ -54,6 +54,18 @@ impl TierScaler {
             peaks: VecDeque::new(),
             scaling: TierScaling::default(),
         }
+    }
+
+    /// Continues from the previous leader's signal.
+    pub fn inherit_count(&mut self, desired_count: u32, now: MonotonicTime) {
+        (self.sample_count, self.peaks) = (ADOPTION_SAMPLE_COUNT, [(now, desired_count)].into());
+        self.scaling.desired_count = desired_count;
+        self.recent_counts.clear();
+    }
+
+    /// The desired count, unless it still follows the current one.
+    pub fn get_settled_count(&self) -> Option<u32> {
+        (self.sample_count >= ADOPTION_SAMPLE_COUNT).then_some(self.scaling.desired_count)
     }
 
     pub fn get_scaling(&self) -> &TierScaling {

@@ -300,6 +300,10 @@ impl Leader {
             });
         }
         self.placer.adopt_indexers(self.state.list_members(Role::Indexer).map(|member| member.id).collect());
+        if let Some((searcher_count, indexer_count)) = self.state.desired_counts {
+            self.searcher_scaler.inherit_count(searcher_count, now);
+            self.indexer_scaler.inherit_count(indexer_count, now);
+        }
         self.recovery_deadline = Some(now + ADOPTION_TIMEOUT);
         self.adoption_grace_deadline = now + RECONNECTION_GRACE + MAX_PUBLISH_INTERVAL;
         let indexer_grace =
@@ -908,6 +912,8 @@ impl Leader {
             });
             scaler.add_sample(samples, now);
         }
+        let counts = self.searcher_scaler.get_settled_count().zip(self.indexer_scaler.get_settled_count());
+        self.has_unpublished_changes |= std::mem::replace(&mut self.state.desired_counts, counts) != counts;
         let mut changes: Vec<_> = (self.trackers.iter())
             .filter_map(|(id, tracker)| {
                 let load_percent = (100.0 * tracker.cpu_utilization) as u8;
