@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cache::MemoryDisk;
-use dunlin_cluster::{Address, ClusterState, Membership, Role, RpcConfig};
+use dunlin_cluster::{Address, ClusterState, Member, Membership, Role, RpcConfig};
 use dunlin_core::{Environment, ShardId};
 use dunlin_node::{Node, NodeClients, NodeConfig, NodeResources};
 use parking_lot::Mutex;
@@ -154,7 +154,11 @@ impl Cluster {
     }
 
     pub fn find_shard_owner(&self, shard: ShardId) -> Option<Arc<Process>> {
-        let address = self.get_state()?.get_shard_owner(shard)?.rpc_address.with_node_id(None);
+        self.find_process(self.get_state()?.get_shard_owner(shard)?)
+    }
+
+    pub fn find_process(&self, member: &Member) -> Option<Arc<Process>> {
+        let address = member.rpc_address.with_node_id(None);
         self.list_nodes(None)
             .into_iter()
             .map(|node| node.process)

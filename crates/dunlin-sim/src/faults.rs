@@ -33,8 +33,12 @@ pub enum Fault {
     /// Cuts one node off from all peers, or splits the machines in two; in one direction or both.
     Partition,
     PartitionFromCoordinators,
-    /// Cuts an indexer off from the coordinators and the store, while its peers still reach it.
+    /// Cuts an indexer off from the coordinators and the store, while at least one searcher still reaches it.
     PartitionOfOwner,
+    /// Cuts the leader, some indexers and a searcher off from the other nodes, and sometimes from the store.
+    PartitionOfLeader,
+    /// Blocks the links between the leader and some indexers.
+    LeaderLinkFailure,
     /// Drops one node's store requests, or only the responses.
     PartitionFromStore,
     ConnectionReset,
@@ -52,7 +56,7 @@ pub enum Fault {
     Scaling,
 }
 
-const FAULTS: [Fault; 28] = {
+const FAULTS: [Fault; 30] = {
     use Fault::*;
     [
         Crash,
@@ -71,6 +75,8 @@ const FAULTS: [Fault; 28] = {
         PartitionFromCoordinators,
         PartitionOfOwner,
         PartitionOfOwner,
+        PartitionOfLeader,
+        LeaderLinkFailure,
         PartitionFromStore,
         ConnectionReset,
         SlowNetwork,
@@ -132,6 +138,11 @@ fn choose_process(cluster: &Cluster) -> Option<Arc<Process>> {
 
 pub fn list_processes(cluster: &Cluster, role: Option<Role>) -> Vec<Arc<Process>> {
     cluster.list_nodes(role).into_iter().map(|node| node.process).collect()
+}
+
+pub fn find_leader(cluster: &Cluster) -> Option<Arc<Process>> {
+    let state = cluster.get_state()?;
+    cluster.find_process(state.get_member(state.leader?)?)
 }
 
 /// Kills `processes`, and restarts them after `duration` on empty or stale disks.
@@ -290,10 +301,42 @@ pub async fn inject_fault(cluster: &Arc<Cluster>, fault: Fault, duration: Durati
                 })
                 .await;
             };
+            // Any other peer would pass the new assignment on after 3 s.
+            let other_machines = match executor.draw_bool(0.5) {
+                true => coordinator_machines,
+                false => {
+                    (0..cluster.count_machines()).filter(|machine| !machines.contains(machine)).collect()
+                }
+            };
             futures::join!(
-                block_links(cluster, &machines, &coordinator_machines, [true, true], duration),
+                block_links(cluster, &machines, &other_machines, [true, true], duration),
                 lose_store
             );
+        }
+        Fault::PartitionOfLeader => {
+            let mut zone = list_processes(cluster, Some(Role::Indexer));
+            zone.retain(|_| executor.draw_bool(0.4));
+            zone.extend(executor.choose_item(&list_processes(cluster, Some(Role::Searcher))));
+            zone.extend(find_leader(cluster));
+            let (machines, other_machines): (Vec<_>, Vec<_>) = (0..cluster.count_machines())
+                .partition(|machine| zone.iter().any(|process| process.machine == *machine));
+            let processes_without_store = if executor.draw_bool(0.5) { &zone[..] } else { &[] };
+            let lose_store = hold_fault(cluster, duration, |is_active| {
+                for process in processes_without_store {
+                    adjust_count(&mut process.faults.lock().store_request_block_count, is_active);
+                }
+            });
+            futures::join!(
+                block_links(cluster, &machines, &other_machines, [true, true], duration),
+                lose_store
+            );
+        }
+        Fault::LeaderLinkFailure => {
+            let leader_machine = find_leader(cluster).map(|leader| leader.machine);
+            let indexers = list_processes(cluster, Some(Role::Indexer));
+            let machines: Vec<_> =
+                indexers.iter().filter(|_| executor.draw_bool(0.6)).map(|process| process.machine).collect();
+            block_links(cluster, leader_machine.as_slice(), &machines, directions, duration).await;
         }
         Fault::PartitionFromStore => {
             let set = |is_active| {

@@ -7,7 +7,7 @@ use dunlin_cluster::Role;
 use dunlin_core::ShardId;
 
 use crate::check::format_violation;
-use crate::faults::{Fault, block_links, finish_pause, inject_fault, list_processes};
+use crate::faults::{Fault, block_links, find_leader, finish_pause, inject_fault, list_processes};
 use crate::history::{Request, RequestKind};
 use crate::process::{Step, UploadFault};
 use crate::run::Run;
@@ -26,6 +26,10 @@ const LASTING_FAULT_DURATION: Duration = Duration::from_secs(120);
 pub enum Scenario {
     /// The owner of the catalog's shard is killed.
     OwnerKilled,
+    /// The owner of the catalog's shard and the leader are killed together.
+    OwnerAndLeaderKilled,
+    /// Both lose power, so that no peer is told.
+    OwnerAndLeaderPoweredOff,
     /// The owner of the catalog's shard is paused for 30 s.
     OwnerPaused,
     /// The owner of the catalog's shard is cut off from every node, but not from the store, for 30 s.
@@ -56,6 +60,12 @@ pub enum Scenario {
     OwnerUnreachable,
     /// One searcher, with a tiny cache like the others, cannot reach the store for 2 minutes.
     SearcherLosesStore,
+    /// The link between the leader and one indexer or searcher fails for 2 minutes. There is no standby.
+    LeaderLinkFails,
+    /// The links between the leader and most or all indexers fail for 2 minutes.
+    LeaderLosesIndexers,
+    /// The leader and one indexer are cut off from every other node, but not from the store, for 2 minutes.
+    LeaderInMinority,
     /// The whole store stalls, throttles and fails in turn, for 20 s each. No node may be blamed for it.
     StoreDegraded,
 }
@@ -75,6 +85,7 @@ impl Scenario {
                 (settings.indexer.max_uncommitted_bytes, settings.indexer.commit_bytes) =
                     (256 << 10, 32 << 10)
             }
+            Self::LeaderLinkFails => settings.coordinator_count = 1,
             Self::Growth => settings.indexer.hot_index_bytes_per_second = 100,
             _ => {}
         }
@@ -108,6 +119,14 @@ impl Scenario {
                     finish_pause(cluster, &owner, PAUSE_DURATION).await;
                 }
             }
+            Self::OwnerAndLeaderKilled | Self::OwnerAndLeaderPoweredOff => {
+                for process in [cluster.find_shard_owner(ShardId::CATALOG), find_leader(cluster)] {
+                    let process = process.expect("a calm cluster has a leader, and an owner for every shard");
+                    process.faults.lock().is_powered_off = self == Self::OwnerAndLeaderPoweredOff;
+                    run.exempt_process(process.id, Duration::ZERO);
+                    cluster.kill_node(&process);
+                }
+            }
             Self::PausedInCommit => pause_at_step(run, Step::HeadPut).await,
             Self::PausedInMerge => pause_at_step(run, Step::BackgroundJob).await,
             Self::PausedInDeletion => pause_at_step(run, Step::DataDelete).await,
@@ -117,7 +136,13 @@ impl Scenario {
             }
             Self::StoreOutage => return run_outage(run).await,
             Self::StoreDegraded => return run_degraded_store(run).await,
-            Self::UploadsFail | Self::LinkFails | Self::OwnerUnreachable | Self::SearcherLosesStore => {
+            Self::UploadsFail
+            | Self::LinkFails
+            | Self::OwnerUnreachable
+            | Self::SearcherLosesStore
+            | Self::LeaderLinkFails
+            | Self::LeaderLosesIndexers
+            | Self::LeaderInMinority => {
                 return run_lasting_fault(run, self).await;
             }
             Self::RollingRestart => restart_nodes(run, None).await,
@@ -158,8 +183,8 @@ async fn restart_nodes(run: &Run, role: Option<Role>) {
     }
 }
 
-/// While the fault lasts, every request to a ready node must succeed, at most one node may be unready, and no shard may
-/// move again.
+/// While the fault lasts, every request to a ready node must succeed, at most one node may be unready, and neither a
+/// shard nor the leadership may move again.
 async fn run_lasting_fault(run: &Run, scenario: Scenario) {
     let (cluster, executor) = (&run.cluster, &run.cluster.executor);
     let indexer =
@@ -168,6 +193,9 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
     peers.retain(|peer| peer.role != Role::Coordinator && peer.id != indexer.id);
     let mut machines: Vec<_> = peers.iter().map(|peer| peer.machine).collect();
     let searcher = list_processes(cluster, Some(Role::Searcher)).remove(0);
+    let find_leader_machine = || find_leader(cluster).map(|leader| leader.machine);
+    let leader_machine = find_leader_machine().expect("a calm cluster has a leader");
+    let mut faulty_machines = vec![indexer.machine];
     match scenario {
         Scenario::SearcherLosesStore => {
             machines.clear();
@@ -177,6 +205,22 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
             machines.clear();
             indexer.faults.lock().upload_fault =
                 Some(executor.choose_value([UploadFault::Rejected, UploadFault::Lost]));
+        }
+        Scenario::LeaderLinkFails => {
+            machines.push(indexer.machine);
+            (faulty_machines, machines) =
+                (vec![leader_machine], Vec::from_iter(executor.choose_item(&machines)));
+        }
+        Scenario::LeaderLosesIndexers => {
+            faulty_machines = vec![leader_machine];
+            machines =
+                list_processes(cluster, Some(Role::Indexer)).iter().map(|process| process.machine).collect();
+            machines.retain(|machine| *machine != indexer.machine || executor.draw_bool(0.5));
+        }
+        Scenario::LeaderInMinority => {
+            faulty_machines.push(leader_machine);
+            machines =
+                (0..cluster.count_machines()).filter(|machine| !faulty_machines.contains(machine)).collect();
         }
         Scenario::LinkFails => machines = Vec::from_iter(executor.choose_item(&machines)),
         _ => {}
@@ -196,17 +240,18 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
             );
         }
         run.start_calm_span();
-        let owners = cluster.list_owner_machines();
+        let assignment = (cluster.list_owner_machines(), find_leader_machine());
         for _ in DETECTION_DURATION.as_secs()..LASTING_FAULT_DURATION.as_secs() {
-            if cluster.list_owner_machines() != owners {
-                return run
-                    .add_violation(format_violation!(Progress, "a shard moved again during the fault"));
+            if (cluster.list_owner_machines(), find_leader_machine()) != assignment {
+                return run.add_violation(format_violation!(
+                    Progress,
+                    "a shard or the leadership moved again during the fault"
+                ));
             }
             executor.sleep_seconds(1.0).await;
         }
     };
     let directions = executor.choose_value([[true, true], [true, false], [false, true]]);
-    let faulty_machines = [indexer.machine];
     futures::join!(
         block_links(cluster, &faulty_machines, &machines, directions, LASTING_FAULT_DURATION),
         check_service

@@ -125,8 +125,26 @@ pub fn check_history(history: &History, settings: &Settings, has_corruption: boo
     checker.violations
 }
 
+/// Whether a deletion of `index` took effect by `time`: one had started, and no later request found the index. Every
+/// run ends with a search of all indexes.
+fn is_index_gone(history: &History, index: IndexUuid, time: Duration) -> bool {
+    let is_searched = |search: &Search| {
+        // A partial result can name an index by a cached catalog entry that no shard has checked.
+        search.span.start > time
+            && search.failed_parts.is_empty()
+            && search.indexes.iter().any(|metadata| metadata.uuid == index)
+    };
+    let is_written = |write: &Write| {
+        write.span.start > time
+            && write.get_acknowledged_position().is_some_and(|position| position.index == index)
+    };
+    history.index_deletions.iter().any(|deletion| deletion.index == index && deletion.span.start < time)
+        && !history.searches.iter().any(is_searched)
+        && !history.writes.iter().any(is_written)
+}
+
 /// Every request that was sent within `span` must have succeeded, except on a point in time from before it, and
-/// except for `NotFound` on one whose index was being deleted.
+/// except for `NotFound` on one whose index is gone.
 pub fn check_progress<'a>(
     history: &History,
     requests: impl Iterator<Item = &'a Request>,
@@ -139,10 +157,7 @@ pub fn check_progress<'a>(
             (RequestKind::SearchPointInTime(_, Some(index)), Some(Err(error)))
                 if error.kind == ErrorKind::NotFound =>
             {
-                history
-                    .index_deletions
-                    .iter()
-                    .any(|deletion| deletion.index == index && deletion.span.start < request.span.end)
+                is_index_gone(history, index, request.span.end)
             }
             _ => false,
         };
@@ -214,5 +229,49 @@ impl Checker<'_> {
                 ));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dunlin_core::{Epoch, SequenceNumber, ShardId, format_error};
+    use dunlin_protocol::WriteEffect;
+
+    use super::*;
+
+    #[test]
+    fn deletion_that_took_no_effect_does_not_excuse_a_lost_point_in_time() {
+        let index = IndexUuid(1);
+        let create_span =
+            |start, end| Span { start: Duration::from_secs(start), end: Duration::from_secs(end) };
+        let request = Request {
+            kind: RequestKind::SearchPointInTime(Duration::ZERO, Some(index)),
+            process: 0,
+            span: create_span(3, 4),
+            result: Some(Err(format_error!(NotFound, "the index was deleted"))),
+        };
+        let count_violations =
+            |history: &History| check_progress(history, [&request].into_iter(), create_span(0, 9)).len();
+        let mut history = History::default();
+        history.index_deletions.push(IndexDeletion {
+            span: create_span(1, 2),
+            index,
+            is_acknowledged: false,
+        });
+        assert_eq!(count_violations(&history), 0);
+        let position =
+            Position { index, shard: ShardId(1), sequence: SequenceNumber(1), epoch: Epoch(1), version: 1 };
+        history.writes.push(Write {
+            session: 0,
+            span: create_span(5, 6),
+            index_name: TEMPORARY_PREFIX.to_owned(),
+            key: Key::Client(0),
+            kind: WriteKind::Index,
+            source: Default::default(),
+            timestamp_millis: 0,
+            waits_until_visible: false,
+            outcome: WriteOutcome::Acknowledged { position, effect: WriteEffect::Created, id: String::new() },
+        });
+        assert_eq!(count_violations(&history), 1);
     }
 }
