@@ -14,6 +14,7 @@ use std::sync::Arc;
 use dunlin_core::{Environment, Epoch, ErrorKind, MonotonicTime, Result, ShardId, StreamId, format_error};
 use dunlin_store::{ReadOptions, Store, layout};
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -77,14 +78,22 @@ async fn run_with_prefetch<T>(task: impl Future<Output = T>, prefetch: impl Futu
 
 /// The shards that the highest data slot of some stream names. A slot that is deleted meanwhile or corrupt is skipped.
 pub async fn list_logged_shards(store: &Store) -> Result<BTreeSet<ShardId>> {
-    let mut shards = BTreeSet::new();
-    for listing in list_streams(store).await?.into_iter().filter(|listing| listing.data_object_count > 0) {
-        let (slot, _) = list_slots(store, listing.stream, 0).await?.get_highest_data_slot();
-        let object = store.get_object(&layout::format_slot_key(listing.stream, slot)).await?;
+    const CONCURRENT_STREAM_COUNT: usize = 32;
+    let read_shards = |stream| async move {
+        let (slot, _) = list_slots(store, stream, 0).await?.get_highest_data_slot();
+        let object = store.get_object(&layout::format_slot_key(stream, slot)).await?;
         let header = object.and_then(|object| format::decode_range(object.bytes, true).ok()?.header);
-        shards.extend(header.iter().flat_map(|header| &header.tails).map(|tail| tail.shard));
-    }
-    Ok(shards)
+        let tails = header.iter().flat_map(|header| &header.tails);
+        Result::Ok(Vec::from_iter(tails.map(|tail| tail.shard)))
+    };
+    let listings = list_streams(store).await?;
+    let streams: Vec<_> = listings
+        .iter()
+        .filter(|listing| listing.data_object_count > 0)
+        .map(|listing| listing.stream)
+        .collect();
+    let reads = futures::stream::iter(streams).map(read_shards).buffer_unordered(CONCURRENT_STREAM_COUNT);
+    reads.try_concat().await.map(BTreeSet::from_iter)
 }
 
 impl StreamReplay {
