@@ -31,7 +31,6 @@ Only the last was built. The figures of the others are estimates.
 - **Nodes get usage, not verdicts,** and compare it with their own copy of the key's limits, so raising a quota needs no round. Only keys at 90% of a limit are sent,
   since all keys would again be nodes × keys bytes.
 - **Quotas fail open** on a node that the collector cannot reach. Refusing logs because an accounting task is down would be worse than an overshoot.
-- **A disconnect is charged.** The HTTP server drops a request whose client leaves, but the owners may store its lines. Counting only responses would have let a client write for free.
 - **No history of days.** 10,000 keys with 60 days would make the ledger 12 MB, rewritten every 5 s.
 
 ## Measurements

@@ -5,8 +5,6 @@ After the stall the key, whose `max_lines_per_day` is 1,000, can still write. In
 refusal instead of disconnecting.
 """
 
-# Expected failure: depends on timing
-
 import time
 
 from known_support import KnownCluster, count_documents, create_api_key, require_success, send_http

@@ -3,12 +3,7 @@
 Trigger 1: a bulk with ids gets 503 in a 12 s stall of the store and is stored. Its retry is acknowledged
 with 409s.
 Trigger 2: a client disconnects before the response. The control has no stall and reads each response.
-
-Cause: the receiving node counts from the bulk's outcome (dunlin-api/src/write/metering.rs), which neither
-request has.
 """
-
-# Expected failure: depends on timing
 
 import time
 from typing import Any

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use dunlin_cluster::RpcServer;
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::{
-    BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest, ExpungeDeletesRequest, GetRequest,
-    ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest, RenewLeaseRequest, Rpc,
-    ShardStatusRequest, ViewRequest, ViewRequirement, ViewResponse, WriteBatch,
+    BatchOutcomesRequest, BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest,
+    ExpungeDeletesRequest, GetRequest, ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest,
+    RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest, ViewRequirement, ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -50,6 +50,9 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         let shard = node.get_shard(request.shard, Shard::is_writable)?;
         check_admission(&shard, None).await?;
         Ok(shard.running_batches.get_progress_time(request.batch).map(|time| node.get_time() - time))
+    });
+    register_handler(node, server, |node, request: BatchOutcomesRequest| async move {
+        node.get_shard(request.shard, Shard::is_writable)?.read_outcomes(&request).await
     });
     register_handler(node, server, |node, request: GetRequest| async move {
         node.wait_for_shard(request.shard).await?.get_documents(&request.documents, request.options).await

@@ -265,3 +265,14 @@ pub struct BatchProgressRequest {
 }
 
 declare_rpc!(108, BatchProgressRequest => Option<std::time::Duration>);
+
+/// Asks for the durable outcomes of a [`WriteBatch`] and its continuations, as far as they were logged. The response is
+/// `None` while an attempt is running.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchOutcomesRequest {
+    pub shard: ShardId,
+    pub sender: NodeId,
+    pub numbers: Vec<u64>,
+}
+
+declare_rpc!(104, BatchOutcomesRequest => Option<Vec<BatchOutcome>>);

@@ -16,11 +16,12 @@ use dunlin_core::{
     CpuPriority, Error, ErrorKind, HashMap, HashSet, IndexUuid, Result, ShardId, Timestamp, format_error,
 };
 use dunlin_protocol::{
-    Action, BatchId, BatchIndex, BatchOutcome, BatchPayload, BatchResponse, IndexMetadata, Operation,
-    WriteBatch,
+    Action, BatchId, BatchIndex, BatchOutcome, BatchOutcomesRequest, BatchPayload, BatchResponse,
+    IndexMetadata, Operation, WriteBatch,
 };
 
 use crate::delivery::Delivery;
+use crate::metering::BatchMeter;
 use crate::{BulkWrite, ItemAction, Router, WriteItem};
 
 /// After an owner first refused a batch. It doubles each time.
@@ -170,11 +171,13 @@ impl Router {
             continuations: Vec::new(),
             admission_timeout: None,
         };
+        let mut numbers = vec![pending.number];
         for extent in later_extents {
             tokio::task::yield_now().await;
             let (mut operations, payload) = plan.encode_operations(&write.items, extent);
             // While `pending` exists, the owner forgets no batch with a higher number.
             let number = self.pending_batches.register_batch(shard).number;
+            numbers.push(number);
             let continuation = WriteBatch {
                 id: BatchId { number, ..batch.id },
                 is_admitted: true,
@@ -187,6 +190,17 @@ impl Router {
             };
             batch.continuations.push(encode_message(&continuation)?.into());
         }
+        let operation_counts = extents.iter().map(|extent| extent.item_range.len());
+        let mut meter = BatchMeter {
+            router: self,
+            write,
+            plan,
+            delivery: &delivery,
+            request: BatchOutcomesRequest { shard, sender: batch.id.sender, numbers },
+            operation_counts: operation_counts.clone().collect(),
+            pending: Some(pending),
+            is_cancelled: true,
+        };
         let start_time = self.environment.get_monotonic_time();
         batch.admission_timeout = Some(delivery.get_deadline() - WRITE_RESPONSE_TIME - start_time);
         let result = self
@@ -195,6 +209,7 @@ impl Router {
                 self.deliver_batch(owner, &batch, plan, &delivery)
             })
             .await;
+        meter.is_cancelled = false;
         let now = self.environment.get_monotonic_time();
         if !write.wait_until_visible {
             self.slow_shards.record_batch(shard, result.is_ok().then(|| now - start_time), now);
@@ -213,14 +228,14 @@ impl Router {
         for index in plan.indexes.iter().filter(|index| outcome.hot_indexes.contains(&index.uuid)) {
             self.catalog.request_growth(index);
         }
-        drop(pending);
-        if later_outcomes.iter().map(|outcome| outcome.exceptions.len()).sum::<usize>()
+        let outcomes = Vec::from_iter([outcome].into_iter().chain(later_outcomes));
+        meter.count_outcomes(&outcomes);
+        if outcomes[1..].iter().map(|outcome| outcome.exceptions.len()).sum::<usize>()
             >= MAX_BATCH_OPERATION_COUNT
         {
             self.release_outcomes(&batch)?;
         }
-        let operation_counts = extents.iter().map(|extent| extent.item_range.len());
-        Ok([outcome].into_iter().chain(later_outcomes).zip(operation_counts).collect())
+        Ok(outcomes.into_iter().zip(operation_counts).collect())
     }
 
     /// An owner keeps outcomes until their sender's next batch, so this sends an empty one in the background.

@@ -19,6 +19,8 @@ pub struct BulkWrite {
     pub wait_until_visible: bool,
     /// A hash of the API key's id. Under overload, the tenants that write the most are refused first.
     pub tenant: Option<u64>,
+    /// The API key whose usage the stored lines count for.
+    pub key_id: Option<String>,
     /// Limits the indexes that the write creates.
     pub index_quota: Option<Arc<IndexQuota>>,
     /// Replaces `WRITE_TIMEOUT` if it is longer.

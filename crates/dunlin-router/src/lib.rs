@@ -12,6 +12,7 @@ mod gate;
 mod get;
 mod item;
 mod linked_targets;
+mod metering;
 mod pending;
 mod shard_choice;
 mod shards;
@@ -43,6 +44,7 @@ pub struct Router {
     slow_shards: Arc<SlowShards>,
     /// Keeps large writes from queueing on the CPU pool, where the builds that searches wait for would follow them.
     validation_permits: Arc<Semaphore>,
+    metering_permits: Arc<Semaphore>,
 }
 
 impl Router {
@@ -56,6 +58,7 @@ impl Router {
             gates: Arc::default(),
             headroom: Arc::default(),
             slow_shards: Arc::default(),
+            metering_permits: Arc::new(Semaphore::new(metering::MAX_UNCOUNTED_ITEM_COUNT)),
             validation_permits: Arc::new(Semaphore::new(environment.get_core_count())),
         }
     }

@@ -1,6 +1,7 @@
 //! Numbers batches and tracks those that may still be sent, so that owners can forget the others.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use dunlin_core::ShardId;
 use parking_lot::Mutex;
@@ -15,8 +16,8 @@ struct State {
 }
 
 /// The batch may be sent until this is dropped.
-pub(crate) struct PendingBatch<'a> {
-    batches: &'a PendingBatches,
+pub(crate) struct PendingBatch {
+    batches: Arc<PendingBatches>,
     shard: ShardId,
     pub number: u64,
     /// The lowest pending number of the shard when this batch was registered.
@@ -24,17 +25,17 @@ pub(crate) struct PendingBatch<'a> {
 }
 
 impl PendingBatches {
-    pub fn register_batch(&self, shard: ShardId) -> PendingBatch<'_> {
+    pub fn register_batch(self: &Arc<Self>, shard: ShardId) -> PendingBatch {
         let mut state = self.0.lock();
         state.last_number += 1;
         let number = state.last_number;
         state.pending.insert((shard, number));
         let lowest_pending_number = state.pending.range((shard, 0)..).next().map_or(number, |entry| entry.1);
-        PendingBatch { batches: self, shard, number, lowest_pending_number }
+        PendingBatch { batches: self.clone(), shard, number, lowest_pending_number }
     }
 }
 
-impl Drop for PendingBatch<'_> {
+impl Drop for PendingBatch {
     fn drop(&mut self) {
         self.batches.0.lock().pending.remove(&(self.shard, self.number));
     }
@@ -46,7 +47,7 @@ mod tests {
 
     #[test]
     fn lowest_pending_number_is_per_shard_and_advances_on_drop() {
-        let batches = PendingBatches::default();
+        let batches = Arc::<PendingBatches>::default();
         let first = batches.register_batch(ShardId(1));
         assert_eq!(batches.register_batch(ShardId(1)).lowest_pending_number, first.number);
         let other_shard = batches.register_batch(ShardId(0));

@@ -166,6 +166,7 @@ async fn write_repaired_items(
         return Ok(());
     }
     let repaired_write = Arc::new(BulkWrite {
+        key_id: request.principal.key_id.clone(),
         items,
         targets: targets.to_vec(),
         index_quota: write.index_quota.clone(),

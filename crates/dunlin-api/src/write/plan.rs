@@ -200,6 +200,7 @@ impl WritePlan {
                 self.refuse_unauthorized_items(request)
             });
         }
+        self.write.key_id.clone_from(&request.principal.key_id);
         self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
         if request.privileges == Privileges::CREATE_DOC && has_rsyslog_headers(request.head) {

@@ -70,7 +70,7 @@ impl Transaction<'_> {
     ) -> Result<()> {
         let mut added_aliases = BTreeSet::new();
         for (uuid, edits) in self.plan_alias_edits(actions, scope)? {
-            let mut record = self.copy_existing_record(uuid)?;
+            let Some(mut record) = self.copy_record(uuid) else { continue };
             check_scope(scope, &record.identity.name)?;
             for (alias, definition) in edits {
                 match definition {
@@ -101,6 +101,10 @@ impl Transaction<'_> {
             }
             match change {
                 AliasChange::Add { aliases, definition } => {
+                    // Otherwise a swap would leave the alias without an index.
+                    if self.select_existing(indexes).is_empty() {
+                        return Err(super::resolve::create_not_found_error(&indexes[0].to_string()));
+                    }
                     addition_count += indexes.len() * aliases.len();
                     if addition_count > MAX_ALIAS_ADDITION_COUNT {
                         return Err(format_error!(

@@ -139,12 +139,17 @@ impl Transaction<'_> {
 
     /// A copy to change and put back. `None` if the index is gone. A change of an index that is being deleted is
     /// ordered before the deletion.
-    fn copy_record(&self, uuid: IndexUuid) -> Option<IndexRecord> {
+    pub fn copy_record(&self, uuid: IndexUuid) -> Option<IndexRecord> {
         self.get_state().find_record(uuid).map(|record| IndexRecord::clone(record))
     }
 
     pub fn copy_existing_record(&self, uuid: IndexUuid) -> Result<IndexRecord> {
         self.copy_record(uuid).ok_or_else(|| super::resolve::create_not_found_error(&uuid.to_string()))
+    }
+
+    /// An index that is gone was deleted after the request had resolved it, so the change is ordered before that.
+    pub fn select_existing(&self, indexes: &[IndexUuid]) -> Vec<IndexUuid> {
+        indexes.iter().copied().filter(|uuid| self.get_state().find_record(*uuid).is_some()).collect()
     }
 
     /// Applies `mutation`, unless the request `id` was applied before.
@@ -181,7 +186,7 @@ impl Transaction<'_> {
                 Ok(())
             }
             Mutation::UpdateMapping { indexes, mapping, source } => {
-                self.update_mapping(indexes, mapping, source, quota)
+                self.update_mapping(&self.select_existing(indexes), mapping, source, quota)
             }
             Mutation::UpdateSettings { indexes, settings } => {
                 if indexes.len() * settings.other.len() > MAX_SETTING_UPDATE_COUNT {
@@ -190,6 +195,7 @@ impl Transaction<'_> {
                         "the request changes over {MAX_SETTING_UPDATE_COUNT} pairs of an index and a setting"
                     ));
                 }
+                let indexes = &self.select_existing(indexes);
                 self.update_default_fields(indexes, settings, quota)?;
                 indexes.iter().try_for_each(|uuid| self.update_settings(*uuid, settings, quota))
             }

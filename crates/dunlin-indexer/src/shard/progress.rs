@@ -75,6 +75,10 @@ impl RunningBatches {
         RunningBatch { batches: self, id: batch.id, deadline }
     }
 
+    pub(super) fn contains_batch(&self, id: BatchId) -> bool {
+        self.0.lock().contains_key(&id)
+    }
+
     pub(crate) fn get_progress_time(&self, id: BatchId) -> Option<MonotonicTime> {
         *self.0.lock().get(&id)?.last_progress_time.lock()
     }

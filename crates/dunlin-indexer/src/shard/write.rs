@@ -16,7 +16,8 @@ use dunlin_core::{
 };
 use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{
-    Action, BatchOutcome, BatchResponse, Headroom, IndexChange, WriteBatch, WriteCondition,
+    Action, BatchId, BatchOutcome, BatchOutcomesRequest, BatchResponse, Headroom, IndexChange, WriteBatch,
+    WriteCondition,
 };
 use tokio::sync::SemaphorePermit;
 
@@ -140,6 +141,29 @@ impl Shard {
         }
         let outcome = BatchOutcome { hot_indexes, ..Arc::unwrap_or_clone(outcome) };
         Ok(BatchResponse::Applied(outcome, headroom, later_outcomes))
+    }
+
+    pub(crate) async fn read_outcomes(
+        &self,
+        request: &BatchOutcomesRequest,
+    ) -> Result<Option<Vec<BatchOutcome>>> {
+        let BatchOutcomesRequest { sender, ref numbers, .. } = *request;
+        self.check_lease(self.node.get_time())?;
+        if numbers
+            .first()
+            .is_some_and(|&number| self.running_batches.contains_batch(BatchId { sender, number }))
+        {
+            return Ok(None);
+        }
+        let outcomes: Vec<_> = {
+            let state = self.lock_writable_state()?;
+            let find_outcome = |number| state.senders.get(&sender)?.0.outcomes.get(number).cloned();
+            numbers.iter().map_while(find_outcome).collect()
+        };
+        let confirmation = self.log.wait_until_durable(self.log.create_barrier());
+        let result = self.node.environment.run_with_timeout(WRITE_TIMEOUT, confirmation).await;
+        result.ok_or_else(|| self.create_unconfirmed_error())??;
+        Ok(Some(outcomes.into_iter().map(Arc::unwrap_or_clone).collect()))
     }
 
     /// Tombstones outlive the commit, so the limit on uncommitted bytes does not bound them. Only their own budget
