@@ -7,7 +7,7 @@ use dunlin_core::{Result, format_error};
 use dunlin_protocol::{
     BatchOutcomesRequest, BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest,
     ExpungeDeletesRequest, GetRequest, ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest,
-    RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest, ViewRequirement, ViewResponse, WriteBatch,
+    RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest, ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -72,10 +72,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     register_handler(node, server, |node, request: ViewRequest| async move {
         node.metrics.view_checks.inc_by(request.shards.len() as u64);
         let request_interval = node.view_pacer.lock().record_request(node.get_time());
-        // A search asks for an unconfirmed view only after it has waited for a takeover.
-        if request.shards.iter().any(|request| request.requirement != ViewRequirement::Unconfirmed) {
-            node.park_request(&request.shards, |request| request.shard, Shard::is_serving).await;
-        }
+        node.park_request(&request.shards, |request| request.shard, Shard::is_serving).await;
         let views = request
             .shards
             .iter()

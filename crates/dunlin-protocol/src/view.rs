@@ -84,8 +84,6 @@ pub enum ViewRequirement {
     Acknowledged,
     /// As `Acknowledged`, and every segment is committed. For scrolls and points in time.
     Committed,
-    /// No node sends it.
-    Unconfirmed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
