@@ -1,17 +1,9 @@
-"""With `allow_partial_search_results=true`, a search with `timeout=1s` waits up to 61 s for its hits'
-sources, and then reports `timed_out: false`.
+"""With `allow_partial_search_results=true`, a search ends soon after its timeout although its fetch is slow.
 
 Trigger: the searcher has cached the searched columns but not the sources, and the data prefixes answer
 after 15 s.
-
-Cause: `SearcherNode::fetch_hit_rows` in dunlin-searcher/src/fetch.rs extends the deadline by
-`FETCH_GRACE_PERIOD` (60 s), and `run_search_task` in tasks.rs has no outer timeout for a partial search.
-Only `run_pass` sets `timed_out`.
-
 With `--control` the search does not allow partial results, and gets its 503 after about 1 s.
 """
-
-# Expected failure: depends on timing
 
 import random
 import time

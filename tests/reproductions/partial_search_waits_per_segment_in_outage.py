@@ -1,20 +1,10 @@
-"""In a store outage, a search with `allow_partial_search_results=true` waits about a minute per uncached
-segment.
+"""In a store outage, a search with `allow_partial_search_results=true` does not wait for each uncached segment.
 
 Trigger: the store answers every request with 503. The searcher has cached the searched columns of 6
-segments, but not their sources. The labelled result took 64 s with 1 segment, 121 s with 2, and over 200 s
-with 6.
-
-Cause: a read is retried for 15 s plus its size at 100 KB/s, even while the store refuses at once
-(`Retrier::create_plan` in dunlin-store/src/retry.rs), and a search repeats that wait.
-`RootSearch::search_and_fetch` in dunlin-searcher/src/root.rs leaves out only the segments of the current
-top hits and searches again, up to 64 times. Each round of `run_blocked_jobs` in read_path.rs also waits
-anew, so a count over 6 segments with an uncached column took 121 s.
-
+segments, but not their sources.
 With `--control` the search asks for no hits, so it needs only cached bytes.
 """
 
-# Expected failure: depends on timing
 # Duration: 70 s
 
 import random

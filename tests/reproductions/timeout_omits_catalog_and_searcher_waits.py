@@ -1,17 +1,10 @@
-""" "A search's `timeout` covers all hops and retries", but a search with `timeout=300ms` takes 3 to 8 s.
+"""A search's `timeout` covers its waits for the catalog and for a searcher.
 
 Trigger 1: the indexer that owns the catalog is killed, and the search names a wildcard (or an alias).
 Trigger 2: the only searcher is killed, and an indexer receives the search.
-
-Cause: `SearchClient::search` in dunlin-searcher/src/client.rs applies `options.timeout` only on the root.
-Neither `resolve_target` and `refresh_indexes` (8 s each), nor `retry_until_answered` (8 s), nor
-`open_point_in_time` (scrolls and streamed searches) is bounded by it.
-
 With `--control` the first search names the index itself during the same failover, and the searcher is not
 killed.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

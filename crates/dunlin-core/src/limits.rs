@@ -46,6 +46,9 @@ pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 pub const VIEW_TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout of a search that sets none or a longer one.
 pub const MAX_SEARCH_DURATION: Duration = Duration::from_secs(3_600);
+/// A search's waits for the catalog and for a searcher end this long after its timeout, so that a root that answers
+/// can first report what it waited for, or return a partial result.
+pub const SEARCH_GRACE_PERIOD: Duration = Duration::from_millis(700);
 
 /// The version of a deleted document is kept for this long, so that an older write of it still conflicts.
 pub const DELETED_VERSION_LIFETIME: Duration = Duration::from_secs(60);

@@ -1,6 +1,7 @@
 //! What synchronous work checks between its steps: its request's deadline, cancellation and memory.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use crate::work_step::CHECK_INTERVAL_WORK;
 use crate::{Environment, MemoryReservation, MonotonicTime, Result, check_step, format_error};
@@ -66,6 +67,12 @@ impl RequestLimits {
             return Err(format_error!(Cancelled, "the request was cancelled"));
         }
         Ok(())
+    }
+
+    pub fn get_remaining_time(&self) -> Duration {
+        self.deadline
+            .as_ref()
+            .map_or(Duration::MAX, |(environment, deadline)| *deadline - environment.get_monotonic_time())
     }
 
     pub(crate) fn get_monotonic_time(&self) -> Option<MonotonicTime> {

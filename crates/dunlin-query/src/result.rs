@@ -161,6 +161,25 @@ impl SearchResult {
         collect_aggregation_hits(&self.aggregations, &mut hits);
         hits
     }
+
+    /// Also applies to every `top_hits` aggregation.
+    pub fn retain_hits(&mut self, is_kept: &impl Fn(&Hit) -> bool) {
+        self.hits.retain(is_kept);
+        retain_aggregation_hits(&mut self.aggregations, is_kept);
+    }
+}
+
+fn retain_aggregation_hits(results: &mut [AggregationResult], is_kept: &impl Fn(&Hit) -> bool) {
+    for result in results {
+        match result {
+            AggregationResult::TopHits { hits, .. } => hits.retain(is_kept),
+            AggregationResult::SingleBucket(bucket) => retain_aggregation_hits(&mut bucket.children, is_kept),
+            AggregationResult::Buckets { buckets, .. } => {
+                buckets.iter_mut().for_each(|bucket| retain_aggregation_hits(&mut bucket.children, is_kept));
+            }
+            _ => {}
+        }
+    }
 }
 
 fn collect_aggregation_hits<'a>(results: &'a [AggregationResult], output: &mut Vec<&'a Hit>) {

@@ -214,6 +214,8 @@ pub struct Ticket {
     pub arrival_time: MonotonicTime,
     /// Dropping the ticket cancels them, which stops its jobs on the CPU pool.
     pub limits: Arc<RequestLimits>,
+    /// For a search that allows partial results: a bit for each data prefix of the store that it no longer waits for.
+    pub failed_prefixes: Option<AtomicU64>,
     /// Nanoseconds by `Phase`.
     phase_times: [AtomicU64; 7],
 }
@@ -419,6 +421,7 @@ impl Scheduler {
             is_finished: AtomicBool::new(false),
             limits: Arc::new(RequestLimits::new(&self.environment, tenant, now + MAX_SEARCH_DURATION)),
             arrival_time: now,
+            failed_prefixes: None,
             phase_times: Default::default(),
         })
     }
@@ -489,6 +492,15 @@ impl Ticket {
             limits.set_deadline(self.arrival_time + timeout.min(MAX_SEARCH_DURATION));
         }
         self
+    }
+
+    pub fn with_failed_prefixes(mut self, failed_prefixes: Option<u64>) -> Self {
+        self.failed_prefixes = failed_prefixes.map(AtomicU64::new);
+        self
+    }
+
+    pub fn get_failed_prefixes(&self) -> Option<u64> {
+        self.failed_prefixes.as_ref().map(|prefixes| prefixes.load(Ordering::Relaxed))
     }
 
     pub fn with_source_limit(mut self, max_source_bytes: Option<usize>) -> Self {

@@ -6,13 +6,14 @@ use std::time::Duration;
 use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_catalog::{CatalogClient, ResolvedIndex};
 use dunlin_cluster::{Member, Membership, Role};
-use dunlin_core::limits::{MAX_SEARCH_DURATION, VIEW_TIMEOUT};
+use dunlin_core::limits::{MAX_SEARCH_DURATION, SEARCH_GRACE_PERIOD, VIEW_TIMEOUT};
 use dunlin_core::{
     Environment, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, format_error,
 };
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::SearchRequest;
 use dunlin_views::{Resolved, StaleIndex};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::config::RECENT_SPAN;
@@ -43,6 +44,8 @@ const MAX_RESOLUTION_COUNT: usize = 16;
 const MIN_WIDE_SHARD_COUNT: usize = 4;
 const MAX_EXTRA_LOAD_PERCENT: u8 = 40;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// After its timeout, a root finalizes a partial result and fetches its hits.
+const PARTIAL_RESULT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Sends searches to searchers. Clones share their state.
 #[derive(Clone)]
@@ -90,6 +93,35 @@ impl SearchClient {
 
     /// Dropping the future cancels the search. `Overloaded` is a 429; an incomplete search is `Unavailable`.
     pub async fn search(&self, call: SearchCall) -> Result<SearchResponse> {
+        let SearchOptions { timeout, allow_partial_results, .. } = call.options;
+        let extra_time = if allow_partial_results { PARTIAL_RESULT_TIMEOUT } else { Duration::ZERO };
+        let deadline = self.compute_deadline(timeout.map(|timeout| timeout.saturating_add(extra_time)));
+        self.run_before_deadline(deadline, self.run_search(call)).await
+    }
+
+    /// The end of the waits of a search that has `timeout` left.
+    pub fn compute_deadline(&self, timeout: Option<Duration>) -> Option<MonotonicTime> {
+        let duration = timeout?.min(MAX_SEARCH_DURATION) + SEARCH_GRACE_PERIOD;
+        Some(self.peers.environment.get_monotonic_time() + duration)
+    }
+
+    /// It is no `async fn`, which would store `wait` twice.
+    pub fn run_before_deadline<T>(
+        &self,
+        deadline: Option<MonotonicTime>,
+        wait: impl Future<Output = Result<T>>,
+    ) -> impl Future<Output = Result<T>> {
+        let Some(deadline) = deadline else { return wait.left_future() };
+        let create_error =
+            || Err(format_error!(Unavailable, "the search is incomplete: it exceeded its timeout"));
+        self.peers
+            .environment
+            .run_until(deadline, wait)
+            .map(move |result| result.unwrap_or_else(create_error))
+            .right_future()
+    }
+
+    async fn run_search(&self, call: SearchCall) -> Result<SearchResponse> {
         let SearchCall { target, request, mut options } = call;
         request.validate()?;
         let request = Arc::new(request);
@@ -98,16 +130,18 @@ impl SearchClient {
             return Box::pin(self.search_point_in_time(id, *keep_alive, request, options)).await;
         }
         let start_time = self.peers.environment.get_monotonic_time();
-        let mut indexes = self.resolve_target(&target).await?;
+        let deadline = self.compute_deadline(options.timeout);
+        let mut indexes = self.run_before_deadline(deadline, self.resolve_target(&target)).await?;
         let mut session = std::mem::take(&mut options.session);
         let (mut stale, mut pending_versions) = (self.list_known_stale_indexes(&indexes), HashMap::default());
         let mut omitted_indexes = Vec::new();
         for _ in 0..MAX_RESOLUTION_COUNT {
             if !stale.is_empty() {
-                let outdated =
-                    Box::pin(self.take_pending_versions(&indexes, stale, &mut pending_versions)).await?;
-                Box::pin(self.refresh_indexes(&target, &mut indexes, &outdated, &mut omitted_indexes))
-                    .await?;
+                let refresh = Box::pin(async {
+                    let outdated = self.take_pending_versions(&indexes, stale, &mut pending_versions).await?;
+                    self.refresh_indexes(&target, &mut indexes, &outdated, &mut omitted_indexes).await
+                });
+                self.run_before_deadline(deadline, refresh).await?;
             }
             // A connection's token may name every shard of the cluster.
             for shard in indexes.iter().flat_map(|index| &index.metadata.shards) {
@@ -351,7 +385,10 @@ impl SearchClient {
             let hedging = Hedging::IfLate.enable_if(has_warm_hedge && is_recent && !options.wait_for_writes);
             self.peers.run_hedged(&roots, hedging, call_root).await
         };
-        Ok(match self.retry_until_answered(attempt).await? {
+        let timeout = options
+            .timeout
+            .map(|timeout| timeout.saturating_sub(environment.get_monotonic_time() - start_time));
+        Ok(match self.retry_within_timeout(timeout, attempt).await? {
             Resolved::Current(RootResponse { response }) => {
                 Resolved::Current(SearchResponse { indexes: list_metadata(indexes), ..response })
             }
@@ -380,8 +417,16 @@ impl SearchClient {
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
+        self.retry_within_timeout(None, attempt).await
+    }
+
+    async fn retry_within_timeout<T, F: Future<Output = Result<T, AttemptError>>>(
+        &self,
+        timeout: Option<Duration>,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
         let environment = &self.peers.environment;
-        let deadline = environment.get_monotonic_time() + VIEW_TIMEOUT;
+        let deadline = environment.get_monotonic_time() + timeout.unwrap_or(VIEW_TIMEOUT).min(VIEW_TIMEOUT);
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
@@ -427,7 +472,7 @@ impl SearchClient {
             let holders = self.locate_holders(&id).await?;
             self.peers.run_hedged(&holders, Hedging::Never, call_holder).await
         };
-        match self.retry_until_answered(attempt).await? {
+        match self.retry_within_timeout(call.options.timeout, attempt).await? {
             Resolved::Current(RootResponse { response }) => Ok(response),
             _ => Err(format_error!(Internal, "a point in time reported stale indexes")),
         }

@@ -26,7 +26,7 @@ use crate::{HitContent, HitRow};
 const MAX_INLINE_ROW_COUNT: usize = 1_000;
 const MAX_INLINE_SOURCE_BYTES: u64 = 2 << 20;
 /// A search that has reached its deadline still fetches the hits of its partial result, for this long.
-const FETCH_GRACE_PERIOD: Duration = Duration::from_secs(60);
+const FETCH_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 fn reserve_received_rows(
     ticket: &Ticket,
@@ -250,7 +250,8 @@ impl SearcherNode {
         let placement = placement.place_fetches(|segment| rows_by_segment.contains_key(&segment));
         let (local_tasks, groups) = self.group_tasks(&placement, None);
         let ticket = slot.ticket;
-        let header = self.create_header(ticket, deadline + FETCH_GRACE_PERIOD);
+        let header = self
+            .create_header(ticket, deadline.max(self.environment.get_monotonic_time()) + FETCH_GRACE_PERIOD);
         let mut create_request = |task_indexes: &[usize]| {
             let header = header.clone();
             let create_task = |task_index: &usize| {

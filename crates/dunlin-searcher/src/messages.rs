@@ -63,6 +63,8 @@ pub(crate) struct RequestHeader {
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
     pub max_source_bytes: Option<usize>,
+    /// See `Ticket::failed_prefixes`.
+    pub failed_prefixes: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

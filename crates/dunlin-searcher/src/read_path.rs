@@ -64,13 +64,17 @@ impl SearcherNode {
             class: ticket.get_class(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
             max_source_bytes: ticket.limits.max_source_bytes,
+            failed_prefixes: ticket.get_failed_prefixes(),
         }
     }
 
     pub(crate) fn admit_from_header(&self, header: &RequestHeader) -> Result<Ticket> {
         let ticket = self.scheduler.admit_leaf_request(header.tenant)?;
         ticket.set_class(header.class);
-        Ok(ticket.with_timeout(Some(header.remaining_time)).with_source_limit(header.max_source_bytes))
+        Ok(ticket
+            .with_timeout(Some(header.remaining_time))
+            .with_source_limit(header.max_source_bytes)
+            .with_failed_prefixes(header.failed_prefixes))
     }
 
     /// Runs the future that `serve` returns, for at most `header.remaining_time`.

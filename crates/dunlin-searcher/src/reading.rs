@@ -5,21 +5,24 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_cache::ByteCache;
 use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_core::{
-    ChunkRange, Error, HashMap, HashSet, Result, SegmentId, TimeRange, Timestamp, format_error,
+    ChunkRange, Error, ErrorKind, HashMap, HashSet, Result, SegmentId, TimeRange, Timestamp, format_error,
 };
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
 use dunlin_scheduler::{Phase, Ticket};
 use dunlin_segment::{ChunkSource, ReadError, ReadResult, SegmentReader};
+use dunlin_store::layout::{format_data_key, parse_data_prefix};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use typed_arena::Arena;
 
 use crate::config::{RECENT_SPAN, SearcherConfig};
-use crate::fill::{ChunkLoader, ChunkRead, FillCause, SegmentSource, split_reads};
+use crate::fill::{ChunkLoader, ChunkRead, FillCause, SegmentSource, StoreAccess, split_reads};
 use crate::messages::SegmentTask;
 use crate::working_set::WorkingSet;
 
@@ -32,6 +35,25 @@ const MAX_BLOCKED_READER_BYTES: usize = 1 << 20;
 const PREFETCH_BATCH_BYTES: u64 = 768 << 10;
 /// The rounds of all searches on a node, per core, for each class of rounds.
 const PINNED_KIB_PER_CORE: usize = 64 << 10;
+
+/// A search that allows partial results gives up on a round in which no chunk arrives for half of its remaining time,
+/// within these bounds. After that it waits only the minimum.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The bit in `Ticket::failed_prefixes` for the object of `entry`, or 0 if it has none.
+fn compute_prefix_bit(entry: &SegmentEntry) -> u64 {
+    let SegmentLocation::Committed { object, .. } = entry.location else { return 0 };
+    parse_data_prefix(&format_data_key(entry.summary.id.shard, object.epoch, object.number))
+        .map_or(0, |index| 1 << index)
+}
+
+/// Makes a search that allows partial results read the prefix of `entry` only from caches and owners.
+pub(crate) fn record_store_failure(ticket: &Ticket, entry: &SegmentEntry, error: &Error) {
+    if let Some(prefixes) = ticket.failed_prefixes.as_ref().filter(|_| error.kind == ErrorKind::Unavailable) {
+        prefixes.fetch_or(compute_prefix_bit(entry), Ordering::Relaxed);
+    }
+}
 
 /// The state of one segment's read between rounds.
 #[derive(Clone)]
@@ -240,13 +262,14 @@ impl SegmentReads {
         ticket
             .measure_phase(
                 Phase::Load,
-                Box::pin(self.load_missing_chunks(&mut jobs[..job_count], byte_count, cause)),
+                Box::pin(self.load_missing_chunks(ticket, &mut jobs[..job_count], byte_count, cause)),
             )
             .await
     }
 
     async fn load_missing_chunks(
         &self,
+        ticket: &Ticket,
         jobs: &mut [SegmentJob],
         byte_count: u64,
         cause: FillCause,
@@ -255,13 +278,29 @@ impl SegmentReads {
         let kib = (byte_count >> 10).min(self.max_pinned_kib as u64) as u32;
         let class = if is_recent { 1 + usize::from(byte_count <= MAX_SMALL_ROUND_BYTES) } else { 0 };
         let permit = self.pinned_kib[class].acquire_many(kib).await.ok();
-        let reads: Vec<_> = jobs.iter().flat_map(SegmentJob::list_missing_reads).collect();
-        let mut results = self.loader.load_chunks(&reads, cause).await.into_iter();
+        let (failed_prefixes, mut reads) = (ticket.get_failed_prefixes(), Vec::new());
+        for job in &*jobs {
+            let store_access = match failed_prefixes {
+                Some(prefixes @ 1..) if prefixes & compute_prefix_bit(&job.entry) != 0 => {
+                    StoreAccess::Skipped
+                }
+                _ => StoreAccess::Allowed,
+            };
+            reads.extend(job.list_missing_reads().map(|read| ChunkRead { store_access, ..read }));
+        }
+        let stall_timeout = failed_prefixes.map(|prefixes| match prefixes {
+            0 => (ticket.limits.get_remaining_time() / 2).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT),
+            _ => MIN_STALL_TIMEOUT,
+        });
+        let mut results = self.loader.load_chunks_until_stall(&reads, cause, stall_timeout).await.into_iter();
         for job in jobs {
             for (chunk, result) in std::mem::take(&mut job.missing).into_iter().zip(&mut results) {
                 match result {
                     Ok(bytes) => _ = job.pinned.insert(chunk, bytes),
-                    Err(error) => job.load_error = Some(error),
+                    Err(error) => {
+                        record_store_failure(ticket, &job.entry, &error);
+                        job.load_error = Some(error);
+                    }
                 }
             }
         }

@@ -34,6 +34,7 @@ use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::Placement;
 use crate::prefetch::prefetch_announced_segments;
+use crate::reading::record_store_failure;
 use crate::routing::compute_time_range;
 use crate::{SearchOptions, SearchResponse, ShardFailure};
 
@@ -43,7 +44,7 @@ const FIRST_RESTART_DELAY: Duration = Duration::from_millis(5);
 const MAX_RESTART_COUNT: u32 = 10;
 /// From this restart on a search waits for a commit, since it is too slow for fresh segments to last.
 const COMMITTED_RESTART_COUNT: u32 = 6;
-/// The segments that a partial search may leave out because the rows of their hits cannot be fetched.
+/// A partial search runs again without a segment whose rows cannot be fetched. Past this many, it only omits their hits.
 const MAX_EXCLUDED_SEGMENT_COUNT: usize = 64;
 
 /// The state of one search on its root.
@@ -273,6 +274,7 @@ impl RootSearch<'_> {
         };
         let mut excluded = HashMap::<SegmentId, (u32, Error)>::default();
         loop {
+            let start_time = self.node.environment.get_monotonic_time();
             let mut slot = InlineSlot::new(self.ticket);
             slot.acquire().await;
             let mut placement = self.node.create_placement(self.unit, self.indexes, self.time_range);
@@ -310,22 +312,25 @@ impl RootSearch<'_> {
                     }
                     Err(error) => error,
                 };
-                let index = placement
-                    .tasks
-                    .iter()
-                    .find(|task| task.entry.summary.id == segment)
-                    .map_or(0, |task| task.index);
+                let task = placement.tasks.iter().find(|task| task.entry.summary.id == segment);
+                task.iter().for_each(|task| record_store_failure(self.ticket, &task.entry, &error));
+                let index = task.map_or(0, |task| task.index);
                 if !self.options.allow_partial_results
                     || !is_segment_failure(&error)
                     || needs_restart(index, segment.shard, &error)
-                    || excluded_count >= MAX_EXCLUDED_SEGMENT_COUNT
                 {
                     return Err(error);
                 }
+                outcome.failures.entry((index, segment.shard)).or_insert_with(|| error.clone());
                 excluded.insert(segment, (index, error));
             }
             if excluded.len() > excluded_count {
-                continue;
+                let now = self.node.environment.get_monotonic_time();
+                outcome.timed_out |= self.deadline - now <= now - start_time;
+                if !outcome.timed_out && excluded_count < MAX_EXCLUDED_SEGMENT_COUNT {
+                    continue;
+                }
+                result.retain_hits(&|hit| !excluded.contains_key(&hit.segment));
             }
             let mut session = self.options.session.clone();
             session.merge_token(&snapshot.sequences);
@@ -397,6 +402,7 @@ impl RootSearch<'_> {
             if needs_restart(*index, entry.summary.id.shard, &error) {
                 return Err(error);
             }
+            record_store_failure(self.ticket, entry, &error);
             outcome.failures.entry((*index, entry.summary.id.shard)).or_insert(error);
         }
         slot.acquire().await;

@@ -129,7 +129,8 @@ impl SearcherNode {
                 .scheduler
                 .admit_search(tenant)?
                 .with_timeout(options.timeout)
-                .with_source_limit(options.max_source_bytes),
+                .with_source_limit(options.max_source_bytes)
+                .with_failed_prefixes(options.allow_partial_results.then_some(0)),
             tenant: options.tenant.clone(),
             indexes,
             request: call.request.clone(),

@@ -63,6 +63,7 @@ impl SearchPage {
     ) -> Result<Self> {
         let mut call = request.create_search_call(target.clone(), search, parameters)?;
         call.options.max_source_bytes = (search.request.size > 1).then(|| request.compute_buffer_limit());
+        call.options.timeout = request.compute_remaining_time(search.timeout);
         match request.run_search(call).await {
             Err(error) if error.kind == ErrorKind::BodyTooLarge => {
                 let call = request.create_search_call(target, search, parameters)?;
@@ -82,14 +83,14 @@ impl SearchPage {
                 let admission_token = Some(request.principal.admit_streamed_search()?);
                 let options = SearchOptions { is_request_scoped: true, ..call.options.clone() };
                 let keep_alive = compute_keep_alive(request);
-                let id = client.open_point_in_time(call.target, options, keep_alive).await?.id;
+                let opening = client.open_point_in_time(call.target, options, keep_alive);
+                let id = request.run_within_timeout(call.options.timeout, opening).await?.id;
                 call.target = SearchTarget::PointInTime { id: id.clone(), keep_alive: None };
                 SourceFetcher { client, point_in_time_id: id, admission_token }
             }
         };
         call.options.hit_content = HitContent::Metadata;
-        call.options.timeout =
-            call.options.timeout.map(|timeout| timeout.saturating_sub(request.start_time.elapsed()));
+        call.options.timeout = request.compute_remaining_time(call.options.timeout);
         let response = SearchResponse { rows: Vec::new(), ..request.run_search(call).await? };
         Ok(Self { response, fetcher: Some(Box::new(fetcher)) })
     }
@@ -105,11 +106,11 @@ impl SearchPage {
         }
         // A partial result is written after its deadline, and a scroll has already moved past its page.
         let is_exempt = scroll_id.is_some() || request.read_flag("allow_partial_search_results")?;
-        let timeout = search.timeout.filter(|_| !is_exempt);
+        let timeout = request.compute_remaining_time(search.timeout).filter(|_| !is_exempt);
         let reply =
             request.create_search_reply(search, self.response, scroll_id, ResponseMetadata::default());
         let Some(timeout) = timeout else { return reply.await };
-        let reply = tokio::time::timeout(timeout.saturating_sub(request.start_time.elapsed()), reply).await;
+        let reply = tokio::time::timeout(timeout, reply).await;
         reply.map_err(|_| format_error!(Unavailable, "the search is incomplete: it exceeded its timeout"))?
     }
 }

@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::codec::{RecordFormat, decode_message, encode_message};
+use dunlin_core::limits::SEARCH_GRACE_PERIOD;
 use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_dsl::json::{Json, JsonWriter, Node};
 use dunlin_dsl::{Parameters, ParsedSearch, parse_duration, split_list};
 use dunlin_query::{AliasedIndexes, Hit, TotalHits, TrackTotalHits};
 use dunlin_searcher::{ScrollValueKey, SearchTarget};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -103,21 +105,28 @@ pub(super) async fn start_scroll(request: &Request<'_>, keep_alive: Duration) ->
         ))
     };
     let ((mut search, mut scroll_search), _parsed_memory) = request.parse_body(parse).await?;
-    request.resolve_index_clauses(&mut search.request).await?;
+    request.run_within_timeout(search.timeout, request.resolve_index_clauses(&mut search.request)).await?;
     scroll_search.aliased_indexes.clone_from(&search.request.aliased_indexes);
     let encoded_search = encode_message(&scroll_search)?;
+    let opening = SearchContext::open_guarded(request, ContextKind::Scroll, keep_alive);
     let (SearchContext { point_in_time_id, .. }, guard) =
-        SearchContext::open_guarded(request, ContextKind::Scroll, keep_alive).await?;
+        request.run_within_timeout(search.timeout, opening).await?;
+    // Opening waits for a commit, which a short timeout would otherwise never allow.
+    let timeout = search
+        .timeout
+        .map(|timeout| timeout.saturating_add(request.start_time.elapsed().min(SEARCH_GRACE_PERIOD)));
+    search.timeout = timeout;
     let send_first_page = async {
         let (key, value) = (ScrollValueKey::Search, encoded_search.into());
-        let value = ScrollValue::store_value(request, &point_in_time_id, key, value).await?;
+        let storing = ScrollValue::store_value(request, &point_in_time_id, key, value);
+        let value = request.run_within_timeout(timeout, storing).await?;
         let id = ScrollId { point_in_time_id, search: value, total: None, position: None, page_count: 0 };
         id.send_page(request, search, Some(keep_alive)).await
     };
     let result = send_first_page.await;
     match result {
         Ok(_) => guard.keep_context_open(),
-        Err(_) => guard.close_context().await,
+        Err(_) => drop(request.run_within_timeout(timeout, guard.close_context().map(Ok)).await),
     }
     result
 }

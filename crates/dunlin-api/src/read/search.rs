@@ -1,6 +1,7 @@
 //! `_search`, `_msearch` and `_count`, and the steps that every kind of search shares.
 
 use std::borrow::Borrow;
+use std::time::Duration;
 
 use dunlin_core::codec::measure_message;
 use dunlin_core::{
@@ -80,10 +81,33 @@ impl Request<'_> {
         Ok(SearchCall { target, request: search.request.clone(), options })
     }
 
+    /// What is left of a `timeout` that began when the request arrived.
+    pub(super) fn compute_remaining_time(&self, timeout: Option<Duration>) -> Option<Duration> {
+        timeout.map(|timeout| timeout.saturating_sub(self.start_time.elapsed()))
+    }
+
+    /// `timeout` began when the request arrived.
+    pub(super) async fn run_within_timeout<T>(
+        &self,
+        timeout: Option<Duration>,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let client = &self.api.get_clients()?.search;
+        client.run_before_deadline(client.compute_deadline(self.compute_remaining_time(timeout)), wait).await
+    }
+
     /// Runs the search within the request's session.
     pub async fn run_search(&self, mut call: SearchCall) -> Result<SearchResponse> {
-        self.resolve_index_clauses(&mut call.request).await?;
-        let client = &self.api.get_clients()?.search;
+        let (client, start_time) =
+            (&self.api.get_clients()?.search, self.api.environment.get_monotonic_time());
+        let deadline = client.compute_deadline(call.options.timeout);
+        client.run_before_deadline(deadline, self.resolve_index_clauses(&mut call.request)).await?;
+        let timeout = call.options.timeout;
+        let get_remaining_time = || {
+            timeout
+                .map(|timeout| timeout.saturating_sub(self.api.environment.get_monotonic_time() - start_time))
+        };
+        call.options.timeout = get_remaining_time();
         let is_point_in_time = matches!(call.target, SearchTarget::PointInTime { .. });
         if is_point_in_time {
             // The snapshot was checked against the session when it was opened.
@@ -102,6 +126,7 @@ impl Request<'_> {
             if is_foreign {
                 call.options.session = self.session.get_requirement();
                 call.options.wait_for_writes |= self.session.waits_for_writes();
+                call.options.timeout = get_remaining_time();
                 result = Box::pin(client.search(*call)).await;
             }
         }
@@ -204,7 +229,11 @@ impl Request<'_> {
         search: &ParsedSearch,
     ) -> Result<SearchTarget> {
         match (&search.point_in_time, expression) {
-            (None, expression) => self.create_search_target(expression.unwrap_or("_all"), parameters).await,
+            (None, expression) => {
+                let client = &self.api.get_clients()?.search;
+                let target = self.create_search_target(expression.unwrap_or("_all"), parameters);
+                client.run_before_deadline(client.compute_deadline(search.timeout), target).await
+            }
             (Some(reference), None) => point_in_time::decode_target(self, reference),
             (Some(_), Some(_)) => {
                 Err(format_error!(InvalidArgument, "[indices] cannot be used with point in time"))
@@ -238,15 +267,15 @@ pub(crate) async fn serve_search(request: &Request<'_>) -> Result<Reply> {
     if let Some(keep_alive) = request.read_duration("scroll")? {
         return Box::pin(scroll::start_scroll(request, keep_alive)).await;
     }
-    let (mut search, _parsed_memory) = request.parse_body(dunlin_dsl::parse_search).await?;
-    search.timeout = search.timeout.map(|timeout| timeout.saturating_sub(request.start_time.elapsed()));
+    let (search, _parsed_memory) = request.parse_body(dunlin_dsl::parse_search).await?;
     let target = request.select_target(request.index, request.parameters, &search).await?;
     let page = SearchPage::run_search(request, target, &search, request.parameters).await?;
     page.send_response(request, search, None).await
 }
 
 pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
-    let (search, _parsed_memory) = request.parse_body(dunlin_dsl::parse_count).await?;
+    let (mut search, _parsed_memory) = request.parse_body(dunlin_dsl::parse_count).await?;
+    search.timeout = request.compute_remaining_time(search.timeout);
     let mut body = Vec::new();
     dunlin_dsl::write_count_response(
         &mut body,

@@ -11,6 +11,7 @@ mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_cache::ByteCache;
@@ -46,22 +47,30 @@ pub(crate) struct SegmentSource {
     pub is_in_large_scan: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum StoreAccess {
+    Allowed,
+    /// The search has already waited in vain for the object's prefix.
+    Skipped,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ChunkRead {
     pub source: SegmentSource,
     pub chunk: ChunkRange,
     /// The level of the load that wants the chunk. Only loads below it are waited for.
     pub level: u32,
+    pub store_access: StoreAccess,
 }
 
 impl ChunkRead {
     /// A read for a search on this node, which may wait for any load.
     pub(crate) fn new(source: SegmentSource, chunk: ChunkRange) -> Self {
-        Self { source, chunk, level: u32::MAX }
+        Self { source, chunk, level: u32::MAX, store_access: StoreAccess::Allowed }
     }
 
     fn get_load_key(&self) -> LoadKey {
-        (self.source.segment, self.chunk, self.level)
+        (self.source.segment, self.chunk, self.level, self.store_access)
     }
 }
 
@@ -78,7 +87,7 @@ async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> 
     receiver.await.unwrap_or_else(|_| Err(format_error!(Unavailable, "the searcher has stopped")))
 }
 
-type LoadKey = (SegmentId, ChunkRange, u32);
+type LoadKey = (SegmentId, ChunkRange, u32, StoreAccess);
 
 /// Why chunks are loaded.
 #[derive(Clone, Copy)]
@@ -207,6 +216,16 @@ impl ChunkLoader {
         reads: &[ChunkRead],
         cause: FillCause,
     ) -> Vec<Result<Bytes>> {
+        self.load_chunks_until_stall(reads, cause, None).await
+    }
+
+    /// Once it has waited `stall_timeout` for one chunk, all that have not arrived are `Unavailable`.
+    pub(crate) async fn load_chunks_until_stall(
+        self: &Arc<Self>,
+        reads: &[ChunkRead],
+        cause: FillCause,
+        stall_timeout: Option<Duration>,
+    ) -> Vec<Result<Bytes>> {
         let mut tree = self.create_tree();
         let mut new_loads = BTreeMap::<_, Vec<_>>::new();
         let mut waits = Vec::with_capacity(reads.len());
@@ -228,18 +247,34 @@ impl ChunkLoader {
                     .missed_bytes
                     .get_or_create(&load.source.list_labels(cause))
                     .inc_by(load.chunk.length.into());
-                new_loads.entry(load.source.get_age_class()).or_default().push(load);
+                new_loads.entry((load.source.get_age_class(), load.store_access)).or_default().push(load);
             }
             senders.push(sender);
         }
         for loads in new_loads.into_values() {
             self.peers.environment.spawn_task(self.clone().run_loads(loads));
         }
-        let mut results = Vec::with_capacity(waits.len());
-        for wait in waits {
-            results.push(match wait {
-                Either::Left(bytes) => Ok(bytes),
-                Either::Right(receiver) => receive_result(receiver).await,
+        let (mut results, mut has_stalled) = (Vec::with_capacity(waits.len()), false);
+        for (wait, ChunkRead { source, .. }) in waits.into_iter().zip(reads) {
+            results.push(match (wait, stall_timeout.filter(|_| source.location != SegmentLocation::Fresh)) {
+                (Either::Left(bytes), _) => Ok(bytes),
+                (Either::Right(receiver), None) => receive_result(receiver).await,
+                (Either::Right(mut receiver), Some(timeout)) => {
+                    let result = match has_stalled {
+                        true => receiver.try_recv().ok(),
+                        false => {
+                            self.peers.environment.run_with_timeout(timeout, receive_result(receiver)).await
+                        }
+                    };
+                    has_stalled |= result.is_none();
+                    let segment = source.segment;
+                    result.unwrap_or_else(|| {
+                        Err(format_error!(
+                            Unavailable,
+                            "the store sent nothing of segment {segment} for {timeout:.1?}"
+                        ))
+                    })
+                }
             });
         }
         results
@@ -278,7 +313,7 @@ impl ChunkLoader {
         Ok(())
     }
 
-    /// Completes every one of `loads`, which are of one age class and not empty.
+    /// Completes every one of `loads`, which are of one age class and `store_access`, and not empty.
     async fn run_loads(self: Arc<Self>, loads: Vec<ChunkRead>) {
         let sources: &[_] = match loads[0].source.location {
             SegmentLocation::Fresh => &[Source::Parent, Source::Owner],

@@ -14,7 +14,7 @@ use dunlin_protocol::ReadChunksRequest;
 use futures::future::{BoxFuture, Either, join_all, select};
 
 use super::store::{FULL_READ_BYTES, Hedge};
-use super::{ChunkLoader, ChunkRead, FillRequest, split_reads};
+use super::{ChunkLoader, ChunkRead, FillRequest, StoreAccess, split_reads};
 
 /// Bounds the time for which one response occupies the I/O thread of either side.
 const MAX_BATCH_BYTES: u64 = 1 << 20;
@@ -49,6 +49,10 @@ impl ChunkLoader {
             let (source, next_sources) = match sources {
                 _ if loads.is_empty() => return Vec::new(),
                 [] => return fail_loads(&loads, "its shard has no owner"),
+                [Source::Store, ..] if loads[0].store_access == StoreAccess::Skipped => {
+                    let error = format_error!(Unavailable, "an earlier read from the store has failed");
+                    return loads.into_iter().map(|load| (load, error.clone())).collect();
+                }
                 [Source::Store, ..] => return self.load_from_store(&loads).await,
                 [source, next_sources @ ..] => (*source, next_sources),
             };

@@ -190,3 +190,45 @@ async fn parked_searches_send_no_checks_of_their_own() {
         set_unavailable(false);
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn partial_search_waits_once_for_a_failing_store() {
+    for (has_cached_columns, timeout_seconds) in
+        [(false, None), (true, None), (false, Some(10)), (true, Some(1))]
+    {
+        let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
+        let index = create_index(1, &[1]);
+        for _ in 0..12 {
+            cluster.add_segment(&index, 1, 20_000, Residence::StoreOnly).await;
+        }
+        cluster.add_segment(&index, 1, 21, Residence::Fresh).await;
+        let mut call = create_partial_call(&[&index]);
+        if has_cached_columns {
+            let mut call = call.clone();
+            (call.request.sort, call.request.size) = (Vec::new(), 10_000);
+            call.options.hit_content = dunlin_searcher::HitContent::Metadata;
+            cluster.client.search(call).await.unwrap();
+        }
+        cluster.backend.set_outage(true);
+        call.options.timeout = timeout_seconds.map(Duration::from_secs);
+        let (response, duration) = cluster.measure(cluster.client.search(call)).await;
+        let response = response.unwrap();
+        assert!(duration.as_secs() < timeout_seconds.map_or(17, |seconds| seconds + 2), "{duration:?}");
+        assert_eq!(response.failures.len(), 1);
+        assert_eq!(response.timed_out, timeout_seconds == Some(1));
+        assert_eq!(read_answer(&response).1, cluster.compute_answer(&[&index]).1[..3]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn timeout_covers_the_wait_for_a_searcher() {
+    let cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    cluster.nodes[2..].iter().for_each(|node| node.server.stop());
+    for create in [create_call, create_partial_call] {
+        let mut call = create(&[&create_index(1, &[1])]);
+        call.options.timeout = Some(Duration::from_millis(300));
+        let (result, duration) = cluster.measure(cluster.client.search(call)).await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::Unavailable);
+        assert!(duration <= Duration::from_secs(1), "{duration:?}");
+    }
+}
