@@ -22,11 +22,10 @@ use crate::admission::{INDEX_WRITES_BYTES, OPERATION_BYTES};
 use crate::format::checkpoint::{StoredCheckpoint, fetch_checkpoints};
 use crate::format::head::{Head, StreamReference};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
-use crate::format::record::Record;
 use crate::handover::{HandoverOffer, request_offer};
 use crate::missing_head::{read_head_object, write_claim_marker};
 use crate::node::Node;
-use crate::recovery::get_replay;
+use crate::recovery::{decode_records, get_replay};
 use crate::shard::Shard;
 use crate::shard::history::{ClaimedHead, HistoryLoad, split_history};
 use crate::shard::id_hashes::IdPrefetch;
@@ -337,12 +336,7 @@ impl Takeover {
             .map(|lease| sealed_time.map(|time| time + lease.mul_f64(CLOCK_DRIFT_FACTOR)));
 
         let epoch = Epoch(head.epoch.0 + 1);
-        let records = head
-            .streams
-            .iter()
-            .zip(recoveries)
-            .map(|(stream, recovery)| (stream.epoch, recovery.records))
-            .collect();
+        let records = recoveries.into_iter().map(|recovery| recovery.records).collect();
         let (job_node, job_head) = (node.clone(), head.clone());
         let job = move || {
             restore_state(&job_node, &job_head, &manifest, epoch, checkpoints, records)
@@ -431,7 +425,7 @@ fn restore_state(
     manifest: &Manifest,
     epoch: Epoch,
     checkpoints: Vec<StoredCheckpoint>,
-    records: Vec<(Epoch, Vec<LogRecord>)>,
+    records: Vec<Vec<LogRecord>>,
 ) -> Result<ShardState> {
     let now = node.get_time();
     let mut state = ShardState::load(head, manifest, epoch, now);
@@ -439,28 +433,14 @@ fn restore_state(
         let checkpoint = AppliedCheckpoint::new(stored.decode(head.shard)?, &node.checkpoint_bytes);
         state.restore_checkpoint(&checkpoint, &stored.live_positions, now);
     }
-    for (record_epoch, log_records) in records {
-        for LogRecord { metadata, payload, .. } in log_records {
-            let (record, payload): (Record, _) = (Record::decode(&metadata)?, payload.decompress()?);
-            if record.first_sequence.0 != state.applied_sequence.0 + 1 {
-                return Err(format_error!(
-                    Corrupt,
-                    "the log of shard {} continues at sequence number {} after {}",
-                    head.shard,
-                    record.first_sequence,
-                    state.applied_sequence
-                ));
-            }
-            let overhead: usize = record
-                .writes
-                .iter()
-                .map(|writes| INDEX_WRITES_BYTES + writes.rows.len() * OPERATION_BYTES)
-                .sum();
-            let reservation = node.uncommitted_bytes.reserve_bytes(payload.len() + metadata.len() + overhead);
-            let uncommitted =
-                UncommittedRecord::new(&record, None, reservation, 0, node.environment.get_memory_budget());
-            state.apply_record(record, &payload, record_epoch, uncommitted, now);
-        }
+    for (record_epoch, record, payload, metadata_length) in decode_records(head, records)? {
+        let payload = payload.decompress()?;
+        let overhead: usize =
+            record.writes.iter().map(|writes| INDEX_WRITES_BYTES + writes.rows.len() * OPERATION_BYTES).sum();
+        let reservation = node.uncommitted_bytes.reserve_bytes(payload.len() + metadata_length + overhead);
+        let uncommitted =
+            UncommittedRecord::new(&record, None, reservation, 0, node.environment.get_memory_budget());
+        state.apply_record(record, &payload, record_epoch, uncommitted, now);
     }
     state.advance_views(state.applied_sequence, now, Vec::new());
     Ok(state)

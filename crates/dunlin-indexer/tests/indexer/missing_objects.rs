@@ -114,3 +114,30 @@ async fn lost_log_blocks_its_shards_until_it_is_restored_or_given_up() {
         cluster.assert_lines(&index, if is_restored { 6 } else { committed_count }).await;
     }
 }
+
+/// While a commit uploads its checkpoint, searches build segments beyond its sequence number, which it then includes.
+#[tokio::test(start_paused = true)]
+async fn keeps_new_writes_after_giving_up_a_log_whose_records_are_partly_committed() {
+    let config = dunlin_indexer::IndexerConfig { min_checkpoint_index_count: 1, ..create_short_config() };
+    let (cluster, index) = (Cluster::start(5, 1, config).await, create_index(1, 1));
+    let delay = std::time::Duration::from_millis(800);
+    cluster
+        .get_node(0)
+        .backend
+        .set_rule(move |_, key| key.starts_with("data-").then_some(Fault::Delay(delay)));
+    for _ in 0..20 {
+        cluster.write_documents(&create_index(2, 1), &create_lines(0..1)).await;
+        cluster.write_documents(&index, &create_lines(0..10)).await;
+        cluster.list_documents(&index).await;
+    }
+    cluster.kill_node(0);
+    cluster.sleep_seconds(2.0).await;
+    cluster.store.delete_objects(&cluster.list_keys("log-")).await.unwrap();
+    let (_, errors) = dunlin_indexer::verify_logs(&cluster.environment, &cluster.store).await.unwrap();
+    let fence_key = errors[0].message.split(['[', ']']).nth(1).unwrap();
+    cluster.store.put_object(fence_key, vec!["fence".into()]).await.unwrap();
+    cluster.assign_all_shards(cluster.start_node().await);
+    cluster.write_document(&index, create_put("new", "{}")).await.unwrap();
+    cluster.restart_all_nodes().await;
+    assert!(cluster.list_documents(&index).await.contains_key("new"));
+}
