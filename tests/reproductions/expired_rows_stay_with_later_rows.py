@@ -1,21 +1,12 @@
-"""Expired rows stay in results for as long as any later row of their segment, beyond the promised quarter of
-the period.
+"""Expired rows leave results within a quarter of the period, whatever later rows share their segment.
 
 Triggers, each with a retention of 20 s:
-- `skewed`: one bulk has a punctual row and a row dated 9 minutes ahead. The punctual row stays for 9.5
-  minutes.
+- `skewed`: one bulk has a punctual row and a row dated 9 minutes ahead.
 - `lowered`: two rows that arrive 45 s apart are merged under the default retention, which is then lowered.
-  At full scale a segment spans a day, so lowering 30d to 1h leaves rows up to a day late instead of 15
-  minutes.
-- With `--future`, which takes 12 minutes: one bulk has a row dated 605 s ahead and one dated 70 years
-  ahead. The first never expires. This case does not depend on a short retention.
-Cause: a segment expires with its latest row. `BuildJob::build_segments`
-(dunlin-indexer/src/shard/refresh.rs) splits rows by arrival class and not by retention window, and nothing
-splits a segment when the retention falls.
+- With `--future`, which takes 12 minutes: one bulk has a row dated 605 s ahead and one dated 70 years ahead.
 Control: the later rows are left out.
 """
 
-# Expected failure: depends on timing
 # Duration: 60 s
 
 import sys

@@ -1,15 +1,11 @@
-"""A damaged segment outlives its retention, because the merge that keeps failing on it marks it as merging.
+"""A damaged segment expires in time, although a merge keeps failing on it.
 
 Trigger: one bit of a segment is damaged, and the segment is due for a merge. Its index keeps receiving
 lines.
-Cause: dunlin-indexer/src/shard/merge.rs, `run_merge`, leaves `is_merging` set for 15 s after each failure,
-and the next refresh plans the merge again. shard/maintenance.rs, `list_expired_segments`, skips such a
-segment, so it expires only if a maintenance pass happens to fall between two attempts.
 Control: the segment is not damaged.
 """
 
-# Expected failure: depends on timing
-# Duration: 420 s
+# Duration: 90 s
 
 import os
 import time

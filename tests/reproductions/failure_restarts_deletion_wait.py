@@ -1,14 +1,10 @@
-"""On an idle shard, a crash of the owner delays a deletion by minutes instead of at most 25 s.
+"""On an idle shard, a crash of the owner delays a deletion by at most 25 s.
 
 Trigger: an indexer has run for 200 s when an index is deleted. Its shard gets no further write. 190 s
-later the indexer is killed and started again. The run takes 11 minutes.
-Cause: dunlin-indexer/src/state/objects.rs, `has_unrecorded_waits`, lets an idle shard record its served
-time only when the ownership has doubled in length. After hours of ownership a crash therefore repeats the
-whole wait: 5.5 minutes for a deletion, and an hour for the rewrite of a shared bundle.
+later the indexer is killed and started again. The run takes 10 minutes.
 Control: the indexer is not killed.
 """
 
-# Expected failure: depends on timing
 # Duration: 660 s
 
 import time

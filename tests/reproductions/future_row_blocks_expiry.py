@@ -2,15 +2,10 @@
 
 Trigger: one bulk holds a line dated slightly ahead and a line dated much further ahead. By default the
 first is dated now and the second 9 minutes ahead. With --far, the first is dated 10.2 minutes ahead (as
-with a wrong time zone) and the second in the year 2099, so the first never expires; that run takes 12
-minutes. The first line is dated under a day ahead.
-
-Cause: crates/dunlin-indexer/src/shard/refresh.rs, BuildJob::build_segments, groups rows only by
-ArrivalClass and gives each segment the largest timestamp of its class as retention_start. Only merges
-respect retention windows.
+with a wrong time zone) and the second in the year 2099; that run takes 12 minutes.
+Control: the second line is left out.
 """
 
-# Expected failure: depends on timing
 # Duration: 80 s
 
 import sys

@@ -15,6 +15,7 @@ use crate::format::entry::{ArrivalClass, Segment};
 
 const SECOND: i64 = 1_000_000_000;
 const MAX_WINDOW_SECONDS: u64 = 86_400;
+const MAX_EXACT_WINDOW_COUNT: i64 = 8;
 const MAX_INPUT_COUNT: usize = 64;
 /// A run of segments that has not grown for this long is merged further.
 const QUIET_PERIOD: i64 = 60 * SECOND;
@@ -61,10 +62,25 @@ impl MergeContext {
 }
 
 /// Rows within this distance of each other in `Segment::retention_start` may share a segment, so a row
-/// outlives its retention period by at most this long.
-fn get_window_length(retention_seconds: Option<u64>) -> i64 {
-    retention_seconds.map_or(MAX_WINDOW_SECONDS, |seconds| (seconds / 4).clamp(1, MAX_WINDOW_SECONDS)) as i64
+/// outlives its retention period by at most this long. With the error of `ArrivalHistory` that is a quarter of the period.
+pub(crate) fn get_window_length(retention_seconds: Option<u64>) -> i64 {
+    retention_seconds.map_or(MAX_WINDOW_SECONDS, |seconds| (seconds / 5).clamp(1, MAX_WINDOW_SECONDS)) as i64
         * SECOND
+}
+
+/// The rows of one build share a segment if this is equal. Distant windows are combined in ranges that double in length,
+/// so that arbitrary timestamps give few segments. Their rows expire individually.
+pub(crate) fn compute_build_window(
+    retention_start: Timestamp,
+    arrival_time: Timestamp,
+    window_length: i64,
+) -> i64 {
+    match retention_start.saturating_sub(arrival_time) {
+        distance if distance > MAX_EXACT_WINDOW_COUNT * window_length => {
+            i64::MAX - i64::from(distance.ilog2())
+        }
+        _ => retention_start.div_euclid(window_length),
+    }
 }
 
 pub(crate) fn classify_arrival(timestamp: Timestamp, arrival_time: Timestamp) -> ArrivalClass {

@@ -14,11 +14,12 @@ use dunlin_store::layout::{self, ParsedKey};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::arrival_history::ArrivalHistory;
 use super::entry::Change;
 
 /// Raise the version with that of any object that a head can reference, so that earlier releases refuse the shard.
-const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 3 };
-/// Version 1 lacks `ownership_lease`, which version 2 appends.
+const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 4 };
+/// Version 1 lacks `ownership_lease`, which version 2 appends. Version 4 appends `arrival_history`.
 const VERSION_1_OWNERSHIP_LEASE: Duration = Duration::from_secs(1);
 const CONCURRENT_READ_COUNT: usize = 64;
 
@@ -54,11 +55,13 @@ pub(crate) struct Head {
     /// The longest ownership lease of the writers of `streams`.
     #[serde(skip)]
     pub ownership_lease: Duration,
+    #[serde(skip)]
+    pub arrival_history: ArrivalHistory,
 }
 
 impl Head {
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        HEAD_FORMAT.encode_record(&(self, self.ownership_lease)).map(Bytes::from)
+        HEAD_FORMAT.encode_record(&(self, self.ownership_lease, &self.arrival_history)).map(Bytes::from)
     }
 
     /// A shard without a head object is empty and released.
@@ -70,14 +73,15 @@ impl Head {
                 let head = RecordFormat { version: 1, ..HEAD_FORMAT }.decode_record(bytes);
                 head.map(|head| (head, VERSION_1_OWNERSHIP_LEASE))
             };
-            let decoded = RecordFormat { version: 2, ..HEAD_FORMAT }.decode_record(bytes);
-            decoded.or_else(decode_version_1).map_err(|_| error.add_context(&key))
+            let decoded = RecordFormat { version: 3, ..HEAD_FORMAT }.decode_compatible_record(2, bytes);
+            let decoded = decoded.or_else(decode_version_1).map_err(|_| error.add_context(&key));
+            decoded.map(|(head, ownership_lease)| (head, ownership_lease, ArrivalHistory::default()))
         });
-        let (head, ownership_lease): (Self, Duration) = decoded?;
+        let (head, ownership_lease, arrival_history): (Self, _, _) = decoded?;
         if head.shard != shard {
             return Err(format_error!(Corrupt, "{key} holds the head of shard {}", head.shard));
         }
-        Ok(Self { ownership_lease, ..head })
+        Ok(Self { ownership_lease, arrival_history, ..head })
     }
 }
 

@@ -1,5 +1,6 @@
 //! What an indexer stores. `docs/storage.md` describes these formats; a change to a type needs a new version.
 
+pub(crate) mod arrival_history;
 pub(crate) mod bundle;
 pub(crate) mod checkpoint;
 pub(crate) mod entry;

@@ -262,7 +262,7 @@ impl Shard {
             || state.has_forgotten_ids()
             || committer.has_removed_ids
             || committer.manifest.has_overridden_ids()
-            || objects.has_unrecorded_waits(self.node.get_time());
+            || objects.has_unrecorded_waits();
         (has_changes
             && (has_interval_ended
                 || self.needs_early_commit(&state)
@@ -358,10 +358,12 @@ impl Shard {
 
         let stream =
             StreamReference { stream: self.log.get_stream_id(), epoch: self.epoch, start: replay_start };
+        let arrival_history = self.state.lock().arrival_history.clone();
         let head = Head {
             shard: self.id,
             swap_count: committer.swap_count + 1,
             ownership_lease: dunlin_core::limits::OWNERSHIP_LEASE,
+            arrival_history,
             writer: node.membership.get_node_id(),
             epoch: self.epoch,
             streams: vec![stream],

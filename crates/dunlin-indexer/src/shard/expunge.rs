@@ -29,16 +29,22 @@ fn lower_expunge_times(
         .filter(|live| live.segment.get_deleted_count() > 0)
         .map(|live| (live.segment.index, live.segment.get_id()))
         .collect();
-    for &(uuid, id) in &segments {
-        state.merge_candidates.add_index(uuid);
-        if state.expunge_times.get(&(uuid, id)).is_none_or(|&current_time| time < current_time) {
-            state.expunge_times.insert((uuid, id), time);
-            state.changed_keys.insert(Key::ExpungeTime(uuid, id));
-            // `changed_keys` alone starts no commit.
-            state.changed_segments.insert(id, uuid);
-        }
-    }
+    segments.iter().for_each(|&segment| lower_expunge_time(state, segment, time));
     segments
+}
+
+pub(super) fn lower_expunge_time(
+    state: &mut ShardState,
+    (uuid, id): (IndexUuid, SegmentId),
+    time: Timestamp,
+) {
+    state.merge_candidates.add_index(uuid);
+    if state.expunge_times.get(&(uuid, id)).is_none_or(|&current_time| time < current_time) {
+        state.expunge_times.insert((uuid, id), time);
+        state.changed_keys.insert(Key::ExpungeTime(uuid, id));
+        // `changed_keys` alone starts no commit.
+        state.changed_segments.insert(id, uuid);
+    }
 }
 
 impl Shard {

@@ -4,15 +4,18 @@
 //! a probe that started after the decision has confirmed the ownership.
 
 mod damaged_bundle;
+mod row_expiry;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dunlin_core::{ErrorKind, IndexUuid, MonotonicTime, Result, SegmentId, Timestamp};
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_store::layout::{self, ParsedKey};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Notify;
 
 use super::Shard;
 use super::history::History;
@@ -23,8 +26,10 @@ use crate::state::index::LiveSegment;
 use crate::state::objects::{ObjectTable, TICKS_PER_VIEW_LEASE};
 
 const CONCURRENT_READ_COUNT: usize = 16;
+/// After a change of a retention period, so that many changes share one round.
+const RETENTION_CHANGE_DELAY: Duration = Duration::from_secs(1);
 
-/// Only committed segments outside merges qualify: a successor would not find any other.
+/// Only committed segments qualify: a successor would not find any other.
 fn list_expired_segments(
     state: &ShardState,
     objects: &ObjectTable,
@@ -36,7 +41,7 @@ fn list_expired_segments(
                 u64::try_from(now.saturating_sub(live.segment.retention_start).div_euclid(1_000_000_000));
             index.settings.retention_seconds.zip(age_seconds.ok()).is_some_and(|(period, age)| age >= period)
                 && live.segment.get_object().is_some_and(|object| !objects.is_uncommitted(object))
-                && !(live.is_merging || live.is_expired)
+                && !live.is_expired
         };
         index.segments.iter().filter(is_due).map(|live| (index.uuid, live.segment.get_id()))
     })
@@ -48,6 +53,8 @@ impl Shard {
         if !self.node.clock.is_synchronized() {
             self.node.retry_until_success("reading the store's time", || self.measure_store_time()).await;
         }
+        let state = &mut *self.state.lock();
+        state.arrival_history.start_history(state.applied_sequence, self.node.clock.get_arrival_time());
     }
 
     async fn measure_store_time(&self) -> Result<()> {
@@ -76,7 +83,50 @@ pub(super) struct GarbageCollector<'a> {
 impl GarbageCollector<'_> {
     pub(super) async fn run_maintenance(&self, serving_time: MonotonicTime) {
         // These are concurrent because a maintenance round can wait for the store for minutes.
-        futures::join!(self.measure_served_time(), self.run_maintenance_rounds(serving_time));
+        futures::join!(
+            self.measure_served_time(),
+            self.run_expiry_rounds(),
+            self.run_maintenance_rounds(serving_time)
+        );
+    }
+
+    fn report_result(&self, activity: &str, result: Result<()>) {
+        if let Err(error) = result {
+            self.shard.node.report_error(format_args!("{activity} of shard {}", self.shard.id), &error);
+        }
+    }
+
+    /// The expiry of whole segments reads no data object, so it does not wait for that of rows.
+    async fn run_expiry_rounds(&self) {
+        let node = &self.shard.node;
+        let (retention_signal, round_signal) =
+            (self.shard.state.lock().retention_signal.clone(), Notify::new());
+        let segment_rounds = async {
+            loop {
+                let interval = node.environment.apply_jitter(node.config.maintenance_interval);
+                if node.environment.run_with_timeout(interval, retention_signal.notified()).await.is_some() {
+                    node.environment.sleep(RETENTION_CHANGE_DELAY).await;
+                }
+                if !self.shard.is_serving() {
+                    continue;
+                }
+                if node.clock.needs_measurement() {
+                    self.report_result(
+                        "reading the store's time",
+                        node.clock.measure_offset(&node.store).await,
+                    );
+                }
+                self.report_result("applying retention", self.expire_segments().await);
+                round_signal.notify_one();
+            }
+        };
+        let row_rounds = async {
+            loop {
+                round_signal.notified().await;
+                self.report_result("expiring rows", self.expire_rows().await);
+            }
+        };
+        futures::join!(segment_rounds, row_rounds);
     }
 
     async fn measure_served_time(&self) {
@@ -91,13 +141,6 @@ impl GarbageCollector<'_> {
 
     async fn run_maintenance_rounds(&self, serving_time: MonotonicTime) {
         let node = &self.shard.node;
-        let report_result = |activity, result: Result<()>| {
-            result
-                .inspect_err(|error| {
-                    node.report_error(format_args!("{activity} of shard {}", self.shard.id), error)
-                })
-                .is_ok()
-        };
         // By then, no view of an earlier owner is left.
         let lease_end = serving_time + node.config.get_deletion_delay();
         let mut sweep_time = serving_time;
@@ -111,19 +154,15 @@ impl GarbageCollector<'_> {
             while self.shard.state.lock().tombstones.remove_expired_group(node.get_time()) {
                 tokio::task::yield_now().await;
             }
-            if node.clock.needs_measurement() {
-                report_result("reading the store's time", node.clock.measure_offset(&node.store).await);
-            }
-            report_result("applying retention", self.expire_segments().await);
-            report_result("rewriting bundles", self.rewrite_sparse_bundles().await);
+            self.report_result("rewriting bundles", self.rewrite_sparse_bundles().await);
             let now = node.get_time();
             if now >= sweep_time {
                 unlisted_prefixes = layout::list_data_prefixes(self.shard.id);
                 sweep_time = if now < lease_end { lease_end } else { now + node.config.sweep_interval };
             }
             let result = self.find_orphans(&mut unlisted_prefixes, &mut undeleted_objects, lease_end).await;
-            report_result("listing objects", result);
-            report_result("deleting objects", self.delete_garbage(&mut undeleted_objects).await);
+            self.report_result("listing objects", result);
+            self.report_result("deleting objects", self.delete_garbage(&mut undeleted_objects).await);
         }
     }
 
@@ -146,6 +185,13 @@ impl GarbageCollector<'_> {
         self.shard.merges.request_planning();
     }
 
+    /// The store's clock may have been wrong at the last measurement, and the wall clock since then.
+    async fn confirm_expiry_time(&self, time: Timestamp) -> Result<Timestamp> {
+        let node = &self.shard.node;
+        node.clock.measure_offset(&node.store).await?;
+        Ok(time.min(node.clock.get_expiry_time()))
+    }
+
     /// An expiry is logged like a write, since the outcomes of later writes depend on it.
     async fn expire_segments(&self) -> Result<()> {
         let now = self.shard.node.clock.get_expiry_time();
@@ -153,9 +199,7 @@ impl GarbageCollector<'_> {
         {
             return Ok(());
         }
-        // The store's clock may have been wrong at the last measurement, and the wall clock since then.
-        self.shard.node.clock.measure_offset(&self.shard.node.store).await?;
-        let now = now.min(self.shard.node.clock.get_expiry_time());
+        let now = self.confirm_expiry_time(now).await?;
         self.shard
             .write_metadata(|state, record| {
                 record.expired_segments =

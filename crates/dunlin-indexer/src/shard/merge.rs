@@ -1,7 +1,7 @@
 //! Runs the merges that `merge_policy` chooses.
 //!
 //! Invariant: a merge changes no visible row. Its output replaces its inputs in one change of the segment
-//! list, and takes over the deletes that reached them meanwhile.
+//! list, and takes over the deletes that reached them meanwhile. It is discarded if an input has expired.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -216,11 +216,15 @@ impl Merger<'_> {
         }
     }
 
-    /// Applies `convert` to the inputs as they are now. `None` if their index has been deleted.
+    /// Applies `convert` to the inputs as they are now. `None` if one has expired, or their index has been deleted.
     fn map_inputs<T>(&self, merge: &Merge, convert: impl Fn(&LiveSegment) -> T) -> Option<Vec<T>> {
         let state = self.shard.state.lock();
         let index = state.indexes.get(&merge.index)?;
-        merge.inputs.iter().map(|&id| index.get_segment(id).map(&convert)).collect()
+        merge
+            .inputs
+            .iter()
+            .map(|&id| index.get_segment(id).filter(|live| !live.is_expired).map(&convert))
+            .collect()
     }
 
     async fn execute_merge(&self, merge: &Merge) -> Result<()> {
@@ -306,6 +310,9 @@ impl Merger<'_> {
 
         let mut state = self.shard.state.lock();
         let Some(index) = state.indexes.get_mut(&merge.index) else { return Ok(()) };
+        if merge.inputs.iter().any(|&id| index.get_segment(id).is_none_or(|live| live.is_expired)) {
+            return Ok(());
+        }
         let mut change = index.create_list_change();
         let replaced: Vec<LiveSegment> =
             merge.inputs.iter().filter_map(|&id| index.remove_segment(id)).collect();

@@ -21,7 +21,7 @@ use super::{Phase, Shard};
 use crate::accounting::ByteCounter;
 use crate::format::entry::{ArrivalClass, Key, Segment, decode_deleted_rows, encode_deleted_rows};
 use crate::format::record::RowAddress;
-use crate::merge_policy::classify_arrival;
+use crate::merge_policy::{classify_arrival, compute_build_window, get_window_length};
 use crate::segment_storage::PinnedSegment;
 use crate::state::ShardState;
 use crate::state::id_filter::IdHashes;
@@ -88,6 +88,7 @@ pub(super) struct BuildJob {
     superseded_sequences: Arc<HashSet<SequenceNumber>>,
     mapping: Arc<Mapping>,
     separates_late_rows: bool,
+    window_length: i64,
     id_hash_bytes: ByteCounter,
 }
 
@@ -97,9 +98,9 @@ impl BuildJob {
     }
 
     pub(super) fn build_segments(self) -> Result<Vec<NewSegment>> {
-        let mut classes = BTreeMap::<ArrivalClass, (Vec<InputRow<'_>>, Timestamp)>::new();
+        let mut classes = BTreeMap::<(ArrivalClass, i64), (Vec<InputRow<'_>>, Timestamp)>::new();
         // The cache misses of this pass overlap, which those of the next could not.
-        let row_count = self.records.iter().map(|record| record.get_writes().rows.len()).sum();
+        let mut row_count = self.records.iter().map(|record| record.get_writes().rows.len()).sum();
         for record in &self.records {
             for row in record
                 .get_writes()
@@ -111,11 +112,14 @@ impl BuildJob {
                 if !self.separates_late_rows {
                     class = class.min(ArrivalClass::Current);
                 }
-                let (rows, retention_start) = classes.entry(class).or_insert_with(|| {
-                    let capacity = if class == ArrivalClass::Current { row_count } else { 0 };
+                let row_start = row.timestamp.max(record.applied.arrival_time);
+                let window = compute_build_window(row_start, record.applied.arrival_time, self.window_length);
+                let (rows, retention_start) = classes.entry((class, window)).or_insert_with(|| {
+                    let capacity =
+                        if class == ArrivalClass::Current { std::mem::take(&mut row_count) } else { 0 };
                     (Vec::with_capacity(capacity), Timestamp::MIN)
                 });
-                *retention_start = (*retention_start).max(row.timestamp).max(record.applied.arrival_time);
+                *retention_start = row_start.max(*retention_start);
                 rows.push(InputRow {
                     timestamp: row.timestamp,
                     sequence: row.sequence,
@@ -127,7 +131,7 @@ impl BuildJob {
             }
         }
         let mut segments = Vec::with_capacity(classes.len());
-        for (arrival_class, (rows, retention_start)) in classes {
+        for ((arrival_class, _), (rows, retention_start)) in classes {
             for (built, hashes) in build_segments(|| self.shard.allocate_segment_id(), &self.mapping, &rows)?
             {
                 let id_hashes =
@@ -299,6 +303,7 @@ impl Shard {
             superseded_sequences: Arc::default(),
             mapping: index.settings.mapping.clone(),
             separates_late_rows,
+            window_length: get_window_length(index.settings.retention_seconds),
             id_hash_bytes: self.node.id_hash_bytes.clone(),
         };
         job_records.map(create_job).collect()

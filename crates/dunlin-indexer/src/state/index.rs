@@ -89,6 +89,8 @@ pub(crate) struct LiveSegment {
     pub is_refresh_output: bool,
     /// Its expiry has been logged. Look-ups and merges ignore it, and views drop it at that sequence number.
     pub is_expired: bool,
+    /// This owner has logged the expiry of every row whose retention period starts before this.
+    pub scanned_until: Timestamp,
 }
 
 impl LiveSegment {
@@ -100,6 +102,7 @@ impl LiveSegment {
             id_hashes: None,
             is_merging: false,
             is_expired: false,
+            scanned_until: Timestamp::MIN,
         }
     }
 

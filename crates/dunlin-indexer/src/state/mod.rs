@@ -31,11 +31,13 @@ use dunlin_core::{
 use dunlin_log::LogPosition;
 use dunlin_protocol::{ObjectId, SegmentEntry};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use self::index::{AppliedRecord, BufferedWrites, Index, LiveSegment};
 use self::tombstones::Tombstones;
 use self::views::{ListChange, Views};
 use crate::accounting::{Reservation, WriteRate};
+use crate::format::arrival_history::ArrivalHistory;
 use crate::format::entry::{IndexSettings, Key, SenderState, Value};
 use crate::format::head::Head;
 use crate::format::manifest::Manifest;
@@ -115,6 +117,9 @@ pub(crate) struct ShardState {
     /// With the time of the sender's last batch.
     pub senders: HashMap<NodeId, (SenderState, MonotonicTime)>,
     pub tombstones: Tombstones,
+    pub arrival_history: ArrivalHistory,
+    /// Notified when an index's retention period changes.
+    pub retention_signal: Arc<Notify>,
     /// Once `is_catalog_loaded`, it may lack the entries that are not among `changed_keys`.
     pub catalog: BTreeMap<Box<str>, Bytes>,
     /// Whether the catalog service has read the entries, and so keeps them itself.
@@ -153,6 +158,8 @@ impl ShardState {
             unmatched_expiries: HashSet::default(),
             senders: HashMap::default(),
             tombstones: Tombstones::load(&manifest.tombstones, now),
+            arrival_history: head.arrival_history.clone(),
+            retention_signal: Arc::default(),
             catalog: BTreeMap::new(),
             is_catalog_loaded: false,
             expunge_times: BTreeMap::new(),
@@ -166,6 +173,7 @@ impl ShardState {
             state.load_entry(key, value, now);
         }
         state.changed_keys.clear();
+        state.arrival_history.truncate_after(head.sequence);
         for &(uuid, sequence) in &head.refreshed_sequences {
             state.indexes.entry(uuid).and_modify(|index| index.refreshed_sequence = sequence);
         }
@@ -292,6 +300,9 @@ impl ShardState {
         for (uuid, settings) in record.index_changes {
             self.change_index(uuid, settings, last_sequence);
         }
+        if record.writes.iter().any(|writes| !writes.rows.is_empty()) {
+            self.arrival_history.record_arrival(last_sequence, arrival_time);
+        }
         let applied = Arc::new(AppliedRecord {
             epoch,
             arrival_time,
@@ -338,6 +349,9 @@ impl ShardState {
         };
         let index = self.indexes.entry(uuid).or_insert_with(|| Box::new(Index::new(uuid, settings.clone())));
         if settings.version > index.settings.version {
+            if settings.retention_seconds != index.settings.retention_seconds {
+                self.retention_signal.notify_one();
+            }
             index.settings = settings;
         }
         self.views.lock().lists.entry(uuid).or_default().metadata_version = index.settings.version;

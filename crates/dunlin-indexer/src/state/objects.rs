@@ -82,8 +82,6 @@ pub(crate) struct ObjectTable {
     /// Commits that have begun, and that a head has confirmed.
     snapshot_count: u64,
     confirmed_count: u64,
-    commit_time: MonotonicTime,
-    ownership_start_time: MonotonicTime,
     /// The served time at the last call of `advance_served_time`, and the time of that call.
     last_tick: (Duration, MonotonicTime),
     /// The served time advances by at most this much after `last_tick`.
@@ -112,8 +110,6 @@ impl ObjectTable {
             changed_objects: BTreeSet::new(),
             snapshot_count: 0,
             confirmed_count: 0,
-            commit_time: serving_time,
-            ownership_start_time: serving_time,
             last_tick: (head.served_time, serving_time),
             max_tick_duration: config.get_deletion_delay() / TICKS_PER_VIEW_LEASE * 2,
             first_undecided_object,
@@ -148,14 +144,11 @@ impl ObjectTable {
         self.last_tick = (served_time, now.max(self.last_tick.1));
     }
 
-    /// Whether the shard has to commit, so that a successor knows how long objects have waited. An idle shard does
-    /// so each time that its ownership has doubled in length, so at most half of that time goes unrecorded.
-    pub(crate) fn has_unrecorded_waits(&self, now: MonotonicTime) -> bool {
-        let has_waits =
-            !self.sparse_bundles.is_empty() || self.garbage.values().any(|garbage| !garbage.is_page);
-        has_waits
-            && (!self.changed_objects.is_empty()
-                || now - self.commit_time >= self.commit_time - self.ownership_start_time)
+    /// Whether the shard has to commit, so that a successor knows how long objects have waited. A crash then loses
+    /// at most one commit interval of that time.
+    pub(crate) fn has_unrecorded_waits(&self) -> bool {
+        self.sparse_bundles.len() > self.erasure_times.len()
+            || self.garbage.values().any(|garbage| !garbage.is_page)
     }
 
     /// The manifest's changes for a commit that begins now.
@@ -216,7 +209,7 @@ impl ObjectTable {
         now: MonotonicTime,
     ) {
         let served_time = self.get_served_time(now);
-        (self.confirmed_count, self.commit_time) = (self.snapshot_count, now);
+        self.confirmed_count = self.snapshot_count;
         self.pages = pages.into_iter().collect();
         self.first_undecided_object = next_object;
         for (object, byte_count) in changes.new_bundles {

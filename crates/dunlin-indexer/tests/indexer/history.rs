@@ -36,10 +36,12 @@ async fn write_history(retention_seconds: Option<u64>) -> (Cluster, Arc<IndexMet
         let bytes = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
         let uuid_offset = bytes.windows(4).position(|window| window == ENCODED_UUID);
         if bytes.starts_with(b"DLMP") {
-            pages.push((uuid_offset, key, bytes));
+            let name = key.rsplit('/').next().unwrap().to_owned();
+            pages.push(((uuid_offset, std::cmp::Reverse(name)), key, bytes));
         }
     }
     // The first page starts with the index's own entry, in which the UUID comes earlier than in a segment's.
+    // The last page ends with the sender's entry, and is the newest.
     let (_, key, bytes) = pages.into_iter().max().unwrap();
     (cluster, index, key, bytes)
 }

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod client_ids;
 mod erasure;
+mod expiry;
 mod expunges;
 mod failover;
 mod files;
