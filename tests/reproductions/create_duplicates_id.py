@@ -2,12 +2,8 @@
 
 Trigger: an index with `id_window: 5m` has over 4,000,000 ids, its indexer restarts, and `create` reuses an
 id 5 minutes after its arrival. The control sets `id_window: -1`. It takes about 6 minutes.
-
-Cause: the look-up (dunlin-indexer/src/state/lookup.rs) skips a segment whose hashes are not in memory if
-`IdWindow::includes_segment` (state/id_window.rs) is false.
 """
 
-# Expected failure: depends on timing
 # Duration: 320 s
 
 import signal

@@ -3,11 +3,8 @@
 Trigger: a data stream has 4,100,000 ids (with `--plain`, a plain index has 40,100,000) and gets no write
 for 15 minutes, so its owner unloads the id hashes. The control has 3,900,000 ids. It takes 16 to 19
 minutes.
-
-Cause: as in k1_create_duplicates_id.py, which is quicker.
 """
 
-# Expected failure: depends on timing
 # Duration: 1020 s
 
 import sys

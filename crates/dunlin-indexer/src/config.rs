@@ -42,6 +42,9 @@ pub struct IndexerConfig {
     pub id_window_threshold: u64,
     /// The same for the default window of an index that sets none. The default `max_id_hash_bytes` holds this many ids.
     pub default_id_window_threshold: u64,
+    /// A batch's `create` operations are also looked up outside the id windows if their count times their indexes' ids is
+    /// at most this. That bounds the filter chunks and false positives that it reads.
+    pub max_exact_create_cost: u64,
     /// A shorter id window is raised to this.
     pub min_id_window_seconds: u32,
     /// The input of one merge, and so the size of a segment.
@@ -89,6 +92,7 @@ impl Default for IndexerConfig {
             max_scanned_id_count: 32_000_000,
             id_window_threshold: 4_000_000,
             default_id_window_threshold: 40_000_000,
+            max_exact_create_cost: 128_000_000,
             min_id_window_seconds: limits::MIN_ID_WINDOW_SECONDS,
             max_merge_bytes: 128 << 20,
             hot_index_bytes_per_second: 8 << 20,

@@ -25,7 +25,8 @@ pub struct IndexMetadata {
     /// A row is kept this long after the later of its timestamp and its arrival; `None` keeps it forever.
     pub retention_seconds: Option<u64>,
     /// In a large index, a `create` is compared only with the rows that arrived this recently or have its timestamp.
-    /// With `None`, the default window applies from a larger size. See also `limits::UNLIMITED_ID_WINDOW_SECONDS`.
+    /// With `None`, the default window applies from a larger size, to the batches that accept it.
+    /// See also `limits::UNLIMITED_ID_WINDOW_SECONDS`.
     pub id_window_seconds: Option<u32>,
     pub creation_time: Timestamp,
 }

@@ -34,6 +34,8 @@ pub struct WriteBatch {
     /// The write has passed admission as a whole, and its other batches may be logged already. So this one is
     /// delayed only at the owner's hard limits.
     pub is_admitted: bool,
+    /// A large index that sets no id window may compare a `create` with the default one.
+    pub accepts_id_window: bool,
     /// Shortens the owner's wait for admission and look-ups, so that a refusal arrives before the sender's deadline.
     pub admission_timeout: Option<std::time::Duration>,
     /// A hash of the API key's id.

@@ -164,6 +164,7 @@ impl Router {
             shard,
             wait_until_visible: write.wait_until_visible,
             is_admitted,
+            accepts_id_window: write.accepts_id_window,
             tenant: write.tenant,
             indexes: plan.indexes.iter().map(describe_index).collect(),
             operations,

@@ -23,6 +23,8 @@ pub struct BulkWrite {
     pub key_id: Option<String>,
     /// Limits the indexes that the write creates.
     pub index_quota: Option<Arc<IndexQuota>>,
+    /// See `WriteBatch::accepts_id_window`.
+    pub accepts_id_window: bool,
     /// Replaces `WRITE_TIMEOUT` if it is longer.
     pub min_timeout: std::time::Duration,
 }

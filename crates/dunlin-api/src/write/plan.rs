@@ -31,6 +31,7 @@ const MAX_INLINE_ACTION_COUNT: usize = 32_768;
 const MAX_TARGET_COUNT: usize = 100_000;
 /// Before date math is evaluated. Every item may repeat the name.
 pub(super) const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
+const ID_WINDOW_HEADER: &str = "x-dunlin-id-window";
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -206,6 +207,8 @@ impl WritePlan {
         if request.privileges == Privileges::CREATE_DOC && has_rsyslog_headers(request.head) {
             self.write.min_timeout = RSYSLOG_RETRY_TIMEOUT.saturating_sub(request.start_time.elapsed());
         }
+        self.write.accepts_id_window =
+            request.head.headers.get(ID_WINDOW_HEADER).is_some_and(|value| value == "true");
         let write = Arc::new(self.write);
         let write_items = async {
             let mut outcome = run_metered_write(request, &write).await?;

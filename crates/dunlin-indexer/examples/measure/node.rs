@@ -35,6 +35,7 @@ pub fn create_batch(shard: ShardId, number: u64) -> WriteBatch {
         tenant: None,
         continuations: Vec::new(),
         admission_timeout: None,
+        accepts_id_window: false,
         payload: dunlin_protocol::BatchPayload::compress(Vec::new()).unwrap(),
     }
 }

@@ -234,22 +234,31 @@ impl Shard {
         if operations.iter().all(|operation| operation.id.is_empty()) {
             return windows;
         }
-        let mut state = self.state.lock();
+        let (mut state, mut exact_cost) = (self.state.lock(), 0);
         for (batch_index, uuid) in (0..).zip(batch.indexes.iter().map(|index| index.uuid)) {
             let Some(index) = state.indexes.get_mut(&uuid) else { continue };
             let Some(mut window) = self.node.find_id_window(index) else { continue };
             let operations = operations
                 .iter()
                 .filter(|operation| operation.index == batch_index && !operation.id.is_empty());
+            let is_accepted = batch.accepts_id_window || index.settings.id_window_seconds.is_some();
             if operations.clone().all(|operation| {
-                matches!((&operation.action, operation.condition), (Action::Create, WriteCondition::None))
+                is_accepted
+                    && matches!(
+                        (&operation.action, operation.condition),
+                        (Action::Create, WriteCondition::None)
+                    )
             }) {
+                exact_cost += operations.clone().count() as u64 * index.count_client_ids();
                 window.add_timestamps(operations.map(|operation| operation.timestamp));
                 windows.insert(uuid, window);
             } else {
                 index.last_exact_write_time = Some(self.node.get_time());
             }
         }
+        windows
+            .values_mut()
+            .for_each(|window| window.is_exact = exact_cost <= self.node.config.max_exact_create_cost);
         windows
     }
 

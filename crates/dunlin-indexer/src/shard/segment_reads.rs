@@ -18,7 +18,7 @@ use crate::state::get_memory::GetMemory;
 use crate::state::lookup::{FoundRow, Lookups, SegmentRead, SegmentRows, may_hold_row};
 
 const CONCURRENT_SEGMENT_COUNT: usize = 64;
-/// A get, or a write to an index with an id window, reads the segments' filters and not their hashes
+/// A get, or a write to an index past the size for an id window, reads the segments' filters and not their hashes
 /// if it has this many unloaded hashes for each of its ids.
 const MIN_UNLOADED_IDS_PER_GET: u64 = 1 << 20;
 /// A write reads no further source after this many estimated bytes, since its updates would exceed their limit.
@@ -57,9 +57,13 @@ impl Shard {
             let window = lookups.windows.get(&uuid).cloned();
             let prefers_filters = window.is_none()
                 && self.state.lock().indexes.get(&uuid).is_some_and(|index| {
-                    index.count_client_ids() >= self.node.config.get_max_id_count()
-                        || ((deadline.is_none() || self.node.find_id_window(index).is_some())
-                            && index.count_unloaded_ids() >= ids.len() as u64 * MIN_UNLOADED_IDS_PER_GET)
+                    let is_full = index.count_client_ids() >= self.node.config.get_max_id_count();
+                    let has_few_ids =
+                        index.count_unloaded_ids() >= ids.len() as u64 * MIN_UNLOADED_IDS_PER_GET;
+                    match deadline {
+                        None => is_full || has_few_ids,
+                        Some(_) => has_few_ids && (is_full || self.node.find_id_window(index).is_some()),
+                    }
                 });
             if prefers_filters {
                 lookups.unscanned_indexes.insert(uuid);

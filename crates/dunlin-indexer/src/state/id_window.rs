@@ -1,9 +1,9 @@
 //! Bounds the ids that a `create` is compared with in a large index.
 //!
 //! Invariants: a window only excuses segments from being loaded, and only for `create`. Whether it applies depends
-//! only on the index's own settings and id count.
+//! only on the index's own settings and id count, and for an index that sets none, on the client's consent.
 //! A retry has its first attempt's timestamp or comes soon after it, so it is always found. An id that is reused
-//! later with another timestamp may get a second row; every look-up without a window finds both.
+//! later with another timestamp may get a second row; every look-up without a window finds both, and returns the first.
 //! `journal/id-lookup.md` says why no exact design fits.
 
 use dunlin_core::{Timestamp, limits};
@@ -16,6 +16,8 @@ pub(crate) struct IdWindow {
     start_time: Timestamp,
     /// The writes' timestamps below `start_time`, ascending.
     old_timestamps: Vec<Timestamp>,
+    /// The segments outside the window are consulted too, through their own filters.
+    pub is_exact: bool,
 }
 
 impl IdWindow {
@@ -35,7 +37,7 @@ impl IdWindow {
             _ => return None,
         };
         let start_time = now.saturating_sub(i64::from(seconds) * 1_000_000_000);
-        Some(Self { start_time, old_timestamps: Vec::new() })
+        Some(Self { start_time, old_timestamps: Vec::new(), is_exact: false })
     }
 
     pub(crate) fn add_timestamps(&mut self, timestamps: impl IntoIterator<Item = Timestamp>) {

@@ -158,8 +158,11 @@ impl Lookups {
             }
         }
         rows.sort_unstable_by_key(|row| row.address.sequence);
-        let newest_row = rows.pop();
-        Ok(newest_row.map(|row| FoundRow { older_rows: rows.iter().map(|row| row.address).collect(), ..row }))
+        // A `create` outside an id window adds a row of version 1, which must not hide a stored one.
+        let position = rows.iter().rposition(|row| row.version > 1).unwrap_or(0);
+        let current_row = (!rows.is_empty()).then(|| rows.remove(position));
+        Ok(current_row
+            .map(|row| FoundRow { older_rows: rows.iter().map(|row| row.address).collect(), ..row }))
     }
 
     /// The segments that may hold `id`, newest first. There are none while a scan of the index is missing.
@@ -187,7 +190,8 @@ impl Lookups {
         let may_exist = !is_index_checked
             || index.id_filter.may_contain(hash)
             || scan.is_some_and(|scan| scan.matches.contains_key(&hash));
-        if !may_exist && generated_id.is_none() {
+        let is_exact = window.is_some_and(|window| window.is_exact);
+        if !may_exist && !is_exact && generated_id.is_none() {
             return Vec::new();
         }
         let may_hold_id = |live: &&LiveSegment| {
@@ -200,7 +204,8 @@ impl Lookups {
                 Some(hashes) => hashes.contains_hash(hash),
                 None => self.get_id_check(index, live).may_hold_hash(summary, hash),
             };
-            (may_exist && !is_excused(live) && may_hold_hash())
+            let is_consulted = if is_excused(live) { is_exact } else { may_exist };
+            (is_consulted && may_hold_hash())
                 || generated_id.is_some_and(|id| may_hold_row(summary, id.timestamp, id.sequence))
         };
         index.segments.iter().rev().filter(|live| !live.is_expired).filter(may_hold_id).collect()

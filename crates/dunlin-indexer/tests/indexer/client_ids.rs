@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dunlin_core::ErrorKind;
 use dunlin_indexer::IndexerConfig;
-use dunlin_protocol::{Action, BatchIndex, IndexMetadata, ViewRequirement, WriteEffect};
+use dunlin_protocol::{Action, BatchIndex, IndexMetadata, ViewRequirement, WriteBatch, WriteEffect};
 use futures::future::join_all;
 
 use crate::harness::*;
@@ -115,6 +115,7 @@ async fn id_window_bounds_look_ups_and_still_finds_retries() {
         max_id_hash_bytes: 40_000,
         max_scanned_id_count: 0,
         id_window_threshold: 2_000,
+        max_exact_create_cost: 15_000,
         max_merge_bytes: 16,
         ..create_short_config()
     };
@@ -147,11 +148,12 @@ async fn id_window_bounds_look_ups_and_still_finds_retries() {
     let receipt = cluster.write_document(&index, create_put("id-8000", "{}")).await.unwrap();
     assert_eq!((receipt.effect, receipt.version), (WriteEffect::Updated, 2));
 
-    // Outside the window, a `create` with another timestamp makes a second row. Reads by id get the newer, and deletes remove both.
+    assert_conflicts(&cluster, &index, &[create_insert("id-5", r#"{"n":2}"#)]).await;
+    // In a larger batch, a `create` with another timestamp makes a second row. Reads by id get the older, and deletes remove both.
     let writes = [create_insert("id-5", r#"{"n":2}"#), create_insert("id-6", r#"{"n":2}"#)];
     assert_eq!(write_effects(&writes).await, [WriteEffect::Created; 2]);
     for id in ["id-5", "id-6"] {
-        assert_eq!(cluster.get_document(&index, id).await, Some((1, r#"{"n":2}"#.into())));
+        assert_eq!(cluster.get_document(&index, id).await, Some((1, "{}".into())));
         assert_eq!(write_effects(&[create_delete(id)]).await, [WriteEffect::Deleted]);
         cluster.sleep_seconds(200.0).await;
         assert_eq!(cluster.get_document(&index, id).await, None);
@@ -180,22 +182,25 @@ async fn small_stream_is_exact_when_another_index_fills_the_memory() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unlimited_id_window_is_exact_at_any_size() {
+async fn plain_index_and_unlimited_id_window_are_exact_at_any_size() {
     let config = IndexerConfig {
         max_id_hash_bytes: 0,
         id_window_threshold: 0,
         default_id_window_threshold: 0,
+        max_exact_create_cost: 0,
         ..create_short_config()
     };
     let cluster = Cluster::start(1, 1, config).await;
-    let id_window_seconds = Some(dunlin_core::limits::UNLIMITED_ID_WINDOW_SECONDS);
-    let index = Arc::new(IndexMetadata { id_window_seconds, ..(*create_index(1, 1)).clone() });
-    cluster.write_documents(&index, &create_puts(0..3)).await;
-    cluster.sleep_seconds(2_000.0).await;
-    assert_conflicts(&cluster, &index, &[create_insert("id-0", "{}")]).await;
+    for (uuid, id_window_seconds) in [(1, None), (2, Some(dunlin_core::limits::UNLIMITED_ID_WINDOW_SECONDS))]
+    {
+        let index = Arc::new(IndexMetadata { id_window_seconds, ..(*create_index(uuid, 1)).clone() });
+        cluster.write_documents(&index, &create_puts(0..3)).await;
+        cluster.sleep_seconds(2_000.0).await;
+        assert_conflicts(&cluster, &index, &[create_insert("id-0", "{}")]).await;
+    }
 }
 
-/// What Fluent Bit and `dunlin ingest` send, with each limit at 1/50,000 of its default. 52,000 ids then stand for
+/// What `dunlin ingest` sends, with each limit at 1/50,000 of its default. 52,000 ids then stand for
 /// 30 days at 1,000 lines/s.
 #[tokio::test(start_paused = true)]
 async fn plain_index_accepts_creates_with_bounded_memory_and_no_scans() {
@@ -211,20 +216,27 @@ async fn plain_index_accepts_creates_with_bounded_memory_and_no_scans() {
     };
     let (cluster, index) = (Cluster::start(1, 1, config).await, create_index(1, 1));
     let (mut node, mut bulks) = (cluster.get_node(0), Vec::new());
+    let assert_errors = async |writes: &[Write], expected: Option<ErrorKind>| {
+        let batch = cluster.create_batch(&index, writes);
+        let batch = WriteBatch { accepts_id_window: true, lowest_pending_number: batch.id.number, ..batch };
+        for outcome in cluster.send_batch(&batch).await {
+            assert_eq!(outcome.err().map(|error| error.kind), expected);
+        }
+    };
     for bulk_number in 0..520 {
         let timestamp = Some(cluster.environment.get_wall_time());
         let writes =
             Vec::from_iter((0..100).map(|number| create_insert(&format!("{bulk_number}-{number}"), "{}")));
         bulks.push(Vec::from_iter(writes.iter().map(|write| Write { timestamp, ..write.clone() })));
-        assert!(cluster.write_documents(&index, &bulks[bulk_number]).await.iter().all(Result::is_ok));
+        assert_errors(&bulks[bulk_number], None).await;
         cluster.sleep_seconds(310.0).await;
         assert_eq!(node.get_metric("scanned_ids_total"), 0, "bulk {bulk_number}");
         assert!(node.get_metric("id_hash_bytes") <= max_id_hash_bytes as u64, "bulk {bulk_number}");
         if bulk_number % 100 == 99 {
             node = cluster.get_node(cluster.restart_all_nodes().await);
             // A recent retry without timestamps, and an old one with them.
-            assert_conflicts(&cluster, &index, &writes).await;
-            assert_conflicts(&cluster, &index, &bulks[bulk_number / 2]).await;
+            assert_errors(&writes, Some(ErrorKind::VersionConflict)).await;
+            assert_errors(&bulks[bulk_number / 2], Some(ErrorKind::VersionConflict)).await;
         }
     }
     // A late retry by `dunlin ingest` has a version, and may have no timestamp.

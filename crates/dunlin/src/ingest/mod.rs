@@ -2,7 +2,7 @@
 //!
 //! Invariant: each line is stored exactly once or reported. Its id is the run's random prefix and its line number,
 //! so a repeated `create` gets a 409, which means that an earlier attempt stored it. Every document has
-//! `@timestamp`, so this also holds outside an index's id window.
+//! `@timestamp`, so this also holds outside an id window, which it therefore accepts in any index.
 
 mod container;
 mod file_type;
@@ -246,8 +246,8 @@ async fn send_documents(
         let schedule = schedule.get_or_insert_with(|| client.create_retry_schedule());
         let line_count = permit.document_count;
         let body = format_bulk(&documents[..line_count], id_prefix);
-        let result =
-            client.send_attempt(client.create_post_request(&[index, "_bulk"], BULK_QUERY, body)).await;
+        let request = client.create_post_request(&[index, "_bulk"], BULK_QUERY, body);
+        let result = client.send_attempt(request.header("x-dunlin-id-window", "true")).await;
         permit.record_outcome(result.is_ok());
         match result {
             Ok(text) => {

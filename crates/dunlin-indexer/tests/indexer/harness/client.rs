@@ -122,6 +122,7 @@ impl Cluster {
             tenant: None,
             continuations: Vec::new(),
             admission_timeout: None,
+            accepts_id_window: false,
             payload: dunlin_protocol::BatchPayload::compress(payload).unwrap(),
         }
     }
