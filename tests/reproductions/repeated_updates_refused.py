@@ -1,14 +1,7 @@
 """Any number of small updates of one large document in a bulk apply.
 
-Trigger: one bulk has 30 small updates of one document of 9 MB. Those after the 11th get an item error. The
-control uses a document of 8 MB, which is below 8 MiB.
-
-Cause: crates/dunlin-indexer/src/state/resolve.rs, resolve_operations, ends the record once rewritten_bytes
-reaches MAX_REWRITTEN_BYTES, also before a further update of the same document. So each update is a record
-of its own, and adds the whole document to updated_bytes again.
+Trigger: one bulk has 30 small updates of one document of 9 MB. The control uses 8 MB, which is below 8 MiB.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

@@ -1,16 +1,7 @@
-"""Updates apply within 100 MiB of updated documents, and an item error is permanent.
+"""Small updates apply beside deletes of large documents.
 
-Trigger: one bulk deletes 7,000 stored documents of 25 KB and updates 14 documents of 8 bytes. Some get the
-item error "the updated documents of one request exceed 104857600 bytes", although they total about 100
-bytes.
-
-Cause: crates/dunlin-indexer/src/shard/write.rs, log_batch, sets Lookups::needs_sources for every id of a
-batch that has one update. shard/segment_reads.rs, find_segment_rows, then charges the sources of deleted
-and overwritten rows to MAX_UPDATE_SOURCE_BYTES and leaves the remaining sources empty, which
-state/resolve.rs, resolve_operation, reports as the limit on updated documents.
+Trigger: one bulk deletes 7,000 stored documents of 25 KB and updates 14 documents of 8 bytes. The control has no deletes.
 """
-
-# Expected failure: depends on timing
 
 from typing import Any
 

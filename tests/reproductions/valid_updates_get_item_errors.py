@@ -1,13 +1,7 @@
 """An error on a bulk item is permanent.
 
-Trigger: a bulk of 13 KB updates 200 documents of 1 MB. The items past 100 MiB get a 400, and the same
-items succeed in the next request. The control updates 90.
-
-Cause: `create_update_limit_error` (dunlin-indexer/src/state/update.rs) makes a limit of the request an
-item error, and the router does not send the remaining items again.
+Trigger: a bulk of 13 KB updates 200 documents of 1 MB. The control updates 90.
 """
-
-# Expected failure: depends on timing
 
 import time
 from typing import Any

@@ -1,11 +1,12 @@
 //! Reads from segments what look-ups by id need. No lock is held meanwhile.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
-use dunlin_core::limits::MAX_BODY_BYTES;
-use dunlin_core::{DocumentId, ErrorKind, GeneratedId, HashMap, IndexUuid, Result};
-use dunlin_segment::{FetchedRow, ReadError, RowMetadata, hash_client_id};
+use dunlin_core::{DocumentId, ErrorKind, GeneratedId, HashMap, HashSet, IndexUuid, Result};
+use dunlin_segment::{
+    ChunkSource, FetchedRow, ReadError, ReadResult, RowMetadata, SegmentReader, hash_client_id,
+};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -21,8 +22,8 @@ const CONCURRENT_SEGMENT_COUNT: usize = 64;
 /// A get, or a write to an index past the size for an id window, reads the segments' filters and not their hashes
 /// if it has this many unloaded hashes for each of its ids.
 const MIN_UNLOADED_IDS_PER_GET: u64 = 1 << 20;
-/// A write reads no further source after this many estimated bytes, since its updates would exceed their limit.
-const MAX_UPDATE_SOURCE_BYTES: u64 = MAX_BODY_BYTES as u64 * 3 / 2;
+/// A write's look-up reads this many estimated bytes of sources. The others are read for the record that needs them.
+const MAX_UPDATE_SOURCE_BYTES: u64 = 64 << 20;
 const MAX_INLINE_SOURCE_BYTES: u64 = 1 << 20;
 
 enum RowKey<'a> {
@@ -43,10 +44,11 @@ impl Shard {
             ids.entry(uuid).or_default().push((hash_client_id(id), id));
         }
         let (ids, needs_sources, memory) = (&ids, lookups.needs_sources, &lookups.memory.clone());
+        let updated_hashes = &lookups.updated_hashes.clone();
         let source_bytes = &AtomicU64::new(0);
         let read_segment = |read: SegmentRead| async move {
             let ids = ids.get(&read.index).map_or(&[][..], Vec::as_slice);
-            self.find_segment_rows(&read, ids, needs_sources, memory.as_deref(), source_bytes)
+            self.find_segment_rows(&read, ids, needs_sources, updated_hashes, memory.as_deref(), source_bytes)
                 .await
                 .inspect(|_| deadline.into_iter().for_each(|deadline| deadline.record_progress()))
                 .map(|rows| (read.segment.entry.summary.id, rows))
@@ -79,18 +81,43 @@ impl Shard {
         }
         let reads: Vec<_> = reads.into_iter().map(read_segment).collect();
         let reads = stream::iter(reads).buffer_unordered(CONCURRENT_SEGMENT_COUNT).try_collect::<Vec<_>>();
-        let result = try_join(reads, try_join_all(scans)).await;
-        // A successor may have deleted the object while this node was paused. The caller must then be told `NotOwner`.
+        let (results, scans) = self.check_damage(try_join(reads, try_join_all(scans)).await).await?;
+        lookups.results.extend(results);
+        lookups.scans.extend(scans);
+        Ok(())
+    }
+
+    /// Returns the rows of `Lookups::missing_sources`.
+    pub(super) async fn read_missing_sources(&self, lookups: &mut Lookups) -> Result<Vec<FetchedRow>> {
+        let reads =
+            std::mem::take(&mut lookups.missing_sources).into_values().map(|(segment, rows)| async move {
+                let (mut segment, rows) =
+                    (self.node.segments.open_segment(&segment.entry).await?, Vec::from_iter(rows));
+                segment.run_read(|reader, source| self.decode_rows(reader, source, &rows)).await
+            });
+        let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(CONCURRENT_SEGMENT_COUNT);
+        self.check_damage(reads.try_concat().await).await
+    }
+
+    /// A successor may have deleted the object while this node was paused. The caller must then be told `NotOwner`.
+    async fn check_damage<T>(&self, result: Result<T>) -> Result<T> {
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
             self.log
                 .confirm_ownership(self.node.get_time())
                 .await
                 .map_err(|_| create_not_owner_error(self.id))?;
         }
-        let (results, scans) = result?;
-        lookups.results.extend(results);
-        lookups.scans.extend(scans);
-        Ok(())
+        result
+    }
+
+    fn decode_rows(
+        &self,
+        reader: &SegmentReader,
+        source: &dyn ChunkSource,
+        rows: &[u32],
+    ) -> ReadResult<Vec<FetchedRow>> {
+        let is_long = reader.estimate_source_bytes(rows) > MAX_INLINE_SOURCE_BYTES;
+        self.node.environment.run_blocking(is_long, || reader.fetch_rows(source, rows))
     }
 
     async fn find_segment_rows(
@@ -98,6 +125,7 @@ impl Shard {
         read: &SegmentRead,
         ids: &[(u64, &str)],
         needs_sources: bool,
+        updated_hashes: &HashSet<u64>,
         memory: Option<&GetMemory>,
         source_bytes: &AtomicU64,
     ) -> Result<SegmentRows> {
@@ -105,13 +133,13 @@ impl Shard {
         let mut keys = Vec::new();
         for &(hash, id) in ids {
             if read.id_check.may_hold_hash(summary, hash) {
-                keys.push(RowKey::Client(id));
+                keys.push((RowKey::Client(id), hash));
             }
             let generated_id = GeneratedId::decode(id, read.index);
             keys.extend(
                 generated_id
                     .filter(|id| may_hold_row(summary, id.timestamp, id.sequence))
-                    .map(RowKey::Generated),
+                    .map(|id| (RowKey::Generated(id), hash)),
             );
         }
         let mut rows = SegmentRows::default();
@@ -119,31 +147,35 @@ impl Shard {
             return Ok(rows);
         }
         let mut segment = self.node.segments.open_segment(&read.segment.entry).await?;
-        let row_numbers = segment.run_reads(&keys, |reader, source, key| match key {
+        let row_numbers = segment.run_reads(&keys, |reader, source, (key, _)| match key {
             RowKey::Client(id) => reader.find_rows_by_client_id(source, id),
             RowKey::Generated(id) => reader.find_row(source, id.timestamp, id.sequence).map(Vec::from_iter),
         });
-        let mut row_numbers = row_numbers.await?.concat();
+        let rows_by_key = row_numbers.await?;
+        let updated_keys =
+            keys.iter().zip(&rows_by_key).filter(|((_, hash), _)| updated_hashes.contains(hash));
+        let updated_rows: HashSet<u32> = updated_keys.flat_map(|(_, rows)| rows).copied().collect();
+        let mut row_numbers = rows_by_key.concat();
         row_numbers.sort_unstable();
         row_numbers.dedup();
         if needs_sources {
             let deleted_rows = decode_deleted_rows(&read.segment.entry)?;
             row_numbers.retain(|&row| !deleted_rows.contains(row));
         }
-        let source_count = OnceLock::new();
+        let (mut source_rows, mut unread_source_bytes) = (Vec::new(), HashMap::default());
+        for &row in row_numbers.iter().filter(|row| updated_rows.contains(row)) {
+            let byte_count = segment.run_read(|reader, _| Ok(reader.estimate_source_bytes(&[row]))).await?;
+            if source_bytes.fetch_add(byte_count, Ordering::Relaxed) < MAX_UPDATE_SOURCE_BYTES {
+                source_rows.push(row);
+            } else {
+                unread_source_bytes.insert(row, byte_count as usize);
+            }
+        }
+        row_numbers.sort_by_key(|row| source_rows.binary_search(row).is_err());
         let fetched_rows = segment.run_read(|reader, source| match (needs_sources, memory) {
             (true, None) => {
-                let is_within_limit = |row: &&u32| {
-                    let byte_count = reader.estimate_source_bytes(&[**row]);
-                    source_bytes.fetch_add(byte_count, Ordering::Relaxed) < MAX_UPDATE_SOURCE_BYTES
-                };
-                let count =
-                    source_count.get_or_init(|| row_numbers.iter().take_while(is_within_limit).count());
-                let (source_rows, other_rows) = row_numbers.split_at(*count);
-                let metadata = reader.fetch_metadata(source, other_rows)?;
-                let is_long = reader.estimate_source_bytes(source_rows) > MAX_INLINE_SOURCE_BYTES;
-                let mut rows =
-                    self.node.environment.run_blocking(is_long, || reader.fetch_rows(source, source_rows))?;
+                let metadata = reader.fetch_metadata(source, &row_numbers[source_rows.len()..])?;
+                let mut rows = self.decode_rows(reader, source, &source_rows)?;
                 rows.extend(metadata.into_iter().map(FetchedRow::from));
                 Ok(rows)
             }
@@ -174,6 +206,7 @@ impl Shard {
                 epoch,
                 version,
                 source,
+                estimated_source_bytes: unread_source_bytes.get(&row_number).copied().unwrap_or(0),
                 older_rows: Vec::new(),
             });
         }

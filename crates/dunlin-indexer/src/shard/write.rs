@@ -17,8 +17,8 @@ use dunlin_core::{
 use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{
     Action, BatchId, BatchOutcome, BatchOutcomesRequest, BatchResponse, Headroom, IndexChange, WriteBatch,
-    WriteCondition,
 };
+use dunlin_segment::hash_client_id;
 use tokio::sync::SemaphorePermit;
 
 use super::Shard;
@@ -262,10 +262,13 @@ impl Shard {
         if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
             self.wait_for_history().await?;
         }
-        let first_update =
-            batch.operations.iter().find(|operation| matches!(operation.action, Action::Update { .. }));
-        let updated_index = first_update.map(|operation| batch.indexes[operation.index as usize].uuid);
+        let updates =
+            batch.operations.iter().filter(|operation| matches!(operation.action, Action::Update { .. }));
+        let updated_index =
+            updates.clone().next().map(|operation| batch.indexes[operation.index as usize].uuid);
         let mut lookups = Lookups::new(updated_index.is_some());
+        lookups.updated_hashes =
+            updates.map(|operation| hash_client_id(get_operation_id(batch, operation))).collect();
         lookups.windows = self.list_id_windows(batch);
         let (mut merger, mut update_guard, mut update_memory) = (UpdateMerger::default(), None, None);
         let (node, tenant, mut previous_position) = (&self.node, batch.tenant.unwrap_or_default(), None);
@@ -338,13 +341,10 @@ impl Shard {
                 NextStep::MergeUpdates => {
                     let memory = update_memory
                         .unwrap_or_else(|| node.environment.get_memory_budget().create_reservation(tenant));
-                    let has_conditions =
-                        batch.operations.iter().any(|operation| operation.condition != WriteCondition::None);
-                    let job = move || {
-                        merger.merge_pending_updates(&memory, has_conditions).map(|()| (merger, Some(memory)))
-                    };
+                    let job = move || merger.merge_pending_updates(&memory).map(|()| (merger, Some(memory)));
                     (merger, update_memory) =
                         node.environment.run_tenant_job(CpuPriority::Foreground, tenant, job).await??;
+                    deadline.record_progress();
                 }
                 NextStep::ReadSegments => {
                     let operations = batch.operations.iter().filter(|operation| !operation.id.is_empty());
@@ -360,6 +360,9 @@ impl Shard {
                         lookup_permit = Some(self.wait_in_queue(deadline, permit).await?);
                     }
                     self.read_missing_segments(&mut lookups, &documents, Some(deadline)).await?;
+                    for mut row in Box::pin(self.read_missing_sources(&mut lookups)).await? {
+                        merger.intern_source(row.metadata.sequence, &mut row.source);
+                    }
                 }
             }
         }

@@ -31,6 +31,8 @@ pub(crate) struct FoundRow {
     pub version: u64,
     /// Empty unless the look-up asked for sources, and for a write also past its limit on them.
     pub source: Bytes,
+    /// Of a row in a segment whose source a write has not read.
+    pub estimated_source_bytes: usize,
     /// Other live rows with the id. Only a `create` outside an id window adds any.
     pub older_rows: Vec<RowAddress>,
 }
@@ -85,6 +87,8 @@ pub(crate) type SegmentRows = HashMap<String, Vec<FoundRow>>;
 #[derive(Default)]
 pub(crate) struct Lookups {
     pub needs_sources: bool,
+    /// For a write, the hashes of the ids whose sources it needs.
+    pub updated_hashes: HashSet<u64>,
     /// `None` for a write.
     pub memory: Option<Arc<GetMemory>>,
     pub results: HashMap<SegmentId, SegmentRows>,
@@ -96,6 +100,8 @@ pub(crate) struct Lookups {
     pub windows: HashMap<IndexUuid, IdWindow>,
     missing_reads: BTreeMap<SegmentId, SegmentRead>,
     missing_scans: BTreeSet<IndexUuid>,
+    /// The numbers of the rows whose sources the next attempt needs.
+    pub missing_sources: BTreeMap<SegmentId, (PinnedSegment, BTreeSet<u32>)>,
     /// Per attempt, whether each segment of an index has its hashes in memory or has been scanned.
     checked_indexes: HashMap<IndexUuid, bool>,
     /// Per attempt.
@@ -114,7 +120,20 @@ impl Lookups {
 
     /// If not, the results of the attempt are void.
     pub(crate) fn is_attempt_complete(&self) -> bool {
-        self.missing_reads.is_empty() && self.missing_scans.is_empty()
+        self.missing_reads.is_empty() && self.missing_scans.is_empty() && self.missing_sources.is_empty()
+    }
+
+    /// Voids the attempt in which `row` was found without its source.
+    pub(crate) fn request_source(&mut self, index: &Index, row: &FoundRow) {
+        if let Some((id, row_number)) = row.address.location
+            && let Some(live) = index.get_segment(id)
+        {
+            self.missing_sources
+                .entry(id)
+                .or_insert_with(|| (live.pin_segment(), BTreeSet::new()))
+                .1
+                .insert(row_number);
+        }
     }
 
     /// The shard's lock has been released since the last attempt, so segments and their deletes may have changed.
@@ -233,6 +252,7 @@ impl Lookups {
             epoch: record.applied.epoch,
             version: row.version,
             source,
+            estimated_source_bytes: 0,
             older_rows: Vec::new(),
         })
     }

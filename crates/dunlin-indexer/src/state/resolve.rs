@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::limits::MAX_BODY_BYTES;
 use dunlin_core::{Error, ErrorKind, HashMap, IndexUuid, Result, SequenceNumber, Timestamp, format_error};
 use dunlin_protocol::{
     Action, BatchOutcome, Operation, OperationOutcome, WriteBatch, WriteCondition, WriteEffect, WriteReceipt,
@@ -16,10 +15,10 @@ use dunlin_protocol::{
 
 use super::ShardState;
 use super::lookup::{FoundRow, Lookups};
-use super::update::{Update, UpdateMerger, create_update_limit_error, get_memory_range, read_timestamp};
+use super::update::{Update, UpdateMerger, read_timestamp};
 use crate::format::record::{BatchRecord, IndexWrites, Record, Row, RowAddress, convert_range};
 
-/// A record ends with the update at which the documents that it rewrites reach this length.
+/// Once the stored documents that a record rewrites reach this length, it ends before the update of another.
 const MAX_REWRITTEN_BYTES: usize = 8 << 20;
 
 /// The first operation that is not logged yet, if any, and the outcomes of those before it.
@@ -44,7 +43,6 @@ pub(crate) enum Resolution {
 pub(crate) struct RequestProgress {
     /// Whether any of its operations is logged.
     pub has_effects: bool,
-    updated_bytes: usize,
     /// The sender will route operations of these indexes again, so their later ones must not be applied first.
     stale_indexes: dunlin_core::HashSet<IndexUuid>,
 }
@@ -151,11 +149,7 @@ pub(crate) fn resolve_batch(
     }
     lookups.start_attempt();
     merger.start_attempt(first_operation);
-    let mut resolver = Resolver {
-        remapped_indexes,
-        updated_bytes: request.updated_bytes,
-        ..Resolver::new(state, batch, lookups, merger, &record)
-    };
+    let mut resolver = Resolver { remapped_indexes, ..Resolver::new(state, batch, lookups, merger, &record) };
     let (exceptions, end_operation) = resolver.resolve_operations(first_operation, max_id_count)?;
     if !resolver.lookups.is_attempt_complete() {
         return Ok(Resolution::NeedReads);
@@ -165,7 +159,6 @@ pub(crate) fn resolve_batch(
         return Ok(Resolution::NeedMerges);
     }
     record.last_sequence = record.first_sequence.max(SequenceNumber(resolver.next_sequence - 1));
-    request.updated_bytes = resolver.updated_bytes;
     record.writes = resolver.finish_writes();
     let Record { first_sequence, last_sequence, .. } = record;
     let hot_indexes = Vec::new();
@@ -195,7 +188,8 @@ struct Resolver<'a> {
     writes: Vec<IndexWrites>,
     /// The documents that earlier operations of the batch have written, with the range of their id.
     written_documents: HashMap<(u32, &'a str), (Document, Range<u32>)>,
-    updated_bytes: usize,
+    /// In a batch with updates, the documents of the operations that have a condition.
+    conditional_documents: dunlin_core::HashSet<(u32, &'a str)>,
     /// The stored rows that this record updates, and the length of their sources.
     rewritten_rows: dunlin_core::HashSet<SequenceNumber>,
     rewritten_bytes: usize,
@@ -222,6 +216,10 @@ impl<'a> Resolver<'a> {
             rows: smallvec::SmallVec::with_capacity(row_count),
             ..IndexWrites::default()
         });
+        let conditional_documents = (batch.operations.iter())
+            .filter(|operation| lookups.needs_sources && operation.condition != WriteCondition::None)
+            .map(|operation| (operation.index, get_operation_id(batch, operation)))
+            .collect();
         Self {
             state,
             batch,
@@ -231,7 +229,7 @@ impl<'a> Resolver<'a> {
             next_sequence: record.first_sequence.0,
             writes: writes.collect(),
             written_documents: HashMap::with_capacity_and_hasher(id_count, Default::default()),
-            updated_bytes: 0,
+            conditional_documents,
             rewritten_rows: Default::default(),
             rewritten_bytes: 0,
             remapped_indexes: Default::default(),
@@ -249,8 +247,7 @@ impl<'a> Resolver<'a> {
         for (operation_index, operation) in
             (first_operation..).zip(self.batch.operations.iter().skip(first_operation as usize))
         {
-            let is_full = self.rewritten_bytes >= MAX_REWRITTEN_BYTES;
-            if self.merger.end_operation.map_or(is_full, |end_operation| operation_index == end_operation) {
+            if self.merger.end_operation == Some(operation_index) {
                 return Ok((exceptions, operation_index));
             }
             let uuid = self.batch.indexes[operation.index as usize].uuid;
@@ -274,6 +271,9 @@ impl<'a> Resolver<'a> {
             } else {
                 let id = get_operation_id(self.batch, operation);
                 let document = self.find_document(operation.index, uuid, id)?;
+                if operation_index > first_operation && self.needs_next_record(operation, &document) {
+                    return Ok((exceptions, operation_index));
+                }
                 self.resolve_operation(operation_index, operation, id, document)
             };
             if !matches!(outcome, Ok(WriteReceipt { effect: WriteEffect::Created, version: 1, .. })) {
@@ -281,6 +281,19 @@ impl<'a> Resolver<'a> {
             }
         }
         Ok((exceptions, first_operation.max(self.batch.operations.len() as u32)))
+    }
+
+    /// A complete attempt also ends before a source that was not read, so that each read of sources is followed by a record.
+    fn needs_next_record(&self, operation: &Operation, document: &Document) -> bool {
+        let (Action::Update { .. }, Document::Live(row)) = (&operation.action, document) else {
+            return false;
+        };
+        self.merger.end_operation.is_none()
+            && row.address.sequence <= self.state.applied_sequence
+            && !self.rewritten_rows.contains(&row.address.sequence)
+            && decide_version(operation, Some(row), Some(row.version)).is_ok()
+            && (self.rewritten_bytes >= MAX_REWRITTEN_BYTES
+                || (row.source.is_empty() && self.lookups.is_attempt_complete()))
     }
 
     fn find_document(&mut self, batch_index: u32, uuid: IndexUuid, id: &'a str) -> Result<Document> {
@@ -322,17 +335,16 @@ impl<'a> Resolver<'a> {
         let timestamp_format = &indexes[operation.index as usize].timestamp_format;
         let content = match (&operation.action, stored_row) {
             (Action::Delete, _) => None,
-            (Action::Update { .. }, Some(row))
-                if row.source.is_empty()
-                    || (self.updated_bytes > MAX_BODY_BYTES
-                        && !self.merger.is_included(operation_index, &row.source)) =>
-            {
-                return Err(create_update_limit_error());
-            }
             (Action::Update { detect_noop, .. }, Some(row)) => {
                 let is_in_record = row.address.sequence > self.state.applied_sequence;
                 if !is_in_record && self.rewritten_rows.insert(row.address.sequence) {
                     self.rewritten_bytes += row.source.len();
+                    if row.source.is_empty()
+                        && let Some(index) = self.state.indexes.get(&indexes[operation.index as usize].uuid)
+                    {
+                        self.rewritten_bytes += row.estimated_source_bytes;
+                        self.lookups.request_source(index, row);
+                    }
                 }
                 // In a void attempt `row` may be an upsert that will not happen, and its merge would replace a valid result.
                 if !self.lookups.is_attempt_complete() {
@@ -343,19 +355,13 @@ impl<'a> Resolver<'a> {
                     stored: row.source.clone(),
                     partial: payload.slice(convert_range(&operation.source)),
                     timestamp_format: timestamp_format.clone(),
+                    has_conditions: self.conditional_documents.contains(&(operation.index, id)),
                 })?;
                 if merged.is_none() && *detect_noop {
                     let (version, sequence, epoch) = (row.version, row.address.sequence, row.epoch);
                     return Ok(WriteReceipt { effect: WriteEffect::Noop, version, sequence, epoch });
                 }
                 let (source, timestamp) = merged.unwrap_or_else(|| (row.source.clone(), None));
-                let is_counted = is_in_record && get_memory_range(&source) == get_memory_range(&row.source);
-                if !is_counted {
-                    self.updated_bytes += source.len();
-                    if self.updated_bytes > MAX_BODY_BYTES {
-                        return Err(create_update_limit_error());
-                    }
-                }
                 Some((Source::Updated(source), timestamp.unwrap_or(row.address.timestamp)))
             }
             (Action::Update { upsert: Some(upsert), .. }, None) => {
@@ -406,7 +412,14 @@ impl<'a> Resolver<'a> {
                     Source::Updated(bytes) => (bytes, 0..0),
                 };
                 let address = RowAddress { timestamp, sequence, location: None };
-                let row = FoundRow { address, epoch, version, source: source_bytes, older_rows: Vec::new() };
+                let row = FoundRow {
+                    address,
+                    epoch,
+                    version,
+                    source: source_bytes,
+                    estimated_source_bytes: 0,
+                    older_rows: Vec::new(),
+                };
                 writes.rows.push(Row { sequence, version, timestamp, id: operation.id.clone(), source });
                 Document::Live(row)
             }

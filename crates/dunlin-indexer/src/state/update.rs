@@ -17,14 +17,18 @@ use indexmap::IndexMap;
 use smallvec::SmallVec;
 
 const MAX_INLINE_BYTES: usize = 256 << 10;
-/// For one run without the lock. An object is parsed again at each level that the partial document descends.
+/// For one update, or for one run without the lock. An object is parsed again at each level that the partial document descends.
 const MAX_PARSED_BYTES: usize = 4 * MAX_BODY_BYTES;
+/// A record ends before the next deferred update once the results of its merges exceed this length.
+const MAX_RESULT_BYTES: usize = 32 << 20;
 
 pub(super) struct Update {
     pub operation_index: u32,
     pub stored: Bytes,
     pub partial: Bytes,
     pub timestamp_format: Option<String>,
+    /// An operation on the document has a condition, so a later attempt may apply other updates to it than this one did.
+    pub has_conditions: bool,
 }
 
 /// The validated source and its `@timestamp`, or `None` if the update changes nothing.
@@ -43,11 +47,10 @@ pub(crate) struct UpdateMerger {
     inline_bytes: usize,
 }
 
-pub(super) fn create_update_limit_error() -> Error {
+fn create_update_limit_error() -> Error {
     format_error!(
         LimitExceeded,
-        "the updated documents of one request exceed {MAX_BODY_BYTES} bytes, or {MAX_PARSED_BYTES} bytes when counted \
-         at each updated level"
+        "the updated document exceeds {MAX_PARSED_BYTES} bytes when counted at each updated level"
     )
 }
 
@@ -57,7 +60,7 @@ pub(super) fn read_timestamp(source: &[u8], timestamp_format: Option<&str>) -> R
 }
 
 /// Equal for two live `Bytes` only if they have the same content.
-pub(super) fn get_memory_range(bytes: &Bytes) -> (usize, usize) {
+fn get_memory_range(bytes: &Bytes) -> (usize, usize) {
     (bytes.as_ptr().addr(), bytes.len())
 }
 
@@ -71,18 +74,17 @@ impl UpdateMerger {
     }
 
     /// Gives the row with `sequence` the same `Bytes` in every attempt, even if it has moved to another segment.
-    pub(super) fn intern_source(&mut self, sequence: SequenceNumber, source: &mut Bytes) {
-        *source = self.stored_sources.entry(sequence).or_insert_with(|| source.clone()).clone();
+    /// An empty `source` was not read.
+    pub(crate) fn intern_source(&mut self, sequence: SequenceNumber, source: &mut Bytes) {
+        match self.stored_sources.entry(sequence).or_default() {
+            interned if interned.is_empty() => *interned = source.clone(),
+            interned => *source = interned.clone(),
+        }
     }
 
     fn find_result(&self, operation_index: u32, stored: &Bytes) -> Option<&MergeResult> {
         let (merged_into, result) = self.results.get(&operation_index)?;
         (get_memory_range(merged_into) == get_memory_range(stored)).then_some(result)
-    }
-
-    /// Whether `stored` is known to include the update already.
-    pub(super) fn is_included(&self, operation_index: u32, stored: &Bytes) -> bool {
-        self.find_result(operation_index, stored).is_some_and(|result| count_new_bytes(stored, result) == 0)
     }
 
     /// An update that becomes pending is reported as changing nothing, and voids the attempt.
@@ -105,13 +107,8 @@ impl UpdateMerger {
         !self.pending_updates.is_empty()
     }
 
-    /// Fails only if `memory` cannot hold the results. With `has_conditions`, a later attempt may apply other operations
-    /// than this one did, so each version is written out.
-    pub(crate) fn merge_pending_updates(
-        &mut self,
-        memory: &MemoryReservation,
-        has_conditions: bool,
-    ) -> Result<()> {
+    /// Fails only if `memory` cannot hold the results. It moves the end of the record before the updates that exceed its limits.
+    pub(crate) fn merge_pending_updates(&mut self, memory: &MemoryReservation) -> Result<()> {
         // Consecutive updates of one document were all deferred with its first source.
         let mut updates_by_source = IndexMap::<_, Vec<Update>>::new();
         for update in std::mem::take(&mut self.pending_updates) {
@@ -121,18 +118,31 @@ impl UpdateMerger {
         let mut result_bytes: usize =
             self.results.values().map(|(stored, result)| count_new_bytes(stored, result)).sum();
         let mut parsed_bytes = 0;
-        for updates in updates_by_source.values() {
+        for (source_index, updates) in updates_by_source.values().enumerate() {
             let (mut stored, mut remaining_updates) = (updates[0].stored.clone(), &updates[..]);
-            let mut step_count = if has_conditions { 1 } else { updates.len() };
+            let mut step_count = if updates[0].has_conditions { 1 } else { updates.len() };
             while let Some((step, later_updates)) = remaining_updates.split_at_checked(step_count) {
-                let max_bytes = if result_bytes > MAX_BODY_BYTES { 0 } else { MAX_PARSED_BYTES };
-                let merged = merge_updates(&stored, step, &mut parsed_bytes, max_bytes);
+                let operation_index = step[0].operation_index;
+                if operation_index > self.first_operation
+                    && (result_bytes > MAX_RESULT_BYTES || parsed_bytes > MAX_PARSED_BYTES)
+                {
+                    let next_source = updates_by_source.get_index(source_index + 1);
+                    let next_operation =
+                        next_source.map_or(u32::MAX, |(_, updates)| updates[0].operation_index);
+                    self.end_operation = Some(operation_index.min(next_operation));
+                    // A result may include updates after that end.
+                    self.results.clear();
+                    return Ok(());
+                }
+                let mut step_bytes = 0;
+                let merged = merge_updates(&stored, step, &mut step_bytes, MAX_PARSED_BYTES);
                 let merged = merged.unwrap_or_else(|| Err(create_update_limit_error()));
                 if merged.is_err() && step_count > 1 {
                     // Only the updates that cause the error may fail.
                     step_count = 1;
                     continue;
                 }
+                parsed_bytes += step_bytes;
                 for (position, update) in step.iter().enumerate() {
                     let result = (merged.as_ref().map_err(Error::clone))
                         .map(|merged| merged.document.clone().filter(|_| merged.has_changes[position]));
@@ -331,6 +341,7 @@ mod tests {
             stored: Bytes::new(),
             partial: partial.to_string().into(),
             timestamp_format: None,
+            has_conditions: false,
         };
         let updates: Vec<_> = partials.iter().map(create_update).collect();
         let merged = merge_updates(stored.as_bytes(), &updates, &mut 0, usize::MAX).unwrap().unwrap();
@@ -392,10 +403,11 @@ mod tests {
                 stored: stored.clone(),
                 partial: r#"{"b":1}"#.into(),
                 timestamp_format: None,
+                has_conditions: false,
             };
             merger.start_attempt(0);
             assert!(merger.merge_or_defer(create_update()).unwrap().is_none());
-            merger.merge_pending_updates(&MemoryReservation::create_unlimited(), false).unwrap();
+            merger.merge_pending_updates(&MemoryReservation::create_unlimited()).unwrap();
             merger.start_attempt(0);
             let (source, _) = merger.merge_or_defer(create_update()).unwrap().unwrap();
             assert!(source == [&stored[..stored.len() - 1], br#","b":1}"#].concat());

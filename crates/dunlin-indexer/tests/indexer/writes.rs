@@ -278,7 +278,7 @@ async fn concurrent_updates_of_a_large_document_lose_no_field() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn updates_past_the_limit_on_read_sources_change_nothing() {
+async fn updates_past_the_limit_on_read_sources_all_apply() {
     let (cluster, index) = (Cluster::start(14, 1, IndexerConfig::default()).await, create_index(1, 1));
     let (ids, source): (Vec<_>, _) = ((0..160).map(|id| id.to_string()).collect(), format_large_source(""));
     for id in &ids {
@@ -287,13 +287,27 @@ async fn updates_past_the_limit_on_read_sources_change_nothing() {
     cluster.sleep_seconds(30.0).await;
     let updates: Vec<_> = ids.iter().map(|id| create_update(id, r#"{"n":1}"#)).collect();
     let outcomes = cluster.write_documents(&index, &updates).await;
-    assert_eq!(outcomes.iter().flatten().count(), 99);
     for (id, outcome) in ids.iter().zip(outcomes) {
-        let expected = match summarize_outcome(outcome) {
-            Err(ErrorKind::LimitExceeded) => (1, source.clone()),
-            _ => (2, format_large_source(r#","n":1"#)),
-        };
-        assert!(cluster.get_document(&index, id).await.unwrap() == expected);
+        assert_eq!(summarize_outcome(outcome), Ok((Updated, 2)));
+        assert!(cluster.get_document(&index, id).await.unwrap() == (2, format_large_source(r#","n":1"#)));
+    }
+}
+
+/// A condition, or an update that fails, makes the owner write out every version of its document.
+#[tokio::test(start_paused = true)]
+async fn updates_past_the_limit_on_merged_versions_all_apply() {
+    let (cluster, index) = (Cluster::start(20, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let ids = ["plain", "conditional", "failing"];
+    cluster.write_documents(&index, &ids.map(|id| create_put(id, &format_large_source("")))).await;
+    let mut writes: Vec<_> =
+        (0..110).flat_map(|n| ids.map(|id| create_update(id, &format!(r#"{{"n":{n}}}"#)))).collect();
+    writes.push(Write { condition: WriteCondition::ExternalVersion(1), ..create_delete("conditional") });
+    writes.push(create_update("failing", &format!(r#"{{"more":"{}"}}"#, "x".repeat(15 << 20))));
+    let outcomes = cluster.write_documents(&index, &writes).await;
+    let expected = (2..112).flat_map(|version| [Some((Updated, version)); 3]).chain([None; 2]);
+    assert!(outcomes.into_iter().map(|outcome| summarize_outcome(outcome).ok()).eq(expected));
+    for id in ids {
+        assert!(cluster.get_document(&index, id).await.unwrap() == (111, format_large_source(r#","n":109"#)));
     }
 }
 
