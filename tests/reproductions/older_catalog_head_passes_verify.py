@@ -1,15 +1,9 @@
-"""`dunlin verify` passes a copy whose catalog is older than its other shards, and wildcard searches fail on
-it.
+"""`dunlin verify` fails a copy whose catalog is older than its other shards.
 
 Trigger: the heads of a running cluster are copied one after another, as any copy tool does. An index is
 deleted between two of them. A cluster is started on the copy, after the source has stopped.
-Cause: dunlin-indexer/src/verify.rs checks each shard alone, and does not compare its deletion marks with
-the catalog. The shard reports the index as deleted and the catalog lists it, so every search that covers
-it gets 503 until an operator finds that index and deletes it again.
 Control: the catalog's head is copied after the deletion too.
 """
-
-# Expected failure: depends on timing
 
 import time
 

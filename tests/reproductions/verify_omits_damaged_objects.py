@@ -1,17 +1,13 @@
-"""`dunlin verify` passes some damaged buckets, and does not name every damaged object of others.
+"""`dunlin verify` names every damaged object, and passes a sound bucket.
 
-Triggers and causes, all in dunlin-indexer/src/verify.rs unless stated:
-- A changed byte in `meta/coordinator`, with which no node can start: `verify_store` never reads it.
-- A changed byte in a bundle's directory: `verify_bundle` checks only the segments.
-- Two corrupt heads and a missing bundle of a third shard: `read_all_heads` ends the run at the first head.
-- A missing log object that a later one refers to: `follow_links` (dunlin-log/src/replay.rs) names only
-  `log-*/STREAM/`, also in the log of the new owner, although the chain has the slot.
-- The reverse: a foreign key such as `other//x` beside a cluster at the bucket's root fails the listing,
-  and so a sound bucket.
+Triggers:
+- A changed byte in `meta/coordinator`, with which no node can start.
+- A changed byte in a bundle's directory.
+- Two corrupt heads and a missing bundle of a third shard.
+- A missing log object that a later one refers to.
+- The reverse: a foreign key such as `other//x` beside a cluster at the bucket's root.
 Control: a changed byte in a segment, and a missing bundle.
 """
-
-# Expected failure: depends on timing
 
 from local_cluster import send_with_retries
 from operator_support import Bucket, ManualCluster, run_verify, start_nodes, stop_gracefully, write_documents

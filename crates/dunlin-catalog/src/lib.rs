@@ -12,7 +12,7 @@ mod types;
 
 pub use client::CatalogClient;
 pub use names::{matches_name_patterns, repair_index_name, validate_alias_name, validate_index_name};
-pub use records::is_obsolete_entry;
+pub use records::{StoredIndex, decode_stored_index, is_obsolete_entry};
 pub use service::retention::DATA_RETENTION_KEY;
 pub use service::{CatalogService, CatalogShard};
 pub use types::*;

@@ -55,6 +55,31 @@ pub fn is_obsolete_entry(key: &str) -> bool {
     length_and_namespace.is_some_and(|(_, namespace)| namespace.starts_with("search_contexts/"))
 }
 
+/// What `dunlin verify` compares with an index's shards.
+pub struct StoredIndex {
+    pub uuid: IndexUuid,
+    pub name: String,
+    /// No shard has a higher one.
+    pub latest_version: u64,
+    pub is_deleting: bool,
+}
+
+/// `None` for any entry but that of an index.
+pub fn decode_stored_index(key: &str, value: &[u8]) -> Result<Option<StoredIndex>> {
+    if is_obsolete_entry(key) {
+        return Ok(None);
+    }
+    let (_, entry): (EntryKey, Entry) =
+        ENTRY_FORMAT.decode_record(value).map_err(|error| error.add_context(key))?;
+    let Entry::Index(record) = entry else { return Ok(None) };
+    Ok(Some(StoredIndex {
+        uuid: record.identity.uuid,
+        name: record.identity.name.clone(),
+        latest_version: record.get_latest_version().number,
+        is_deleting: record.is_deleting,
+    }))
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Index(Arc<IndexRecord>),

@@ -63,6 +63,12 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         .map_err(|error| format_error!(Corrupt, "cannot decode {}: {error}", std::any::type_name::<T>()))
 }
 
+/// Returns a record of any kind without its checksum, or else what is wrong with it.
+pub fn strip_checksum(record: &[u8]) -> Result<&[u8], &'static str> {
+    let (content, checksum) = record.split_last_chunk().ok_or("is truncated")?;
+    (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then_some(content).ok_or("fails its checksum")
+}
+
 /// Identifies one kind of stored record and the version that this release writes.
 #[derive(Clone, Copy, Debug)]
 pub struct RecordFormat {
@@ -92,10 +98,7 @@ impl RecordFormat {
     ) -> Result<T> {
         let name = self.name;
         let corrupt = |cause| format_error!(Corrupt, "{name} of {} bytes {cause}", bytes.len());
-        let (content, checksum) = bytes.split_last_chunk().ok_or_else(|| corrupt("is truncated"))?;
-        if crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
-            return Err(corrupt("fails its checksum"));
-        }
+        let content = strip_checksum(bytes).map_err(corrupt)?;
         let versioned =
             content.strip_prefix(&self.magic).ok_or_else(|| corrupt("has another magic number"))?;
         let (version, body) = versioned.split_first_chunk().ok_or_else(|| corrupt("is truncated"))?;

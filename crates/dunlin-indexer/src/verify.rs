@@ -1,19 +1,25 @@
 //! Checks a bucket against its heads, without writing to it.
 
+mod logs;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use dunlin_core::{Environment, Error, Result, ShardId, StreamId, format_error};
-use dunlin_log::{ReplayTarget, StreamReplay, list_logged_shards};
+use dunlin_core::codec::strip_checksum;
+use dunlin_core::{Error, Result, ShardId, StreamId, format_error};
+use dunlin_log::list_logged_shards;
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_segment::verify_segment;
 use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{ObjectMetadata, ReadOptions, Store};
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
+pub use self::logs::verify_logs;
+use crate::format::bundle::decode_directory;
 use crate::format::checkpoint::fetch_checkpoints;
 use crate::format::entry::{Key, Segment, Value, decode_deleted_rows};
 use crate::format::format_object_key;
-use crate::format::head::{Head, StreamReference, read_all_heads};
+use crate::format::head::{Head, read_each_head};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
 use crate::missing_head::{create_missing_head_error, describe_log_trace};
 
@@ -38,12 +44,18 @@ pub struct StoreReport {
 }
 
 /// Reads every referenced object and verifies all its checksums. Fails only if the bucket cannot be listed or a
-/// head cannot be read.
+/// head cannot be fetched.
 pub async fn verify_store(store: &Store) -> Result<StoreReport> {
     let mut report = StoreReport::default();
     let mut garbage_keys = BTreeSet::new();
-    let heads = read_all_heads(store).await?;
-    report.shard_count = heads.len();
+    let mut heads = Vec::new();
+    for result in read_each_head(store).await? {
+        report.shard_count += 1;
+        match result {
+            Ok(head) => heads.push(head),
+            Err(error) => report.errors.push(error),
+        }
+    }
     for head in &heads {
         report.referenced_keys.push(layout::format_head_key(head.shard));
         if let Err(error) = verify_shard(store, head, &mut report, &mut garbage_keys).await {
@@ -53,7 +65,7 @@ pub async fn verify_store(store: &Store) -> Result<StoreReport> {
     report.referenced_keys.sort_unstable();
     let named_streams: BTreeSet<StreamId> =
         heads.iter().flat_map(|head| &head.streams).map(|named| named.stream).collect();
-    let objects = store.list_objects("", None).await?;
+    let objects = list_cluster_objects(store).await?;
     report.errors.extend(find_missing_heads(store, &heads, &objects).await?);
     for object in objects {
         match layout::parse_key(&object.key) {
@@ -67,10 +79,30 @@ pub async fn verify_store(store: &Store) -> Result<StoreReport> {
             {
                 report.unreferenced_keys.push(object.key);
             }
+            Some(ParsedKey::Coordinator | ParsedKey::UsageLedger | ParsedKey::FinalUsage { .. }) => {
+                let cause = store
+                    .get_object(&object.key)
+                    .await?
+                    .and_then(|stored| strip_checksum(&stored.bytes).err());
+                report.errors.extend(cause.map(|cause| format_error!(Corrupt, "{} {cause}", object.key)));
+            }
             _ => {}
         }
     }
     Ok(report)
+}
+
+/// A listing of the whole bucket would fail at a foreign key that the S3 client cannot represent.
+async fn list_cluster_objects(store: &Store) -> Result<Vec<ObjectMetadata>> {
+    let other_keys = [layout::COORDINATOR_KEY, layout::USAGE_LEDGER_KEY].map(str::to_owned);
+    let keys = layout::list_data_prefixes(ShardId::CATALOG)
+        .into_iter()
+        .chain(layout::list_log_prefixes())
+        .chain(other_keys);
+    let list_prefix = |key: String| async move {
+        store.list_objects(&format!("{}/", layout::get_rate_prefix(&key)), None).await
+    };
+    Ok(try_join_all(keys.map(list_prefix)).await?.concat())
 }
 
 /// An error for each shard without a head of which `objects` or the log have a trace.
@@ -100,36 +132,6 @@ async fn find_missing_heads(store: &Store, heads: &[Head], objects: &[ObjectMeta
         }
     }
     Ok(errors)
-}
-
-/// Reads the log records that no commit includes yet, as a takeover would. Returns their number, and an error for each
-/// shard that could not be recovered.
-pub async fn verify_logs(environment: &Environment, store: &Store) -> Result<(usize, Vec<Error>)> {
-    let mut targets_by_stream = BTreeMap::<StreamId, Vec<(ReplayTarget, u64)>>::new();
-    for head in read_all_heads(store).await? {
-        for StreamReference { stream, epoch, start } in head.streams {
-            let target = ReplayTarget { shard: head.shard, epoch, start };
-            targets_by_stream.entry(stream).or_default().push((target, head.swap_count));
-        }
-    }
-    let (mut record_count, mut errors) = (0, Vec::new());
-    for (stream, targets) in targets_by_stream {
-        let replay = StreamReplay::new(environment, store, stream);
-        let shards: Vec<_> = targets.iter().map(|(target, _)| target.shard).collect();
-        for (target, swap_count) in targets {
-            match replay.peek_records(target, &shards).await {
-                Ok(records) => record_count += records.len(),
-                Err(error) => {
-                    // A running owner truncates the log after each commit.
-                    let stored = store.get_object(&layout::format_head_key(target.shard)).await?;
-                    let head = Head::decode(target.shard, stored.map(|stored| stored.bytes).as_ref())?;
-                    errors.extend((head.swap_count == swap_count).then_some(error));
-                }
-            }
-        }
-    }
-    errors.dedup();
-    Ok((record_count, errors))
 }
 
 async fn verify_shard(
@@ -190,11 +192,21 @@ async fn verify_shard(
 }
 
 async fn verify_bundle(store: &Store, key: &str, object: ObjectId, segments: &[&Segment]) -> Result<()> {
-    let bytes = if object.number < layout::FIRST_SPLIT_NUMBER {
-        store.get_object(key).await?.ok_or_else(|| format_error!(NotFound, "the object is missing"))?.bytes
+    let read_object = |key: String| async move {
+        let stored = store.get_object(&key).await?;
+        stored.map(|stored| stored.bytes).ok_or_else(|| format_error!(NotFound, "the object is missing"))
+    };
+    let (bytes, last_part) = if object.number < layout::FIRST_SPLIT_NUMBER {
+        let bytes = read_object(key.to_owned()).await?;
+        (bytes.clone(), bytes)
     } else {
-        let range = 0..segments[0].entry.summary.byte_count;
-        store.get_data_range(key, object.number, range, ReadOptions::default()).await?
+        let byte_count = segments[0].entry.summary.byte_count;
+        let bytes = store.get_data_range(key, object.number, 0..byte_count, ReadOptions::default()).await?;
+        (
+            bytes,
+            read_object(layout::format_part_key(key, byte_count.saturating_sub(1) / layout::PART_BYTES))
+                .await?,
+        )
     };
     for Segment { entry, .. } in segments {
         let SegmentLocation::Committed { offset, .. } = entry.location else { continue };
@@ -204,5 +216,5 @@ async fn verify_bundle(store: &Store, key: &str, object: ObjectId, segments: &[&
             .ok_or_else(|| format_error!(Corrupt, "segment {} is truncated", entry.summary.id))?;
         verify_segment(&entry.summary, &bytes.slice_ref(segment_bytes))?;
     }
-    Ok(())
+    decode_directory(&last_part).map(drop)
 }

@@ -26,6 +26,8 @@ use crate::{FencedStream, LogPayload, LogPosition, LogRecord, WINDOW};
 const MAX_READ_BYTES: u64 = 64 << 20;
 /// A smaller read counts as this many bytes, which bounds the concurrent requests at 128.
 const MIN_READ_BYTES: u64 = 512 << 10;
+/// Of the missing objects in one error.
+const MAX_NAMED_KEY_COUNT: usize = 32;
 
 /// The records of one ownership of one shard, from `start` on.
 #[derive(Clone, Copy, Debug)]
@@ -238,17 +240,31 @@ impl ReplayProgress {
         let tail = tails
             .find(|tail| tail.shard == target.shard && tail.epoch == target.epoch)
             .map(|tail| tail.position);
+        let mut missing_keys = Vec::new();
         loop {
             let chain = chain_holder.iter().flat_map(|range| &range.header).flat_map(|header| &header.chain);
             let links: Vec<_> = chain.filter(|link| link.end > target.start).collect();
             let reads = links.iter().filter(|_| tail >= Some(target.start)).filter_map(|link| {
-                Some(self.get_range(link.slot, link.find_range(target.shard, other_shards)?))
+                let range = link.find_range(target.shard, other_shards)?;
+                Some(async move { (link.slot, self.get_range(link.slot, range).await) })
             });
-            for result in join_all(reads).await {
-                ranges.extend(result?);
+            for (slot, result) in join_all(reads).await {
+                match result? {
+                    Some(range) => ranges.push(range),
+                    None => missing_keys.push(layout::format_slot_key(self.stream, slot)),
+                }
             }
             chain_holder = match (self.follow_links(&ranges, target, tail), links.last()) {
                 (Err(_), Some(oldest)) => self.get_range(oldest.slot, 0..oldest.header_byte_count).await?,
+                (Err(error), None) if !missing_keys.is_empty() => {
+                    let named_keys = missing_keys[..missing_keys.len().min(MAX_NAMED_KEY_COUNT)].join(", ");
+                    return Err(format_error!(
+                        Corrupt,
+                        "{}; {} missing, newest first: {named_keys}",
+                        error.message,
+                        missing_keys.len()
+                    ));
+                }
                 (records, _) => return records,
             };
         }

@@ -1,5 +1,6 @@
 //! `dunlin verify`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -45,6 +46,8 @@ pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
     let (record_count, log_errors) = dunlin_indexer::verify_logs(&environment, &store).await?;
     println!("{record_count} log records await a commit");
     report.errors.extend(log_errors.into_iter().chain(list_error));
+    let mut messages = BTreeSet::new();
+    report.errors.retain(|error| messages.insert(error.message.clone()));
     report.errors.iter().for_each(|error| eprintln!("{error}"));
     ensure!(report.errors.is_empty(), "missing or corrupt objects: {}", report.errors.len());
     println!("No referenced object is missing or corrupt.");

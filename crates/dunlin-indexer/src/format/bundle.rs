@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use dunlin_core::codec::RecordFormat;
-use dunlin_core::{IndexUuid, Result, SegmentSummary};
+use dunlin_core::{IndexUuid, Result, SegmentSummary, format_error};
 use dunlin_protocol::{ObjectId, SegmentLocation};
 
 use super::entry::Segment;
@@ -43,4 +43,13 @@ pub(crate) fn encode_directory(directory: &[(IndexUuid, u64, SegmentSummary)]) -
     let mut trailer = DIRECTORY_FORMAT.encode_record(directory)?;
     trailer.extend((trailer.len() as u32).to_le_bytes());
     Ok(trailer.into())
+}
+
+/// `bytes` is a data object, or the last part of a split one.
+pub(crate) fn decode_directory(bytes: &[u8]) -> Result<Vec<(IndexUuid, u64, SegmentSummary)>> {
+    let record = bytes.split_last_chunk().and_then(|(content, length)| {
+        content.get(content.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)
+    });
+    DIRECTORY_FORMAT
+        .decode_record(record.ok_or_else(|| format_error!(Corrupt, "the bundle directory is truncated"))?)
 }

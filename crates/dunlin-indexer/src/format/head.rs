@@ -87,11 +87,19 @@ impl Head {
 
 /// Every head that existed before the call, each read after the call started.
 pub(crate) async fn read_all_heads(store: &Store) -> Result<Vec<Head>> {
+    read_each_head(store).await?.into_iter().collect()
+}
+
+/// As [`read_all_heads`], with an error in place of each head that cannot be decoded.
+pub(crate) async fn read_each_head(store: &Store) -> Result<Vec<Result<Head>>> {
     let mut reads = Vec::new();
     for object in store.list_objects(layout::HEADS_PREFIX, None).await? {
         if let Some(ParsedKey::Head { shard }) = layout::parse_key(&object.key) {
             reads.push(async move {
-                Head::decode(shard, store.get_object(&object.key).await?.map(|stored| stored.bytes).as_ref())
+                Ok(Head::decode(
+                    shard,
+                    store.get_object(&object.key).await?.map(|stored| stored.bytes).as_ref(),
+                ))
             });
         }
     }
