@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde_json::Value;
 
 use super::history::{BatchSearch, BatchWrite, Call, History, Operation};
-use super::recovery::format_recovery_report;
+use super::recovery::{check_availability, format_recovery_report};
 use super::register_checker::check_registers;
 
 pub const VISIBILITY_DELAY_MS: f64 = 5_000.0;
@@ -36,6 +36,12 @@ pub enum Rule {
     OnlyWhatWasSent,
     /// P7: a partial result goes only to a caller that allows it.
     PartialIsOptIn,
+    /// A partial result has no line whose deletion was acknowledged 5 s before it.
+    PartialOmitsDeleted,
+    /// A node that runs answers every request.
+    EveryRequestIsAnswered,
+    /// Service resumes within the fault's target, and a single node's failure fails no request to another.
+    RecoveryTarget,
     /// A valid request fails only as a whole, with 429 or 503, and a valid item never fails.
     ErrorStatus,
     /// P8: no deleted object is read.
@@ -52,7 +58,7 @@ pub enum Rule {
 pub struct Violations(pub BTreeMap<Rule, (u64, Vec<String>)>);
 
 impl Violations {
-    fn add_violation(&mut self, rule: Rule, describe_violation: impl FnOnce() -> String) {
+    pub fn add_violation(&mut self, rule: Rule, describe_violation: impl FnOnce() -> String) {
         let (count, examples) = self.0.entry(rule).or_default();
         *count += 1;
         if examples.len() < MAX_EXAMPLE_COUNT {
@@ -207,7 +213,9 @@ impl BatchChecker<'_> {
             let broken_rule = if count > 0 && self.get_times(creation).sent_ms > operation.received_ms {
                 Some(Rule::OnlyWhatWasSent)
             } else if search.is_labelled_partial {
-                None
+                let is_deleted =
+                    self.get_times(deletion).acknowledged_ms + VISIBILITY_DELAY_MS <= operation.sent_ms;
+                (is_deleted && count > 0).then_some(Rule::PartialOmitsDeleted)
             } else if may_be_deleted {
                 find_requirement(deletion).filter(|_| count > 0)
             } else {
@@ -304,6 +312,7 @@ pub fn check_history(history: &History) -> Violations {
         }
     }
     check_registers(history, &operations, &mut violations);
+    check_availability(history, &mut violations);
     for operation in operations
         .iter()
         .filter(|operation| operation.error.is_some() && ![0, 429, 503].contains(&operation.status))

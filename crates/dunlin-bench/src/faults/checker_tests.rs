@@ -250,3 +250,40 @@ fn service_resumes_when_both_writes_and_searches_succeed() {
     assert_eq!(compute_resume_ms(&create_history(&operations, &[]), &fault), 6_000.0);
     assert_eq!(compute_resume_ms(&create_history(&operations[..3], &[]), &fault), f64::INFINITY);
 }
+
+#[test]
+fn partial_results_must_omit_deleted_lines() {
+    let (write, deletion) = (create_write(0.0, 0, |_| {}), create_write(1.0, 0, mark_deletion));
+    for (sent_seconds, rules) in [(6.4, &[][..]), (6.5, &[Rule::PartialOmitsDeleted])] {
+        let search = create_search(sent_seconds, &[1], |search| {
+            (search.allows_partial, search.is_labelled_partial) = (true, true)
+        });
+        assert_breaks(&[&write, &deletion, &search], &[0], rules);
+    }
+}
+
+#[test]
+fn only_a_failed_node_may_be_silent_and_the_others_must_recover_in_time() {
+    let fault = FaultRecord {
+        scenario: Scenario::KillIndexer,
+        description: String::new(),
+        start_ms: 500.0,
+        end_ms: 9e3,
+        victims: vec![1],
+    };
+    let unanswered = mark_failed(create_search(1.0, &[], |_| {}), 0);
+    for (silent_node, resume_seconds, rules) in [
+        (1, 4.0, &[][..]),
+        (1, 4.1, &[Rule::RecoveryTarget]),
+        (0, 4.0, &[Rule::EveryRequestIsAnswered, Rule::RecoveryTarget]),
+    ] {
+        let operations = [
+            &Operation { node: silent_node, ..unanswered.clone() },
+            &create_search(resume_seconds, &[], |_| {}),
+        ];
+        assert_history_breaks(
+            &History { faults: vec![fault.clone()], ..create_history(&operations, &[]) },
+            rules,
+        );
+    }
+}

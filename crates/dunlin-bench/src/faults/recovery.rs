@@ -1,8 +1,8 @@
-//! Derives from a history how long each fault interrupted service. These are targets, not promises:
-//! they depend on the machine, so a miss is reported but does not fail the run.
+//! Derives from a history how long each fault interrupted service. The targets need a machine with CPU to spare.
 
 use std::collections::BTreeMap;
 
+use super::checker::{Rule, Violations};
 use super::clients::OVERLOAD_BATCH_SIZE;
 use super::history::{Call, FaultRecord, History, Operation};
 use super::run::QUIET_PERIOD_MS;
@@ -12,6 +12,7 @@ use crate::table::{format_number, format_table};
 
 /// A write is answered within 9 s even when it fails. The rest allows for a loaded machine.
 const WRITE_ANSWER_LIMIT_MS: f64 = 10_000.0;
+const MISSED_RESULT: &str = "MISSED";
 
 impl Scenario {
     /// Whether the whole cluster is out of service during the fault, so that recovery counts from its end.
@@ -131,7 +132,8 @@ fn format_overloads(history: &History) -> String {
     history.faults.iter().filter(|fault| fault.scenario.has_overload()).map(format_overload).collect()
 }
 
-pub fn format_recovery_report(history: &History) -> String {
+/// A header, and a row for each scenario.
+fn list_recovery_rows(history: &History) -> Vec<Vec<String>> {
     let mut faults_by_scenario: BTreeMap<Scenario, Vec<&FaultRecord>> = BTreeMap::new();
     history.faults.iter().for_each(|fault| faults_by_scenario.entry(fault.scenario).or_default().push(fault));
     let header = [
@@ -181,10 +183,41 @@ pub fn format_recovery_report(history: &History) -> String {
             if scenario.is_transparent() { format_number(slowest_large_ms / 1e3) } else { String::new() },
             target_ms.map_or(String::new(), |target_ms| format_number(target_ms / 1e3)),
             failure_count.to_string(),
-            is_met.map_or("", |is_met| if is_met { "met" } else { "MISSED" }).to_owned(),
+            is_met.map_or("", |is_met| if is_met { "met" } else { MISSED_RESULT }).to_owned(),
         ]);
     }
+    rows
+}
 
+pub fn check_availability(history: &History, violations: &mut Violations) {
+    // `record` does not know the faults of an external cluster.
+    if history.faults.is_empty() {
+        return;
+    }
+    for row in
+        list_recovery_rows(history).iter().filter(|row| row.last().is_some_and(|cell| cell == MISSED_RESULT))
+    {
+        violations.add_violation(Rule::RecoveryTarget, || row.join(" | "));
+    }
+    for operation in history.operations.iter().filter(|operation| operation.status == 0) {
+        // A node that was stopped starts again in the quiet period.
+        let is_excused = |fault: &FaultRecord| {
+            fault.victims.contains(&operation.node)
+                && operation.received_ms >= fault.start_ms
+                && operation.sent_ms <= fault.end_ms + QUIET_PERIOD_MS as f64
+        };
+        if !history.faults.iter().any(is_excused) {
+            violations.add_for_operation(
+                Rule::EveryRequestIsAnswered,
+                history,
+                operation,
+                format_args!("no response"),
+            );
+        }
+    }
+}
+
+pub fn format_recovery_report(history: &History) -> String {
     let mut outcome_counts: BTreeMap<&str, [u64; 5]> = BTreeMap::new();
     let (mut acknowledged_line_count, mut late_answer_counts) = (0, [0; 2]);
     for operation in &history.operations {
@@ -247,7 +280,7 @@ pub fn format_recovery_report(history: &History) -> String {
         history.faults.len(),
         (end_ms - history.get_start_ms()) / 1e3,
         history.operations.len(),
-        format_table(&rows),
+        format_table(&list_recovery_rows(history)),
         format_table(&outcome_rows),
         store["deleted_reads"]["deleted_object_count"],
         store["deleted_log_reads"]["deleted_object_count"],
