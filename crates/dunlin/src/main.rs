@@ -79,6 +79,8 @@ enum LogFormat {
 }
 
 fn main() -> ExitCode {
+    // Only a restart needs the path, and reports any error.
+    let _ = node::get_executable_path();
     match run_command(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

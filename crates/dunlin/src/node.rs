@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -200,12 +200,18 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     Ok(())
 }
 
+/// The path as of the first call. Once the file is replaced, Linux reports a path that does not exist.
+pub fn get_executable_path() -> Result<&'static PathBuf> {
+    static PATH: LazyLock<std::io::Result<PathBuf>> = LazyLock::new(std::env::current_exe);
+    Ok(PATH.as_ref()?)
+}
+
 /// Replaces this process with a new one that has the same arguments, and so discards all its state.
 /// It returns only if that fails. Call it on the main thread, whose parent death signal the new process inherits.
 fn restart_process(cause: dunlin_core::Error) -> anyhow::Error {
     tracing::error!(%cause, "restarting with empty caches");
-    let error = match std::env::current_exe() {
-        Ok(path) => Command::new(path).args(std::env::args_os().skip(1)).exec(),
+    let error = match get_executable_path() {
+        Ok(path) => Command::new(path).args(std::env::args_os().skip(1)).exec().into(),
         Err(error) => error,
     };
     anyhow!("{cause}, and the node cannot restart itself: {error}")

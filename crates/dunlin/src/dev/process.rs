@@ -126,7 +126,7 @@ impl Process {
 
     fn spawn_child(&self) -> Result<Child> {
         let log = File::options().create(true).append(true).open(&self.log_path)?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(crate::node::get_executable_path()?);
         command.args(&self.arguments).arg("--listen").arg(format!("127.0.0.1:{}", self.port));
         command.arg("--data-dir").arg(&self.data_directory).env_remove("DUNLIN_ADVERTISE");
         // In a group of its own it does not get the terminal's SIGINT, so the supervisor decides the order.
