@@ -248,7 +248,11 @@ impl Transaction<'_> {
                 "number_of_shards of index [{name}] cannot be changed"
             ));
         }
+        let had_retention = record.settings.retention.is_some();
         record.settings.merge_settings(settings);
+        if had_retention && record.settings.retention.is_none() {
+            self.get_state().restore_data_retention(&mut record);
+        }
         encode_definition("index's settings", &record.settings)?;
         let retention_seconds = self.get_state().compute_retention_seconds(&record.settings);
         let id_window_seconds = record.settings.compute_id_window_seconds(record.identity.is_data_stream);

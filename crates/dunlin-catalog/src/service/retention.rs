@@ -33,21 +33,43 @@ impl IndexSettings {
 }
 
 /// Releases up to 0.3.0 stored a template's `data_retention` as its `index.retention`, which overrides a longer policy.
+/// They stored nothing for a `lifecycle` of `null`.
 fn separate_data_retention(template: &Template) -> Option<Template> {
     let settings = &template.definition.settings;
-    let retention = settings.retention.filter(|_| settings.get_data_retention_seconds().is_none())?;
+    if settings.get_data_retention_seconds().is_some() {
+        return None;
+    }
     let source: serde_json::Value = serde_json::from_slice(&template.source).ok()?;
     let has_setting = |name| source.pointer(&format!("/template/settings/{name}")).is_some();
     let is_setting = ["retention", "index.retention", "index/retention"].into_iter().any(has_setting);
     (source.pointer("/template/lifecycle").is_some() && !is_setting).then(|| {
         let mut template = template.clone();
         template.definition.settings.retention = None;
-        template.definition.settings.set_data_retention(retention);
+        template.definition.settings.set_data_retention(settings.retention.unwrap_or(Retention::Forever));
         template
     })
 }
 
 impl CatalogState {
+    /// An index of a release up to 0.3.0 had its `data_retention` only as `index.retention`, which has just been reset.
+    /// This takes it from the templates again, if that keeps lines longer.
+    pub fn restore_data_retention(&self, record: &mut IndexRecord) {
+        if record.template_name.is_none() || record.settings.get_data_retention_seconds().is_some() {
+            return;
+        }
+        let mut settings = record.settings.clone();
+        for template in self.list_applicable_templates(&record.identity.name) {
+            if let Some(text) = template.definition.settings.other.get(DATA_RETENTION_KEY) {
+                settings.other.insert(DATA_RETENTION_KEY.to_owned(), text.clone());
+            }
+        }
+        let [old_length, new_length] = [&record.settings, &settings]
+            .map(|settings| get_length(self.compute_retention_seconds(settings)));
+        if new_length > old_length {
+            record.settings = settings;
+        }
+    }
+
     /// `None` keeps lines forever.
     pub fn compute_retention_seconds(&self, settings: &IndexSettings) -> Option<u64> {
         let has_value = |name, value| settings.other.get(name).is_some_and(|stored| stored == value);
