@@ -103,6 +103,7 @@ pub(crate) enum Mutation {
     },
     UpdateAliases {
         actions: Vec<AliasAction>,
+        wildcards: Vec<RemovalWildcard>,
         scope: Option<Arc<NameScope>>,
     },
     PutTemplate {

@@ -131,11 +131,19 @@ pub struct AliasAction {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AliasChange {
-    /// Fails with `IndexNotFound` if one of the indexes was deleted.
+    /// Fails with `IndexNotFound` if all the indexes were deleted.
     Add { aliases: Vec<String>, definition: AliasDefinition },
     /// `patterns` are names, wildcards and exclusions, and match the aliases from before the request. With `must_exist`,
     /// fails with `NotFound` unless each name and wildcard matches an alias of one of the indexes.
     Remove { patterns: Vec<String>, must_exist: bool },
+}
+
+/// The authorized expression of an alias removal, which also applies to the indexes that have matched it since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemovalWildcard {
+    pub action_index: usize,
+    pub expression: String,
+    pub scope: Option<Arc<NameScope>>,
 }
 
 /// The names that an API key may use in one request, as patterns. Other names behave as if they did not exist.

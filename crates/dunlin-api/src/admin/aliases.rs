@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use dunlin_catalog::limits::{MAX_ALIAS_ADDITION_COUNT, MAX_ALIAS_COMPARISON_COUNT};
-use dunlin_catalog::{AliasAction, AliasChange, AliasDefinition, IndexDescription, ResolveOptions};
+use dunlin_catalog::{
+    AliasAction, AliasChange, AliasDefinition, IndexDescription, RemovalWildcard, ResolveOptions,
+};
 use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::{JsonWriter, Node, ObjectReader};
 use serde_json::json;
@@ -171,7 +173,7 @@ async fn apply_actions(request: &Request<'_>, requested_actions: Vec<RequestedAc
     }
     let options =
         ResolveOptions { allow_no_indices: false, allow_aliases: false, ..ResolveOptions::default() };
-    let (mut actions, mut index_count) = (Vec::new(), 0);
+    let (mut actions, mut wildcards, mut index_count) = (Vec::new(), Vec::new(), 0);
     for RequestedAction { expression, aliases, definition, must_exist } in requested_actions {
         let expression = request.authorize_expression(&expression, options)?;
         let change = match definition {
@@ -194,9 +196,20 @@ async fn apply_actions(request: &Request<'_>, requested_actions: Vec<RequestedAc
                 "the alias actions select over {MAX_LISTED_INDEX_COUNT} indexes in total"
             ));
         }
+        if matches!(change, AliasChange::Remove { .. }) && !expression.text.split(',').all(is_exact_name) {
+            wildcards.push(RemovalWildcard {
+                action_index: actions.len(),
+                expression: expression.text,
+                scope: expression.scope,
+            });
+        }
         actions.push(AliasAction { indexes, change });
     }
-    request.get_catalog_with_quota()?.with_scope(request.create_scope()).update_aliases(actions).await?;
+    request
+        .get_catalog_with_quota()?
+        .with_scope(request.create_scope())
+        .update_aliases_with_wildcards(actions, wildcards)
+        .await?;
     Ok(Reply::from_json(json!({"acknowledged": true, "errors": false})))
 }
 

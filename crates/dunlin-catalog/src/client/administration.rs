@@ -127,7 +127,15 @@ impl CatalogClient {
 
     /// Applies all of `actions` or none. Fails with `NotFound` if they are only removals and none matches an alias.
     pub async fn update_aliases(&self, actions: Vec<AliasAction>) -> Result<()> {
-        self.send_mutation(Mutation::UpdateAliases { actions, scope: self.1.scope.clone() }).await
+        self.update_aliases_with_wildcards(actions, Vec::new()).await
+    }
+
+    pub async fn update_aliases_with_wildcards(
+        &self,
+        actions: Vec<AliasAction>,
+        wildcards: Vec<RemovalWildcard>,
+    ) -> Result<()> {
+        self.send_mutation(Mutation::UpdateAliases { actions, wildcards, scope: self.1.scope.clone() }).await
     }
 
     /// With `must_be_new`, fails with `InvalidArgument` if the name exists.

@@ -1,6 +1,7 @@
 //! Changes to aliases.
 //!
-//! Invariants: an action changes only the indexes whose UUIDs it lists, and only names within the caller's scope.
+//! Invariants: an action changes only the indexes whose UUIDs it lists or that its `RemovalWildcard` matches, and only
+//! names within the caller's scope.
 //! Each record is copied once, however many actions change it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use dunlin_core::{Error, IndexUuid, Result, format_error, matches_wildcard};
 
 use super::transaction::Transaction;
-use super::work_budget::SubstringSearchCost;
+use super::work_budget::{SubstringSearchCost, WorkBudget};
 use crate::limits::{MAX_ALIAS_ADDITION_COUNT, MAX_ALIAS_COMPARISON_COUNT, MAX_PATTERN_BYTES};
 use crate::names::{matches_name_patterns, validate_alias_name, validate_length};
 use crate::records::{IndexRecord, check_definition_size};
@@ -61,6 +62,29 @@ fn select_aliases<'a>(
 }
 
 impl Transaction<'_> {
+    /// Another request may have moved the alias to an index that was created after the caller resolved `wildcards`.
+    /// Those past the work budget keep the caller's resolution.
+    pub fn extend_removals(
+        &self,
+        actions: &[AliasAction],
+        wildcards: &[RemovalWildcard],
+    ) -> Vec<AliasAction> {
+        let (mut actions, budget) = (actions.to_vec(), WorkBudget::create_shared(1));
+        let options =
+            ResolveOptions { ignore_unavailable: true, allow_aliases: false, ..ResolveOptions::default() };
+        for RemovalWildcard { action_index, expression, scope } in wildcards {
+            if let Some(action) = actions.get_mut(*action_index)
+                && let Ok(matches) =
+                    self.get_state().resolve_expression(expression, options, scope.as_deref(), &budget)
+            {
+                action.indexes.extend(matches.iter().map(|(record, _)| record.identity.uuid));
+                action.indexes.sort_unstable();
+                action.indexes.dedup();
+            }
+        }
+        actions
+    }
+
     /// Fails with `NotFound` if `actions` are only removals and none matches an alias.
     pub fn update_aliases(
         &mut self,

@@ -206,8 +206,8 @@ impl Transaction<'_> {
                 Ok(())
             }
             Mutation::GrowIndex { index, known_shard_count } => self.grow_index(*index, *known_shard_count),
-            Mutation::UpdateAliases { actions, scope } => {
-                self.update_aliases(actions, scope.as_deref(), quota)
+            Mutation::UpdateAliases { actions, wildcards, scope } => {
+                self.update_aliases(&self.extend_removals(actions, wildcards), scope.as_deref(), quota)
             }
             Mutation::PutTemplate { template, required_components, must_be_new } => {
                 self.put_template(template, required_components, *must_be_new)
