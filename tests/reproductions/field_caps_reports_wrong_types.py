@@ -1,11 +1,9 @@
 """`_field_caps` must report the type that searches use, since Grafana offers fields by type.
 
-One "-" turns a numeric field into text that is not aggregatable, although metrics still read its numbers. The script also
+A numeric field with a "-" stays numeric, since sorts and metrics read its numbers. The script also
 checks a dynamic template for numbers, and an alias of a multi-field. `--control` leaves out the "-", declares the float
 and points the alias at a plain keyword.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 

@@ -1,13 +1,8 @@
 """A request is answered as Elasticsearch 8 answers it, or is refused.
 
 Triggers: `_doc_count`; `ignore_malformed: false` with a value that does not fit; and a date of the year
-12345. docs/search.md lists each as a difference. The control avoids each trigger.
-
-Causes: no aggregation reads `_doc_count`; dunlin-dsl/src/mapping/options.rs accepts `ignore_malformed`
-without effect; dunlin-core/src/time.rs saturates a distant year.
+12345. The control avoids each trigger.
 """
-
-# Expected failure: always
 
 from collections.abc import Callable
 from typing import Any

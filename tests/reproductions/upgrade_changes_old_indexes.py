@@ -2,13 +2,7 @@
 
 Trigger: the fixture is a bucket in which 0.1.0 stored the indexes of `MAPPINGS`, and rows of 1677-09-21 and
 2262-04-10. The control makes the same requests of this version.
-
-Causes: a stored mapping is not parsed again from its source when the catalog loads; timestamps at the ends
-of the nanosecond range were given another meaning (dunlin-core/src/time.rs) with no conversion of version
-1 segments.
 """
-
-# Expected failure: always
 
 import zipfile
 from pathlib import Path

@@ -1,6 +1,6 @@
 //! The parts of a mapping that apply to many paths: dynamic templates, object options and default fields.
 //!
-//! Invariant: rules are applied only when a query runs, so a change of them needs no change of a segment.
+//! Invariant: no rule changes how a document is stored, so a change of them needs no change of a segment.
 
 use std::collections::BTreeMap;
 
@@ -46,6 +46,10 @@ pub enum RuleEffect {
     },
     /// A dynamic template that selects dates and no string or number, and keeps them dates.
     Dates,
+    /// `paths` are the fields that are declared with `ignore_malformed: false`.
+    StrictFields,
+    /// `paths` and `excluded_paths` are `_source.includes` and `_source.excludes`, which only release 0.1.0 accepted.
+    SourceFilter,
 }
 
 /// How a mapping changes the values of an undeclared field, each of which keeps its JSON type.
@@ -73,6 +77,20 @@ pub struct FieldTemplate {
 }
 
 impl PathRule {
+    /// Sorts `items` like the `rules` with their names. An item without a rule stays behind its predecessor.
+    pub fn sort_by_rule_order<T>(items: &mut Vec<T>, rules: &[Self], get_name: impl Fn(&T) -> &str) {
+        let positions = BTreeMap::from_iter(
+            rules.iter().enumerate().map(|(position, rule)| (rule.name.as_str(), position)),
+        );
+        let mut position = 0;
+        let mut keyed_items = Vec::from_iter(items.drain(..).map(|item| {
+            position = positions.get(get_name(&item)).copied().unwrap_or(position);
+            (position, item)
+        }));
+        keyed_items.sort_by_key(|&(position, _)| position);
+        items.extend(keyed_items.into_iter().map(|(_, item)| item));
+    }
+
     fn is_template(&self) -> bool {
         matches!(self.effect, RuleEffect::TextStrings | RuleEffect::KeywordStrings | RuleEffect::Template(_))
     }
@@ -277,7 +295,12 @@ impl Mapping {
         let get_kind = |rule: &PathRule| {
             (!rule.is_template() && !rule.is_scalar_template()).then(|| std::mem::discriminant(&rule.effect))
         };
-        for rule in &other.rules {
+        let kept_names = self.get_strict_fields().iter().filter(|name| !other.fields.contains_key(*name));
+        self.set_path_list(
+            RuleEffect::StrictFields,
+            kept_names.chain(other.get_strict_fields()).cloned().collect(),
+        );
+        for rule in other.rules.iter().filter(|rule| rule.effect != RuleEffect::StrictFields) {
             let is_replaced =
                 |earlier: &&mut PathRule| earlier.name == rule.name && get_kind(earlier) == get_kind(rule);
             match self.rules.iter_mut().find(is_replaced) {
@@ -298,9 +321,19 @@ impl Mapping {
 
     /// An empty list selects every field.
     pub fn set_default_fields(&mut self, paths: Vec<String>) {
-        self.rules.retain(|rule| rule.effect != RuleEffect::DefaultFields);
+        self.set_path_list(RuleEffect::DefaultFields, paths);
+    }
+
+    /// The fields in which a value that does not fit makes a document invalid.
+    pub fn get_strict_fields(&self) -> &[String] {
+        self.rules.iter().find(|rule| rule.effect == RuleEffect::StrictFields).map_or(&[], |rule| &rule.paths)
+    }
+
+    /// Replaces the only rule with `effect`, or removes it if `paths` is empty.
+    pub fn set_path_list(&mut self, effect: RuleEffect, paths: Vec<String>) {
+        self.rules.retain(|rule| rule.effect != effect);
         if !paths.is_empty() {
-            self.rules.push(PathRule { paths, effect: RuleEffect::DefaultFields, ..PathRule::default() });
+            self.rules.push(PathRule { paths, effect, ..PathRule::default() });
         }
     }
 }

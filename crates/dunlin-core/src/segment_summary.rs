@@ -27,7 +27,8 @@ pub struct SegmentSummary {
     /// Deleted rows included.
     pub row_count: u32,
     pub byte_count: u64,
-    /// The timestamps of the first and the last row.
+    /// The timestamps of the first and the last row. Once decoded, a range before 1677 or after 2262 is wider.
+    #[serde(deserialize_with = "TimeRange::deserialize_extended")]
     pub time_range: TimeRange,
     pub min_sequence: SequenceNumber,
     pub max_sequence: SequenceNumber,

@@ -79,6 +79,20 @@ impl TimeRange {
     pub const ALL: Self = Self { start: Timestamp::MIN, end: Timestamp::MAX };
     pub const EMPTY: Self = Self { start: Timestamp::MAX, end: Timestamp::MIN };
 
+    /// The timestamps that are nanoseconds.
+    pub const LINEAR: Self = LINEAR_RANGE;
+
+    /// Release 0.1.0 stored nanoseconds beyond [`Self::LINEAR`], which a segment's reader converts to instants next to
+    /// that range. So a stored range is extended to reach it.
+    pub(crate) fn deserialize_extended<'de, D: serde::Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Self, D::Error> {
+        let range = Self::deserialize(deserializer)?;
+        let extended =
+            Self { start: range.start.min(LINEAR_RANGE.end), end: range.end.max(LINEAR_RANGE.start) };
+        Ok(if range.is_empty() { range } else { extended })
+    }
+
     pub fn is_empty(self) -> bool {
         self.start > self.end
     }

@@ -27,8 +27,8 @@ mod value_format;
 pub use lifecycle::{parse_policy_retention, round_up_to_seconds, validate_lifecycle_policy};
 pub use literal::parse_duration;
 pub use mapping::{
-    FieldCapsRequest, FieldCapsWriter, IndexFields, list_field_aliases, parse_field_caps, parse_mapping,
-    strip_dynamic_templates, write_mapping,
+    FieldCapsRequest, FieldCapsWriter, IndexFields, StrictFields, list_field_aliases, parse_field_caps,
+    parse_mapping, parse_stored_mapping, strip_dynamic_templates, write_mapping,
 };
 pub use multi_search::{MultiSearchItem, parse_multi_search};
 pub use parameters::{Parameters, find_parameter, is_search_parameter, read_flag, split_list};
@@ -38,4 +38,4 @@ pub use response::{
 pub use search::{
     ParsedSearch, PointInTimeReference, parse_count, parse_query, parse_search, validate_alias_filter,
 };
-pub use source_filter::SourceFilter;
+pub use source_filter::{SourceFilter, apply_mapping_filter};

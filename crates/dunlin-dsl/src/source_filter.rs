@@ -1,7 +1,11 @@
 //! `_source` filtering. What is kept of a document is copied byte for byte, so numbers keep their digits.
 
+use std::borrow::Cow;
+
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
-use dunlin_core::{ErrorKind, Result, check_job_cancellation, is_job_cancelled, matches_wildcard};
+use dunlin_core::{
+    ErrorKind, Mapping, Result, RuleEffect, check_job_cancellation, is_job_cancelled, matches_wildcard,
+};
 use dunlin_query::{HitContent, SourcePatterns};
 
 use crate::json::{DocumentCursor, Json, JsonWriter, Node};
@@ -67,6 +71,14 @@ impl SourceFilter {
         Self { is_disabled: false, includes: includes.clone(), excludes: excludes.clone() }
     }
 
+    /// `None` if `mapping` keeps all of `_source`.
+    pub(crate) fn from_mapping(mapping: &Mapping) -> Option<Self> {
+        let rule = mapping.rules.iter().find(|rule| rule.effect == RuleEffect::SourceFilter)?;
+        let filter =
+            Self { is_disabled: false, includes: rule.paths.clone(), excludes: rule.excluded_paths.clone() };
+        (filter != Self::default()).then_some(filter)
+    }
+
     /// What a searcher must fetch for this filter alone.
     pub(crate) fn get_hit_content(&self) -> HitContent {
         if self.is_disabled {
@@ -108,6 +120,13 @@ impl SourceFilter {
         copier.copy_object(self.includes.is_empty(), true);
         check_job_cancellation()
     }
+}
+
+/// What responses may show of `source`, a stored document of an index with `mapping`.
+pub fn apply_mapping_filter<'a>(mapping: &Mapping, source: &'a [u8]) -> Result<Cow<'a, [u8]>> {
+    let Some(filter) = SourceFilter::from_mapping(mapping) else { return Ok(source.into()) };
+    let mut output = Vec::new();
+    filter.write_source(&mut output, source).map(|()| output.into())
 }
 
 pub(crate) fn weigh_patterns<'a>(patterns: impl Iterator<Item = &'a String>) -> usize {

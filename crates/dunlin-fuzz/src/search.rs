@@ -118,7 +118,12 @@ pub fn check_query_string(text: &[u8]) {
 pub fn check_mapping(source: &[u8]) {
     let Some(mapping) = accept_client_error(dunlin_dsl::parse_mapping(source)) else { return };
     let (mut output, mapping_sources) = (Vec::new(), &[source.to_vec().into()]);
-    let index = IndexFields { name: "logs", mapping_sources, stored_fields: &Default::default() };
+    let index = IndexFields {
+        name: "logs",
+        mapping_sources,
+        rules: &mapping.rules,
+        stored_fields: &Default::default(),
+    };
     dunlin_dsl::write_mapping(&mut output, index).unwrap();
     assert_json(&output);
     let body = br#"{"query":{"query_string":{"query":"error 7 10.0.0.1"}},"sort":["seen","level"],"fields":["*"],"size":2}"#;

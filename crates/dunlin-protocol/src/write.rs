@@ -65,6 +65,7 @@ impl BatchIndex {
     /// Whether the sender's validation holds under `mapping`. It must compare all that validation reads of a mapping.
     pub fn is_valid_for(&self, mapping: &Mapping) -> bool {
         self.timestamp_format.as_deref() == mapping.get_timestamp_format()
+            && mapping.get_strict_fields().is_empty()
     }
 }
 

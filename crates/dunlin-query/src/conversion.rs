@@ -50,6 +50,8 @@ pub(crate) enum Conversion {
         ignore_above: Option<u32>,
     },
     Long,
+    /// The positive 32-bit integers.
+    Weight,
     Double,
     Float,
     /// A `half_float` or a `scaled_float`. As in Lucene, a literal is rounded only in a test of equality.
@@ -160,7 +162,10 @@ impl Conversion {
                 && !options.has_text_scalars
                 && options.integer_type.or(options.float_type).is_none();
         }
-        !matches!(self, Self::Keyword { .. } | Self::ScalarText | Self::Date { format: Some(_), .. })
+        !matches!(
+            self,
+            Self::Keyword { .. } | Self::ScalarText | Self::Weight | Self::Date { format: Some(_), .. }
+        )
     }
 
     /// Whether [`Self::narrow_floats`] converts values of `value_type`.
@@ -260,16 +265,18 @@ impl Conversion {
         match (self, &number) {
             (Self::Long, Value::Float(float)) => Value::from_float(float.trunc()),
             (Self::Long | Self::Numbers | Self::PlainNumbers | Self::Metric, _) => number,
+            (Self::Weight, Value::Integer(1..=0x7fff_ffff)) => number,
             (Self::Double, _) => Value::Float(float),
             (Self::Rounded(field_type), _) => Value::Float(field_type.round_float(float)),
             (Self::Float, _) => Value::Float(round_to_f32(float)),
             (Self::Date { has_nanoseconds, .. }, _) => {
                 let fraction = (float.fract() * NANOSECONDS_PER_MILLISECOND as f64) as i64;
                 let nanoseconds = i128::from(float as i64) * i128::from(NANOSECONDS_PER_MILLISECOND);
-                Value::from_timestamp(
-                    convert_from_nanoseconds(nanoseconds + i128::from(fraction)),
-                    *has_nanoseconds,
-                )
+                match convert_from_nanoseconds(nanoseconds + i128::from(fraction)) {
+                    // An integer compares with dates as milliseconds.
+                    Timestamp::MIN | Timestamp::MAX if !has_nanoseconds => Self::Long.narrow_number(number),
+                    timestamp => Value::from_timestamp(timestamp, *has_nanoseconds),
+                }
             }
             _ => Value::Missing,
         }
@@ -327,7 +334,9 @@ impl Conversion {
                 Some(round_number(std::mem::replace(output, Value::Missing), options, false))
             }
             Self::Scalars | Self::PlainNumbers | Self::ScalarText | Self::Timestamp { .. } => None,
-            Self::Numbers | Self::Long | Self::Double | Self::Float | Self::Rounded(_) => parse_number(),
+            Self::Numbers | Self::Weight | Self::Long | Self::Double | Self::Float | Self::Rounded(_) => {
+                parse_number()
+            }
             Self::Metric => parse_date(false).or_else(|| Value::parse_scalar(text)),
             Self::IsoDates => parse_date(true),
             // `yyyy` and `yyyy-mm` are too short to be detected as dates, but are dates in a date field.

@@ -185,7 +185,11 @@ impl CursorKey {
         {
             return None;
         }
-        let count = literal.text.parse().ok()?;
+        self.find_other_unit(literal.text.parse().ok()?)
+    }
+
+    /// If the cursor value `count` looks like one in another unit than this key, whether that is nanoseconds.
+    fn find_other_unit(&self, count: i128) -> Option<bool> {
         if self.has_unit_conflict && MILLISECOND_CURSORS.contains(&count) {
             return Some(false);
         }
@@ -231,9 +235,7 @@ impl CursorKey {
                 self.conversions.iter().all(|conversion| matches!(conversion, Conversion::Keyword { .. }))
             }
             Value::Ip(_) => false,
-            _ if self.has_unit_conflict
-                && get_displayed_integer(value).is_some_and(|count| MILLISECOND_CURSORS.contains(&count)) =>
-            {
+            _ if get_displayed_integer(value).and_then(|count| self.find_other_unit(count)).is_some() => {
                 false
             }
             _ => self.has_type_conflict() || !self.conversions.iter().any(reads_strings),
@@ -242,9 +244,8 @@ impl CursorKey {
 
     /// Whether every index reads `literal` as `value`.
     pub fn restores_value(&self, literal: &Literal, value: &Value) -> bool {
-        if self.has_unit_conflict
-            && literal.get_formatted_time().is_none()
-            && literal.text.parse().is_ok_and(|count| MILLISECOND_CURSORS.contains(&count))
+        if literal.get_formatted_time().is_none()
+            && literal.text.parse().is_ok_and(|count| self.find_other_unit(count).is_some())
         {
             return false;
         }

@@ -32,7 +32,7 @@ pub use inspection::{FieldInspection, InspectedPath};
 pub use matcher::{MAX_AUTOMATON_BYTES, MAX_PATTERN_CHARACTERS, MAX_QUERY_AUTOMATON_BYTES};
 pub use partial::{MAX_AGGREGATION_BYTES, PartialResult};
 pub use plan::SearchPlan;
-pub use plan::field::is_tokenized_field;
+pub use plan::field::{ValueCheck, is_tokenized_field};
 pub use plan::negation::NegatedClause;
 pub use request::*;
 pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};

@@ -11,6 +11,7 @@ use dunlin_core::{
     Result, SessionToken, ShardId, Timestamp, format_error,
 };
 use dunlin_date::DateFormat;
+use dunlin_dsl::StrictFields;
 use dunlin_protocol::IndexMetadata;
 use futures::future::{join_all, try_join_all};
 
@@ -168,13 +169,28 @@ impl Router {
             DateFormat::parse(index.as_ref()?.mapping.get_timestamp_format()?).ok()
         };
         let formats: Vec<_> = progress.indexes.iter().map(parse_format).collect();
+        let list_strict_fields =
+            |index: &Option<Arc<IndexMetadata>>| StrictFields::new(&index.as_ref()?.mapping).ok();
+        let strict_fields: Vec<_> = progress.indexes.iter().map(list_strict_fields).collect();
         let (write, items) = (progress.write.clone(), std::mem::take(&mut progress.unrouted_items));
         let byte_count: usize =
             items.iter().map(|&(item_index, _)| write.items[item_index].source.len()).sum();
         let validate = move || {
             let validate_item = |(item_index, default_timestamp): UnroutedItem| {
                 let item = &write.items[item_index];
-                (item_index, item.validate_item(default_timestamp, formats[item.target].as_ref()))
+                let check_fields = |timestamp| match (&strict_fields[item.target], &item.action) {
+                    (None, _) | (_, crate::ItemAction::Delete) => Ok(timestamp),
+                    (Some(fields), crate::ItemAction::Update { upsert: Some(upsert), .. }) => fields
+                        .check_document(upsert)
+                        .and(fields.check_document(&item.source))
+                        .map(|()| timestamp),
+                    (Some(fields), _) => fields.check_document(&item.source).map(|()| timestamp),
+                };
+                (
+                    item_index,
+                    item.validate_item(default_timestamp, formats[item.target].as_ref())
+                        .and_then(check_fields),
+                )
             };
             items.into_iter().map(validate_item).collect::<Vec<_>>()
         };

@@ -86,6 +86,8 @@ pub(crate) struct GroupEntry {
     pub system_sections: [SectionLocation; SYSTEM_SECTION_COUNT],
     /// Indexes in `Footer::column_locations`, where they are ascending by column id.
     pub columns: Range<usize>,
+    /// For a group of version 1 with nanoseconds that are no longer a `Timestamp`: its section of timestamps, converted.
+    pub converted_timestamps: Option<Box<OnceLock<Vec<u8>>>>,
 }
 
 #[derive(Clone, Debug)]
@@ -354,7 +356,12 @@ impl Footer {
 
     fn decode_group(&mut self, reader: &mut VarintReader<'_>, version: u16) -> Result<()> {
         let (row_count, start) = (reader.read_u32()?, reader.read_u64()? as i64);
-        let time_range = TimeRange { start, end: start.saturating_add_unsigned(reader.read_u64()?) };
+        let stored_times = [start, start.saturating_add_unsigned(reader.read_u64()?)];
+        let convert_time =
+            |time: i64| if version == 1 { dunlin_core::convert_from_nanoseconds(time.into()) } else { time };
+        let [start, end] = stored_times.map(convert_time);
+        let converted_timestamps = ([start, end] != stored_times).then(Box::default);
+        let time_range = TimeRange { start, end };
         let source_bytes = reader.read_u64()?.min(1 << 40);
         let statistics = GroupStatistics {
             row_count,
@@ -397,7 +404,14 @@ impl Footer {
             self.column_locations.push(ColumnLocation { column, sections });
         }
         let columns = first_location..self.column_locations.len();
-        self.groups.push(GroupEntry { first_row, statistics, filter_slice, system_sections, columns });
+        self.groups.push(GroupEntry {
+            first_row,
+            statistics,
+            filter_slice,
+            system_sections,
+            columns,
+            converted_timestamps,
+        });
         Ok(())
     }
 }

@@ -9,7 +9,10 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use bytes::Bytes;
-use dunlin_core::{ChunkRange, Result, SegmentSummary, SequenceNumber, TimeRange, Timestamp};
+use dunlin_core::{
+    ChunkRange, Result, SegmentSummary, SequenceNumber, TimeRange, Timestamp, convert_from_nanoseconds,
+    convert_to_nanoseconds,
+};
 
 pub use self::fetch::{FetchedRow, RowMetadata};
 pub use self::number_texts::NumberTexts;
@@ -278,6 +281,23 @@ impl SegmentReader {
         timestamp: Timestamp,
         sequence: SequenceNumber,
     ) -> ReadResult<Option<u32>> {
+        // An id or a log record of release 0.1.0 has nanoseconds at any time.
+        let converted_time = convert_from_nanoseconds(timestamp.into());
+        match self.find_row_at(source, timestamp, sequence)? {
+            None if converted_time != timestamp => self.find_row_at(source, converted_time, sequence),
+            row => Ok(row),
+        }
+    }
+
+    fn find_row_at(
+        &self,
+        source: &dyn ChunkSource,
+        timestamp: Timestamp,
+        sequence: SequenceNumber,
+    ) -> ReadResult<Option<u32>> {
+        // Nanoseconds of version 1 that are converted to one millisecond are not ordered by sequence number.
+        let may_be_unordered = !TimeRange::LINEAR.contains(timestamp)
+            && i64::try_from(convert_to_nanoseconds(timestamp)).is_ok();
         let mut found = None;
         self.read_groups(
             source,
@@ -290,6 +310,11 @@ impl SegmentReader {
                     get_key(row) < (timestamp, sequence)
                 });
                 if row < group.get_row_count() && get_key(row) == (timestamp, sequence) {
+                    found = Some(group.get_first_row() + row);
+                } else if may_be_unordered
+                    && let Some(row) =
+                        (0..group.get_row_count()).find(|&row| get_key(row) == (timestamp, sequence))
+                {
                     found = Some(group.get_first_row() + row);
                 }
                 Ok(())

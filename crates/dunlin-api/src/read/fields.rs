@@ -28,6 +28,8 @@ const MAX_SEARCH_COUNT: usize = 256;
 const CONCURRENT_INDEX_COUNT: usize = 512;
 /// Besides its name.
 const LISTED_BYTES_PER_FIELD: usize = 72;
+/// In one search for fields. Any further one that has strings is listed as text.
+const MAX_MIXED_FIELD_COUNT: usize = 65_536;
 /// While one index is being described.
 const DESCRIBED_BYTES_PER_FIELD: usize = 2 << 10;
 const MAPPING_CACHE_BYTES: u64 = 8 << 20;
@@ -44,7 +46,12 @@ impl ListedIndex {
 
     fn get_fields(&self) -> IndexFields<'_> {
         let IndexDescription { metadata, mapping_sources, .. } = &self.description;
-        IndexFields { name: &metadata.name, mapping_sources, stored_fields: &self.stored_fields }
+        IndexFields {
+            name: &metadata.name,
+            mapping_sources,
+            rules: &metadata.mapping.rules,
+            stored_fields: &self.stored_fields,
+        }
     }
 
     pub fn write_mapping(&self, json: &mut JsonWriter) -> Result<()> {
@@ -151,7 +158,29 @@ async fn list_index_group(
             query: filter.clone(),
             ..SearchRequest::default()
         };
-        search_indexes(request, &indexes, search).await
+        let mut response = search_indexes(request, &indexes, search.clone()).await?;
+        // Beside numbers or booleans, a placeholder or a quoted number does not make a field text.
+        let mut mixed_fields = Vec::from_iter(
+            response
+                .result
+                .fields
+                .iter_mut()
+                .filter(|(_, kinds)| {
+                    kinds.has_strings && (kinds.has_integers || kinds.has_floats || kinds.has_booleans)
+                })
+                .take(MAX_MIXED_FIELD_COUNT),
+        );
+        let paths = BTreeSet::from_iter(
+            mixed_fields.iter().filter_map(|(key, _)| Some(key.split_once('/')?.1.to_owned())),
+        );
+        if !paths.is_empty() {
+            let search = SearchRequest { candidate_paths: paths.into_iter().collect(), ..search };
+            let text_fields = search_indexes(request, &indexes, search).await?.result.fields;
+            mixed_fields
+                .iter_mut()
+                .for_each(|(key, kinds)| kinds.has_strings = text_fields.contains_key(*key));
+        }
+        Result::<_>::Ok(response)
     };
     let response = match list_stored_fields.await {
         // The halves are searched apart until the deleted index is alone.

@@ -96,7 +96,10 @@ impl DocumentRequest {
         }
         json.write_key("found").write_boolean(document.is_some());
         if let Some(document) = document.as_ref().filter(|_| self.source_filter.is_enabled()) {
-            self.source_filter.write_source(json.write_key("_source").output, &document.source)?;
+            self.source_filter.write_source(
+                json.write_key("_source").output,
+                &dunlin_dsl::apply_mapping_filter(&index.mapping, &document.source)?,
+            )?;
         }
         json.write_raw("}");
         Ok(())
@@ -183,7 +186,10 @@ pub(crate) async fn serve_source(request: &Request<'_>) -> Result<Reply> {
     let cost = stored.source.len() * (1 + source_filter.estimate_weight());
     let write = move || {
         let mut body = Vec::new();
-        source_filter.write_source(&mut body, &stored.source)?;
+        source_filter.write_source(
+            &mut body,
+            &dunlin_dsl::apply_mapping_filter(&result.index.mapping, &stored.source)?,
+        )?;
         Ok(Reply::from_json_bytes(body))
     };
     request.run_sized_job(cost, write).await

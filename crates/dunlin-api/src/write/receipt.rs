@@ -82,7 +82,10 @@ impl ReceiptFormat {
         if let Some((filter, stored)) = source {
             json.write_key("get").write_raw(r#"{"_seq_no":"#).write_integer(stored.sequence.0);
             json.write_key("_primary_term").write_integer(stored.epoch.0).write_raw(r#","found":true"#);
-            filter.write_source(json.write_key("_source").output, &stored.source)?;
+            filter.write_source(
+                json.write_key("_source").output,
+                &dunlin_dsl::apply_mapping_filter(&index.mapping, &stored.source)?,
+            )?;
             json.write_raw("}");
         }
         Ok(status)

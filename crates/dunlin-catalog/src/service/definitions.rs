@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error};
+use dunlin_core::{FieldMapping, FieldType, Mapping, Result, RuleEffect, format_error};
 
 use super::retention::DATA_RETENTION_KEY;
 use super::state::CatalogState;
@@ -67,10 +67,12 @@ impl IndexSettings {
 /// is used, because a failure to create the index would make shippers drop lines.
 fn reparse_mapping(definition: &IndexDefinition) -> Mapping {
     let mut mapping = definition.mapping.clone();
-    if let Ok(parsed) = dunlin_dsl::parse_mapping(&definition.mapping_source) {
+    if let Ok(parsed) = dunlin_dsl::parse_stored_mapping(&definition.mapping_source) {
         mapping.fields.extend(parsed.fields);
         if !parsed.rules.is_empty() {
             mapping.rules = parsed.rules;
+            // A definition of an earlier release must not start to refuse documents.
+            mapping.set_path_list(RuleEffect::StrictFields, definition.mapping.get_strict_fields().to_vec());
         }
     }
     mapping
@@ -102,6 +104,15 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
     }
     mapping.resolve_aliases();
     Schema { mapping: Arc::new(mapping), mapping_sources }
+}
+
+/// Gives each field alias of `mapping_sources` the present options of its target.
+pub(super) fn refresh_aliases(mapping: &mut Mapping, mapping_sources: &[Bytes]) {
+    for (name, target_name) in
+        mapping_sources.iter().flat_map(|json| dunlin_dsl::list_field_aliases(json)).flatten()
+    {
+        mapping.refresh_alias(&name, &target_name);
+    }
 }
 
 /// The schema of an existing index after a mapping update. Refuses what its segments could not answer.
@@ -154,11 +165,7 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
             .is_some_and(|earlier| earlier.ignore_above != field.ignore_above)
     };
     if addition.fields.iter().any(changes_limit) {
-        for (name, target_name) in
-            mapping_sources.iter().flat_map(|json| dunlin_dsl::list_field_aliases(json)).flatten()
-        {
-            mapping.refresh_alias(&name, &target_name);
-        }
+        refresh_aliases(&mut mapping, &mapping_sources);
     }
     mapping.resolve_aliases();
     let mut source_paths = addition.fields.values().filter_map(|field| field.source_path.as_deref());

@@ -11,6 +11,7 @@ mod placement;
 mod quota;
 mod resolve;
 pub(crate) mod retention;
+mod schema_upgrade;
 mod state;
 mod transaction;
 mod work_budget;

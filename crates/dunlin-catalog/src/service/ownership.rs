@@ -61,9 +61,11 @@ impl Ownership {
         environment: Environment,
         membership: Membership,
         shard: Arc<dyn CatalogShard>,
-        state: CatalogState,
+        mut state: CatalogState,
     ) -> Self {
+        let upgraded_entries = state.upgrade_schemas();
         let (mut working, changes_queued) = (WorkingState::new(state.clone()), Notify::new());
+        working.queued_changes.extend(upgraded_entries.into_iter().map(|(key, entry)| (key, Some(entry))));
         let _ = working.run_transaction(&environment, &membership.get_state(), |transaction| {
             transaction.lengthen_retentions();
             Ok(())

@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use dunlin_core::{Mapping, Result};
+use dunlin_core::{Mapping, PathRule, Result};
 use dunlin_query::ValueKinds;
 
-use super::parse_mapping;
 use super::{join_path, unwrap_mapping_type};
 use crate::json::{Json, JsonWriter, Node};
 
@@ -20,6 +19,8 @@ pub struct IndexFields<'a> {
     pub name: &'a str,
     /// The JSON of each mapping that was applied to the index, in ascending precedence.
     pub mapping_sources: &'a [Bytes],
+    /// The rules that searches of the index apply.
+    pub rules: &'a [PathRule],
     /// The index's part of `SearchResult::into_index_fields`.
     pub stored_fields: &'a BTreeMap<String, ValueKinds>,
 }
@@ -42,6 +43,8 @@ pub(super) type Fields<'a> = BTreeMap<Cow<'a, str>, Rc<Definition<'a>>>;
 #[derive(Default)]
 pub(super) struct Description<'a> {
     root: Definition<'a>,
+    /// Those of all sources by name, in the order in which they apply. `None` if no source has a list.
+    dynamic_templates: Option<Vec<(&'a str, &'a Json<'a>)>>,
     pub fields: Fields<'a>,
 }
 
@@ -76,15 +79,20 @@ pub(super) fn visit_descriptions(
     let type_names = ["text", "date", "double", "long", "boolean"].map(Json::from_text);
     let keyword_name = Json::from_text("keyword");
     let mut template_definitions = BTreeMap::new();
-    let (mut description, mut templates) = (Description::default(), Mapping::default());
-    for (source, json) in sources.iter().zip(mapping_sources) {
+    let rules = indexes.first().map_or(Vec::new(), |index| index.rules.to_vec());
+    let (mut description, templates) = (Description::default(), Mapping { rules, ..Mapping::default() });
+    let (mut listed_templates, mut template_positions) = (Vec::new(), BTreeMap::new());
+    for source in &sources {
         let root = unwrap_mapping_type(Node::from_root(source))?;
         description.merge_definition(root, None)?;
-        // Release 0.1.0 stored mappings that are now refused.
-        templates.merge_rules(&parse_mapping(json).unwrap_or_default());
         let elements = root.read_object()?.take_node("dynamic_templates");
         for element in elements.into_iter().flat_map(Node::iterate_elements) {
             for (name, node) in element.read_members()? {
+                let position = *template_positions.entry(name).or_insert(listed_templates.len());
+                match listed_templates.get_mut(position) {
+                    Some(earlier) => *earlier = (name, node.value),
+                    None => listed_templates.push((name, node.value)),
+                }
                 let Some(mapping) = node.read_object()?.take_node("mapping") else { continue };
                 let members = mapping.read_members()?.into_iter();
                 let members = members.filter(|(_, node)| node.find_text() != Some("{dynamic_type}"));
@@ -93,6 +101,8 @@ pub(super) fn visit_descriptions(
             }
         }
     }
+    PathRule::sort_by_rule_order(&mut listed_templates, &templates.rules, |template| template.0);
+    description.dynamic_templates = description.root.remove("dynamic_templates").map(|_| listed_templates);
     // An alias of an undeclared field has that field's type, which differs between indexes.
     let mut undeclared_aliases = description.fields.clone();
     undeclared_aliases.retain(|_, definition| find_definition(&description.fields, definition).is_none());
@@ -180,6 +190,7 @@ impl<'a> Description<'a> {
 #[derive(Default)]
 struct PropertyTree<'a> {
     definition: Option<&'a Definition<'a>>,
+    dynamic_templates: Option<&'a [(&'a str, &'a Json<'a>)]>,
     properties: BTreeMap<&'a str, PropertyTree<'a>>,
 }
 
@@ -205,6 +216,15 @@ impl<'a> PropertyTree<'a> {
         for (key, value) in members {
             json.write_key(key).write_tree(value);
         }
+        if let Some(templates) = self.dynamic_templates {
+            json.write_key("dynamic_templates").write_raw("[");
+            for (name, template) in templates {
+                json.write_separator().write_raw("{");
+                json.write_key(name).write_tree(template);
+                json.write_raw("}");
+            }
+            json.write_raw("]");
+        }
         if !self.properties.is_empty() {
             json.write_key("properties").write_raw("{");
             for (name, child) in &self.properties {
@@ -219,7 +239,11 @@ impl<'a> PropertyTree<'a> {
 /// Appends the value of `mappings` for one index: `{"properties":{...}}`, or `{}`.
 pub fn write_mapping(output: &mut Vec<u8>, index: IndexFields) -> Result<()> {
     visit_descriptions(&[index], |_, description, undeclared_fields| {
-        let mut tree = PropertyTree { definition: Some(&description.root), ..PropertyTree::default() };
+        let mut tree = PropertyTree {
+            definition: Some(&description.root),
+            dynamic_templates: description.dynamic_templates.as_deref(),
+            ..PropertyTree::default()
+        };
         let mut fields = Vec::from_iter(description.fields.iter().chain(undeclared_fields));
         fields.sort_by_key(|&(path, _)| path);
         for (path, definition) in fields {

@@ -5,11 +5,13 @@ mod dynamic_template;
 mod field_caps;
 mod options;
 mod parse;
+mod strict_fields;
 
 pub use describe::{IndexFields, write_mapping};
 pub use dynamic_template::strip_dynamic_templates;
 pub use field_caps::{FieldCapsRequest, FieldCapsWriter, parse_field_caps};
-pub use parse::{list_field_aliases, parse_mapping};
+pub use parse::{list_field_aliases, parse_mapping, parse_stored_mapping};
+pub use strict_fields::StrictFields;
 
 use dunlin_core::Result;
 

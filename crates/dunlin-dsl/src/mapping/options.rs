@@ -2,11 +2,11 @@
 //!
 //! Invariant: an option that is neither implemented nor listed here is refused by name.
 
-use dunlin_core::Result;
+use dunlin_core::{PathRule, Result, RuleEffect};
 
 use crate::json::{Node, ObjectReader};
 
-/// These choose Lucene's data structures or describe a field. `ignore_malformed` is always on.
+/// These choose Lucene's data structures or describe a field. `ignore_malformed` changes no search.
 const INERT_FIELD_OPTIONS: &[&str] = &[
     "doc_values",
     "eager_global_ordinals",
@@ -27,10 +27,17 @@ const INERT_FIELD_OPTIONS: &[&str] = &[
     "use_similarity",
 ];
 
-/// Takes the options of a mapping's root that an object lacks.
-pub(super) fn take_root_options(root: &mut ObjectReader) -> Result<()> {
+/// Takes the options of a mapping's root that an object lacks, and returns the rule for `_source`. A stored mapping
+/// of release 0.1.0 may have any of them.
+pub(super) fn take_root_options(root: &mut ObjectReader, is_stored: bool) -> Result<Option<PathRule>> {
+    let mut source_rule = None;
     root.ignore_keys(&["_meta", "_field_names", "_data_stream_timestamp"]);
-    root.refuse_enabled(&["runtime", "derived", "numeric_detection", "dynamic_date_formats"])?;
+    let unsupported_keys = &["runtime", "derived", "numeric_detection", "dynamic_date_formats"];
+    if is_stored {
+        root.ignore_keys(unsupported_keys)
+    } else {
+        root.refuse_enabled(unsupported_keys)?
+    }
     for name in ["_source", "_routing", "_all", "_size"] {
         for (key, node) in root.take_value(name, Node::read_members)?.unwrap_or_default() {
             let is_default = match (name, key) {
@@ -38,12 +45,23 @@ pub(super) fn take_root_options(root: &mut ObjectReader) -> Result<()> {
                 ("_source", "mode") => node.read_choice(&[("stored", ()), ("synthetic", ())]).is_ok(),
                 _ => node.is_disabled(),
             };
-            if !is_default && !node.is_null() {
+            if !is_default && !node.is_null() && !is_stored {
                 return Err(node.create_unsupported_error(format_args!("this value of [{name}.{key}]")));
+            }
+            if name == "_source" {
+                let rule = source_rule
+                    .get_or_insert(PathRule { effect: RuleEffect::SourceFilter, ..PathRule::default() });
+                match key {
+                    _ if is_default || node.is_null() => {}
+                    "enabled" => rule.excluded_paths.push("*".to_owned()),
+                    "includes" => rule.paths = node.read_strings()?,
+                    "excludes" => rule.excluded_paths.extend(node.read_strings()?),
+                    _ => {}
+                }
             }
         }
     }
-    Ok(())
+    Ok(source_rule)
 }
 
 /// Describes the first option left in `field` that would change the result of a search.

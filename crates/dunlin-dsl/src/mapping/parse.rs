@@ -54,19 +54,28 @@ const UNSUPPORTED_TYPES: [&str; 13] = [
 
 /// Parses `{"properties": ...}`, which may be empty. [`Mapping::resolve_aliases`] finds targets in another JSON.
 pub fn parse_mapping(json: &[u8]) -> Result<Mapping> {
-    read_mapping(&Json::parse(json)?)?.resolve_references()
+    read_mapping(&Json::parse(json)?, false)?.resolve_references()
+}
+
+/// As [`parse_mapping`], but also accepts the root's options and the values of `dynamic` that release 0.1.0 stored.
+pub fn parse_stored_mapping(json: &[u8]) -> Result<Mapping> {
+    read_mapping(&Json::parse(json)?, true)?.resolve_references()
 }
 
 /// The name and the target of each field alias in the mapping `json`.
 pub fn list_field_aliases(json: &[u8]) -> Result<Vec<(String, String)>> {
     let tree = Json::parse(json)?;
-    read_mapping(&tree)?.aliases.into_iter().map(|(name, node)| Ok((name, node.read_string()?))).collect()
+    read_mapping(&tree, true)?
+        .aliases
+        .into_iter()
+        .map(|(name, node)| Ok((name, node.read_string()?)))
+        .collect()
 }
 
-fn read_mapping<'a>(tree: &'a Json<'a>) -> Result<MappingParser<'a>> {
-    let mut parser = MappingParser::default();
+fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser<'a>> {
+    let mut parser = MappingParser { is_stored, ..MappingParser::default() };
     unwrap_mapping_type(Node::from_root(tree))?.read_object_with(|root| {
-        take_root_options(root)?;
+        parser.mapping.rules.extend(take_root_options(root, is_stored)?);
         if let Some(is_enabled) = root.take_value("date_detection", Node::read_boolean)? {
             parser.add_object_rule(String::new(), RuleEffect::DateDetection(is_enabled));
         }
@@ -117,7 +126,9 @@ struct MappingParser<'a> {
     /// The path of each alias, with the node that names its target.
     aliases: Vec<(String, Node<'a>)>,
     copy_targets: Vec<String>,
+    strict_fields: Vec<String>,
     expanded_bytes: usize,
+    is_stored: bool,
 }
 
 impl<'a> MappingParser<'a> {
@@ -139,7 +150,9 @@ impl<'a> MappingParser<'a> {
         if let Some(is_enabled) = object.take_value("enabled", Node::read_boolean)? {
             self.add_object_rule(prefix.clone(), RuleEffect::Enabled(is_enabled));
         }
-        if let Some(node) = object.take_node("dynamic") {
+        if let Some(node) =
+            object.take_node("dynamic").filter(|node| !self.is_stored || node.read_boolean().is_ok())
+        {
             let value = node.read_text()?;
             let is_dynamic = node
                 .read_boolean()
@@ -229,6 +242,12 @@ impl<'a> MappingParser<'a> {
         };
         let multi_fields = object.take_value("fields", Node::read_members)?.unwrap_or_default();
         let copy_targets = object.take_value("copy_to", Node::read_strings)?.unwrap_or_default();
+        // An invalid `@timestamp` is always an error.
+        if object.take_node("ignore_malformed").is_some_and(Node::is_disabled)
+            && path != dunlin_core::TIMESTAMP_FIELD
+        {
+            self.strict_fields.push(path.clone());
+        }
         let field = FieldMapping {
             field_type,
             is_indexed: object.take_value("index", Node::read_boolean)?.unwrap_or(true),
@@ -251,6 +270,7 @@ impl<'a> MappingParser<'a> {
     }
 
     fn resolve_references(mut self) -> Result<Mapping> {
+        self.mapping.set_path_list(RuleEffect::StrictFields, self.strict_fields);
         for path in self.copy_targets {
             let field = self.mapping.fields.entry(path).or_insert(FieldMapping::new(FieldType::Text));
             field.unsupported_option = Some("copy_to".into());

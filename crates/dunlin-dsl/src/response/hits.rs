@@ -17,6 +17,7 @@ use super::{ResponseWriter, check_response_size, create_mismatch_error};
 use crate::cursor::{CursorKeyWriter, create_exact_element, mark_missing_group};
 use crate::hit_options::HitOptions;
 use crate::json::JsonWriter;
+use crate::source_filter::{SourceFilter, apply_mapping_filter};
 use crate::value_format::format_date;
 
 pub(super) struct HitList<'a> {
@@ -29,6 +30,7 @@ pub(super) struct HitList<'a> {
 struct MappingState<'a> {
     fields: FieldWriter<'a>,
     highlights: HighlightWriter<'a>,
+    has_source_filter: bool,
 }
 
 impl ResponseWriter<'_> {
@@ -96,6 +98,7 @@ impl ResponseWriter<'_> {
                     let compiled =
                         compile_highlights(&options.highlights, &self.search.request.query, &index.mapping)?;
                     entry.insert(MappingState {
+                        has_source_filter: SourceFilter::from_mapping(&index.mapping).is_some(),
                         fields: FieldWriter::new(options, &index.mapping)?,
                         highlights: HighlightWriter::new(
                             compiled_highlights[row.index as usize].get_or_init(|| compiled),
@@ -103,6 +106,14 @@ impl ResponseWriter<'_> {
                         ),
                     })
                 }
+            };
+            let filtered_row;
+            let row = if state.has_source_filter && !row.source.is_empty() {
+                let source = apply_mapping_filter(&index.mapping, &row.source)?.into_owned().into();
+                filtered_row = HitRow { source, ..row.clone() };
+                &filtered_row
+            } else {
+                row
             };
             check_response_size(json.output, self.memory)?;
             json.write_separator().write_raw(prefix);

@@ -7,7 +7,7 @@ mod highlight;
 mod hits;
 mod metrics;
 mod ranges;
-mod source_walk;
+pub(crate) mod source_walk;
 
 use dunlin_core::{
     Error, ErrorKind, FieldMapping, MemoryReservation, Result, check_job_cancellation, format_error,

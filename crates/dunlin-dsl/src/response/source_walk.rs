@@ -11,13 +11,13 @@ use crate::json::DocumentCursor;
 
 /// A string's content, or the JSON text of a number or boolean.
 #[derive(Clone, Copy)]
-pub(super) struct Scalar<'a> {
+pub(crate) struct Scalar<'a> {
     pub text: &'a str,
     pub is_string: bool,
 }
 
 /// Calls `visit` with the dotted path of every value that is not `null`, in document order.
-pub(super) fn visit_scalars(source: &[u8], mut visit: impl FnMut(&str, Scalar)) -> Result<()> {
+pub(crate) fn visit_scalars(source: &[u8], mut visit: impl FnMut(&str, Scalar)) -> Result<()> {
     visit_value(&mut DocumentCursor::new(source)?, &mut String::with_capacity(64), &mut visit);
     check_job_cancellation()
 }

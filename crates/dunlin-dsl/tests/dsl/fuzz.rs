@@ -162,11 +162,12 @@ fn describes_every_accepted_mapping() {
     let (mut random, seed) = (Rng::with_seed(2), crate::mapping::build_mapping_json());
     for _ in 0..5_000 {
         let input = generate_input(&mut random, &seed);
-        if check_refusal(parse_mapping(&input)).is_some() {
+        if let Some(mapping) = check_refusal(parse_mapping(&input)) {
             let mut output = Vec::new();
             let index = IndexFields {
                 name: "logs",
                 mapping_sources: &[input.into()],
+                rules: &mapping.rules,
                 stored_fields: &Default::default(),
             };
             write_mapping(&mut output, index).unwrap();

@@ -86,7 +86,12 @@ fn describes_declared_and_stored_fields() {
         [("app", strings), ("app.id", integers), ("host.port", strings)]
             .map(|(path, kinds)| (path.to_owned(), kinds)),
     );
-    let declared = IndexFields { name: "declared", mapping_sources: &sources, stored_fields: &stored_fields };
+    let declared = IndexFields {
+        name: "declared",
+        mapping_sources: &sources,
+        rules: &[],
+        stored_fields: &stored_fields,
+    };
     let dynamic = IndexFields { name: "dynamic", mapping_sources: &[], ..declared };
 
     let mut output = Vec::new();
@@ -132,9 +137,13 @@ fn field_caps_combines_shared_declarations_with_the_fields_of_each_index() {
     let integers = ValueKinds { has_integers: true, ..ValueKinds::default() };
     let stored_fields = [&["app", "app.raw", "status"][..], &["host"], &[], &["app"]]
         .map(|paths| BTreeMap::from_iter(paths.iter().map(|&path| (path.to_owned(), integers))));
-    let indexes = ["a", "b", "c", "d"].into_iter().zip(&stored_fields).map(|(name, stored_fields)| {
-        IndexFields { name, mapping_sources: if name == "d" { &[] } else { &sources }, stored_fields }
-    });
+    let indexes =
+        ["a", "b", "c", "d"].into_iter().zip(&stored_fields).map(|(name, stored_fields)| IndexFields {
+            name,
+            mapping_sources: if name == "d" { &[] } else { &sources },
+            rules: &[],
+            stored_fields,
+        });
     let request = parse_field_caps(b"", &build_parameters("fields=*&include_unmapped=true"), NOW).unwrap();
     let memory = dunlin_core::MemoryReservation::create_unlimited();
     let (mut writer, mut output) =

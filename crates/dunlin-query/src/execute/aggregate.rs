@@ -20,7 +20,7 @@ use super::partition::Partition;
 use super::rows::Rows;
 use super::state::{BucketState, CollectContext, State};
 use crate::partial::{PartialAggregation, PartialBucket, PartialStats, normalize_counts};
-use crate::plan::aggregation::{AggregationPlan, MetricKind, Operation};
+use crate::plan::aggregation::{AggregationPlan, MetricKind, Operation, WEIGHT_PLAN};
 use crate::plan::node::Node;
 use crate::request::nested_terms::extend_path_hash;
 use crate::{BucketKey, Value};
@@ -37,6 +37,8 @@ pub(crate) struct Collector<'a> {
     plan: &'a AggregationPlan,
     reader: Reader<'a>,
     children: Vec<Collector<'a>>,
+    /// The last child is [`WEIGHT_PLAN`], whose sum replaces each bucket's count.
+    is_weighted: bool,
     partition: Partition,
     /// The keys by id, once collection has ended.
     final_keys: Vec<BucketKey>,
@@ -109,14 +111,19 @@ impl TimeSlices<'_> {
 }
 
 /// The start of the bucket that holds all of `time_range`, if one does.
-pub(crate) fn find_common_bucket(rounding: &Rounding, time_range: TimeRange) -> Option<i64> {
+fn find_common_bucket(rounding: &Rounding, time_range: TimeRange) -> Option<i64> {
     let start = rounding.round_down(convert_to_milliseconds(time_range.start));
     (start == rounding.round_down(convert_to_milliseconds(time_range.end))).then_some(start)
 }
 
 /// For top-level aggregations.
-pub(crate) fn create_collectors(plans: &[AggregationPlan], segment: SegmentId) -> Vec<Collector<'_>> {
-    let mut collectors: Vec<_> = plans.iter().map(|plan| Collector::new(plan, segment)).collect();
+pub(crate) fn create_collectors(
+    plans: &[AggregationPlan],
+    segment: SegmentId,
+    has_weights: bool,
+) -> Vec<Collector<'_>> {
+    let mut collectors: Vec<_> =
+        plans.iter().map(|plan| Collector::new(plan, segment, has_weights)).collect();
     let is_statistic = |child: &Collector| {
         matches!(child.reader, Reader::Metric(MetricReader { kind: MetricKind::Stats { .. }, .. }))
     };
@@ -206,6 +213,14 @@ fn convert_states(collectors: &mut [Collector], states: Vec<State>) -> Vec<Parti
         .collect()
 }
 
+/// Replaces the count of `bucket` with the sum of its last child.
+fn apply_weights(mut bucket: PartialBucket) -> PartialBucket {
+    if let Some(PartialAggregation::Stats(weights)) = bucket.children.pop() {
+        bucket.doc_count = weights.finalize().sum as u64;
+    }
+    bucket
+}
+
 /// The buckets of the only child of `parent`, with the key of `parent` prepended to theirs.
 fn join_child_keys(mut parent: PartialBucket) -> Vec<PartialBucket> {
     let (BucketKey::Value(prefix), Some(PartialAggregation::Buckets(mut buckets))) =
@@ -230,7 +245,7 @@ fn is_excluded(path_hashes: &Option<Vec<u64>>, context: &CollectContext) -> bool
 }
 
 impl<'a> Collector<'a> {
-    fn new(plan: &'a AggregationPlan, segment: SegmentId) -> Self {
+    fn new(plan: &'a AggregationPlan, segment: SegmentId, has_weights: bool) -> Self {
         let reader = match &plan.operation {
             Operation::Skip => Reader::Skip,
             Operation::Keys(source) => Reader::Keys(KeyReader::new(source)),
@@ -248,8 +263,12 @@ impl<'a> Collector<'a> {
             }
             Operation::TopHits(plan) => Reader::TopHits(Box::new(HitReader::new(plan, segment))),
         };
-        let children = plan.children.iter().map(|plan| Self::new(plan, segment)).collect();
+        let is_weighted =
+            has_weights && !matches!(reader, Reader::Skip | Reader::Metric(_) | Reader::TopHits(_));
+        let child_plans = plan.children.iter().chain(is_weighted.then(|| &*WEIGHT_PLAN));
+        let children = child_plans.map(|plan| Self::new(plan, segment, has_weights)).collect();
         Self {
+            is_weighted,
             plan,
             reader,
             children,
@@ -305,6 +324,12 @@ impl<'a> Collector<'a> {
                     context.path_hash = extend_path_hash(parent_hash, &reader.get_keys()[id as usize]);
                     if is_excluded(&self.plan.selected_hashes, context) {
                         other_count += row_count;
+                        if let Some(weights) = children.last_mut().filter(|_| self.is_weighted) {
+                            let states = state.add_to_bucket(reader.intern_other_key().into(), 0, context)?;
+                            prepare_states(states, self.plan.children.len() + 1, context)?;
+                            let state = &mut states[self.plan.children.len()];
+                            weights.collect_rows(state, Rows::List(&part_rows[range]), context)?;
+                        }
                         continue;
                     }
                     let states = state.add_to_bucket(id.into(), row_count, context)?;
@@ -475,6 +500,8 @@ impl<'a> Collector<'a> {
                     children: convert_states(&mut self.children, children),
                 };
                 let buckets = entries.into_iter().take_while(|_| !is_step_interrupted(1)).map(convert_bucket);
+                let buckets =
+                    buckets.map(|bucket| if self.is_weighted { apply_weights(bucket) } else { bucket });
                 PartialAggregation::Buckets(if self.plan.joins_child_keys {
                     buckets.flat_map(join_child_keys).collect()
                 } else {

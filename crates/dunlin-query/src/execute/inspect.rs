@@ -7,6 +7,7 @@ use dunlin_segment::{ChunkSource, ColumnInfo, RowGroup, SegmentReader, ValueType
 
 use super::group::GroupReader;
 use crate::conversion::Conversion;
+use crate::matcher::TermMatcher;
 use crate::plan::node::Leaf;
 use crate::plan::tokenless::format_field_key;
 use crate::{InspectedPath, PartialResult, SearchPlan, ValueKinds};
@@ -104,6 +105,21 @@ impl<'a> SegmentInspector<'a, '_> {
         Ok(())
     }
 
+    /// For [`crate::RequestKind::ListFields`] with candidate paths.
+    pub fn list_paths_with_words(&mut self, result: &mut PartialResult) -> Result<()> {
+        let sort_conversion =
+            Conversion::Mixed(Box::new(Conversion::RawWithDates { has_nanoseconds: false }));
+        let leaf = Leaf::Pattern(sort_conversion, TermMatcher::from_prefix(""));
+        for column in self.plan.inspected_paths.keys().flat_map(|path| self.reader.segment.find_columns(path))
+        {
+            if column.value_type == ValueType::String && self.has_live_match(column, &leaf)? {
+                let key = format_field_key(self.reader.context.index_name, column.path);
+                result.fields.entry(key).or_default().has_strings = true;
+            }
+        }
+        Ok(())
+    }
+
     /// The kinds of the values of the live rows in the time range. Beside other strings, dates may be left out.
     fn find_live_kinds(&mut self, columns: impl Iterator<Item = ColumnInfo<'a>>) -> Result<ValueKinds> {
         let mut kinds = ValueKinds::default();
@@ -144,16 +160,19 @@ impl<'a> SegmentInspector<'a, '_> {
         })
     }
 
-    /// Whether a live row in the time range has a value of `column` that fits `conversion`. The first row group usually
-    /// has one, so the chunks of the others are requested only after it was read.
     fn has_live_value(&mut self, column: ColumnInfo<'a>, conversion: Conversion) -> Result<bool> {
-        let leaf = Leaf::Exists(conversion);
+        self.has_live_match(column, &Leaf::Exists(conversion))
+    }
+
+    /// Whether a live row in the time range has a value of `column` that matches `leaf`. The first row group usually
+    /// has one, so the chunks of the others are requested only after it was read.
+    fn has_live_match(&mut self, column: ColumnInfo<'a>, leaf: &Leaf) -> Result<bool> {
         let old_miss_count = self.reader.miss_count;
         for (position, group) in self.list_groups(column).enumerate() {
             self.reader.group = group;
             let ((live_rows, _), mut matches) = (self.plan.find_live_rows(self.reader)?, None);
             if live_rows.has_ones() {
-                self.reader.add_column_matches(&leaf, column, &live_rows, &mut matches)?;
+                self.reader.add_column_matches(leaf, column, &live_rows, &mut matches)?;
             }
             match self.reader.miss_count == old_miss_count {
                 true if matches.is_some_and(|rows| rows.has_ones()) => return Ok(true),

@@ -23,7 +23,7 @@ mod term_counter;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use aggregate::{collect_rows, create_collectors, find_common_bucket, finish_collectors, load_collectors};
+use aggregate::{collect_rows, create_collectors, finish_collectors, load_collectors};
 use dunlin_core::{IndexUuid, RequestLimits, Result, SegmentSummary, TimeRange};
 use dunlin_segment::{Bitmap, ChunkSource, MemoizedChunks, MissingChunks, ReadResult, SegmentReader};
 use evaluate::ScoreMode;
@@ -36,9 +36,9 @@ use rows::Rows;
 use state::CollectContext;
 use statistics::StatisticsCollector;
 
-use crate::partial::{PartialAggregation, PartialBucket, get_list_heap_size};
+use crate::partial::get_list_heap_size;
 use crate::plan::Scoring;
-use crate::plan::aggregation::{AggregationPlan, Operation};
+use crate::plan::aggregation::DOC_COUNT_FIELD;
 use crate::plan::node::{BoundField, Node};
 use crate::plan::tokenless::format_field_key;
 use crate::request::nested_terms::ROOT_PATH_HASH;
@@ -137,6 +137,8 @@ impl SearchPlan {
         if self.kind != RequestKind::Search
             || !matches!(self.root, Node::All(_))
             || self.post_filter.is_some()
+            // Only the footer tells whether rows have a `_doc_count`.
+            || !self.aggregations.is_empty()
             || !self.inspected_paths.is_empty()
             || !self.time_range.intersect(context.time_range).covers(summary.time_range)
             || (context.hit_mode == HitMode::Collect && self.hits.limit > 0)
@@ -145,13 +147,7 @@ impl SearchPlan {
         }
         let total =
             u64::from(summary.row_count).saturating_sub(context.deletes.map_or(0, RoaringBitmap::len));
-        let aggregations = aggregate_summary(&self.aggregations, summary, total)?;
-        Some(PartialResult {
-            total,
-            aggregation_bytes: get_list_heap_size(&aggregations),
-            aggregations,
-            ..PartialResult::default()
-        })
+        Some(PartialResult { total, ..PartialResult::default() })
     }
 
     /// Fails with the chunks that `chunks` lacks; add them and call again. With the footer and
@@ -207,6 +203,9 @@ impl SearchPlan {
             RequestKind::InspectFields => inspector.inspect_fields(&mut result)?,
             RequestKind::InspectFooters => inspector.inspect_footer(&mut result),
             RequestKind::InspectRows => inspector.inspect_rows(&mut result)?,
+            RequestKind::ListFields if !self.inspected_paths.is_empty() => {
+                inspector.list_paths_with_words(&mut result)?
+            }
             RequestKind::ListFields => {
                 let format_key = |path| format_field_key(reader.context.index_name, path);
                 result.fields.entry(format_key(TIMESTAMP_FIELD)).or_default().has_dates = true;
@@ -271,9 +270,12 @@ impl SearchPlan {
                 .as_ref()
                 .is_some_and(|groups| groups.count_ones() <= MAX_PREFETCH_GROUP_COUNT);
 
-        let (mut collectors, mut states) = (create_collectors(&self.aggregations, segment_id), Vec::new());
+        let has_weights =
+            !self.aggregations.is_empty() && reader.segment.find_columns(DOC_COUNT_FIELD).next().is_some();
+        let (mut collectors, mut states) =
+            (create_collectors(&self.aggregations, segment_id, has_weights), Vec::new());
         let (mut term_collectors, mut term_states) =
-            (create_collectors(&self.term_lists, segment_id), Vec::new());
+            (create_collectors(&self.term_lists, segment_id, false), Vec::new());
         let (mut hit_reader, mut hit_list) = (HitReader::new(&self.hits, segment_id), HitList::default());
         let (mut used_bytes, mut memory) = (0, reader.context.limits.memory.create_part());
         let reserve_memory = &mut |byte_count| memory.grow_to(byte_count);
@@ -414,26 +416,4 @@ impl SearchPlan {
         }
         Ok(())
     }
-}
-
-/// Aggregates all `row_count` live rows of a segment, if only date histograms with one bucket each are asked.
-fn aggregate_summary(
-    plans: &[AggregationPlan],
-    summary: &SegmentSummary,
-    row_count: u64,
-) -> Option<Vec<PartialAggregation>> {
-    let aggregate_plan = |plan: &AggregationPlan| match &plan.operation {
-        Operation::TimeHistogram(rounding) if row_count > 0 => {
-            let start = find_common_bucket(rounding, summary.time_range)?;
-            if plan.children.is_empty() {
-                return Some(PartialAggregation::TimeCounts(vec![(start, row_count)]));
-            }
-            let key = BucketKey::Value(Value::Integer(start));
-            let children = aggregate_summary(&plan.children, summary, row_count)?;
-            Some(PartialAggregation::Buckets(vec![PartialBucket { key, doc_count: row_count, children }]))
-        }
-        Operation::Skip => Some(PartialAggregation::Empty),
-        _ => None,
-    };
-    plans.iter().map(aggregate_plan).collect()
 }

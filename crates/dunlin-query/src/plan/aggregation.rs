@@ -2,12 +2,13 @@
 //! are left to finalization.
 
 use std::ops::{Bound, RangeBounds};
+use std::sync::LazyLock;
 
 use dunlin_core::{Result, ValueOptions, format_error};
 use dunlin_date::Rounding;
 
 use super::Compiler;
-use super::field::{FieldClass, Usage, ValueField};
+use super::field::{FieldClass, Source, Usage, ValueField};
 use super::node::{BoolNode, FieldSelector, Leaf, Node, SelectedFields, ValueRange};
 use super::predicate::{create_values_node, read_range};
 use crate::conversion::Conversion;
@@ -16,6 +17,16 @@ use crate::matcher::TermMatcher;
 use crate::partial::hit_order::HitOrder;
 use crate::partial::sort_thresholds;
 use crate::*;
+
+/// The number of documents that a row counts as in a bucket.
+pub(crate) const DOC_COUNT_FIELD: &str = "_doc_count";
+
+/// Sums [`DOC_COUNT_FIELD`], which is 1 by default.
+pub(crate) static WEIGHT_PLAN: LazyLock<AggregationPlan> = LazyLock::new(|| {
+    let field = ValueField { parts: vec![(Source::Columns(DOC_COUNT_FIELD.to_owned()), Conversion::Weight)] };
+    let kind = MetricKind::Stats { needs_squares: false };
+    AggregationPlan::new(Operation::Metric { field, missing: Some(Value::Integer(1)), kind }, Vec::new())
+});
 
 pub(crate) struct AggregationPlan {
     pub operation: Operation,
@@ -148,7 +159,9 @@ impl KeyTransform {
                 *value = Value::Float(((number - offset) / interval).floor() * scale + 0.0);
             }
             (Self::DateHistogram { rounding, has_date_keys }, Some(number)) => {
-                let start = rounding.round_down(number as i64);
+                let start = rounding.round_down(dunlin_core::convert_to_milliseconds(
+                    dunlin_core::convert_from_milliseconds(number as i64),
+                ));
                 *value = if *has_date_keys {
                     Value::Date(dunlin_core::convert_from_milliseconds(start))
                 } else {

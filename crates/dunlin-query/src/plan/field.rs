@@ -96,6 +96,26 @@ pub fn is_tokenized_field(mapping: &Mapping, name: &str) -> Result<bool> {
     }
 }
 
+/// Tests whether values fit the type of one declared field.
+pub struct ValueCheck(Conversion);
+
+impl ValueCheck {
+    pub fn new(field: &FieldMapping) -> Result<Self> {
+        Ok(match FieldResolver::new(&Mapping::default()).resolve_declared("", field)?.1 {
+            FieldClass::Typed(conversion) if field.field_type != FieldType::Keyword => Self(conversion),
+            _ => Self(KEYWORD),
+        })
+    }
+
+    /// `text` is a string's content, or the JSON text of a number or boolean.
+    pub fn accepts_value(&self, text: &str) -> bool {
+        let mut value = crate::Value::Missing;
+        self.0.convert_string(text, &mut value);
+        // In a numeric field, Elasticsearch reads an empty string as null.
+        !value.is_missing() || text.is_empty() && !self.0.is_date() && self.0 != Conversion::Ip
+    }
+}
+
 pub(crate) struct FieldResolver<'a> {
     mapping: &'a Mapping,
     /// Receives every declaration that was used, for the cache key.

@@ -210,6 +210,11 @@ impl SearchPlan {
             compiler.retain_candidate_paths(&request.candidate_paths);
         }
 
+        if request.kind == RequestKind::ListFields {
+            compiler.inspected_paths =
+                request.candidate_paths.iter().map(|path| (path.clone(), InspectedPath::default())).collect();
+        }
+
         clear_final_options(&mut request.aggregations);
         let encoded = postcard::to_stdvec(&request)
             .map_err(|error| format_error!(Internal, "cannot encode a request: {error}"))?;

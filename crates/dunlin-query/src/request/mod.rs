@@ -49,7 +49,7 @@ pub struct SearchRequest {
     pub mixed_paths: Vec<String>,
     /// The undeclared names in [`FragmentScope::TextOrClause`] clauses that no live row in the time range has.
     pub absent_paths: Vec<String>,
-    /// The paths that [`RequestKind::InspectRows`] reads.
+    /// The paths that [`RequestKind::InspectRows`] or [`RequestKind::ListFields`] reads.
     pub candidate_paths: Vec<String>,
     /// Those of [`SearchRequest::list_possibly_stringless_fields`] in which no live row has a string.
     /// A deletion also has the others: see [`crate::SearchResult::list_text_fields`].
@@ -81,7 +81,8 @@ pub enum RequestKind {
     /// Fills only `SearchResult::statistics`. See [`SearchRequest::create_statistics_request`].
     Statistics,
     /// Fills only `SearchResult::fields`, from the segments that overlap the query's time range.
-    /// See `SearchResult::into_index_fields`.
+    /// See `SearchResult::into_index_fields`. With `candidate_paths`, it lists only those in which a live row has a string
+    /// that is no placeholder, number, boolean or date.
     ListFields,
     /// As `ListFields`, but only for `stringless_fields`, and from live rows.
     InspectFields,

@@ -146,24 +146,17 @@ fn cache_key_ignores_the_time_range_outside_the_segment() {
 }
 
 #[test]
-fn summary_answers_a_histogram_only_inside_one_bucket() {
+fn summary_answers_a_count_but_no_histogram() {
     let segment = build_segment(&Mapping::default(), vec![json!({}); 10], GroupLimits::default());
-    let search_summary = |milliseconds| {
-        let request = create_aggregation_request(create_time_histogram(
-            TIMESTAMP_FIELD,
-            milliseconds,
-            None,
-            Vec::new(),
-        ));
+    let search_summary = |request: SearchRequest| {
         let plan = SearchPlan::compile(&request, &Mapping::default()).unwrap();
-        Some(
-            get_buckets(
-                &plan.search_summary(&segment.create_context(HitMode::Collect))?.finalize(&request).unwrap(),
-            )[0]
-            .doc_count,
-        )
+        let result = plan.search_summary(&segment.create_context(HitMode::Collect))?.finalize(&request);
+        Some(result.unwrap().total?.value)
     };
-    assert_eq!((search_summary(10_000), search_summary(9_000)), (Some(10), None));
+    let histogram =
+        create_aggregation_request(create_time_histogram(TIMESTAMP_FIELD, 10_000, None, Vec::new()));
+    assert_eq!(search_summary(SearchRequest { aggregations: Vec::new(), ..histogram.clone() }), Some(10));
+    assert_eq!(search_summary(histogram), None);
 }
 
 #[test]

@@ -101,6 +101,7 @@ impl SegmentWriter {
             ColumnLocation { column: id, sections: Default::default() }
         }));
         self.footer.groups.push(GroupEntry {
+            converted_timestamps: None,
             first_row,
             statistics: group.statistics,
             filter_slice: 0..0,

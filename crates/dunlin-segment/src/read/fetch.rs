@@ -33,7 +33,7 @@ struct MetadataReader<'a> {
 impl<'a> MetadataReader<'a> {
     /// `sections` starts with the system sections.
     fn open(group: RowGroup<'a>, sections: &[Section<'a>]) -> Result<Self> {
-        let open_integers = |section: SystemSection| group.open_integers(sections[section as usize]);
+        let open_integers = |section: SystemSection| group.open_integers(section, sections[section as usize]);
         Ok(Self {
             group,
             timestamps: open_integers(SystemSection::Timestamps)?,

@@ -6,10 +6,10 @@ use std::sync::OnceLock;
 use dunlin_core::{Result, TimeRange};
 
 use super::{ColumnId, SegmentReader, require_chunk};
-use crate::column::PartSketch;
+use crate::column::{PartSketch, write_integers};
 use crate::filter::get_filter_chunk;
 use crate::footer::{ColumnLocation, GroupEntry, GroupStatistics, SectionLocation, SystemSection};
-use crate::section::{Section, report_malformed};
+use crate::section::{Section, SectionWriter, report_malformed};
 use crate::shapes::Shapes;
 use crate::{
     ChunkSource, NumberColumn, Postings, ReadError, ReadResult, Selection, StringColumn, TokenMatcher,
@@ -176,11 +176,28 @@ impl<'a> RowGroup<'a> {
     }
 
     pub(crate) fn read_integers(&self, section: SystemSection) -> ReadResult<NumberColumn<'a>> {
-        Ok(self.open_integers(self.read_system_section(section)?)?)
+        Ok(self.open_integers(section, self.read_system_section(section)?)?)
     }
 
-    pub(super) fn open_integers(&self, section: Section<'a>) -> Result<NumberColumn<'a>> {
-        let column = NumberColumn::read(section, ValueType::Integer, self.get_row_count())?;
+    pub(super) fn open_integers(
+        &self,
+        kind: SystemSection,
+        section: Section<'a>,
+    ) -> Result<NumberColumn<'a>> {
+        let mut column = NumberColumn::read(section, ValueType::Integer, self.get_row_count())?;
+        if let (SystemSection::Timestamps, Some(converted)) = (kind, &self.entry.converted_timestamps) {
+            let bytes = converted.get_or_init(|| {
+                let convert_time = |row| dunlin_core::convert_from_nanoseconds(column.get_i64(row).into());
+                let mut output = SectionWriter::default();
+                write_integers((0..self.get_row_count()).map(convert_time), true, &mut output);
+                output.data
+            });
+            column = NumberColumn::read(
+                Section::locate(bytes, 0, bytes.len())?,
+                ValueType::Integer,
+                self.get_row_count(),
+            )?;
+        }
         if column.get_value_index().is_dense() { Ok(column) } else { Err(report_malformed("system column")) }
     }
 

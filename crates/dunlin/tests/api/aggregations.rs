@@ -12,6 +12,8 @@ async fn computes_aggregations() {
         compares_ranges_by_type,
         reads_bounds_in_declared_format,
         counts_exact_ranks,
+        weights_buckets_by_doc_count,
+        keeps_epoch_numbers_beyond_the_range_of_dates,
         reads_strings_of_top_metrics,
         computes_nested_rates
     );
@@ -155,4 +157,51 @@ async fn computes_nested_rates(client: Client) {
     assert_refusal(&client, "rates", create_composite(json!({"date_histogram": months})), "exactly one")
         .await;
     assert_refusal(&client, "rates", hosts, "inside a date_histogram").await;
+}
+
+async fn weights_buckets_by_doc_count(client: Client) {
+    let (mut weighted, mut repeated) = (Vec::new(), Vec::new());
+    for number in 0..60 {
+        let (weight, count) =
+            [(json!(7), 7), (Value::Null, 1), (json!(-3), 1), (json!("x"), 1), (json!(2), 2)][number % 5]
+                .clone();
+        let mut source = json!({"@timestamp": 1_900_000_000_000 + number * 100, "a": format!("a{}", number % 7), "b": number % 4});
+        repeated.extend(vec![source.clone(); count]);
+        source["_doc_count"] = weight;
+        weighted.push(source);
+    }
+    create_index(&client, "weighted", json!({}), &weighted).await;
+    create_index(&client, "repeated", json!({}), &repeated).await;
+    let create_terms = |field| json!({"terms": {"field": field, "size": 2}});
+    for parent in [
+        create_terms("a"),
+        json!({"multi_terms": {"terms": [{"field": "a"}, {"field": "b"}], "size": 3}}),
+        json!({"date_histogram": {"field": "@timestamp", "fixed_interval": "1d"}}),
+        json!({"range": {"field": "b", "ranges": [{"to": 2}, {"from": 9}]}}),
+        json!({"composite": {"size": 3, "sources": [{"a": {"terms": {"field": "a"}}}]}}),
+    ] {
+        for children in [json!({}), json!({"child": create_terms("b")})] {
+            let mut search = json!({"size": 0, "aggs": {"parent": parent}});
+            search["aggs"]["parent"]["aggs"] = children;
+            let expected = client.fetch_json("POST /repeated/_search", &search).await;
+            let actual = client.fetch_json("POST /weighted/_search", &search).await;
+            assert_eq!(actual["aggregations"], expected["aggregations"], "{search}");
+            assert_eq!(actual["hits"]["total"]["value"], 60);
+        }
+    }
+}
+
+async fn keeps_epoch_numbers_beyond_the_range_of_dates(client: Client) {
+    let times = [1_767_323_045_000, 1_767_323_045_000_001, 1_767_323_045_000_000_001, i64::MAX];
+    let mappings = json!({"properties": {"end": {"type": "date"}}});
+    create_index(&client, "distant", mappings, &times.map(|time| json!({"end": time}))).await;
+    let histogram =
+        json!({"date_histogram": {"field": "end", "calendar_interval": "1y", "min_doc_count": 1}});
+    let mut search = json!({"size": 1, "sort": "end", "aggs": {"a": histogram, "b": {"terms": {"field": "end"}}, "c": {"stats": {"field": "end"}}}});
+    for time in times {
+        let response = client.fetch_json("POST /distant/_search", &search).await;
+        search["search_after"] = response["hits"]["hits"][0]["sort"].clone();
+        assert_eq!(search["search_after"][0], time);
+        assert_eq!(collect_values(&response["aggregations"]["b"]["buckets"], "/key"), json!(times));
+    }
 }

@@ -15,6 +15,8 @@ async fn applies_or_refuses_mapping_options() {
         applies_value_options,
         applies_object_options,
         applies_default_fields,
+        lists_dynamic_templates_in_the_order_in_which_they_apply,
+        refuses_malformed_values_of_strict_fields,
         refuses_routing_across_shards,
     );
 }
@@ -206,6 +208,23 @@ async fn applies_default_fields(client: Client) {
     assert_counts(&client, "beat", &[("one", 1), ("three", 1)]).await;
 }
 
+async fn refuses_malformed_values_of_strict_fields(client: Client) {
+    let create_mapping =
+        |is_ignored| json!({"properties": {"a.size": {"type": "long", "ignore_malformed": is_ignored}}});
+    let (writer, malformed) = (client.with_node(1), json!({"a": {"size": [1, "big"]}}));
+    writer.fetch_json("PUT /strict/_doc/1", &malformed).await;
+    client.with_node(2).fetch_json("PUT /strict/_mapping", create_mapping(false)).await;
+    writer.assert_error("PUT /strict/_doc/2", &malformed, 400, "[a.size]").await;
+    writer.assert_error("POST /strict/_update/1", json!({"doc": {"a.size": true}}), 400, "[a.size]").await;
+    writer
+        .assert_error("POST /strict/_update/2", json!({"doc": {}, "upsert": malformed}), 400, "[a.size]")
+        .await;
+    writer.fetch_json("PUT /strict/_doc/2", json!({"a.size": [1.5, "7", "", null]})).await;
+    writer.fetch_json("DELETE /strict/_doc/1", "").await;
+    client.with_node(2).fetch_json("PUT /strict/_mapping", create_mapping(true)).await;
+    writer.fetch_json("PUT /strict/_doc/2", &malformed).await;
+}
+
 async fn refuses_routing_across_shards(client: Client) {
     client.fetch_json("PUT /one-shard/_doc/1?routing=a", "{}").await;
     client.fetch_json("GET /one-shard/_doc/1?routing=b", "").await;
@@ -227,4 +246,21 @@ async fn refuses_routing_across_shards(client: Client) {
         list_item_statuses(&client.fetch_json("POST /sharded/_bulk", body).await),
         json!([201, 400, 201])
     );
+}
+
+async fn lists_dynamic_templates_in_the_order_in_which_they_apply(client: Client) {
+    let templates =
+        ["keyword", "text"].map(|name| json!({name: {"match": "user*", "mapping": {"type": name}}}));
+    let [first, second] = templates.clone().map(|template| json!({"dynamic_templates": [template]}));
+    let index_template = json!({"index_patterns": "composed", "template": {"mappings": first}});
+    client.fetch_json("PUT /_index_template/composed", index_template).await;
+    client.fetch_json("PUT /composed", json!({"mappings": second})).await;
+    client.fetch_json("POST /composed/_doc?refresh", json!({"user": "Ann Lee"})).await;
+    for _ in 0..2 {
+        let mappings = &client.fetch_json("GET /composed/_mapping", "").await["composed"]["mappings"];
+        assert_eq!(mappings["dynamic_templates"], json!(templates));
+        assert_eq!(mappings["properties"]["user"]["type"], "keyword");
+        assert_counts(&client, "composed", &[("user:ann", 0)]).await;
+        client.fetch_json("PUT /composed/_mapping", &first).await;
+    }
 }
