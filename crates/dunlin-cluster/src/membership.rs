@@ -82,6 +82,8 @@ struct LocalState {
     load: LoadReport,
     unreachable_indexers: Vec<NodeId>,
     has_failed_store_probe: bool,
+    /// Whether some store gave no answer in the proof with which this node joined.
+    has_unproved_store: bool,
     /// Of `Link::state`, which is replaced only under this lock.
     log: UpdateLog,
     /// Until then, this node calls the leader and not a relay.
@@ -121,7 +123,7 @@ impl Membership {
         };
         let membership =
             Self::create_membership(environment, server.get_client(), member, config.lineage, false);
-        bucket_proof::register_proof_handler(server, store.clone());
+        bucket_proof::register_proof_handler(membership.link.clone(), server, store.clone());
         let link = membership.link.clone();
         *membership.tasks.lock() = vec![
             environment.spawn_guarded_task(link.clone().discover_leader(store.clone())),
@@ -175,6 +177,7 @@ impl Membership {
                 load: LoadReport::default(),
                 unreachable_indexers: Vec::new(),
                 has_failed_store_probe: false,
+                has_unproved_store: false,
                 log: UpdateLog::default(),
                 relay_retry_time: MonotonicTime::default(),
                 leader_response_time: None,

@@ -5,11 +5,13 @@
 //! within a round trip could pass that, and so could a list with a copy of any store but the record's. So a node that
 //! writes also puts a new object in each store, which the leader must find. A store that is down does not delay
 //! this proof. An indexer proves each store but the record's again before it becomes ready, and to running indexers
-//! too, since a coordinator that started when there was no leader has proved nothing.
+//! too, since a coordinator that started when there was no leader has proved nothing. If the leader cannot read a
+//! store, the answer of a running indexer, or else of a standby that has proved its stores, replaces the leader's.
 //!
 //! Invariant: a node calls no other method before the proof. Later leaders need none, since the [`crate::Lineage`]
 //! links their records to this one, and every other address comes from a leader and names one process.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,10 +31,21 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PEER_COUNT: usize = 3;
 
-pub(super) fn register_proof_handler(server: &RpcServer, store: Store) {
+pub(super) fn register_proof_handler(link: Arc<Link>, server: &RpcServer, store: Store) {
     server.register_handler(move |FindObjectRequest { store_index, key }| {
-        let store = store.clone();
-        async move { store.is_in_store(store_index, &key).await }
+        let is_leader =
+            link.get_leader().is_some_and(|leader| leader.address == *link.client.get_local_address());
+        let (store, is_unproved) =
+            (store.clone(), link.role == Role::Coordinator && link.local.lock().has_unproved_store);
+        async move {
+            if is_unproved && !is_leader {
+                return Err(format_error!(
+                    Unavailable,
+                    "this standby has not proved every URL of its --store"
+                ));
+            }
+            store.is_in_store(store_index, &key).await
+        }
     });
 }
 
@@ -44,13 +57,18 @@ impl Membership {
         let link = &self.link;
         let leader =
             link.get_leader().ok_or_else(|| format_error!(Unavailable, "no coordinator is known"))?;
-        let mut peers: Vec<_> = state
-            .list_members(Role::Indexer)
-            .filter(|peer| peer.is_ready() && peer.id != link.node_id)
-            .collect();
-        peers.sort_by_key(|peer| peer.join_number);
-        let peers: Vec<_> = peers.iter().take(MAX_PEER_COUNT).map(|peer| &peer.rpc_address).collect();
-        link.is_write_visible(store, store_index, &leader.address, &peers).await
+        let list_peers = |role| {
+            let mut peers: Vec<_> = state
+                .list_members(role)
+                .filter(|peer| {
+                    peer.is_ready() && peer.id != link.node_id && peer.rpc_address != leader.address
+                })
+                .collect();
+            peers.sort_by_key(|peer| peer.join_number);
+            Vec::from_iter(peers.iter().take(MAX_PEER_COUNT).map(|peer| &peer.rpc_address))
+        };
+        let (indexers, standbys) = (list_peers(Role::Indexer), list_peers(Role::Coordinator));
+        link.is_write_visible(store, store_index, &leader.address, &indexers, &standbys).await
     }
 }
 
@@ -68,7 +86,8 @@ impl Link {
             let store_count = if self.role == Role::Searcher { 0 } else { store.list_store_backends().len() };
             let checks: Vec<_> = (0..store_count)
                 .map(|index| {
-                    store.limit_optional_request(index, self.is_write_visible(store, index, address, &[]))
+                    store
+                        .limit_optional_request(index, self.is_write_visible(store, index, address, &[], &[]))
                 })
                 .collect();
             let (current, results) = futures::join!(self.lineage.read_record(store), join_all(checks));
@@ -90,6 +109,7 @@ impl Link {
                             index + 1
                         )));
                     }
+                    self.local.lock().has_unproved_store = results.iter().any(Result::is_err);
                     if results.iter().all(Result::is_ok) {
                         self.lineage.set_copied_store(false);
                     }
@@ -115,29 +135,36 @@ impl Link {
         }
     }
 
-    /// Whether `leader`, and the first of `peers` to answer, find an object that this node writes to one store.
+    /// The first answer of any of `peers`.
+    async fn ask_peers(&self, peers: &[&Address], request: &FindObjectRequest) -> Option<bool> {
+        let calls: Vec<_> =
+            peers.iter().map(|peer| Box::pin(self.client.call(peer, request, PEER_TIMEOUT))).collect();
+        if calls.is_empty() { None } else { Some(select_ok(calls).await.ok()?.0) }
+    }
+
+    /// Whether `leader`, and the first of `indexers` to answer, find an object that this node writes to one store. If
+    /// none of them answers, the first of `standbys` decides.
     async fn is_write_visible(
         &self,
         store: &Store,
         store_index: usize,
         leader: &Address,
-        peers: &[&Address],
+        indexers: &[&Address],
+        standbys: &[&Address],
     ) -> Result<bool> {
         let (backend, key) =
             (store.list_store_backends().swap_remove(store_index), store.generate_check_key());
         let request = FindObjectRequest { store_index, key: key.clone() };
-        let ask_peers = async {
-            let calls: Vec<_> =
-                peers.iter().map(|peer| Box::pin(self.client.call(peer, &request, PEER_TIMEOUT))).collect();
-            calls.is_empty() || !matches!(select_ok(calls).await, Ok((false, _)))
-        };
         // It is a single attempt, since a hedge could recreate the object after its deletion.
         let upload = backend.put_object(&key, vec![Bytes::from_static(&[0])], PutCondition::None);
         let result = match self.environment.run_with_timeout(STEP_TIMEOUT, upload).await {
             Some(Ok(_)) => {
-                let (leader_result, has_peer_found) =
-                    futures::join!(self.client.call(leader, &request, STEP_TIMEOUT), ask_peers);
-                if has_peer_found { leader_result } else { Ok(false) }
+                let ask_leader = self.client.call(leader, &request, STEP_TIMEOUT);
+                match futures::join!(ask_leader, self.ask_peers(indexers, &request)) {
+                    (_, Some(false)) => Ok(false),
+                    (Ok(is_found), _) | (Err(_), Some(is_found)) => Ok(is_found),
+                    (Err(error), None) => self.ask_peers(standbys, &request).await.ok_or(error),
+                }
             }
             Some(Err(error)) => Err(format_error!(Unavailable, "cannot write [{key}]: {error}")),
             None => Err(format_error!(Unavailable, "cannot write [{key}] within {STEP_TIMEOUT:?}")),
