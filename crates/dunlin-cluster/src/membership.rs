@@ -39,6 +39,8 @@ const OVERDUE_DELAY: Duration = Duration::from_millis(200);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Only a leader ends an ejection, and the other nodes may fail while there is none.
 const EJECTION_LIFETIME: Duration = Duration::from_secs(10);
+/// Outlasts an election.
+const AUTOSCALING_TIMEOUT: Duration = Duration::from_secs(8);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause between reads of the leader record while there is no leader contact.
@@ -357,12 +359,23 @@ impl Membership {
         }
     }
 
-    /// Asks the leader. Fails with `Unavailable` if there is none.
+    /// Asks the leader. Fails with `Unavailable` if none answers within `AUTOSCALING_TIMEOUT`.
     pub async fn get_autoscaling(&self) -> Result<Autoscaling> {
-        let leader =
-            self.link.get_leader().ok_or_else(|| format_error!(Unavailable, "no coordinator is known"))?;
-        let response = self.link.client.call(&leader.address, &AutoscalingRequest, HEARTBEAT_TIMEOUT).await;
-        response.map_err(|error| format_error!(Unavailable, "no coordinator answers: {error}"))
+        let Link { environment, client, .. } = &*self.link;
+        let mut cause = "none is known".to_owned();
+        let attempts = async {
+            loop {
+                if let Some(leader) = self.link.get_leader() {
+                    match client.call(&leader.address, &AutoscalingRequest, HEARTBEAT_TIMEOUT).await {
+                        Ok(autoscaling) => return autoscaling,
+                        Err(error) => cause = error.message,
+                    }
+                }
+                environment.sleep(DISCOVERY_INTERVAL).await;
+            }
+        };
+        let autoscaling = environment.run_with_timeout(AUTOSCALING_TIMEOUT, attempts).await;
+        autoscaling.ok_or_else(|| format_error!(Unavailable, "no coordinator answers: {cause}"))
     }
 
     pub fn get_lineage(&self) -> &Lineage {
