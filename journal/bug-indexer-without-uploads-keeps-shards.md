@@ -9,5 +9,5 @@
   since a successor that cannot write cannot serve reads either. An empty slot may pass where a large one fails, so a relapse delays the return by 1 to 64 minutes.
 - **Rejected.** The age of the oldest unconfirmed record also grows on a saturated network, where a move adds load.
 - **Cost, by design.** Up to 2.5 empty slots a second per indexer while uploads are in doubt. Uploads that hang take their 10 s timeout to count.
-- **Not covered.** An indexer whose log uploads succeed while only its data or head uploads fail.
+- **Later.** [Failures of only data or head uploads](bug-indexer-without-data-uploads-keeps-shards.md) count too.
 - **Test.** `tests/reproductions/indexer_without_uploads_keeps_shards.py`, the scenario `uploads-fail`, `upload_health.rs` in `dunlin-log` and `lasting_faults.rs` in `dunlin-cluster`.

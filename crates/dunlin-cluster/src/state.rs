@@ -173,8 +173,10 @@ pub struct LoadReport {
     pub is_store_unreachable: bool,
     /// Indexers: the store has throttled a probe in the last 2 s.
     pub is_store_throttling: bool,
-    /// Indexers: reads succeed, but every log upload has failed for some seconds.
+    /// Indexers: reads succeed, but every upload of log slots, of data objects or of heads has failed for some seconds.
     pub has_failing_uploads: bool,
+    /// Indexers: no recent probe has tested its uploads of data objects and heads.
+    pub has_untested_uploads: bool,
     /// Work waiting for a core, as a multiple of the tolerable amount. At 1.0 and above the node is overloaded.
     /// Searchers: queueing delay over about 50 ms. Indexers: uncommitted bytes over the backpressure threshold.
     pub queue_pressure: f32,

@@ -19,6 +19,7 @@ use crate::admission::STORE_OUTAGE_THRESHOLD;
 use crate::node::Node;
 use crate::stream_sweep::{run_stream_sweeps, sweep_streams};
 use crate::takeover::own_shard;
+use crate::upload_monitor::{UploadMonitor, needs_upload_tests};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(25);
@@ -51,6 +52,7 @@ impl ShardTask {
 struct Supervisor {
     node: Arc<Node>,
     log: LogWriter,
+    upload_monitor: Arc<UploadMonitor>,
     start_time: MonotonicTime,
     tasks: BTreeMap<ShardId, ShardTask>,
     /// The ownerships of the stream that `log` has replaced.
@@ -80,6 +82,7 @@ impl Drop for Supervisor {
 }
 
 pub(crate) async fn run_streams(node: Arc<Node>) {
+    let upload_monitor = Arc::new(UploadMonitor::default());
     let supervise_streams = async {
         let mut has_failing_uploads = false;
         loop {
@@ -90,7 +93,8 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
                 node.log_metrics.clone(),
             );
             let stream = log.get_stream_id();
-            let mut supervisor = Supervisor::new(node.clone(), log, has_failing_uploads);
+            let mut supervisor =
+                Supervisor::new(node.clone(), log, upload_monitor.clone(), has_failing_uploads);
             supervisor.run_stream().await;
             has_failing_uploads = supervisor.has_failing_uploads();
             if node.is_draining() {
@@ -102,6 +106,7 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
         biased;
         stream = supervise_streams => stream,
         never = node.segments.adjust_serving_rate() => match never {},
+        never = upload_monitor.run_probes(&node) => match never {},
         never = run_stream_sweeps(&node) => match never {},
     };
     if let Err(error) = sweep_streams(&node, &[stream]).await {
@@ -121,7 +126,12 @@ pub(crate) async fn drain_node(node: &Node) {
 }
 
 impl Supervisor {
-    fn new(node: Arc<Node>, log: LogWriter, has_inherited_upload_failure: bool) -> Self {
+    fn new(
+        node: Arc<Node>,
+        log: LogWriter,
+        upload_monitor: Arc<UploadMonitor>,
+        has_inherited_upload_failure: bool,
+    ) -> Self {
         let start_time = node.get_time();
         Self {
             period_start: (
@@ -132,6 +142,7 @@ impl Supervisor {
             blanked_position: FIRST_RECORD_POSITION,
             node,
             log,
+            upload_monitor,
             start_time,
             tasks: BTreeMap::new(),
             previous_tasks: Vec::new(),
@@ -270,9 +281,7 @@ impl Supervisor {
         let is_test_needed = self.has_inherited_upload_failure
             || self.log.has_recent_upload_failure()
             || now - self.all_served_time >= CLAIM_SUSPICION_TIMEOUT
-            || cluster
-                .list_members(Role::Indexer)
-                .any(|member| member.has_failing_uploads && member.is_live());
+            || needs_upload_tests(cluster);
         if is_test_needed
             && now >= self.next_upload_test_time
             && durable_position == self.log.get_next_position()
@@ -310,12 +319,15 @@ impl Supervisor {
         metrics.id_hash_bytes.set(node.id_hash_bytes.get_bytes() as i64);
         let has_failing_probes =
             now - self.log.get_last_confirmation_time().max(self.start_time) > STORE_OUTAGE_THRESHOLD;
+        let are_uploads_accepted = self.upload_monitor.are_uploads_accepted();
+        let has_failing_uploads = self.has_failing_uploads() || are_uploads_accepted == Some(false);
         node.membership.report_load(LoadReport {
             shards,
             shard_epochs,
             loading_shards,
-            is_store_unreachable: has_failing_probes || self.has_failing_uploads(),
-            has_failing_uploads: !has_failing_probes && self.has_failing_uploads(),
+            is_store_unreachable: has_failing_probes || has_failing_uploads,
+            has_failing_uploads: !has_failing_probes && has_failing_uploads,
+            has_untested_uploads: are_uploads_accepted.is_none(),
             queue_pressure: node.uncommitted_bytes.get_bytes() as f32
                 / node.config.max_uncommitted_bytes as f32,
             is_store_throttling: now - self.log.get_last_throttle_time() < STORE_OUTAGE_THRESHOLD,

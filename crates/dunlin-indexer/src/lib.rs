@@ -30,6 +30,7 @@ mod shard;
 mod state;
 mod stream_sweep;
 mod takeover;
+mod upload_monitor;
 mod upload_priority;
 mod verify;
 mod view_pacing;

@@ -65,6 +65,8 @@ pub struct ProcessFaults {
     pub store_response_block_count: usize,
     /// Fails its PUTs, while its other store requests pass.
     pub upload_fault: Option<UploadFault>,
+    /// `upload_fault` applies to the keys that start with this.
+    pub upload_fault_prefix: &'static str,
     /// The machine lost power, so peers are not told that its connections are closed.
     pub is_powered_off: bool,
 }

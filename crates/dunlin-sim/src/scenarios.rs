@@ -20,6 +20,9 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(200);
 const OUTAGE_DURATION: Duration = Duration::from_secs(60);
 /// Service resumes within this time of a lasting fault. A lost upload takes 10 s to time out.
 const DETECTION_DURATION: Duration = Duration::from_secs(30);
+/// The same for a commit, which may start 10 s later, and whose upload takes 15 s to time out. Writes continue meanwhile.
+const COMMIT_DETECTION_DURATION: Duration = Duration::from_secs(60);
+const COMMIT_PREFIXES: [&str; 2] = ["data-", "meta/shards/"];
 const LASTING_FAULT_DURATION: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -54,6 +57,10 @@ pub enum Scenario {
     Growth,
     /// The store rejects or loses every upload of one indexer for 2 minutes, and answers its reads.
     UploadsFail,
+    /// The same for only its data objects, or only its heads. It must lose its shards.
+    CommitUploadsFail,
+    /// The store rejects the data objects, or the heads, of every indexer for 1 minute. No shard may move.
+    AllCommitUploadsFail,
     /// The link between one indexer and one other indexer or searcher fails for 2 minutes.
     LinkFails,
     /// One indexer is cut off from every indexer and searcher for 2 minutes, but not from the coordinators.
@@ -136,7 +143,9 @@ impl Scenario {
             }
             Self::StoreOutage => return run_outage(run).await,
             Self::StoreDegraded => return run_degraded_store(run).await,
+            Self::AllCommitUploadsFail => return run_rejected_commits(run).await,
             Self::UploadsFail
+            | Self::CommitUploadsFail
             | Self::LinkFails
             | Self::OwnerUnreachable
             | Self::SearcherLosesStore
@@ -201,7 +210,10 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
             machines.clear();
             searcher.faults.lock().store_request_block_count = 1;
         }
-        Scenario::UploadsFail => {
+        Scenario::UploadsFail | Scenario::CommitUploadsFail => {
+            if scenario == Scenario::CommitUploadsFail {
+                indexer.faults.lock().upload_fault_prefix = executor.choose_value(COMMIT_PREFIXES);
+            }
             machines.clear();
             indexer.faults.lock().upload_fault =
                 Some(executor.choose_value([UploadFault::Rejected, UploadFault::Lost]));
@@ -226,8 +238,10 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
         _ => {}
     }
     run.end_calm_span();
+    let detection_duration =
+        if scenario == Scenario::CommitUploadsFail { COMMIT_DETECTION_DURATION } else { DETECTION_DURATION };
     let check_service = async {
-        executor.sleep(DETECTION_DURATION).await;
+        executor.sleep(detection_duration).await;
         let mut unready_nodes = cluster.list_nodes(None);
         unready_nodes.retain(|node| node.process.role != Role::Coordinator && !node.is_ready());
         if unready_nodes.len() > 1 {
@@ -236,12 +250,17 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
         for node in unready_nodes {
             run.exempt_process(
                 node.process.id,
-                LASTING_FAULT_DURATION - DETECTION_DURATION + RECONNECTION_DURATION,
+                LASTING_FAULT_DURATION - detection_duration + RECONNECTION_DURATION,
             );
         }
         run.start_calm_span();
         let assignment = (cluster.list_owner_machines(), find_leader_machine());
-        for _ in DETECTION_DURATION.as_secs()..LASTING_FAULT_DURATION.as_secs() {
+        if scenario == Scenario::CommitUploadsFail
+            && assignment.0.iter().any(|owner| owner.1 == indexer.machine)
+        {
+            run.add_violation(format_violation!(Progress, "p{} cannot commit, but has shards", indexer.id));
+        }
+        for _ in detection_duration.as_secs()..LASTING_FAULT_DURATION.as_secs() {
             if (cluster.list_owner_machines(), find_leader_machine()) != assignment {
                 return run.add_violation(format_violation!(
                     Progress,
@@ -270,6 +289,32 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
             ));
         }
     }
+}
+
+async fn run_rejected_commits(run: &Run) {
+    let (cluster, executor) = (&run.cluster, &run.cluster.executor);
+    let (prefix, owners) = (executor.choose_value(COMMIT_PREFIXES), cluster.list_owner_machines());
+    let set_fault = |fault| {
+        for indexer in list_processes(cluster, Some(Role::Indexer)) {
+            let faults = &mut *indexer.faults.lock();
+            (faults.upload_fault, faults.upload_fault_prefix) = (fault, prefix);
+        }
+    };
+    run.end_calm_span();
+    set_fault(Some(UploadFault::Rejected));
+    for second in 1..=80 {
+        executor.sleep_seconds(1.0).await;
+        if second == 60 {
+            set_fault(None);
+        }
+        if cluster.list_owner_machines() != owners {
+            run.add_violation(format_violation!(
+                Progress,
+                "a shard had moved {second} s after the start of the fault"
+            ));
+        }
+    }
+    run.start_calm_span();
 }
 
 async fn run_degraded_store(run: &Run) {

@@ -149,7 +149,7 @@ struct ProcessBackend {
 }
 
 impl ProcessBackend {
-    fn draw_fate(&self, method: &str, is_conditional: bool) -> Fate {
+    fn draw_fate(&self, (method, key): (&str, &str), is_conditional: bool) -> Fate {
         let (executor, faults, process_faults) =
             (&self.store.executor, *self.store.faults.lock(), self.process.faults.lock());
         if faults.outage_count > 0 {
@@ -160,7 +160,10 @@ impl ProcessBackend {
             } else {
                 Fate::Refused(BackendError::Unreachable("injected fault".to_owned()))
             }
-        } else if let Some(fault) = process_faults.upload_fault.filter(|_| method == "PUT") {
+        } else if let Some(fault) = process_faults
+            .upload_fault
+            .filter(|_| method == "PUT" && key.starts_with(process_faults.upload_fault_prefix))
+        {
             match fault {
                 UploadFault::Rejected => Fate::Refused(BackendError::Rejected("injected fault".to_owned())),
                 UploadFault::Lost => Fate::RequestLost,
@@ -213,7 +216,7 @@ impl ProcessBackend {
         is_conditional: bool,
         apply: impl FnOnce(&SimulatedStore, bool) -> BackendResult<T> + Send + 'static,
     ) -> BackendResult<T> {
-        let (store, fate) = (self.store.clone(), self.draw_fate(description.0, is_conditional));
+        let (store, fate) = (self.store.clone(), self.draw_fate(description, is_conditional));
         let executor = &self.store.executor;
         {
             let mut log = store.log.lock();

@@ -22,6 +22,7 @@ mod s3_response;
 mod s3_transport;
 mod store;
 mod store_list;
+mod upload_probes;
 
 pub use backend::{
     BackendError, BackendResult, ETag, KeySelection, ListPage, MAX_KEYS_PER_REQUEST, ObjectMetadata,

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,6 +61,7 @@ struct Inner {
     backend: Arc<dyn StoreBackend>,
     health: Arc<PrefixHealth>,
     retrier: Retrier,
+    has_upload_failed: AtomicBool,
     budgets: ReadBudgets,
     pacer: ReadPacer,
     read_latency: LatencyTracker,
@@ -94,6 +96,7 @@ impl Store {
             health: PrefixHealth::new(environment.clone(), backend.clone()),
             backend,
             retrier: Retrier::new(environment),
+            has_upload_failed: AtomicBool::new(false),
             budgets: ReadBudgets::default(),
             pacer: ReadPacer::new(),
             read_latency: LatencyTracker::default(),
@@ -284,7 +287,21 @@ impl Store {
 
     /// Uploads of data are not hedged while `is_congested`, since a second copy would slow the first.
     pub fn set_upload_congestion(&self, is_congested: bool) {
-        self.0.retrier.is_upload_congested.store(is_congested, std::sync::atomic::Ordering::Relaxed);
+        self.0.retrier.is_upload_congested.store(is_congested, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_upload_congested(&self) -> bool {
+        self.0.retrier.is_upload_congested.load(Ordering::Relaxed)
+    }
+
+    /// Whether a put or a swap has failed, other than by throttling, since the last call.
+    pub fn take_upload_failure(&self) -> bool {
+        self.0.has_upload_failed.swap(false, Ordering::Relaxed)
+    }
+
+    fn record_upload_error(&self, error: BackendError, key: &str) -> Error {
+        self.0.has_upload_failed.fetch_or(error != BackendError::Throttled, Ordering::Relaxed);
+        convert_write_error(error, key)
     }
 
     async fn send_put(&self, key: &str, body: Vec<Bytes>, max_throttled_count: u32) -> Result<()> {
@@ -294,7 +311,7 @@ impl Store {
         plan.is_data_upload = crate::layout::parse_data_prefix(key).is_some();
         let result =
             retrier.run_request(&plan, || backend.put_object(key, body.clone(), PutCondition::None)).await;
-        result.map(drop).map_err(|error| convert_write_error(error, key))
+        result.map(drop).map_err(|error| self.record_upload_error(error, key))
     }
 
     /// Creates `key` unless it exists. After an error, call it again with the same `body` to learn the outcome.
@@ -343,7 +360,7 @@ impl Store {
             }
         };
         let plan = retrier.create_swap_plan(key, write_latency, count_bytes(&body));
-        retrier.run_request(&plan, send_swap).await.map_err(|error| convert_write_error(error, key))
+        retrier.run_request(&plan, send_swap).await.map_err(|error| self.record_upload_error(error, key))
     }
 
     /// Deletes any number of keys; missing ones count as deleted. A repeated attempt may take effect after the

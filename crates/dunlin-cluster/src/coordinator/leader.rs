@@ -62,6 +62,10 @@ const SEARCHER_STORE_ISOLATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// further relapse. Its test uploads are empty, and may succeed while large ones fail.
 const UPLOAD_RELAPSE_DELAY: Duration = Duration::from_secs(60);
 const MAX_UPLOAD_DOUBLING_COUNT: u32 = 6;
+/// After a fault of most indexers, the probes of their uploads take up to this long to notice its end.
+const UPLOAD_RECOVERY_GRACE: Duration = Duration::from_secs(6);
+/// Relapses are forgotten after this long without an isolation.
+const UPLOAD_RELAPSE_RETENTION: Duration = Duration::from_secs(600);
 /// A link counts only while the last heartbeats of both ends are younger than this.
 const LINK_REPORT_LIFETIME: Duration = Duration::from_millis(1_500);
 /// When over one searcher in this many is silent, and at least this many, congestion is likelier than failure.
@@ -106,6 +110,8 @@ struct Tracker {
     /// How often it was isolated for its uploads, and until when it stays isolated even if they succeed.
     upload_isolation_count: u32,
     min_return_time: MonotonicTime,
+    /// The last tick in which it was isolated.
+    last_isolation_time: MonotonicTime,
 }
 
 impl Tracker {
@@ -123,6 +129,7 @@ impl Tracker {
             store_isolation_time: None,
             upload_isolation_count: 0,
             min_return_time: MonotonicTime::default(),
+            last_isolation_time: MonotonicTime::default(),
         }
     }
 }
@@ -222,6 +229,8 @@ pub(super) struct Leader {
     reach_grace_deadline: MonotonicTime,
     /// `LOST_RELAY_TIMEOUT_FACTOR` applies until this time.
     relay_grace_deadline: MonotonicTime,
+    /// No indexer is isolated for its uploads before this time.
+    upload_grace_deadline: MonotonicTime,
     /// No shard is moved for balance before this time.
     probation_deadline: MonotonicTime,
 }
@@ -276,6 +285,7 @@ impl Leader {
             adoption_grace_deadline: now,
             reach_grace_deadline: now,
             relay_grace_deadline: now,
+            upload_grace_deadline: now,
             probation_deadline: now,
             config,
         };
@@ -780,15 +790,19 @@ impl Leader {
         };
         let has_successor = list_tier().filter(is_healthy).any(|tracker| tracker.member.is_ready());
         // An idle indexer's uploads may fail too, and it could then not even serve reads of the shards.
-        let has_uploading_successor =
-            list_tier().filter(is_healthy).any(|tracker| tracker.load.log_upload_duration.is_some());
+        let has_uploading_successor = list_tier()
+            .filter(is_healthy)
+            .any(|tracker| tracker.load.log_upload_duration.is_some() && !tracker.load.has_untested_uploads);
+        if role == Role::Indexer && failing_count > 0 && !is_store_healthy {
+            self.upload_grace_deadline = now + UPLOAD_RECOVERY_GRACE;
+        }
         for tracker in self.trackers.values_mut().filter(|tracker| tracker.member.role == role) {
             let Some(member) = self.state.members.get_mut(&tracker.member.id) else { continue };
             let has_failing_uploads = tracker.load.has_failing_uploads;
             let timeout =
                 if tracker.load.is_store_throttling { THROTTLED_STORE_ISOLATION_TIMEOUT } else { timeout };
             let is_suspect = is_store_healthy
-                && (has_uploading_successor || !has_failing_uploads)
+                && (has_uploading_successor && now >= self.upload_grace_deadline || !has_failing_uploads)
                 && tracker.store_failure_time.is_some_and(|time| time < self.renewal_time);
             tracker.store_isolation_time = is_suspect.then(|| tracker.store_isolation_time.unwrap_or(now));
             // If most searchers lose the store, the caches of all are needed.
@@ -802,6 +816,11 @@ impl Leader {
                         now + UPLOAD_RELAPSE_DELAY * (1 << doubling_count.min(MAX_UPLOAD_DOUBLING_COUNT));
                 }
                 tracker.upload_isolation_count += 1;
+            }
+            if is_isolated {
+                tracker.last_isolation_time = now;
+            } else if now - tracker.last_isolation_time >= UPLOAD_RELAPSE_RETENTION {
+                tracker.upload_isolation_count = 0;
             }
             if member.has_failing_uploads != has_failing_uploads {
                 Arc::make_mut(member).has_failing_uploads = has_failing_uploads;

@@ -100,9 +100,17 @@ async fn failing_uploads_move_shards_only_to_indexer_whose_uploads_succeed_and_r
     set_failure(true);
     Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, cluster.advance_time(60.0)).await;
     nodes.indexers[1].load.lock().log_upload_duration = Some(Duration::from_millis(50));
-    for (is_failing, seconds, shard_count) in
-        [(true, 5.0, 0), (false, 35.0, 8), (true, 5.0, 0), (false, 50.0, 0), (false, 35.0, 8)]
-    {
+    for (is_failing, seconds, shard_count) in [
+        (true, 5.0, 0),
+        (false, 35.0, 8),
+        (true, 5.0, 0),
+        (false, 50.0, 0),
+        (false, 35.0, 8),
+        // The relapse is forgotten.
+        (false, 600.0, 8),
+        (true, 5.0, 0),
+        (false, 35.0, 8),
+    ] {
         set_failure(is_failing);
         cluster.advance_time(seconds).await;
         assert_eq!(nodes.searchers[0].count_shards(&nodes.indexers)[0], shard_count);
