@@ -47,7 +47,7 @@ RULES = [
     Rule(
         "lease-check",
         "indexer",
-        "!self.log.is_ownership_confirmed(now - OWNERSHIP_LEASE)",
+        "!self.log.is_ownership_confirmed(self.compute_lease_start(now))",
         "false",
         STALE_READ,
     ),

@@ -1,16 +1,11 @@
-"""After any pause, a deposed owner serves no old view and resolves no alias to an old index.
+"""After any pause, a deposed owner serves its peers no old view and resolves no alias to an old index.
 
 Trigger: the only indexer is paused for about 8 s with its clocks stopped, and is still cut off when it
 wakes. Meanwhile its successor moves an alias and stores a document. The indexer runs in `$QEMU_USER`, a
 dynamically linked qemu-x86_64, so that libfaketime (`$LIBFAKETIME`) can subtract the pause from
 CLOCK_BOOTTIME. In the control the clocks run. Needs root and nft, in a network namespace that has only
 loopback.
-
-Cause: the ownership lease (`is_ownership_confirmed`, dunlin-log/src/writer.rs) compares only the local
-clock, and `Ownership::read_state` (dunlin-catalog/src/service/ownership.rs) and view checks rely on it.
 """
-
-# Expected failure: depends on timing
 
 import os
 import signal

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{AbortHandle, BoxFuture, FutureExt};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::{Metric, Registry};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 
+use crate::clock_monitor::ClockMonitor;
 use crate::job_cancellation::CallerScope;
 use crate::timeout::{Timeout, Timer};
 use crate::tokio_host::TokioHost;
@@ -50,6 +51,7 @@ pub struct Environment {
     registry: Arc<Mutex<Registry>>,
     memory_budget: Arc<MemoryBudget>,
     pending_usage: Arc<Mutex<UsageDelta>>,
+    clock_monitor: Arc<RwLock<ClockMonitor>>,
 }
 
 /// Aborts its task when dropped.
@@ -87,6 +89,7 @@ impl Environment {
             registry,
             memory_budget: MemoryBudget::new(DEFAULT_MEMORY_BUDGET_BYTES),
             pending_usage: Arc::default(),
+            clock_monitor: Arc::default(),
         }
     }
 
@@ -99,6 +102,21 @@ impl Environment {
 
     pub fn get_memory_budget(&self) -> &Arc<MemoryBudget> {
         &self.memory_budget
+    }
+
+    /// `wall_time` is what a peer's wall clock read when it sent a message.
+    pub fn record_peer_time(&self, wall_time: Timestamp) {
+        let mut monitor = self.clock_monitor.write();
+        monitor.record_reading(wall_time.max(self.get_wall_time()), self.get_monotonic_time());
+    }
+
+    /// When this node last found that its monotonic clock may have stopped. A lease that began earlier may have expired.
+    pub fn get_clock_stop_time(&self) -> MonotonicTime {
+        let wall_time = self.get_wall_time();
+        if self.clock_monitor.read().indicates_stop(wall_time, self.get_monotonic_time()) {
+            self.record_peer_time(wall_time);
+        }
+        self.clock_monitor.read().stop_time
     }
 
     /// The usage that has not been collected yet.

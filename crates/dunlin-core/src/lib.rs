@@ -1,5 +1,6 @@
 //! Identifiers, errors, limits and the injected environment. This crate depends on no other Dunlin crate.
 
+mod clock_monitor;
 pub mod codec;
 pub mod compression;
 mod cpu_pool;

@@ -244,11 +244,13 @@ impl ViewCache {
                 environment.spawn_task(run_lease_renewals(Arc::downgrade(self), shard, signal));
             }
             let generation = self.leases.get_valid_generation(shard, now, wall_time);
+            let clock_stop_time = environment.get_clock_stop_time();
             let create_leased_part = |(&index, base): (&u32, &Option<CachedView>)| {
                 let base = base.as_ref()?;
                 // Merges change no sequence number, so an older view may list deleted objects.
                 let is_current = Some((base.version.epoch, base.sequence)) == generation
                     && now - base.check_time < OWNERSHIP_LEASE
+                    && base.check_time >= clock_stop_time
                     && base.metadata_version <= request.indexes[index as usize].version;
                 is_current.then(|| SnapshotPart {
                     index,

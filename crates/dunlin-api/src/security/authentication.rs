@@ -5,13 +5,13 @@
 //! the key, so it reaches every node within that time, and a node that cannot reach the catalog accepts no key.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use dunlin_catalog::CatalogClient;
-use dunlin_core::{Error, Result, format_error};
+use dunlin_core::{Environment, Error, MonotonicTime, Result, format_error};
 use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
@@ -41,6 +41,7 @@ pub(crate) struct Authenticator {
 }
 
 struct KeyCache {
+    environment: Environment,
     catalog: CatalogClient,
     state: Mutex<CacheState>,
     unknown_key_lookups: Semaphore,
@@ -49,7 +50,7 @@ struct KeyCache {
 #[derive(Default)]
 struct CacheState {
     /// With the time at which its read started.
-    generation: Option<(Bytes, Instant)>,
+    generation: Option<(Bytes, MonotonicTime)>,
     pending_read: Option<Shared<BoxFuture<'static, Result<()>>>>,
     /// Only keys that exist in the catalog.
     keys: foldhash::HashMap<String, Arc<CachedKey>>,
@@ -62,8 +63,9 @@ struct CachedKey {
 }
 
 impl Authenticator {
-    pub fn new(cluster_secret: Option<&str>, catalog: Option<&CatalogClient>) -> Self {
-        let create_cache = |catalog: &CatalogClient| KeyCache {
+    pub fn new(cluster_secret: Option<&str>, catalog: Option<(&Environment, &CatalogClient)>) -> Self {
+        let create_cache = |(environment, catalog): (&Environment, &CatalogClient)| KeyCache {
+            environment: environment.clone(),
             catalog: catalog.clone(),
             state: Mutex::default(),
             unknown_key_lookups: Semaphore::new(MAX_UNKNOWN_KEY_LOOKUPS),
@@ -178,11 +180,14 @@ impl KeyCache {
     }
 
     async fn get_generation(self: &Arc<Self>) -> Result<Bytes> {
-        let arrival_time = Instant::now();
+        let arrival_time = self.environment.get_monotonic_time();
         loop {
             let pending_read = {
                 let mut state = self.state.lock();
-                let generation = state.generation.clone();
+                let generation = state
+                    .generation
+                    .clone()
+                    .filter(|(_, time)| *time >= self.environment.get_clock_stop_time());
                 let age = generation.as_ref().map_or(Duration::MAX, |(_, time)| arrival_time - *time);
                 if age > GENERATION_REFRESH_AGE && state.pending_read.is_none() {
                     let read = self.clone().read_generation().boxed().shared();
@@ -201,7 +206,7 @@ impl KeyCache {
     }
 
     async fn read_generation(self: Arc<Self>) -> Result<()> {
-        let start_time = Instant::now();
+        let start_time = self.environment.get_monotonic_time();
         let result = self.catalog.get_resource(GENERATION_RESOURCE.0, GENERATION_RESOURCE.1).await;
         let mut state = self.state.lock();
         state.pending_read = None;

@@ -127,7 +127,10 @@ impl ApiServer {
             membership: node.get_membership().clone(),
             is_ready: AtomicBool::new(false),
             metrics: ApiMetrics::register(environment),
-            authenticator: Authenticator::new(secret, node.get_clients().map(|clients| &clients.catalog)),
+            authenticator: Authenticator::new(
+                secret,
+                node.get_clients().map(|clients| (environment, &clients.catalog)),
+            ),
             mapping_cache: MappingCache::default(),
             recent_writers: RecentWriters::default(),
             token_signer: TokenSigner::new(secret),

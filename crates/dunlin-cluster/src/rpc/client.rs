@@ -244,7 +244,7 @@ impl RpcClient {
             let ClientState { environment, transport, cluster_secret, .. } = &*self.0;
             let stream =
                 open_stream(environment.clone(), transport.clone(), address.clone(), cluster_secret.clone());
-            let task = environment.spawn_guarded_task(connection.clone().run_io(stream));
+            let task = environment.spawn_guarded_task(connection.clone().run_io(environment.clone(), stream));
             connections.insert(address.clone(), (connection.clone(), task));
             connection
         })
@@ -283,7 +283,11 @@ async fn open_stream(
 }
 
 impl Connection {
-    async fn run_io(self: Arc<Self>, stream: impl Future<Output = io::Result<Box<dyn ByteStream>>>) {
+    async fn run_io(
+        self: Arc<Self>,
+        environment: Environment,
+        stream: impl Future<Output = io::Result<Box<dyn ByteStream>>>,
+    ) {
         let stream = match stream.await {
             Ok(stream) => stream,
             Err(error) => return self.close(error.to_string()),
@@ -291,6 +295,7 @@ impl Connection {
         self.state.lock().calls.phase = Phase::Established;
         self.phase_changed.notify_waiters();
         let error = run_connection(
+            &environment,
             stream,
             &self.state,
             false,

@@ -9,16 +9,20 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Buf;
-use dunlin_core::Error;
+use dunlin_core::{Environment, Error, Timestamp};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::ByteStream;
-use super::frame::{Body, FrameParser, FrameQueue, Header, Message, WriteBatch};
+use super::frame::{
+    Body, FrameKind, FrameParser, FrameQueue, Header, Message, WriteBatch, prepend_clock_frame,
+};
 
 /// Past this many queued bytes, a client refuses calls and a server stops reading.
 pub(super) const MAX_QUEUED_BYTES: usize = 256 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// A write starts with a `Clock` frame once the wall clock has moved this far since the last one.
+const CLOCK_FRAME_INTERVAL_NANOS: u64 = 250_000_000;
 /// Reads and writes before the task yields to others.
 const MAX_ROUNDS_PER_POLL: usize = 16;
 
@@ -59,6 +63,7 @@ pub(super) struct ConnectionState<T> {
 /// the outbox is full. Only one end may do so, or both could wait for each other. A large message for whose call id and
 /// size `admit_large_message` returns false is delivered with an empty body.
 pub(super) async fn run_connection<T>(
+    environment: &Environment,
     mut stream: Box<dyn ByteStream>,
     state: &Mutex<ConnectionState<T>>,
     limits_reading: bool,
@@ -67,6 +72,14 @@ pub(super) async fn run_connection<T>(
 ) -> io::Error {
     let mut parser = FrameParser::default();
     let mut batch = FrameQueue::default().take_batch();
+    let mut sent_wall_time: Timestamp = 0;
+    let mut add_clock_frame = |batch: &mut WriteBatch| {
+        let wall_time = environment.get_wall_time();
+        if wall_time.abs_diff(sent_wall_time) >= CLOCK_FRAME_INTERVAL_NANOS {
+            sent_wall_time = wall_time;
+            prepend_clock_frame(batch, wall_time);
+        }
+    };
     let result = std::future::poll_fn(|context| -> Poll<io::Result<std::convert::Infallible>> {
         let mut storage = [MaybeUninit::uninit(); READ_BUFFER_BYTES];
         for _ in 0..MAX_ROUNDS_PER_POLL {
@@ -90,7 +103,12 @@ pub(super) async fn run_connection<T>(
                 }
                 state.lock().has_received = true;
                 while let Some((header, body)) = parser.parse_message(&mut input).map_err(convert_error)? {
-                    handle_message(header, body);
+                    match (header.kind, body.first_chunk()) {
+                        (FrameKind::Clock, Some(bytes)) => {
+                            environment.record_peer_time(Timestamp::from_le_bytes(*bytes))
+                        }
+                        _ => handle_message(header, body),
+                    }
                 }
                 if parser
                     .get_large_message()
@@ -99,7 +117,8 @@ pub(super) async fn run_connection<T>(
                     parser.discard_large_body();
                 }
             }
-            let has_written = poll_write_batch(&mut stream, state, &mut batch, context)?.is_ready();
+            let has_written =
+                poll_write_batch(&mut stream, state, &mut batch, &mut add_clock_frame, context)?.is_ready();
             if !has_read && !has_written {
                 return Poll::Pending;
             }
@@ -120,6 +139,7 @@ fn poll_write_batch<T>(
     stream: &mut Box<dyn ByteStream>,
     state: &Mutex<ConnectionState<T>>,
     batch: &mut WriteBatch,
+    add_clock_frame: impl FnOnce(&mut WriteBatch),
     context: &mut Context<'_>,
 ) -> Poll<io::Result<()>> {
     if !batch.has_remaining() {
@@ -131,6 +151,8 @@ fn poll_write_batch<T>(
             ready!(Pin::new(stream).poll_flush(context))?;
             return Poll::Pending;
         }
+        drop(state);
+        add_clock_frame(batch);
     }
     let mut slices = [IoSlice::new(&[]); 2];
     let written_length = ready!(match batch.chunks_vectored(&mut slices) {

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 use dunlin_core::codec::append_message;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, Timestamp, format_error};
 use serde::Serialize;
 
 /// Above `limits::MAX_BODY_BYTES`, so that a whole bulk fits with its operation list.
@@ -26,6 +26,8 @@ pub enum FrameKind {
     Ping,
     Pong,
     Fragment,
+    /// Its body is the wall time at which the following frames were written, as a little-endian `i64`.
+    Clock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +57,7 @@ impl Header {
         let mut bytes = &bytes[..];
         let (length, call_id, method) = (bytes.get_u32_le() as usize, bytes.get_u32_le(), bytes.get_u16_le());
         let kind_number = bytes.get_u16_le();
-        match [Request, Response, Cancel, Ping, Pong, Fragment].get(usize::from(kind_number)) {
+        match [Request, Response, Cancel, Ping, Pong, Fragment, Clock].get(usize::from(kind_number)) {
             Some(&kind) if length <= FRAGMENT_BYTES => Ok((Self { kind, call_id, method }, length)),
             _ => Err(format_error!(Corrupt, "invalid RPC frame of kind {kind_number} and length {length}")),
         }
@@ -90,6 +92,11 @@ impl Message {
 
 /// Bytes to write: whole small frames, then at most one fragment.
 pub(super) type WriteBatch = bytes::buf::Chain<Bytes, Bytes>;
+
+pub(super) fn prepend_clock_frame(batch: &mut WriteBatch, wall_time: Timestamp) {
+    let header = Header::new(FrameKind::Clock, 0).encode(size_of::<Timestamp>());
+    *batch.first_mut() = [&header[..], &wall_time.to_le_bytes(), batch.first_ref()].concat().into();
+}
 
 /// Holds no allocation while it is empty.
 #[derive(Default)]

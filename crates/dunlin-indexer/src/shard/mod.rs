@@ -213,10 +213,16 @@ impl Shard {
         }
     }
 
+    /// The time after which a probe must have started for the ownership lease to hold at `time`.
+    fn compute_lease_start(&self, time: MonotonicTime) -> MonotonicTime {
+        (time - OWNERSHIP_LEASE).max(self.node.environment.get_clock_stop_time())
+    }
+
     /// [`Self::check_lease`], after waiting for a probe if a slow store has let the lease lapse.
     async fn confirm_lease_at(&self, time: MonotonicTime) -> Result<()> {
-        if self.is_serving() && !self.log.is_ownership_confirmed(time - OWNERSHIP_LEASE) {
-            let confirmation = self.log.confirm_ownership(time - OWNERSHIP_LEASE);
+        let start_time = self.compute_lease_start(time);
+        if self.is_serving() && !self.log.is_ownership_confirmed(start_time) {
+            let confirmation = self.log.confirm_ownership(start_time);
             Box::pin(self.node.environment.run_with_timeout(STORE_OUTAGE_THRESHOLD, confirmation)).await;
         }
         self.check_lease(time)
@@ -227,7 +233,7 @@ impl Shard {
         if !self.is_serving() {
             return Err(create_not_owner_error(self.id));
         }
-        if !self.log.is_ownership_confirmed(now - OWNERSHIP_LEASE) {
+        if !self.log.is_ownership_confirmed(self.compute_lease_start(now)) {
             return Err(format_error!(
                 Unavailable,
                 "the owner of shard {} cannot reach the object store",
