@@ -5,6 +5,7 @@
 mod assignment;
 mod coordinator;
 mod delay_meter;
+mod forwarded_reads;
 mod leader_record;
 mod lineage;
 mod membership;

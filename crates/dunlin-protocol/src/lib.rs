@@ -22,7 +22,7 @@ pub const PROTOCOL_VERSION: u16 = 5;
 /// A request type and its response type.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique across the workspace: 1-99 cluster, 100-199 shard owners, 200-299 catalog, 300-399 searchers,
-    /// 400-499 every node.
+    /// 400-499 every node, 1100-1299 forwarded reads.
     const METHOD: u16;
     /// The `method` label of the RPC metrics.
     const NAME: &str;

@@ -113,7 +113,7 @@ impl Router {
         requests.values_mut().for_each(|(_, request)| request.options.max_source_bytes = max_source_bytes);
         let calls = requests
             .values()
-            .map(|(_, request)| self.membership.call_shard_owner(request.shard, request, deadline));
+            .map(|(_, request)| self.membership.read_from_shard_owner(request.shard, request, deadline));
         for ((positions, request), response) in requests.values().zip(join_all(calls).await) {
             let documents = match response {
                 Ok(response) if response.documents.len() == positions.len() => {

@@ -58,6 +58,9 @@ impl SearcherNode {
 
     fn register_handlers(self: &Arc<Self>, server: &RpcServer) {
         self.views.register_handler(server);
+        self.peers.membership.register_forwarding_handler::<dunlin_protocol::ViewRequest>(server);
+        self.peers.membership.register_forwarding_handler::<dunlin_protocol::ReadChunksRequest>(server);
+        self.peers.membership.register_forwarding_handler::<dunlin_protocol::GetRequest>(server);
         self.register_handler(server, |_, _: PingRequest| async { Ok(()) });
         self.register_handler(server, |node, request: RootRequest| async move {
             node.serve_root_request(&request).await

@@ -77,7 +77,7 @@ impl CheckBatcher {
         }
         let batch = self.batches.lock().remove(&(owner.id, class));
         let (shards, mut senders): (Vec<_>, Vec<_>) = batch.into_iter().flatten().unzip();
-        let (client, request) = (self.membership.get_rpc_client(), ViewRequest { shards });
+        let request = ViewRequest { shards };
         self.owner_request_count.inc();
         let cancellation = async {
             for sender in senders.iter_mut().flatten() {
@@ -86,7 +86,7 @@ impl CheckBatcher {
         };
         let response = tokio::select! {
             biased;
-            response = client.call(&owner.rpc_address, &request, VIEW_TIMEOUT) => response,
+            response = self.membership.read_from_indexer(&owner, &request, VIEW_TIMEOUT) => response,
             () = cancellation => return,
         };
         match response.as_ref().map(|response| response.request_interval.min(MAX_VIEW_REQUEST_INTERVAL)) {

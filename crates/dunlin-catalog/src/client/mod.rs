@@ -286,7 +286,7 @@ impl CatalogClient {
     /// For a request whose effect, if any, the caller need not know of after an error.
     async fn call_catalog<R: Rpc>(&self, request: &R) -> Result<R::Response> {
         let deadline = self.0.environment.get_monotonic_time() + READ_TIMEOUT;
-        self.0.membership.call_shard_owner(ShardId::CATALOG, request, deadline).await.map_err(|error| {
+        self.0.membership.read_from_shard_owner(ShardId::CATALOG, request, deadline).await.map_err(|error| {
             match error.kind {
                 ErrorKind::Unavailable | ErrorKind::OutcomeUnknown => {
                     Error::new(ErrorKind::Unavailable, error.message).add_context("cannot read the catalog")

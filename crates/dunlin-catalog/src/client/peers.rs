@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::relays::RELAY_BATCH_INTERVAL;
 use super::{CatalogClient, READ_TIMEOUT};
-use crate::messages::{CachedIndexRequest, RelayedLookupRequest};
+use crate::messages::{self, CachedIndexRequest, RelayedLookupRequest};
 
 /// The oldest searchers have warm caches, and stay when the tier shrinks.
 const MAX_PEER_COUNT: usize = 128;
@@ -57,8 +57,20 @@ impl CatalogClient {
         peers.clone()
     }
 
+    fn register_forwarding_handlers<R: dunlin_protocol::Rpc>(&self, server: &RpcServer) {
+        self.0.membership.register_forwarding_handler::<R>(server);
+        self.0.membership.register_forwarding_handler::<messages::ConfirmedRead<R>>(server);
+    }
+
     /// Lets other nodes read this client's cache and use it as a relay. Every searcher calls it once.
     pub fn serve_peers(&self, server: &RpcServer) {
+        self.register_forwarding_handlers::<messages::LookupRequest>(server);
+        self.register_forwarding_handlers::<messages::ExclusiveLookupRequest>(server);
+        self.register_forwarding_handlers::<messages::DescribeRequest>(server);
+        self.register_forwarding_handlers::<messages::ListTemplatesRequest>(server);
+        self.register_forwarding_handlers::<messages::ListPoliciesRequest>(server);
+        self.register_forwarding_handlers::<messages::ReadResourcesRequest>(server);
+        self.register_forwarding_handlers::<messages::ListNamespacesRequest>(server);
         // The client's membership holds the server.
         let state = Arc::downgrade(&self.0);
         server.register_handler(move |CachedIndexRequest(name)| {

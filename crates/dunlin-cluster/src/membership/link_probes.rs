@@ -7,11 +7,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_core::NodeId;
 use futures::future::join_all;
 
-use super::Link;
+use super::{Link, Membership};
 use crate::messages::{PROBE_TIMEOUT, ProbeAddressRequest};
-use crate::{ClusterState, Member, Role, RpcServer};
+use crate::{ClusterState, Member, Role, RpcClient, RpcServer};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the probes of one round, and so the size of a heartbeat.
@@ -19,6 +20,23 @@ const MAX_TARGET_COUNT: usize = 32;
 /// This many members of each role also probe an indexer that another node has reported. Their results show which end
 /// of the link is faulty.
 pub(crate) const WITNESS_COUNT: usize = 8;
+
+impl Membership {
+    /// Whether this node's last probe of `indexer` failed.
+    pub(crate) fn is_indexer_unreachable(&self, indexer: NodeId) -> bool {
+        self.link.local.lock().unreachable_indexers.contains(&indexer)
+    }
+
+    /// For an RPC handler. A clone of the membership in it would be a reference cycle, and heartbeat forever.
+    pub(crate) fn create_member_lookup(&self) -> impl Fn(NodeId) -> Option<(RpcClient, Arc<Member>)> + use<> {
+        let link = Arc::downgrade(&self.link);
+        move |node| {
+            let link = link.upgrade()?;
+            let member = link.state.read().get_member(node)?.clone();
+            Some((link.client.clone(), member))
+        }
+    }
+}
 
 impl Link {
     pub(super) fn register_probe_handler(self: Arc<Self>, server: &RpcServer) {

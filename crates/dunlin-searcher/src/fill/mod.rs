@@ -50,6 +50,8 @@ pub(crate) struct SegmentSource {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum StoreAccess {
     Allowed,
+    /// Another searcher cannot reach the store. The load is not passed on again.
+    Forwarded,
     /// The search has already waited in vain for the object's prefix.
     Skipped,
 }

@@ -12,15 +12,19 @@ use dunlin_cluster::Member;
 use dunlin_core::{Error, ErrorKind, HashSet, format_error};
 use dunlin_protocol::ReadChunksRequest;
 use futures::future::{BoxFuture, Either, join_all, select};
+use parking_lot::Mutex;
 
 use super::store::{FULL_READ_BYTES, Hedge};
-use super::{ChunkLoader, ChunkRead, FillRequest, StoreAccess, split_reads};
+use super::{ChunkLoader, ChunkRead, FillRequest, StoreAccess, TOP_LEVEL, split_reads};
 
 /// Bounds the time for which one response occupies the I/O thread of either side.
 const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// The next source is asked too if an owner has not answered after this time.
 const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than a stall of the store.
+const MAX_STORE_SILENCE: Duration = Duration::from_secs(2);
+const PEER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
@@ -53,7 +57,7 @@ impl ChunkLoader {
                     let error = format_error!(Unavailable, "an earlier read from the store has failed");
                     return loads.into_iter().map(|load| (load, error.clone())).collect();
                 }
-                [Source::Store, ..] => return self.load_from_store(&loads).await,
+                [Source::Store, ..] => return self.load_from_store_or_peer(&loads).await,
                 [source, next_sources @ ..] => (*source, next_sources),
             };
             let (mut tree, state) = (self.create_tree(), self.peers.membership.get_state());
@@ -121,6 +125,54 @@ impl ChunkLoader {
         hedge_failures
     }
 
+    /// While the store answers no request of this node, other searchers are asked to read it. `loads` is not empty.
+    async fn load_from_store_or_peer(&self, loads: &[ChunkRead]) -> FailedLoads {
+        let remaining = Mutex::new(None::<Vec<ChunkRead>>);
+        let load_from_peers = async {
+            let mut delay = PEER_CHECK_INTERVAL;
+            while remaining.lock().as_ref().is_none_or(|loads| !loads.is_empty()) {
+                self.peers.environment.sleep(delay).await;
+                if self.store.get_silence_duration() >= MAX_STORE_SILENCE
+                    && let Some(peer) = self.peers.membership.select_other_searchers(1).pop()
+                {
+                    let pending = remaining.lock().get_or_insert_with(|| loads.to_vec()).clone();
+                    let batches =
+                        split_reads(&pending, MAX_BATCH_BYTES).map(|batch| self.load_from_peer(&peer, batch));
+                    let failed = join_all(batches.collect::<Vec<_>>()).await.concat();
+                    (*remaining.lock(), delay) = (Some(failed), delay * 2);
+                }
+            }
+        };
+        let mut failed = tokio::select! {
+            biased;
+            failed = self.load_from_store(loads) => failed,
+            () = load_from_peers, if loads[0].store_access == StoreAccess::Allowed => Vec::new(),
+        };
+        if let Some(remaining) = remaining.into_inner() {
+            let incomplete: HashSet<_> = remaining.iter().map(ChunkRead::get_load_key).collect();
+            failed.retain(|(load, _)| incomplete.contains(&load.get_load_key()));
+        }
+        failed
+    }
+
+    /// Returns the loads that `peer` did not complete.
+    async fn load_from_peer(&self, peer: &Arc<Member>, batch: &[ChunkRead]) -> Vec<ChunkRead> {
+        let forward =
+            |load: &ChunkRead| ChunkRead { level: TOP_LEVEL, store_access: StoreAccess::Forwarded, ..*load };
+        let request = FillRequest { reads: batch.iter().map(forward).collect() };
+        let mut remaining = batch.to_vec();
+        if let Some(response) = self.peers.call_unless_unresponsive(peer, &request).await {
+            self.metrics.peer_bytes.inc_by(response.received_bytes);
+            let mut results = response.value.into_iter();
+            remaining.retain(|load| {
+                results
+                    .next()
+                    .is_none_or(|result| result.and_then(|bytes| self.accept_bytes(load, bytes)).is_err())
+            });
+        }
+        remaining
+    }
+
     async fn load_from_parent(&self, parent: &Arc<Member>, batch: &[ChunkRead]) -> FailedLoads {
         let results =
             self.peers.call_unless_unresponsive(parent, &FillRequest { reads: batch.to_vec() }).await;
@@ -151,7 +203,7 @@ impl ChunkLoader {
         };
         let response = tokio::select! {
             biased;
-            response = membership.get_rpc_client().call(&owner.rpc_address, &request, OWNER_TIMEOUT) => response,
+            response = membership.read_from_indexer(owner, &request, OWNER_TIMEOUT) => response,
             () = membership.wait_for_owner_change(shard, owner.id) => {
                 return fail_loads(batch, &format!("shard {shard} has a new owner"));
             }
