@@ -463,6 +463,8 @@ impl SearchClient {
         let attempt = async || {
             let mut holders =
                 self.list_members(self.located_holders.get(&id.number).as_ref().unwrap_or(&id.holders));
+            // One that the leader has cut off is called only if the lookup below finds no other.
+            holders.retain(|holder| holder.is_live());
             holders.sort_by_key(|holder| self.peers.is_suspect(holder.id));
             match self.peers.run_hedged(&holders, Hedging::Never, call_holder).await {
                 Err(AttemptError::Refused(error)) if error.kind == ErrorKind::NotFound => {}

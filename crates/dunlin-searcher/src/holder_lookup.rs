@@ -53,7 +53,8 @@ impl SearchClient {
                     .await;
             let holders =
                 batch.iter().zip(&statuses).filter(|(_, status)| **status == Some(CopyStatus::Held));
-            let holders: Vec<_> = holders.map(|(member, _)| member.clone()).collect();
+            let mut holders: Vec<_> = holders.map(|(member, _)| member.clone()).collect();
+            holders.sort_by_key(|holder| self.peers.is_suspect(holder.id));
             if !holders.is_empty() {
                 self.located_holders.insert(id.number, holders.iter().map(|member| member.id).collect());
                 return HolderLookup::Found(holders);

@@ -172,6 +172,7 @@ pub(crate) struct StorePointInTimeRequest {
     pub scroll_state: ScrollState,
     /// Whether the shards' owners have just returned the snapshot, so that its leases need no renewal yet.
     pub is_new: bool,
+    pub accepts_draining_receiver: bool,
 }
 
 // Fails with `NotFound` if the point in time was closed.

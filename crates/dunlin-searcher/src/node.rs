@@ -1,6 +1,7 @@
 //! The state that all requests on a searcher share. Each kind of request adds its methods in its own module.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use dunlin_cache::BoundedCache;
 use dunlin_catalog::CatalogClient;
@@ -52,6 +53,7 @@ pub(crate) struct SearcherNode {
     pub points_in_time: PointsInTime,
     /// Changes only under the lock of `points_in_time`.
     pub ended_points_in_time: BoundedCache<u64, EndCause>,
+    pub is_draining: AtomicBool,
     pub catalog: CatalogClient,
     pub metrics: SearchMetrics,
 }

@@ -209,6 +209,7 @@ impl SearcherNode {
             keep_alive,
             scroll_state: ScrollState::default(),
             is_new: true,
+            accepts_draining_receiver: true,
         };
         if let Err(error) = self.store_point_in_time(&request) {
             return Ok(Err(error));
@@ -311,6 +312,7 @@ impl SearcherNode {
             keep_alive,
             scroll_state,
             is_new,
+            ..
         } = request;
         let (number, now) = (*number, self.environment.get_monotonic_time());
         let mut points_in_time = self.points_in_time.lock();

@@ -22,7 +22,7 @@ fn has_second_holder(held: &HeldPointInTime, state: &ClusterState) -> bool {
     held.copied_write_count == held.write_count
         && held.other_holders.iter().any(|(holder, expiry_time)| {
             *expiry_time >= held.expiry_time
-                && state.get_member(*holder).is_some_and(|member| member.is_ready())
+                && state.get_member(*holder).is_some_and(|member| member.is_ready() && member.is_live())
         })
 }
 
@@ -41,7 +41,14 @@ impl SearcherNode {
             (!member.is_ready(), !known_holders.iter().any(|holder| holder.id == member.id))
         });
         let mut receivers = Vec::new();
-        for member in candidates.into_iter().take(MAX_SUCCESSOR_COUNT) {
+        candidates.truncate(MAX_SUCCESSOR_COUNT);
+        for offer_index in 0..2 * candidates.len() {
+            // A searcher that drains may still outlast this one, so it gets a copy if no other takes one.
+            let (member, accepts_draining_receiver) =
+                (candidates[offer_index % candidates.len()], offer_index >= candidates.len());
+            if accepts_draining_receiver && !receivers.is_empty() {
+                break;
+            }
             if self.peers.is_local(member) || self.peers.is_suspect(member.id) {
                 continue;
             }
@@ -58,6 +65,7 @@ impl SearcherNode {
                 keep_alive: held.expiry_time - now,
                 scroll_state: held.scroll_state.clone(),
                 is_new,
+                accepts_draining_receiver,
             };
             let read_copy = |held: &HeldPointInTime| (create_request(held), held.write_count);
             let Some((request, write_count)) = self.points_in_time.lock().get(&number).map(read_copy) else {

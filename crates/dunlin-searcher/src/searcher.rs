@@ -1,5 +1,6 @@
 //! A searcher: its start, its RPC handlers, its load reports and draining.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -101,6 +102,10 @@ impl SearcherNode {
             Ok(node.change_points_in_time(&request))
         });
         self.register_handler(server, |node, request: StorePointInTimeRequest| async move {
+            // Without a leader, the sender cannot know that this node drains.
+            if node.is_draining.load(Ordering::Relaxed) && !request.accepts_draining_receiver {
+                return Err(format_error!(Unavailable, "the searcher is draining"));
+            }
             node.store_point_in_time(&request)
         });
         self.register_handler(server, |node, request: FindPointInTimeRequest| async move {
@@ -217,6 +222,7 @@ impl Searcher {
             load_meter: LoadMeter::default(),
             points_in_time: PointsInTime::default(),
             ended_points_in_time: create_cache(1 << 20, |_| 0),
+            is_draining: AtomicBool::new(false),
             catalog: catalog.clone(),
             metrics: SearchMetrics::new(environment),
             peers: peers.clone(),
@@ -245,6 +251,7 @@ impl Searcher {
     /// finished, or after 15 s. A search that is cut off later is repeated by its client on another searcher.
     pub async fn drain(&self) {
         let SearcherNode { environment, scheduler, peers, .. } = &*self.node;
+        self.node.is_draining.store(true, Ordering::Relaxed);
         peers.membership.set_status(MemberStatus::Draining);
         // Once now, in case the drain is cut short, and once at its end, for those opened or extended meanwhile.
         self.node.hand_over_points_in_time().await;
