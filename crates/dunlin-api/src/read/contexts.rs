@@ -2,8 +2,11 @@
 //!
 //! Searchers hold the snapshots. The catalog holds one small, immutable record for each, so that any node can count,
 //! list and close a key's contexts. `context_sweep` deletes the records of expired snapshots.
+//!
+//! Invariant: a context without a record has ended, even if a searcher that missed its end still holds the snapshot. The
+//! record is deleted before a client is told of the end.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,13 +14,15 @@ use dunlin_catalog::ResourceCondition;
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::{Environment, Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_node::NodeClients;
-use dunlin_searcher::{PointInTime, PointInTimeStatus, SearchOptions, SearchTarget};
+use dunlin_query::{SearchRequest, TrackTotalHits};
+use dunlin_searcher::{PointInTime, PointInTimeStatus, SearchCall, SearchOptions, SearchTarget};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::transport::Request;
+use crate::transport::response::create_missing_context_error;
 
 /// The snapshot must outlast the write of its record, which precedes its first use.
 const MIN_INITIAL_KEEP_ALIVE: Duration = Duration::from_secs(5);
@@ -25,6 +30,7 @@ const RECORD_FORMAT: RecordFormat = RecordFormat { name: "search context", magic
 /// Records of version 1 have another prefix. See `dunlin_catalog::is_obsolete_entry`.
 pub(super) const NAMESPACE_PREFIX: &str = "open_contexts/";
 const CONCURRENT_CHECK_COUNT: usize = 64;
+const EXTENSION_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Variants are stored by position.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -222,6 +228,60 @@ impl SearchContext {
         task.await.map_err(|error| format_error!(Internal, "cannot open the search context: {error}"))?
     }
 
+    /// Fails with a 404 if the context has no record. Its snapshot does not expire during a wait for the catalog.
+    pub async fn check_record(
+        request: &Request<'_>,
+        point_in_time_id: &str,
+        keep_alive: Option<Duration>,
+    ) -> Result<()> {
+        let (clients, namespace) = (request.api.get_clients()?, format_namespace(request));
+        let keep_alive = keep_alive.max(Some(4 * EXTENSION_INTERVAL));
+        let extend_snapshot = async {
+            loop {
+                request.api.environment.sleep(EXTENSION_INTERVAL).await;
+                let call = SearchCall {
+                    target: SearchTarget::PointInTime { id: point_in_time_id.to_owned(), keep_alive },
+                    request: SearchRequest {
+                        size: 0,
+                        track_total_hits: TrackTotalHits::Disabled,
+                        ..SearchRequest::default()
+                    },
+                    options: SearchOptions {
+                        tenant: request.principal.key_id.clone(),
+                        ..SearchOptions::default()
+                    },
+                };
+                drop(Box::pin(clients.search.search(call)).await);
+            }
+        };
+        let record = tokio::select! {
+            biased;
+            record = clients.catalog.get_resource(&namespace, point_in_time_id) => record?,
+            never = extend_snapshot => never,
+        };
+        record.map(drop).ok_or_else(|| {
+            create_missing_context_error(
+                "the point in time has expired, was closed or was lost with its searchers",
+            )
+        })
+    }
+
+    /// Converts the holders' `NotFound` to a 404, after deleting the context's record.
+    pub async fn convert_holder_result<T>(
+        request: &Request<'_>,
+        point_in_time_id: &str,
+        result: Result<T>,
+    ) -> Result<T> {
+        match result {
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                let (clients, ids) = (request.api.get_clients()?, [point_in_time_id.to_owned()]);
+                Box::pin(delete_records(clients, &format_namespace(request), &ids)).await?;
+                Err(create_missing_context_error(error))
+            }
+            result => result,
+        }
+    }
+
     /// Returns whether the snapshot was open.
     pub async fn close(request: &Request<'_>, point_in_time_id: &str) -> Result<bool> {
         close_context(request.api.get_clients()?, &format_namespace(request), point_in_time_id).await
@@ -233,8 +293,13 @@ impl SearchContext {
         Ok(open_records.map(|(context, _)| context).filter(|context| context.kind == kind).collect())
     }
 
-    /// Returns whether each was open.
+    /// Returns whether each distinct one was open.
     pub async fn close_all(request: &Request<'_>, point_in_time_ids: &[String]) -> Result<Vec<bool>> {
-        try_join_all(point_in_time_ids.iter().map(|id| Self::close(request, id))).await
+        let (mut seen_ids, mut results) = (HashSet::new(), Vec::new());
+        let distinct_ids: Vec<_> = point_in_time_ids.iter().filter(|id| seen_ids.insert(*id)).collect();
+        for ids in distinct_ids.chunks(CONCURRENT_CHECK_COUNT) {
+            results.extend(try_join_all(ids.iter().map(|id| Self::close(request, id))).await?);
+        }
+        Ok(results)
     }
 }

@@ -1,5 +1,7 @@
 //! Points in time, at Elasticsearch's paths (`_pit`) and OpenSearch's (`_search/point_in_time`).
 
+use std::time::Duration;
+
 use dunlin_core::Result;
 use dunlin_core::codec::RecordFormat;
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
@@ -12,6 +14,7 @@ use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
 
 const ID_FORMAT: RecordFormat = RecordFormat { name: "point in time id", magic: *b"DLPI", version: 1 };
+const MAX_PARTIAL_CHECK_DURATION: Duration = Duration::from_millis(500);
 
 fn encode_id(request: &Request, id: &String) -> Result<String> {
     request.api.token_signer.encode_token(ID_FORMAT, request.principal, id)
@@ -21,8 +24,25 @@ fn decode_id(request: &Request, text: &str) -> Result<String> {
     request.api.token_signer.decode_token(ID_FORMAT, request.principal, text)
 }
 
-pub(super) fn decode_target(request: &Request, reference: &PointInTimeReference) -> Result<SearchTarget> {
-    Ok(SearchTarget::PointInTime { id: decode_id(request, &reference.id)?, keep_alive: reference.keep_alive })
+/// Fails if the point in time has ended. With `allows_partial_results`, the holders alone decide that while the catalog
+/// does not answer.
+pub(super) async fn decode_target(
+    request: &Request<'_>,
+    reference: &PointInTimeReference,
+    timeout: Option<Duration>,
+    allows_partial_results: bool,
+) -> Result<SearchTarget> {
+    let id = decode_id(request, &reference.id)?;
+    let check = SearchContext::check_record(request, &id, reference.keep_alive);
+    if allows_partial_results {
+        let timeout = (timeout.unwrap_or(Duration::MAX) / 10).min(MAX_PARTIAL_CHECK_DURATION);
+        let result = request.api.environment.run_with_timeout(timeout, check).await;
+        result.filter(|result| !result.as_ref().is_err_and(|error| error.kind.is_transient())).transpose()?;
+    } else {
+        let client = &request.api.get_clients()?.search;
+        client.run_before_deadline(client.compute_deadline(timeout), check).await?;
+    }
+    Ok(SearchTarget::PointInTime { id, keep_alive: reference.keep_alive })
 }
 
 /// The id is given under the names of both products.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_core::codec::{RecordFormat, decode_message, encode_message};
 use dunlin_core::limits::SEARCH_GRACE_PERIOD;
-use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
+use dunlin_core::{Result, Timestamp, format_error};
 use dunlin_dsl::json::{Json, JsonWriter, Node};
 use dunlin_dsl::{Parameters, ParsedSearch, parse_duration, split_list};
 use dunlin_query::{AliasedIndexes, Hit, TotalHits, TrackTotalHits};
@@ -62,10 +62,6 @@ enum ScrollValue {
     Held(ScrollValueKey),
 }
 
-fn convert_holder_error(error: Error) -> Error {
-    if error.kind == ErrorKind::NotFound { create_missing_context_error(error) } else { error }
-}
-
 impl ScrollValue {
     async fn store_value(request: &Request<'_>, id: &str, key: ScrollValueKey, value: Bytes) -> Result<Self> {
         let is_large_position = key != ScrollValueKey::Search && value.len() > MAX_HELD_POSITION_BYTES;
@@ -73,7 +69,8 @@ impl ScrollValue {
             return Ok(Self::Inline(value));
         }
         let (client, tenant) = (&request.api.get_clients()?.search, request.principal.key_id.clone());
-        client.write_scroll_value(id, tenant, key, value).await.map_err(convert_holder_error)?;
+        let result = client.write_scroll_value(id, tenant, key, value).await;
+        SearchContext::convert_holder_result(request, id, result).await?;
         Ok(Self::Held(key))
     }
 
@@ -82,7 +79,7 @@ impl ScrollValue {
             Self::Inline(value) => return Ok(value.clone()),
             Self::Held(key) => request.api.get_clients()?.search.read_scroll_value(id, *key).await,
         };
-        value.map_err(convert_holder_error)?.ok_or_else(|| {
+        SearchContext::convert_holder_result(request, id, value).await?.ok_or_else(|| {
             create_missing_context_error(
                 "the [scroll_id] is not the newest, or its state was lost with a searcher",
             )
@@ -143,6 +140,7 @@ pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
     let text = text.as_deref().or(request.name).or(request.find_parameter("scroll_id"));
     let id = ScrollId::decode(request, text.ok_or_else(|| create_validation_error("scrollId is missing"))?)?;
     let (client, point_in_time_id) = (&request.api.get_clients()?.search, id.point_in_time_id.clone());
+    SearchContext::check_record(request, &point_in_time_id, keep_alive).await?;
     let encoded_search = id.search.load_value(request, &point_in_time_id).await?;
     // A held search is not covered by the reservation for the request's body.
     let _search_memory = request.reserve_memory(encoded_search.len())?;
@@ -166,7 +164,8 @@ pub(crate) async fn serve_next_page(request: &Request<'_>) -> Result<Reply> {
     {
         return id.send_page(request, search, keep_alive).await;
     }
-    let use_count = client.add_first_id_uses(&point_in_time_id, 0).await.map_err(convert_holder_error)?;
+    let use_count = client.add_first_id_uses(&point_in_time_id, 0).await;
+    let use_count = SearchContext::convert_holder_result(request, &point_in_time_id, use_count).await?;
     if use_count >= MAX_FIRST_ID_USE_COUNT {
         return Err(format_error!(
             InvalidArgument,

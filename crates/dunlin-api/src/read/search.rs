@@ -15,12 +15,13 @@ use dunlin_query::AggregationResult;
 use dunlin_searcher::{IndexExpression, SearchCall, SearchOptions, SearchResponse, SearchTarget};
 use futures::stream::{self, StreamExt};
 
+use super::contexts::SearchContext;
 use super::large_pages::SearchPage;
 use super::{point_in_time, scroll};
 use crate::security::scope::AuthorizedExpression;
 use crate::transport::dispatch::compute_refusal_delay;
 use crate::transport::request::read_resolve_options;
-use crate::transport::response::{create_missing_context_error, write_error_response};
+use crate::transport::response::write_error_response;
 use crate::transport::{Reply, Request};
 
 const CONCURRENT_SEARCH_COUNT: usize = 16;
@@ -108,8 +109,11 @@ impl Request<'_> {
                 .map(|timeout| timeout.saturating_sub(self.api.environment.get_monotonic_time() - start_time))
         };
         call.options.timeout = get_remaining_time();
-        let is_point_in_time = matches!(call.target, SearchTarget::PointInTime { .. });
-        if is_point_in_time {
+        let point_in_time_id = match &call.target {
+            SearchTarget::PointInTime { id, .. } => Some(id.clone()),
+            _ => None,
+        };
+        if point_in_time_id.is_some() {
             // The snapshot was checked against the session when it was opened.
             call.options.session = SessionToken::default();
         }
@@ -130,10 +134,10 @@ impl Request<'_> {
                 result = Box::pin(client.search(*call)).await;
             }
         }
-        let response = result.map_err(|error| match error.kind {
-            ErrorKind::NotFound if is_point_in_time => create_missing_context_error(error),
-            _ => error,
-        })?;
+        let response = match point_in_time_id {
+            Some(id) => Box::pin(SearchContext::convert_holder_result(self, &id, result)).await?,
+            None => result?,
+        };
         let mut read = SessionToken::default();
         // The response's token also echoes the request's, which only the shards that answered have checked.
         let has_answered =
@@ -234,7 +238,16 @@ impl Request<'_> {
                 let target = self.create_search_target(expression.unwrap_or("_all"), parameters);
                 client.run_before_deadline(client.compute_deadline(search.timeout), target).await
             }
-            (Some(reference), None) => point_in_time::decode_target(self, reference),
+            (Some(reference), None) => {
+                let allows_partial_results = read_flag(parameters, "allow_partial_search_results")?;
+                Box::pin(point_in_time::decode_target(
+                    self,
+                    reference,
+                    search.timeout,
+                    allows_partial_results,
+                ))
+                .await
+            }
             (Some(_), Some(_)) => {
                 Err(format_error!(InvalidArgument, "[indices] cannot be used with point in time"))
             }
