@@ -38,6 +38,7 @@ pub struct OwnerState {
     pub full_view_count: usize,
     pub served_bytes: usize,
     pub row_request_count: usize,
+    pub ignores_row_requests: bool,
     pub renewals: Vec<RenewLeaseRequest>,
 }
 
@@ -156,7 +157,8 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
             let reader = SegmentReader::open(summary, bytes.slice(summary.footer.offset as usize..)).unwrap();
             Some(reader.fetch_rows(bytes, rows).unwrap())
         });
-        std::future::ready(Ok(results.collect::<Vec<_>>().into()))
+        let (rows, is_ignored) = (results.collect::<Vec<_>>(), state.ignores_row_requests);
+        async move { if is_ignored { std::future::pending().await } else { Ok(rows.into()) } }
     });
     let state = shared_state.clone();
     server.register_handler(move |request: RenewLeaseRequest| {

@@ -31,3 +31,14 @@ async fn fetch_that_the_owner_declines_loads_its_chunks() {
         assert_eq!(cluster.owner.lock().row_request_count, 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn fetch_that_the_owner_never_answers_loads_its_chunks() {
+    let config = SearcherConfig { min_owner_fetch_bytes: 1, ..SearcherConfig::default() };
+    let (mut cluster, index) = (TestCluster::start(1, config).await, create_index(1, &[1]));
+    cluster.add_segment(&index, 1, 25_000, Residence::OwnerAndStore).await;
+    cluster.owner.lock().ignores_row_requests = true;
+    let (_, duration) = cluster.measure(cluster.assert_search(&[&index])).await;
+    assert_eq!(cluster.owner.lock().row_request_count, 1);
+    assert!((500..1_000).contains(&duration.as_millis()), "{duration:?}");
+}
