@@ -39,7 +39,7 @@ export function getLineKey(hit) {
  * @param {Hit} hit
  * @param {object[]} filter
  * @param {object} options
- * @returns {Promise<{hits: {hits: Hit[]}, aggregations?: any}>}
+ * @returns {Promise<{hits: {hits: (Hit & {fields?: Record<string, unknown[]>})[]}}>}
  */
 function searchIndexOfHit(hit, filter, options) {
   const path = createIndexPath(readState().index, "_search");
@@ -76,14 +76,16 @@ async function addMatchingFilter(hit, filter) {
   // An undeclared date is matched by its text, since a query reads it as a whole second or day.
   const textFields = /^\d{4}[-/]\d/.test(filter.value) ? [`${filter.field}.keyword`] : [];
   for (const field of new Set([...textFields, filter.field, filter.field.replace(/\.keyword$/, "")])) {
-    const clauses = [createTimeFilter(hit), { match_phrase: { [field]: filter.value } }];
-    const own = { filter: { ids: { values: [hit._id] } }, aggs: { values: { terms: { field, size: 2 } } } };
-    const aggs = field === filter.field ? { own } : undefined;
-    const { hits, aggregations } = await searchIndexOfHit(hit, clauses, { size: 1, _source: false, aggs });
+    const clauses = [
+      createTimeFilter(hit),
+      { ids: { values: [hit._id] } },
+      { match_phrase: { [field]: filter.value } },
+    ];
+    const { hits } = await searchIndexOfHit(hit, clauses, { size: 1, _source: false, fields: [field] });
     // A date without milliseconds matches a whole second or day, so the filter takes the indexed value.
-    const buckets = aggregations?.own.values.buckets ?? [];
-    const isRounded = buckets.length === 1 && !/\.\d{3}/.test(filter.value);
-    const value = (isRounded && buckets[0].key_as_string) || filter.value;
+    const values = hits.hits[0]?.fields?.[field] ?? [];
+    const isRounded = values.length === 1 && typeof values[0] === "string" && !/\.\d{3}/.test(filter.value);
+    const value = isRounded ? String(values[0]) : filter.value;
     if (hits.hits.length > 0) return addFilter({ ...filter, field, value });
   }
   throw new Error(`The mapping of ${filter.field} does not index this value.`);
