@@ -1,12 +1,13 @@
 //! What callers give to a [`SearchClient`](crate::SearchClient) and get from it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_catalog::{NameScope, ResolveOptions};
 use dunlin_core::{Result, SessionToken, Timestamp};
 use dunlin_protocol::IndexMetadata;
-use dunlin_query::{Hit, Query, SearchRequest};
+use dunlin_query::{AliasedIndexes, Hit, Query, SearchRequest};
 pub use dunlin_query::{HitContent, HitRow, SearchResponse, ShardFailure};
 pub use dunlin_segment::RowMetadata;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ pub struct IndexExpression {
     /// An expensive resolution queues only behind those of the same tenant.
     pub tenant: u64,
     pub parse_alias_filter: AliasFilterParser,
+    /// The search's clauses on `_index`, which are resolved in the same state of the catalog as `text`.
+    pub index_clauses: BTreeSet<Vec<String>>,
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +47,15 @@ pub enum SearchTarget {
         /// Keeps it open for this long after the search.
         keep_alive: Option<Duration>,
     },
+}
+
+impl SearchTarget {
+    pub fn with_index_clauses(mut self, search: &SearchRequest) -> Self {
+        if let Self::Expression(expression) = &mut self {
+            expression.index_clauses = search.list_index_clauses();
+        }
+        self
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +91,8 @@ pub struct PointInTime {
     /// URL-safe text that any node accepts.
     pub id: String,
     pub indexes: Vec<Arc<IndexMetadata>>,
+    /// For the `index_clauses` of its expression.
+    pub aliased_indexes: AliasedIndexes,
     pub shard_count: u32,
     pub session: SessionToken,
 }

@@ -11,7 +11,7 @@ use dunlin_core::{
     Environment, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, format_error,
 };
 use dunlin_protocol::IndexMetadata;
-use dunlin_query::SearchRequest;
+use dunlin_query::{AliasedIndexes, Query, SearchRequest};
 use dunlin_views::{Resolved, StaleIndex};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -51,7 +51,7 @@ const PARTIAL_RESULT_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct SearchClient {
     pub(crate) peers: Arc<Peers>,
-    catalog: CatalogClient,
+    pub(crate) catalog: CatalogClient,
     /// The highest version that shards have reported for each recently changed index.
     logged_versions: Arc<BoundedCache<IndexUuid, u64>>,
     /// The holders of points in time that were handed over.
@@ -59,6 +59,12 @@ pub struct SearchClient {
     pub(crate) departures: Arc<DepartureTracker>,
     /// Dangling on an indexer.
     local_node: Weak<SearcherNode>,
+}
+
+struct ResolvedTarget {
+    indexes: Vec<SearchIndex>,
+    /// For the `index_clauses` of an expression.
+    aliased_indexes: AliasedIndexes,
 }
 
 fn list_metadata(indexes: &[SearchIndex]) -> Vec<Arc<IndexMetadata>> {
@@ -124,30 +130,36 @@ impl SearchClient {
     async fn run_search(&self, call: SearchCall) -> Result<SearchResponse> {
         let SearchCall { target, request, mut options } = call;
         request.validate()?;
-        let request = Arc::new(request);
+        let mut request = Arc::new(request);
         if let SearchTarget::PointInTime { id, keep_alive } = &target {
             // Rare branches are boxed, since every search moves the whole future several times.
             return Box::pin(self.search_point_in_time(id, *keep_alive, request, options)).await;
         }
         let start_time = self.peers.environment.get_monotonic_time();
         let deadline = self.compute_deadline(options.timeout);
-        let mut indexes = self.run_before_deadline(deadline, self.resolve_target(&target)).await?;
+        let mut resolved = self.run_before_deadline(deadline, self.resolve_target(&target)).await?;
         let mut session = std::mem::take(&mut options.session);
-        let (mut stale, mut pending_versions) = (self.list_known_stale_indexes(&indexes), HashMap::default());
+        let (mut stale, mut pending_versions) =
+            (self.list_known_stale_indexes(&resolved.indexes), HashMap::default());
         let mut omitted_indexes = Vec::new();
         for _ in 0..MAX_RESOLUTION_COUNT {
             if !stale.is_empty() {
                 let refresh = Box::pin(async {
-                    let outdated = self.take_pending_versions(&indexes, stale, &mut pending_versions).await?;
-                    self.refresh_indexes(&target, &mut indexes, &outdated, &mut omitted_indexes).await
+                    let outdated =
+                        self.take_pending_versions(&resolved.indexes, stale, &mut pending_versions).await?;
+                    self.refresh_indexes(&target, &mut resolved, &outdated, &mut omitted_indexes).await
                 });
                 self.run_before_deadline(deadline, refresh).await?;
+            }
+            let ResolvedTarget { indexes, aliased_indexes } = &resolved;
+            if !aliased_indexes.is_empty() {
+                Arc::make_mut(&mut request).aliased_indexes = Some(aliased_indexes.clone());
             }
             // A connection's token may name every shard of the cluster.
             for shard in indexes.iter().flat_map(|index| &index.metadata.shards) {
                 options.session.advance_shard(*shard, session.get_sequence(*shard));
             }
-            match self.search_indexes(&indexes, &pending_versions, &request, &options, start_time).await? {
+            match self.search_indexes(indexes, &pending_versions, &request, &options, start_time).await? {
                 Resolved::Current(mut response) => {
                     if !omitted_indexes.is_empty() {
                         Box::pin(self.confirm_omissions(
@@ -201,10 +213,14 @@ impl SearchClient {
         Ok(())
     }
 
-    async fn resolve_target(&self, target: &SearchTarget) -> Result<Vec<SearchIndex>> {
-        let IndexExpression { text, options, scope, tenant, parse_alias_filter } = match target {
+    /// The expression is read between two equal resolutions of the aliases in clauses on `_index`, those of its
+    /// alias filters included.
+    async fn resolve_target(&self, target: &SearchTarget) -> Result<ResolvedTarget> {
+        let expression = match target {
             SearchTarget::Expression(expression) => expression,
-            SearchTarget::Indexes(indexes) => return Ok(indexes.clone()),
+            SearchTarget::Indexes(indexes) => {
+                return Ok(ResolvedTarget { indexes: indexes.clone(), aliased_indexes: Vec::new() });
+            }
             SearchTarget::PointInTime { .. } => {
                 return Err(format_error!(
                     InvalidArgument,
@@ -212,6 +228,36 @@ impl SearchClient {
                 ));
             }
         };
+        let IndexExpression { index_clauses, scope, tenant, .. } = expression;
+        let mut previous_resolutions = Default::default();
+        for _ in 0..MAX_RESOLUTION_COUNT {
+            let mut indexes = self.resolve_expression(expression).await?;
+            let filters = indexes.iter().flat_map(|index| &index.filter);
+            let filter_clauses = filters.flat_map(Query::list_index_clauses).collect();
+            let resolutions = (
+                self.resolve_index_clauses(index_clauses, scope.as_deref(), *tenant).await?,
+                // A filter has one meaning for every caller.
+                self.resolve_index_clauses(&filter_clauses, None, *tenant).await?,
+            );
+            if resolutions == previous_resolutions {
+                let (aliased_indexes, filter_indexes) = resolutions;
+                for SearchIndex { metadata, filter } in &mut indexes {
+                    if let Some(filter) = filter {
+                        filter.replace_index_clauses(&metadata.name, &filter_indexes);
+                    }
+                }
+                return Ok(ResolvedTarget { indexes, aliased_indexes });
+            }
+            previous_resolutions = resolutions;
+        }
+        Err(format_error!(
+            Unavailable,
+            "the aliases of [_index] changed {MAX_RESOLUTION_COUNT} times during the request"
+        ))
+    }
+
+    async fn resolve_expression(&self, expression: &IndexExpression) -> Result<Vec<SearchIndex>> {
+        let IndexExpression { text, options, scope, tenant, parse_alias_filter, .. } = expression;
         let create_index = |ResolvedIndex { metadata, alias_filters }: &ResolvedIndex| {
             let parse_filter =
                 |filter: &bytes::Bytes| parse_alias_filter(filter, self.peers.environment.get_wall_time());
@@ -265,13 +311,15 @@ impl SearchClient {
     async fn refresh_indexes(
         &self,
         target: &SearchTarget,
-        indexes: &mut Vec<SearchIndex>,
+        resolved: &mut ResolvedTarget,
         stale: &[StaleIndex],
         omitted_indexes: &mut Vec<Arc<IndexMetadata>>,
     ) -> Result<()> {
         let mut deleted_indexes = Vec::new();
         for StaleIndex { index, current_version } in stale {
-            let Some(SearchIndex { metadata, .. }) = indexes.get_mut(*index as usize) else { continue };
+            let Some(SearchIndex { metadata, .. }) = resolved.indexes.get_mut(*index as usize) else {
+                continue;
+            };
             let refreshed = match current_version {
                 Some(version) if *version <= metadata.version => continue,
                 Some(version) => self.catalog.refresh_index(metadata, *version).await.map(Some),
@@ -290,18 +338,20 @@ impl SearchClient {
         let SearchTarget::Expression(IndexExpression { text, options, .. }) = target else {
             return Err(format_error!(IndexNotFound, "no such index [{}]", deleted_index.name));
         };
-        *indexes = self.resolve_target(target).await?;
+        *resolved = self.resolve_target(target).await?;
         // The shards log a deletion before the catalog does.
         let uuids: HashSet<_> =
             deleted_indexes.iter().chain(&*omitted_indexes).map(|index| index.uuid).collect();
-        let deleting_indexes = indexes.extract_if(.., |index| uuids.contains(&index.metadata.uuid));
+        let deleting_indexes = resolved.indexes.extract_if(.., |index| uuids.contains(&index.metadata.uuid));
         *omitted_indexes = deleting_indexes.map(|index| index.metadata).collect();
         // In these cases the completed deletion may turn the result into an error.
         let terms: HashSet<_> = text.split(',').collect();
         let is_named = omitted_indexes.iter().any(|index| terms.contains(index.name.as_str()));
-        if !omitted_indexes.is_empty() && (is_named || indexes.is_empty() || !options.allow_no_indices) {
+        if !omitted_indexes.is_empty()
+            && (is_named || resolved.indexes.is_empty() || !options.allow_no_indices)
+        {
             self.catalog.wait_for_deletions(&std::mem::take(omitted_indexes)).await?;
-            *indexes = self.resolve_target(target).await?;
+            *resolved = self.resolve_target(target).await?;
         }
         Ok(())
     }
@@ -489,13 +539,13 @@ impl SearchClient {
     ) -> Result<PointInTime> {
         validate_keep_alive(keep_alive)?;
         let number = self.peers.environment.generate_random_u64();
-        let mut indexes = self.resolve_target(&target).await?;
+        let mut resolved = self.resolve_target(&target).await?;
         let mut omitted_indexes = Vec::new();
         for _ in 0..MAX_RESOLUTION_COUNT {
-            let (filter, session) = (combine_filters(&indexes), options.session.clone());
+            let (filter, session) = (combine_filters(&resolved.indexes), options.session.clone());
             let request = OpenPointInTimeRequest {
                 number,
-                indexes: list_metadata(&indexes),
+                indexes: list_metadata(&resolved.indexes),
                 filter,
                 session,
                 keep_alive,
@@ -508,12 +558,13 @@ impl SearchClient {
                     return Ok(PointInTime {
                         id: opened.id.encode()?,
                         indexes: request.indexes,
+                        aliased_indexes: resolved.aliased_indexes,
                         shard_count: opened.shard_count,
                         session: opened.session,
                     });
                 }
                 Resolved::Stale(stale) => {
-                    Box::pin(self.refresh_indexes(&target, &mut indexes, &stale, &mut omitted_indexes))
+                    Box::pin(self.refresh_indexes(&target, &mut resolved, &stale, &mut omitted_indexes))
                         .await?
                 }
             }

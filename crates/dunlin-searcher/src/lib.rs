@@ -27,6 +27,7 @@ mod fill;
 mod filters;
 mod hit_rows;
 mod holder_lookup;
+mod index_clauses;
 mod leaf;
 mod load_meter;
 mod messages;

@@ -50,6 +50,7 @@ pub fn create_target(expression: &str) -> SearchTarget {
         scope: None,
         tenant: 0,
         parse_alias_filter,
+        index_clauses: Default::default(),
     })
 }
 

@@ -14,7 +14,7 @@ use dunlin_catalog::ResourceCondition;
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::{Environment, Error, ErrorKind, Result, Timestamp, format_error};
 use dunlin_node::NodeClients;
-use dunlin_query::{SearchRequest, TrackTotalHits};
+use dunlin_query::{AliasedIndexes, SearchRequest, TrackTotalHits};
 use dunlin_searcher::{PointInTime, PointInTimeStatus, SearchCall, SearchOptions, SearchTarget};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -164,19 +164,23 @@ impl Drop for ContextGuard {
 impl SearchContext {
     /// Opens a snapshot of the request's indexes, which outlives the request.
     pub async fn open(request: &Request<'_>, kind: ContextKind, keep_alive: Duration) -> Result<Self> {
-        let (context, guard) = Self::open_guarded(request, kind, keep_alive).await?;
+        let (context, guard) =
+            Self::open_guarded(request, kind, keep_alive, &mut SearchRequest::default()).await?;
         guard.keep_context_open();
         Ok(context)
     }
 
-    /// Opens a snapshot of the request's indexes, which is closed with the guard.
+    /// Opens a snapshot of the request's indexes, which is closed with the guard. Sets the `aliased_indexes` of `search`,
+    /// so that an alias that changes between two pages does not change the query.
     pub async fn open_guarded(
         request: &Request<'_>,
         kind: ContextKind,
         keep_alive: Duration,
+        search: &mut SearchRequest,
     ) -> Result<(Self, ContextGuard)> {
         request.admit_search()?;
         let target = request.create_search_target(request.get_expression(), request.parameters).await?;
+        let target = target.with_index_clauses(search);
         let open = async || {
             let condition = check_limit(request, &format_namespace(request)).await?;
             Self::open_and_record(request, target.clone(), kind, keep_alive, condition).await
@@ -189,7 +193,10 @@ impl SearchContext {
             }
             result => result,
         };
-        result.map_err(|error| if is_conflict(&error) { create_limit_error(request) } else { error })
+        let (context, guard, aliased_indexes) =
+            result.map_err(|error| if is_conflict(&error) { create_limit_error(request) } else { error })?;
+        search.aliased_indexes = Some(aliased_indexes);
+        Ok((context, guard))
     }
 
     /// Runs in a task that a disconnect does not cancel, since a cancelled call could leave a snapshot that no record
@@ -200,7 +207,7 @@ impl SearchContext {
         kind: ContextKind,
         keep_alive: Duration,
         condition: ResourceCondition,
-    ) -> Result<(Self, ContextGuard)> {
+    ) -> Result<(Self, ContextGuard, AliasedIndexes)> {
         let namespace = format_namespace(request);
         let limit = request.principal.limits.max_open_scrolls as usize;
         let token = request.api.pending_openings.admit_opening(&namespace, limit);
@@ -213,14 +220,14 @@ impl SearchContext {
         let task = tokio::spawn(async move {
             let _token = token;
             let initial_keep_alive = keep_alive.max(MIN_INITIAL_KEEP_ALIVE);
-            let PointInTime { id, shard_count, .. } =
+            let PointInTime { id, shard_count, aliased_indexes, .. } =
                 clients.search.open_point_in_time(target, options, initial_keep_alive).await?;
             let creation_time = environment.get_wall_time();
             let guard = ContextGuard::new(environment, clients.clone(), namespace.clone(), id.clone());
             let context = Self { kind, point_in_time_id: id.clone(), creation_time, keep_alive, shard_count };
             let record = RECORD_FORMAT.encode_record(&context)?.into();
             let Err(error) = clients.catalog.put_resource(&namespace, &id, record, condition).await else {
-                return Ok((context, guard));
+                return Ok((context, guard, aliased_indexes));
             };
             guard.close_context().await;
             Err(error)

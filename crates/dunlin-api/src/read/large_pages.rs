@@ -12,7 +12,8 @@ use dunlin_core::{ErrorKind, Result, format_error};
 use dunlin_dsl::{Parameters, ParsedSearch, ResponseMetadata};
 use dunlin_query::{Hit, SearchRequest, TrackTotalHits, Value};
 use dunlin_searcher::{
-    HitContent, HitRow, MAX_KEEP_ALIVE, SearchCall, SearchClient, SearchOptions, SearchResponse, SearchTarget,
+    HitContent, HitRow, MAX_KEEP_ALIVE, PointInTime, SearchCall, SearchClient, SearchOptions, SearchResponse,
+    SearchTarget,
 };
 
 use crate::transport::streaming::ResponseStream;
@@ -84,7 +85,9 @@ impl SearchPage {
                 let options = SearchOptions { is_request_scoped: true, ..call.options.clone() };
                 let keep_alive = compute_keep_alive(request);
                 let opening = client.open_point_in_time(call.target, options, keep_alive);
-                let id = request.run_within_timeout(call.options.timeout, opening).await?.id;
+                let PointInTime { id, aliased_indexes, .. } =
+                    request.run_within_timeout(call.options.timeout, opening).await?;
+                call.request.aliased_indexes = Some(aliased_indexes);
                 call.target = SearchTarget::PointInTime { id: id.clone(), keep_alive: None };
                 SourceFetcher { client, point_in_time_id: id, admission_token }
             }

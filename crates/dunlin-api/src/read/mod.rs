@@ -5,7 +5,6 @@ pub(crate) mod context_sweep;
 pub(crate) mod contexts;
 pub(crate) mod fields;
 pub(crate) mod get;
-mod index_clauses;
 mod large_pages;
 pub(crate) mod point_in_time;
 pub(crate) mod scroll;

@@ -102,12 +102,11 @@ pub(super) async fn start_scroll(request: &Request<'_>, keep_alive: Duration) ->
         ))
     };
     let ((mut search, mut scroll_search), _parsed_memory) = request.parse_body(parse).await?;
-    request.run_within_timeout(search.timeout, request.resolve_index_clauses(&mut search.request)).await?;
-    scroll_search.aliased_indexes.clone_from(&search.request.aliased_indexes);
-    let encoded_search = encode_message(&scroll_search)?;
-    let opening = SearchContext::open_guarded(request, ContextKind::Scroll, keep_alive);
+    let opening = SearchContext::open_guarded(request, ContextKind::Scroll, keep_alive, &mut search.request);
     let (SearchContext { point_in_time_id, .. }, guard) =
         request.run_within_timeout(search.timeout, opening).await?;
+    scroll_search.aliased_indexes.clone_from(&search.request.aliased_indexes);
+    let encoded_search = encode_message(&scroll_search)?;
     // Opening waits for a commit, which a short timeout would otherwise never allow.
     let timeout = search
         .timeout

@@ -54,6 +54,7 @@ impl Request<'_> {
             scope,
             tenant: self.get_tenant(),
             parse_alias_filter: dunlin_dsl::parse_query,
+            index_clauses: Default::default(),
         }))
     }
 
@@ -79,7 +80,11 @@ impl Request<'_> {
             hit_content: search.get_hit_content(),
             ..self.create_search_options()
         };
-        Ok(SearchCall { target, request: search.request.clone(), options })
+        Ok(SearchCall {
+            target: target.with_index_clauses(&search.request),
+            request: search.request.clone(),
+            options,
+        })
     }
 
     /// What is left of a `timeout` that began when the request arrived.
@@ -102,7 +107,11 @@ impl Request<'_> {
         let (client, start_time) =
             (&self.api.get_clients()?.search, self.api.environment.get_monotonic_time());
         let deadline = client.compute_deadline(call.options.timeout);
-        client.run_before_deadline(deadline, self.resolve_index_clauses(&mut call.request)).await?;
+        if call.request.aliased_indexes.is_none() && !matches!(call.target, SearchTarget::Expression(_)) {
+            let (clauses, scope) = (call.request.list_index_clauses(), self.create_scope());
+            let resolution = client.resolve_index_clauses(&clauses, scope.as_deref(), self.get_tenant());
+            call.request.aliased_indexes = Some(client.run_before_deadline(deadline, resolution).await?);
+        }
         let timeout = call.options.timeout;
         let get_remaining_time = || {
             timeout

@@ -117,9 +117,8 @@ fn read_options(request: &Request) -> Result<Options> {
 
 pub(crate) async fn serve_delete_by_query(request: &Request<'_>) -> Result<Reply> {
     let (mut options, mut progress) = (read_options(request)?, Progress::default());
-    // An alias that changes between two pages must not change the query.
-    request.resolve_index_clauses(&mut options.search).await?;
-    let (context, guard) = SearchContext::open_guarded(request, ContextKind::Internal, KEEP_ALIVE).await?;
+    let (context, guard) =
+        SearchContext::open_guarded(request, ContextKind::Internal, KEEP_ALIVE, &mut options.search).await?;
     let result = delete_matches(request, &context.point_in_time_id, options, &mut progress).await;
     guard.close_context().await;
     if let Err(mut error) = result {

@@ -55,6 +55,7 @@ impl RunningNode {
             scope: None,
             tenant: 0,
             parse_alias_filter: |_, _| Err(format_error!(Unsupported, "the benchmark has no alias")),
+            index_clauses: Default::default(),
         });
         let call = SearchCall { target, request, options: Default::default() };
         Ok(self.get_clients().search.search(call).await?.result.total.map_or(0, |total| total.value))

@@ -40,7 +40,42 @@ fn find_index_guard(query: &Query) -> Option<Vec<String>> {
         .filter(|names| !names.iter().any(|name| name.contains('*')))
 }
 
+/// The values of `query`, if it is a clause on `_index`.
+fn find_index_clause(query: &FieldQuery) -> Option<Vec<String>> {
+    query.fields.iter().any(|field| field.pattern == "_index").then(|| list_index_patterns(&query.predicate))
+}
+
 impl Query {
+    /// The values of each clause on `_index`.
+    pub fn list_index_clauses(&self) -> Vec<Vec<String>> {
+        let mut clauses = Vec::new();
+        self.visit_field_queries(&mut |query| clauses.extend(find_index_clause(query)));
+        clauses
+    }
+
+    /// Replaces each clause that reaches `index_name` through an alias with one that matches every row. The names of
+    /// `aliased_indexes` must be sorted.
+    pub fn replace_index_clauses(&mut self, index_name: &String, aliased_indexes: &AliasedIndexes) {
+        let replace = |query: &mut Self| query.replace_index_clauses(index_name, aliased_indexes);
+        match self {
+            Self::Field(query) => {
+                if let Some(clause) = find_index_clause(query)
+                    && let Some((_, names)) = aliased_indexes.iter().find(|(values, _)| *values == clause)
+                    && names.binary_search(index_name).is_ok()
+                {
+                    *self = Self::MatchAll;
+                }
+            }
+            Self::ConstantScore(query) | Self::Boost { query, .. } => replace(query),
+            Self::Clauses(list) => list.clauses.iter_mut().for_each(|clause| replace(&mut clause.query)),
+            Self::DisMax { queries, .. } => queries.iter_mut().for_each(replace),
+            Self::Bool(BoolQuery { must, filter, should, must_not, .. }) => {
+                [must, filter, should, must_not].into_iter().flatten().for_each(replace)
+            }
+            Self::MatchAll | Self::MatchNone | Self::Ids(_) | Self::Slice { .. } => {}
+        }
+    }
+
     /// Appends the names of each optional clause in filter context that has an index guard. A scoring clause stays in every
     /// plan, since its statistics cover all searched indexes.
     fn collect_index_guards(&self, is_filter: bool, output: &mut Vec<Vec<String>>) {
@@ -87,13 +122,7 @@ impl SearchRequest {
     /// The values of each clause on `_index`.
     pub fn list_index_clauses(&self) -> BTreeSet<Vec<String>> {
         let mut clauses = BTreeSet::new();
-        self.visit_queries(&mut |query| {
-            query.visit_field_queries(&mut |query| {
-                if query.fields.iter().any(|field| field.pattern == "_index") {
-                    clauses.insert(list_index_patterns(&query.predicate));
-                }
-            })
-        });
+        self.visit_queries(&mut |query| clauses.extend(query.list_index_clauses()));
         clauses
     }
 }

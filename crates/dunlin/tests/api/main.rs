@@ -16,6 +16,7 @@ mod deletions;
 mod documents;
 mod field_kinds;
 mod field_types;
+mod index_clauses;
 mod mappings;
 mod paging;
 mod query_strings;

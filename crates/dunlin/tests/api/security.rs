@@ -15,12 +15,12 @@ const SECRET: &str = "cluster-secret-for-tests";
 /// It is in every name and document of the other tenant, and in no request unless that names the tenant.
 const MARKER: &str = "rival";
 
-async fn start_secured_cluster() -> (crate::harness::DevCluster, Client) {
+pub async fn start_secured_cluster() -> (crate::harness::DevCluster, Client) {
     let (cluster, client) = start_cluster(&[("DUNLIN_CLUSTER_SECRET", SECRET)]).await;
     (cluster, client.with_header("authorization", &format!("Bearer {SECRET}")))
 }
 
-async fn create_key(administrator: &Client, role: Value, limits: Value) -> (Client, Value) {
+pub async fn create_key(administrator: &Client, role: Value, limits: Value) -> (Client, Value) {
     let body = json!({"name": "test", "role_descriptors": {"role": role}, "limits": limits});
     let key = administrator.fetch_json("POST /_security/api_key", body).await;
     (administrator.with_header("authorization", &format!("ApiKey {}", key["encoded"].as_str().unwrap())), key)
