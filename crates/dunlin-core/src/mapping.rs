@@ -41,7 +41,9 @@ impl FieldType {
             Self::HalfFloat => {
                 let exponent = ((value as f32).to_bits() >> 23 & 0xff) as i32 - 127;
                 let step = 2_f64.powi(exponent.max(-14) - 10);
-                (f64::from(value as f32) / step).round_ties_even() * step
+                // A cursor is read as a 32-bit float.
+                ((f64::from(value as f32) / step).round_ties_even() * step)
+                    .clamp(f32::MIN.into(), f32::MAX.into())
             }
             // Java rounds a tie up, also below zero.
             Self::ScaledFloat { factor_bits } => {

@@ -40,13 +40,24 @@ pub(crate) fn apply_operations(
             '/' => return Err("rounding with [/] takes a single unit".into()),
             '+' | '-' => {
                 let span = if operator == '+' { count_span } else { count_span.negate() };
-                instant.to_zoned_datetime(zone.clone()).saturating_add(span).timestamp()
+                add_span(instant, span, zone)
             }
             _ => return Err(format!("the operator [{operator}] is not supported")),
         };
     }
     // A saturated result must follow every date of the year 9999.
     Ok(instant.as_nanosecond() + if instant == jiff::Timestamp::MAX { CYCLE_NANOSECONDS } else { shift })
+}
+
+/// As in Java, adding days or longer units keeps the offset of `instant` if the result is in a repeated hour.
+fn add_span(instant: jiff::Timestamp, span: Span, zone: &TimeZone) -> jiff::Timestamp {
+    let result = instant.to_zoned_datetime(zone.clone()).saturating_add(span);
+    let is_calendar_span = span.get_hours() == 0 && span.get_minutes() == 0 && span.get_seconds() == 0;
+    let offset = zone.to_offset(instant);
+    let with_same_offset = offset.to_timestamp(result.datetime()).ok();
+    with_same_offset
+        .filter(|&time| is_calendar_span && zone.to_offset(time) == offset)
+        .unwrap_or(result.timestamp())
 }
 
 fn read_unit(text: &str, count: i64) -> Result<(CalendarUnit, Span), String> {

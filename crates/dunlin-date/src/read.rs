@@ -84,7 +84,12 @@ impl ParsedDate {
         if length == 0 {
             return None;
         }
-        self.zone = Some(parse_time_zone(&text[..length]).ok()?);
+        let name = &text[..length];
+        let read_abbreviation = || {
+            let (_, hours) = crate::ZONE_OFFSETS.iter().find(|zone| zone.0 == name)?;
+            Some(TimeZone::fixed(jiff::tz::offset(*hours)))
+        };
+        self.zone = Some(parse_time_zone(name).ok().or_else(read_abbreviation)?);
         Some(&text[length..])
     }
 

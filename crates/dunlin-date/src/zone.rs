@@ -3,6 +3,24 @@
 use dunlin_core::{Result, format_error};
 use jiff::tz::{Offset, TimeZone, TimeZoneDatabase};
 
+/// The abbreviations that name one offset, which is in hours.
+pub const ZONE_OFFSETS: [(&str, i8); 14] = [
+    ("Z", 0),
+    ("UTC", 0),
+    ("GMT", 0),
+    ("CET", 1),
+    ("CEST", 2),
+    ("EET", 2),
+    ("EEST", 3),
+    ("JST", 9),
+    ("EST", -5),
+    ("EDT", -4),
+    ("MST", -7),
+    ("MDT", -6),
+    ("PST", -8),
+    ("PDT", -7),
+];
+
 /// Parses an IANA name, `Z`, or an offset such as `+01:00`, `-0530` or `UTC+8`.
 pub fn parse_time_zone(name: &str) -> Result<TimeZone> {
     let unprefixed = ["UTC", "GMT", "UT"].iter().find_map(|prefix| name.strip_prefix(prefix));

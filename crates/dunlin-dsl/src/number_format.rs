@@ -1,13 +1,54 @@
-//! Patterns of Java's `DecimalFormat`, such as `#,##0.00` and `0.0%`, without exponents or a negative part.
+//! Patterns of Java's `DecimalFormat`, such as `#,##0.00`, `0.0%` and `0.##E0`, without engineering notation.
 
 use crate::json::format_double;
 
 const MAX_PATTERN_BYTES: usize = 256;
 
+/// The positive or the negative part of a pattern, without its quotes.
+#[derive(Clone, Debug, Default)]
+struct Subpattern {
+    prefix: String,
+    digits: String,
+    suffix: String,
+    /// 100 for `%`, and 1,000 for `‰`.
+    multiplier: Option<f64>,
+}
+
+/// `None` if `pattern` has an unmatched quote, or digits in a suffix.
+fn split_subpatterns(pattern: &str) -> Option<Vec<Subpattern>> {
+    let (mut parts, mut is_quoted) = (vec![Subpattern::default()], false);
+    let mut characters = pattern.chars().peekable();
+    while let Some(character) = characters.next() {
+        let part = parts.last_mut()?;
+        let mut is_literal = true;
+        match character {
+            '\'' if characters.next_if_eq(&'\'').is_none() => (is_quoted, is_literal) = (!is_quoted, false),
+            _ if is_quoted => {}
+            ';' => {
+                parts.push(Subpattern::default());
+                continue;
+            }
+            '#' | '0' if !part.suffix.is_empty() => return None,
+            'E' if part.digits.is_empty() || characters.peek() != Some(&'0') => {}
+            '#' | '0' | ',' | '.' | 'E' if part.suffix.is_empty() => {
+                part.digits.push(character);
+                is_literal = false;
+            }
+            '%' => part.multiplier = Some(100.0),
+            '‰' => part.multiplier = Some(1_000.0),
+            _ => {}
+        }
+        let affix = if part.digits.is_empty() { &mut part.prefix } else { &mut part.suffix };
+        affix.extend(is_literal.then_some(character));
+    }
+    (!is_quoted).then_some(parts)
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct NumberFormat {
-    prefix: String,
-    suffix: String,
+    /// The positive subpattern, and the negative one if it differs.
+    subpatterns: Vec<Subpattern>,
+    min_exponent_digits: Option<usize>,
     min_integer_digits: usize,
     min_fraction_digits: usize,
     max_fraction_digits: usize,
@@ -16,40 +57,62 @@ pub(crate) struct NumberFormat {
 
 impl NumberFormat {
     pub fn parse(pattern: &str) -> Option<Self> {
-        let is_numeric = |character| matches!(character, '#' | '0' | ',' | '.');
-        let (prefix, rest) = pattern.split_at(pattern.find(is_numeric)?);
-        let (digits, suffix) =
-            rest.split_at(rest.find(|character| !is_numeric(character)).unwrap_or(rest.len()));
+        let mut subpatterns =
+            split_subpatterns(Some(pattern).filter(|text| text.len() <= MAX_PATTERN_BYTES)?)?;
+        subpatterns.dedup_by(|negative, positive| {
+            negative.digits.is_empty() && negative.prefix.is_empty()
+                || (&negative.prefix, &negative.suffix) == (&positive.prefix, &positive.suffix)
+        });
+        let number = &subpatterns[0].digits;
+        let (digits, exponent) = number.split_once('E').unwrap_or((number, ""));
         let (integer, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-        if pattern.len() > MAX_PATTERN_BYTES
+        if subpatterns.len() > 2
             || !digits.contains(['#', '0'])
             || fraction.contains(['.', ','])
-            || suffix.contains(['#', '0', ';'])
+            || !exponent.is_empty()
+                && (integer.is_empty() || integer.chars().chain(exponent.chars()).any(|digit| digit != '0'))
         {
             return None;
         }
         let min_fraction_digits = fraction.matches('0').count();
         Some(Self {
-            prefix: prefix.replace('\'', ""),
-            suffix: suffix.replace('\'', ""),
+            min_exponent_digits: Some(exponent.len()).filter(|&count| count > 0),
             min_integer_digits: integer.matches('0').count().max(usize::from(min_fraction_digits == 0)),
             min_fraction_digits,
             max_fraction_digits: fraction.len(),
             group_size: integer.rsplit_once(',').map(|(_, group)| group.len()).filter(|&size| size > 0),
+            subpatterns,
         })
     }
 
+    /// The digits of `magnitude` with their decimal point, and the text of the exponent.
+    fn round_magnitude(&self, magnitude: f64) -> (String, String) {
+        let Some(width) = self.min_exponent_digits else {
+            return (format!("{magnitude:.*}", self.max_fraction_digits), String::new());
+        };
+        let shift = self.min_integer_digits - 1;
+        let scientific = format!("{magnitude:.*e}", self.max_fraction_digits + shift);
+        let (mantissa, exponent) = scientific.split_once('e').unwrap_or((&scientific, "0"));
+        let exponent = if magnitude == 0.0 { 0 } else { exponent.parse().unwrap_or(0) - shift as i32 };
+        let mut digits = mantissa.replace('.', "");
+        digits.insert(self.min_integer_digits, '.');
+        (digits, format!("E{}{:0width$}", if exponent < 0 { "-" } else { "" }, i32::abs(exponent)))
+    }
+
     pub fn format_number(&self, value: f64) -> String {
-        let is_percentage = self.prefix.contains('%') || self.suffix.contains('%');
-        let magnitude = value.abs() * if is_percentage { 100.0 } else { 1.0 };
+        let magnitude = value.abs() * self.subpatterns[0].multiplier.unwrap_or(1.0);
         if !magnitude.is_finite() {
             return format_double(value);
         }
-        let rounded = format!("{magnitude:.*}", self.max_fraction_digits);
+        let (rounded, exponent) = self.round_magnitude(magnitude);
         let (integer, fraction) = rounded.split_once('.').unwrap_or((&rounded, ""));
         let integer = format!("{:0>1$}", integer.trim_start_matches('0'), self.min_integer_digits);
         let fraction = format!("{:0<1$}", fraction.trim_end_matches('0'), self.min_fraction_digits);
-        let mut text = format!("{}{}", if value < 0.0 { "-" } else { "" }, self.prefix);
+        let (sign, subpattern) = match self.subpatterns.get(usize::from(value < 0.0)) {
+            Some(subpattern) => ("", subpattern),
+            None => ("-", &self.subpatterns[0]),
+        };
+        let mut text = format!("{sign}{}", subpattern.prefix);
         for (index, digit) in integer.chars().enumerate() {
             let starts_group =
                 index > 0 && self.group_size.is_some_and(|size| (integer.len() - index) % size == 0);
@@ -57,6 +120,6 @@ impl NumberFormat {
             text.push(digit);
         }
         text.extend((!fraction.is_empty()).then_some('.'));
-        text + &fraction + &self.suffix
+        text + &fraction + &exponent + &subpattern.suffix
     }
 }

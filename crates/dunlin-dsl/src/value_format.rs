@@ -32,6 +32,14 @@ impl ValueFormat {
             object.take_node("format").filter(|node| node.read_text() != Ok("use_field_mapping"))
         {
             self.number_format = NumberFormat::parse(node.read_text()?);
+            // A date pattern may have a `#` only in quotes.
+            if self.number_format.is_none()
+                && node.read_text()?.split('\'').step_by(2).any(|part| part.contains('#'))
+            {
+                return Err(
+                    node.create_unsupported_error(format_args!("the number format [{}]", node.read_text()?))
+                );
+            }
             self.date_format = match node.locate_error(DateFormat::parse(node.read_text()?)) {
                 Err(_) if self.number_format.is_some() => None,
                 date_format => Some(date_format?),

@@ -6,6 +6,7 @@ request that still shows it. The exit status is 1 if there is any.
 
 import argparse
 import json
+import re
 import sys
 from collections import Counter
 from collections.abc import Iterator
@@ -15,9 +16,18 @@ from typing import Any
 
 from comparison import Comparison
 from documents import DECLARED_MAPPING, INDEXES, OPENSEARCH_SETTINGS, IndexProfile, Json, generate_bulks
-from log_lines import LINE_INDEXES, LINE_MAPPING, LineSearchGenerator, generate_line_bulks
+from log_lines import (
+    LINE_INDEXES,
+    LINE_MAPPING,
+    MIXED_LINE_INDEX,
+    UNQUOTED_LINE_INDEX,
+    LineSearchGenerator,
+    generate_line_bulks,
+)
+from oracles import compute_oracle_response
 from searches import SearchGenerator
 from server import Server
+from typed_values import TYPED_INDEX, TYPED_MAPPING, TypedSearchGenerator, generate_typed_bulks
 
 MAX_SHRINK_ATTEMPTS = 400
 
@@ -28,6 +38,8 @@ class Outcome:
     statuses: tuple[int, int]
     difference: str | None
     has_matches: bool = False
+    # Dunlin's response differs from OpenSearch's, and equals the oracle's.
+    needs_oracle: bool = False
 
 
 @dataclass
@@ -40,8 +52,10 @@ class ServerPair:
             bulks = generate_bulks(Random(f"{seed}/{index.name}"), index, document_count)
             self.replace_index(index, DECLARED_MAPPING, bulks)
         for index in LINE_INDEXES:
-            bulks = generate_line_bulks(Random(f"{seed}/{index.name}"), document_count)
+            bulks = generate_line_bulks(Random(f"{seed}/lines"), document_count, index != UNQUOTED_LINE_INDEX)
             self.replace_index(index, LINE_MAPPING, bulks)
+        bulks = generate_typed_bulks(Random(f"{seed}/{TYPED_INDEX.name}"), document_count)
+        self.replace_index(TYPED_INDEX, TYPED_MAPPING, bulks)
 
     def replace_index(self, index: IndexProfile, mapping: Json, bulks: list[list[Json]]) -> None:
         definition = {"mappings": mapping if index.is_declared else {}}
@@ -56,16 +70,26 @@ class ServerPair:
         actual_status, actual = self.dunlin.run_search(index, body)
         statuses = (expected_status, actual_status)
         if statuses == (200, 200):
-            return Outcome(
-                statuses,
-                Comparison(index, body).find_difference(expected, actual),
-                expected["hits"]["total"]["value"] > 0,
-            )
+            comparison = Comparison(index, body)
+            difference = comparison.find_difference(expected, actual)
+            if difference and (oracle_response := compute_oracle_response(self.opensearch, index, body)):
+                difference = comparison.find_difference(oracle_response, actual)
+                return Outcome(statuses, difference, needs_oracle=not difference)
+            return Outcome(statuses, difference, expected["hits"]["total"]["value"] > 0)
         # A search on which OpenSearch fails internally has no expected result.
         if actual_status < 500 and (expected_status >= 500 or expected_status == actual_status):
             return Outcome(statuses, None)
         return Outcome(
             statuses, f"the statuses are {statuses}: {actual.get('error') or expected['error']!r}"[:500]
+        )
+
+    def is_mixed_value_difference(self, index: IndexProfile, body: Json, outcome: Outcome) -> bool:
+        """Whether `outcome` is the known issue that a value of a mixed field matches a word of a longer text."""
+        return (
+            index == MIXED_LINE_INDEX
+            and outcome.statuses == (200, 200)
+            and re.search("200|404|502|true|false", json.dumps(body)) is not None
+            and not self.compare_search(UNQUOTED_LINE_INDEX, body).difference
         )
 
     def shrink_search(self, index: IndexProfile, body: Json, outcome: Outcome) -> tuple[Json, Outcome]:
@@ -137,13 +161,17 @@ def main() -> int:
     counts: Counter[str] = Counter()
     for number in range(arguments.search_count):
         random = Random(f"{arguments.seed}/{number}")
-        index = random.choice(INDEXES + LINE_INDEXES)
-        if index in LINE_INDEXES:
+        index = random.choice([*INDEXES, *LINE_INDEXES, TYPED_INDEX])
+        if index == TYPED_INDEX:
+            body = TypedSearchGenerator(random, index).generate_search()
+        elif index in LINE_INDEXES:
             body = LineSearchGenerator(random, index).generate_search()
         else:
             body = SearchGenerator(random, index).generate_search()
         outcome = servers.compare_search(index, body)
-        if outcome.difference:
+        if outcome.difference and servers.is_mixed_value_difference(index, body, outcome):
+            counts["different by the known issue of mixed fields"] += 1
+        elif outcome.difference:
             counts["different"] += 1
             if counts["different"] <= arguments.report_count:
                 body, outcome = servers.shrink_search(index, body, outcome)
@@ -151,6 +179,8 @@ def main() -> int:
                     f"search {number} on {index.name}: {json.dumps(body, ensure_ascii=False)}\n  {outcome.difference}",
                     flush=True,
                 )
+        elif outcome.needs_oracle:
+            counts["equal to the oracle only"] += 1
         elif outcome.statuses == (200, 200):
             counts["equal, with matches" if outcome.has_matches else "equal, without matches"] += 1
         else:

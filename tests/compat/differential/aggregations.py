@@ -34,9 +34,6 @@ class AggregationGenerator(QueryGenerator):
             aggregation = aggregations[name] = self.generate_buckets(depth)
             kind = next(iter(aggregation))
             aggregation["aggs"] = self.generate_aggregations(depth + 1) if self.random.random() < 0.4 else {}
-            # Below a nested `rare_terms`, OpenSearch's results can contradict those below its own `terms`.
-            if kind == "rare_terms" and depth > 0:
-                aggregation["aggs"] = {}
             if kind in ("terms", "histogram", "date_histogram") and self.random.random() < 0.5:
                 metric = self.random.choice(["avg", "sum", "max"])
                 aggregation["aggs"]["m"] = {metric: {"field": "took"}}
@@ -215,8 +212,7 @@ class AggregationGenerator(QueryGenerator):
         sources: list[Json] = []
         after: Json = {}
         for name in ["s0", "s1"][: self.random.randint(1, 2)]:
-            # With a missing bucket and deleted documents, OpenSearch's later pages contradict its first one.
-            missing_option = self.choose_options(missing_bucket=[not self.index.has_deletes])
+            missing_option = self.choose_options(missing_bucket=[True])
             options = self.choose_options(order=["desc"]) | missing_option
             field = self.random.choice([self.choose_keyword_field(), "status", "took", "ok"])
             # OpenSearch ignores `after` for a descending date histogram.

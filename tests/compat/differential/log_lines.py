@@ -7,9 +7,13 @@ from random import Random
 from documents import KEYWORD_MAPPING, IndexProfile, Json, format_time, generate_time
 from queries import MINIMUM_SHOULD_MATCH_VALUES, QueryGenerator, escape_lucene
 
+MIXED_LINE_INDEX = IndexProfile("differential-lines-dynamic", is_declared=False, has_deletes=False)
+# The documents of `MIXED_LINE_INDEX`, without the quotes around numbers and booleans.
+UNQUOTED_LINE_INDEX = IndexProfile("differential-lines-unquoted", is_declared=False, has_deletes=False)
 LINE_INDEXES = [
     IndexProfile("differential-lines-declared", is_declared=True, has_deletes=False),
-    IndexProfile("differential-lines-dynamic", is_declared=False, has_deletes=False),
+    MIXED_LINE_INDEX,
+    UNQUOTED_LINE_INDEX,
 ]
 LINE_MAPPING: Json = {
     "properties": {
@@ -20,22 +24,21 @@ LINE_MAPPING: Json = {
         "cached": {"type": "boolean"},
     }
 }
-# Each `<N>` is replaced by a random integer. No template has a value of `status` or `cached`, because
-# a quoted value in an undeclared field is also a word, which docs/search.md lists as a difference.
+# Each `<N>` is replaced by a random integer.
 FIELD_TEMPLATES = {
     "message": [
-        '10.0.<N>.7 - - [26/Mar/2026:03:04:05 +0000] "GET /cart?id=<N>&q=a%20b HTTP/1.1" 410 <N> "-" "curl/8.5.0"',
+        '10.0.<N>.7 - - [26/Mar/2026:03:04:05 +0000] "GET /cart?id=<N>&q=a%20b HTTP/1.1" 404 <N> "-" "curl/8.5.0"',
         "Mozilla/5.0 (X11; Linux x86_64; rv:<N>.0) Gecko/20100101 Firefox/<N>.0",
         "ERROR <N> --- [nio-8080-exec-<N>] o.a.c.c.C.[.[.[/] : Servlet.service() threw exception",
         "java.lang.NullPointerException: null\n\tat com.shop.Cart$Item.<init>(Cart.java:<N>)\r\n\t... <N> more",
         "sshd[<N>]: Failed password for invalid user o'brien from fe80::1%eth0 port <N> ssh2",
         'level=warn msg="can\'t reach db-<N>.internal:5432" err="i/o timeout" took=<N>.5ms',
-        '{"order":<N>,"items":["a-1","b_2"],"total":"$1,0<N>.50","ok":null}',
+        '{"order":<N>,"items":["a-1","b_2"],"total":"$1,0<N>.50","ok":false}',
         "SELECT * FROM orders WHERE total >= <N> AND state != 'paid' || note IS NOT NULL; -- slow",
         "C:\\Program Files\\Shop\\app.exe exited (0xC000000<N>) => restart #<N> ...",
         "=== RUN   TestCart/empty_<N> *** FAILED *** ~<N>s ^C",
         "✅ deploy → prod 🚀 🚀 (<N>%) — Größe überschritten, 接続失敗。ошибка №<N>",
-        "<html><body>504 Gateway Timeout</body></html>",
+        "<html><body>502 Bad Gateway</body></html>",
         "-----",
         "",
     ],
@@ -50,12 +53,12 @@ def generate_line_value(random: Random, field: str) -> str:
     return random.choice(FIELD_TEMPLATES[field]).replace("<N>", str(random.randrange(10, 16)))
 
 
-def generate_line_bulks(random: Random, document_count: int) -> list[list[Json]]:
+def generate_line_bulks(random: Random, document_count: int, quotes_scalars: bool) -> list[list[Json]]:
     bulks: list[list[Json]] = [[] for _ in range(3)]
     for ordinal in range(document_count):
         scalars: Json = {"status": random.choice([200, 404, 502]), "cached": random.random() < 0.5}
         # The first document decides the dynamic types in OpenSearch.
-        if ordinal > 0 and random.random() < 0.3:
+        if ordinal > 0 and random.random() < 0.3 and quotes_scalars:
             scalars = {field: json.dumps(value) for field, value in scalars.items()}
         strings = {
             field: generate_line_value(random, field) for field in FIELD_TEMPLATES if random.random() < 0.9
@@ -129,8 +132,6 @@ class LineSearchGenerator(QueryGenerator):
         options = self.choose_options(default_operator=["AND"], analyze_wildcard=[True])
         minimum = {
             "fields": ["message"],
-            # docs/search.md lists the difference with `AND`.
-            "default_operator": "OR",
             "minimum_should_match": self.random.choice(MINIMUM_SHOULD_MATCH_VALUES),
         }
         field_options: list[Json] = [{}, fields, fields, minimum]
@@ -148,8 +149,7 @@ class LineSearchGenerator(QueryGenerator):
                 | self.choose_options(type=["phrase", "most_fields", "cross_fields"])
             },
             {"query_string": {"query": comparison, "default_field": "status"}},
-            # The total of a lone `*` in OpenSearch omits the values without a token, although they are hits.
-            {"query_string": {"query": f"{match['query']} status:502", "default_field": field}},
+            {"query_string": {"query": match["query"], "default_field": field}},
             *[{"query_string": {"query": self.generate_line_expression(0), **options}}] * 5,
             *[{"simple_query_string": {"query": self.generate_simple_expression(), **options}}] * 3,
         ]

@@ -138,14 +138,7 @@ class QueryGenerator:
         field = self.random.choice([self.choose_exact_field(), self.choose_string_field()])
         keyword_field = self.choose_keyword_field()
         choices: list[Json] = [
-            # On an undeclared field, a number equals only numbers.
-            {
-                "term": {
-                    field: self.generate_query_value(field)
-                    if self.index.is_declared
-                    else self.generate_value(field)
-                }
-            },
+            {"term": {field: self.generate_query_value(field)}},
             {"term": {field: {"value": self.generate_value(field), "boost": 2}}},
             {
                 "term": {

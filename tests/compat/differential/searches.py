@@ -1,6 +1,5 @@
 """Seeded random search bodies."""
 
-import json
 from dataclasses import dataclass
 
 from aggregations import AggregationGenerator
@@ -27,9 +26,6 @@ class SearchGenerator(AggregationGenerator):
             return {"query": self.generate_scored_query(), "track_scores": True, "size": 50, **options}
         if kind < 0.6:
             body |= self.generate_sort()
-            # OpenSearch skips hits by their single values even in a sort by sum, unless it also aggregates.
-            if "sum" in json.dumps(body["sort"]):
-                body["aggs"] = {"count": {"value_count": {"field": "ordinal"}}}
         elif kind < 0.75:
             body |= self.generate_hit_options()
         return body

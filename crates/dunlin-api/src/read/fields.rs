@@ -175,10 +175,13 @@ async fn list_index_group(
         );
         if !paths.is_empty() {
             let search = SearchRequest { candidate_paths: paths.into_iter().collect(), ..search };
-            let text_fields = search_indexes(request, &indexes, search).await?.result.fields;
-            mixed_fields
-                .iter_mut()
-                .for_each(|(key, kinds)| kinds.has_strings = text_fields.contains_key(*key));
+            let spelled_kinds = search_indexes(request, &indexes, search).await?.result.fields;
+            for (key, kinds) in &mut mixed_fields {
+                let spelled = spelled_kinds.get(*key).copied().unwrap_or_default();
+                let has_plain_numbers = kinds.has_integers || kinds.has_floats;
+                kinds.has_strings = spelled.has_strings || spelled.has_integers && !has_plain_numbers;
+                kinds.has_floats |= spelled.has_floats;
+            }
         }
         Result::<_>::Ok(response)
     };

@@ -92,7 +92,7 @@ mod tests {
     fn removes_replaced_templates_and_keeps_the_order_of_the_others() {
         let mut mapping_sources = vec![
             create_source("first", "string", "text"),
-            create_source("second", "double", "half_float"),
+            create_source("second", "double", "float"),
             create_source("second", "string", "keyword"),
         ];
         let rules =

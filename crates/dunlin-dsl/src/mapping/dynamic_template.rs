@@ -25,7 +25,11 @@ pub fn strip_dynamic_templates(source: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// `None` for a template that changes nothing.
-pub(super) fn read_dynamic_template(name: &str, definition: Node) -> Result<Option<PathRule>> {
+pub(super) fn read_dynamic_template(
+    name: &str,
+    definition: Node,
+    is_stored: bool,
+) -> Result<Option<PathRule>> {
     definition.read_object_with(|object| {
         if let Some(node) = object.take_node("match_pattern").filter(|node| node.read_text() != Ok("simple"))
         {
@@ -57,7 +61,7 @@ pub(super) fn read_dynamic_template(name: &str, definition: Node) -> Result<Opti
         };
         let json_types: Vec<_> = SCALAR_TYPES.into_iter().filter(is_selected).collect();
         let has_path_condition = rule.names.iter().chain(&rule.paths).any(|pattern| pattern != "*");
-        let effect = read_template_mapping(mapping, &json_types, has_path_condition)?;
+        let effect = read_template_mapping(mapping, &json_types, has_path_condition, is_stored)?;
         Ok(effect.map(|effect| PathRule { effect, ..rule }))
     })
 }
@@ -67,6 +71,7 @@ fn read_template_mapping(
     mapping: Node,
     json_types: &[&str],
     has_path_condition: bool,
+    is_stored: bool,
 ) -> Result<Option<RuleEffect>> {
     let mut object = mapping.read_object()?;
     object.refuse_enabled(&["copy_to", "properties"])?;
@@ -117,6 +122,12 @@ fn read_template_mapping(
     }
     let is_for_strings_only = keeps_types && field.unsupported_option.is_none();
     if is_for_strings_only && !selects_strings {
+        // Every field has a `.keyword`.
+        if !is_stored && parsed.fields.keys().any(|path| !path.ends_with(".keyword")) {
+            return Err(mapping.create_unsupported_error(
+                "a multi-field other than [keyword] in a dynamic template that selects no strings",
+            ));
+        }
         if !json_types.iter().any(|json_type| matches!(*json_type, "long" | "double")) {
             return Ok(json_types.contains(&"date").then_some(RuleEffect::Dates));
         }

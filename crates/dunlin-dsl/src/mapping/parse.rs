@@ -83,7 +83,7 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
         parser.take_properties(root, "")?;
         for element in root.take_node("dynamic_templates").into_iter().flat_map(Node::iterate_elements) {
             for (name, definition) in element.read_members()? {
-                let rule = read_dynamic_template(name, definition)?;
+                let rule = read_dynamic_template(name, definition, is_stored)?;
                 charge_expanded_bytes(&mut parser.expanded_bytes, measure_message(&rule)?, definition)?;
                 parser.mapping.rules.extend(rule);
             }

@@ -115,7 +115,7 @@ impl QueryParser {
     }
 
     fn read_bool(&self, object: &mut ObjectReader, depth: usize) -> Result<Query> {
-        let query = BoolQuery {
+        let mut query = BoolQuery {
             must: self.take_clauses(object, "must", depth)?,
             filter: self.take_clauses(object, "filter", depth)?,
             should: self.take_clauses(object, "should", depth)?,
@@ -125,10 +125,14 @@ impl QueryParser {
         if let Some(node) = object.take_node("adjust_pure_negative").filter(|node| node.is_disabled()) {
             return Err(node.create_unsupported_error("[adjust_pure_negative: false]"));
         }
-        let is_empty = [&query.must, &query.filter, &query.should, &query.must_not]
-            .iter()
-            .all(|clauses| clauses.is_empty());
-        Ok(if is_empty { Query::MatchAll } else { Query::Bool(query) })
+        if [&query.must, &query.filter, &query.should].iter().all(|clauses| clauses.is_empty()) {
+            if query.must_not.is_empty() {
+                return Ok(Query::MatchAll);
+            }
+            // As in Elasticsearch, a query of only `must_not` clauses has no minimum.
+            query.minimum_should_match = None;
+        }
+        Ok(Query::Bool(query))
     }
 
     fn read_constant_score(&self, object: &mut ObjectReader, depth: usize) -> Result<Query> {

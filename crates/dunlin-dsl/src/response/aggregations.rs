@@ -87,10 +87,12 @@ impl ResponseWriter<'_> {
             _ => false,
         };
         let date_format = self.select_date_format(&format.value_format);
+        let is_date_field = self.is_date_field(&format.value_format.field);
         let mut key_text = String::new();
         self.json.write_key("buckets").write_raw(if is_keyed { "{" } else { "[" });
         for bucket in buckets {
-            let is_formatted = format_bucket_key(format, &bucket.key, &date_format, &mut key_text);
+            let is_formatted =
+                format_bucket_key(format, &bucket.key, &date_format, is_date_field, &mut key_text);
             if is_keyed {
                 self.json.write_key(&key_text).write_raw("{");
             } else {
@@ -118,7 +120,7 @@ impl ResponseWriter<'_> {
                     if !is_keyed && !matches!(layout, Layout::Filters { names, .. } if names.is_empty()) {
                         self.json.write_key("key").write_string(&key_text);
                     }
-                    super::ranges::write_bounds(&mut self.json, format, *index, &date_format);
+                    super::ranges::write_bounds(&mut self.json, format, *index, &date_format, is_date_field);
                 }
                 _ => return Err(create_mismatch_error(&format.name)),
             }
@@ -209,6 +211,7 @@ pub(super) fn format_bucket_key(
     format: &AggregationFormat,
     key: &BucketKey,
     date_format: &DateFormat,
+    is_date_field: bool,
     text: &mut String,
 ) -> bool {
     text.clear();
@@ -219,7 +222,7 @@ pub(super) fn format_bucket_key(
             return false;
         }
         (BucketKey::Index(index), _) => {
-            super::ranges::format_key(text, format, *index, date_format);
+            super::ranges::format_key(text, format, *index, date_format, is_date_field);
             return false;
         }
         (BucketKey::Composite(_), _) => return false,

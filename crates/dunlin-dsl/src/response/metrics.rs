@@ -44,7 +44,13 @@ impl ResponseWriter<'_> {
                         return self.format_multi_terms_key(sources, values);
                     }
                     let mut text = String::new();
-                    format_bucket_key(source, key, &date_format, &mut text);
+                    format_bucket_key(
+                        source,
+                        key,
+                        &date_format,
+                        self.is_date_field(&source.value_format.field),
+                        &mut text,
+                    );
                     text
                 };
                 let texts: Vec<String> = keys.iter().map(format_key).collect();

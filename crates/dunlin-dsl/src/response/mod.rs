@@ -10,7 +10,8 @@ mod ranges;
 pub(crate) mod source_walk;
 
 use dunlin_core::{
-    Error, ErrorKind, FieldMapping, MemoryReservation, Result, check_job_cancellation, format_error,
+    Error, ErrorKind, FieldMapping, FieldType, MemoryReservation, Result, check_job_cancellation,
+    format_error,
 };
 use dunlin_date::DateFormat;
 use dunlin_query::SearchResponse;
@@ -170,6 +171,12 @@ impl ResponseWriter<'_> {
     /// The declaration of the first searched index that has one.
     fn find_declaration(&self, field: &str) -> Option<&FieldMapping> {
         self.response.indexes.iter().find_map(|index| index.mapping.find_field(field))
+    }
+
+    fn is_date_field(&self, field: &str) -> bool {
+        let field_type = self.find_declaration(field).map(|field| field.field_type);
+        field == dunlin_core::TIMESTAMP_FIELD
+            || matches!(field_type, Some(FieldType::Date | FieldType::DateNanos))
     }
 
     fn select_date_format(&self, format: &ValueFormat) -> DateFormat {

@@ -1,6 +1,6 @@
 //! The keys and bounds of the buckets of `range`, `date_range` and `ip_range`.
 
-use dunlin_core::convert_to_milliseconds;
+use dunlin_core::{convert_from_milliseconds, convert_to_milliseconds};
 use dunlin_date::DateFormat;
 use dunlin_query::{Literal, RangeType};
 
@@ -18,14 +18,20 @@ fn find_range<'a>(
     format: &'a AggregationFormat,
     index: u32,
     date_format: &DateFormat,
+    is_date_field: bool,
 ) -> Option<(&'a NamedRange, [Option<Bound>; 2])> {
     let Layout::Ranges { range_type, ranges, .. } = &format.layout else { return None };
     let range = ranges.get(index as usize)?;
     let zone = &format.value_format.zone;
     let convert_literal = |literal: &Literal| {
         if *range_type != RangeType::Date
-            && let Ok(number) = literal.text.parse()
+            && !(is_date_field && literal.is_string)
+            && let Ok(number) = literal.text.parse::<f64>()
         {
+            if is_date_field {
+                let time = convert_from_milliseconds(number as i64);
+                return Bound::Number(number, Some(format_date(date_format, time, zone)));
+            }
             return Bound::Number(
                 number,
                 format.value_format.number_format.as_ref().map(|format| format.format_number(number)),
@@ -51,8 +57,9 @@ pub(super) fn format_key(
     format: &AggregationFormat,
     index: u32,
     date_format: &DateFormat,
+    is_date_field: bool,
 ) {
-    let Some((range, bounds)) = find_range(format, index, date_format) else { return };
+    let Some((range, bounds)) = find_range(format, index, date_format, is_date_field) else { return };
     let format_bound = |bound| match bound {
         Some(Bound::Number(_, Some(text)) | Bound::Text(text)) => text,
         Some(Bound::Number(number, None)) => format_double(number),
@@ -67,8 +74,9 @@ pub(super) fn write_bounds(
     format: &AggregationFormat,
     index: u32,
     date_format: &DateFormat,
+    is_date_field: bool,
 ) {
-    let Some((_, bounds)) = find_range(format, index, date_format) else { return };
+    let Some((_, bounds)) = find_range(format, index, date_format, is_date_field) else { return };
     for (bound, (key, text_key)) in
         bounds.into_iter().zip([("from", "from_as_string"), ("to", "to_as_string")])
     {

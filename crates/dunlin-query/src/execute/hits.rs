@@ -394,7 +394,7 @@ impl<'a> HitReader<'a> {
                 }
                 for stored in stored {
                     let leaf = Leaf::Values(stored.conversion.clone(), ValueRanges::new(vec![range.clone()]));
-                    matched.union_with(&match_stored(&leaf, stored.stored, &candidates)?);
+                    matched.union_with(&match_stored(&leaf, stored.clone(), &candidates)?);
                 }
             }
         }

@@ -109,12 +109,18 @@ impl<'a> SegmentInspector<'a, '_> {
     pub fn list_paths_with_words(&mut self, result: &mut PartialResult) -> Result<()> {
         let sort_conversion =
             Conversion::Mixed(Box::new(Conversion::RawWithDates { has_nanoseconds: false }));
-        let leaf = Leaf::Pattern(sort_conversion, TermMatcher::from_prefix(""));
+        let words = Leaf::Pattern(sort_conversion, TermMatcher::from_prefix(""));
+        let fractions =
+            Leaf::Pattern(Conversion::Strings, TermMatcher::from_regexp(r"-?[0-9]+\.0*[1-9][0-9]*", false)?);
         for column in self.plan.inspected_paths.keys().flat_map(|path| self.reader.segment.find_columns(path))
         {
-            if column.value_type == ValueType::String && self.has_live_match(column, &leaf)? {
+            if column.value_type == ValueType::String {
                 let key = format_field_key(self.reader.context.index_name, column.path);
-                result.fields.entry(key).or_default().has_strings = true;
+                let kinds = result.fields.entry(key).or_default();
+                kinds.has_strings = self.has_live_match(column, &words)?;
+                kinds.has_integers =
+                    !kinds.has_strings && self.has_live_value(column, Conversion::Numbers)?;
+                kinds.has_floats = kinds.has_integers && self.has_live_match(column, &fractions)?;
             }
         }
         Ok(())

@@ -215,13 +215,13 @@ fn select_stored<'a>(
 }
 
 /// For every leaf but a phrase.
-pub(crate) fn match_stored(leaf: &Leaf, stored: StoredColumn, candidates: &Bitmap) -> Option<Bitmap> {
+pub(crate) fn match_stored(leaf: &Leaf, column: ValueColumn, candidates: &Bitmap) -> Option<Bitmap> {
     let mut union = None;
     let mut add_selection = |selection: Selection| add_rows(&mut union, selection.find_rows(candidates));
-    if select_stored(leaf, (&stored, None), candidates, None, &mut add_selection) {
+    if select_stored(leaf, (&column.stored, None), candidates, None, &mut add_selection) {
         return union;
     }
-    Some(match_converted(leaf, ValueColumn::new(stored, leaf.get_conversion()), candidates))
+    Some(match_converted(leaf, column, candidates))
 }
 
 /// Calls `visit(row, tokens in the row, sloppy frequency)` for each of `rows`, by tokenizing its values.

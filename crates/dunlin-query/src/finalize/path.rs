@@ -111,6 +111,13 @@ impl ResolvedPath {
             None => rest.get(1..),
         };
         let target = find_target(kind, key).ok_or_else(|| {
+            let is_bound = key.is_some_and(|key| key.starts_with("std_upper") || key.starts_with("std_lower"));
+            if is_bound || kind.has_many_buckets() && rest.starts_with('[') {
+                return format_error!(
+                    Unsupported,
+                    "path [{path}] selects a bucket by its key or a bound of a standard deviation, which is not supported"
+                );
+            }
             format_error!(
                 InvalidArgument,
                 "path [{path}] does not refer to a single number of aggregation [{name}]"

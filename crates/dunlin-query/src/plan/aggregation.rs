@@ -256,7 +256,10 @@ impl Compiler<'_> {
             Some(TermFilter::Values(literals)) => {
                 let mut values = Vec::new();
                 for literal in literals {
-                    values.push(conversion.convert_literal(literal)?);
+                    // Unlike a cursor, a number in this list is in the declared date format.
+                    let is_string =
+                        literal.is_string || matches!(conversion, Conversion::Date { format: Some(_), .. });
+                    values.push(conversion.convert_literal(&Literal { is_string, ..literal.clone() })?);
                     if *conversion == Conversion::Raw {
                         values.extend(
                             conversion
@@ -625,6 +628,17 @@ impl Compiler<'_> {
                 FieldClass::Undeclared { has_keyword_strings: false, is_named: true, options }
             }
             (Some(class @ FieldClass::Typed(Conversion::Boolean)), _) => class.clone(),
+            // A number is in milliseconds, whatever the declared format.
+            (Some(FieldClass::Typed(Conversion::Date { format: Some(_), .. })), _)
+                if range_type != RangeType::Date =>
+            {
+                let [mut lower, mut upper] = [lower.clone(), upper.clone()];
+                for bound in lower.iter_mut().chain(&mut upper).filter(|bound| !bound.value.is_string) {
+                    bound.value.default_format_zone = None;
+                }
+                let predicate = Predicate::Range { lower, upper };
+                return self.compile_query(&Query::from_field(FieldPattern::from_name(name), predicate));
+            }
             _ => {
                 // Refuses keyword, text and ip fields.
                 self.resolver.resolve_values(name, Usage::Numbers)?;

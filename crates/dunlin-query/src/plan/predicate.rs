@@ -57,7 +57,7 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
         }
         (FieldClass::Text { .. }, _) => Ok(Node::create_union(vec![
             compile_text(predicate)?.map_phrases(&add_scalar_text),
-            compile_scalars(predicate, ValueOptions::default()),
+            compile_scalar_texts(predicate),
         ])),
         (FieldClass::Typed(conversion @ Conversion::Keyword { ignore_above }), _) => {
             compile_keyword(predicate, conversion, *ignore_above)
@@ -267,6 +267,8 @@ pub(super) fn count_required_tokens(options: &MatchOptions, token_count: usize) 
     let count = match (options.operator, &options.minimum_should_match) {
         (Operator::Or, Some(minimum)) if token_count > 1 => minimum.count_required(token_count),
         (Operator::Or, _) => 1,
+        // As in Lucene, the minimum counts optional tokens, of which there are none.
+        (_, Some(minimum)) if token_count > 1 => token_count + minimum.count_required(0),
         _ => token_count,
     };
     count.max(1)
@@ -293,7 +295,7 @@ fn add_scalar_text(phrase: Phrase) -> Node {
     let may_match_scalar = phrase.tests.iter().all(|test| match test {
         TokenTest::Exact(token) => may_start_scalar(token),
         TokenTest::Pattern(matcher) => may_start_scalar(matcher.get_prefix()),
-        // `compile_scalars` finds the whole value.
+        // `compile_scalar_texts` finds the whole value.
         TokenTest::Fragment(_) => false,
     });
     let scalars = match may_match_scalar {
@@ -425,6 +427,17 @@ fn compile_scalars(predicate: &Predicate, options: ValueOptions) -> Node {
     let values = values.map(|value| round_number(value, &options, false));
     let ranges = values.map(|value| (Bound::Included(value.clone()), Bound::Included(value))).collect();
     create_values_node(&Conversion::Scalars.apply_options(options), ranges)
+}
+
+/// Equality of the source text of numbers and booleans with the literals that spell one.
+fn compile_scalar_texts(predicate: &Predicate) -> Node {
+    let literals = list_equal_values(predicate).unwrap_or_default().iter();
+    let mut texts =
+        literals.map(|literal| &literal.text).filter(|text| Value::parse_scalar(text).is_some()).peekable();
+    if texts.peek().is_none() {
+        return Node::None;
+    }
+    Leaf::Pattern(Conversion::ScalarText, TermMatcher::from_set(texts.cloned().collect())).into()
 }
 
 /// The first and the last address of a network such as `10.0.0.0/8`.

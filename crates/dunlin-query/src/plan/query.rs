@@ -155,6 +155,9 @@ impl Compiler<'_> {
             let tokens = analyze_text(&options.value.text)?;
             let all_tokens = match &tokens[..] {
                 [] | [_] => Node::None,
+                _ if super::predicate::count_required_tokens(options, tokens.len()) > tokens.len() => {
+                    Node::None
+                }
                 _ => {
                     let must = tokens.iter().map(compile_token).collect::<Result<_>>()?;
                     BoolNode { must, ..BoolNode::default() }.simplify()

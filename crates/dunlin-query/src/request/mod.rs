@@ -81,8 +81,8 @@ pub enum RequestKind {
     /// Fills only `SearchResult::statistics`. See [`SearchRequest::create_statistics_request`].
     Statistics,
     /// Fills only `SearchResult::fields`, from the segments that overlap the query's time range.
-    /// See `SearchResult::into_index_fields`. With `candidate_paths`, it lists only those in which a live row has a string
-    /// that is no placeholder, number, boolean or date.
+    /// See `SearchResult::into_index_fields`. With `candidate_paths`, it lists the kinds that their live strings spell.
+    /// `has_strings` is then for a string that is no placeholder, number, boolean or date.
     ListFields,
     /// As `ListFields`, but only for `stringless_fields`, and from live rows.
     InspectFields,

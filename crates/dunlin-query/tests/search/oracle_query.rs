@@ -304,6 +304,9 @@ impl Oracle<'_> {
                     Operator::Or if tokens.len() > 1 => {
                         count_required(&options.minimum_should_match, tokens.len()).unwrap_or(1)
                     }
+                    _ if tokens.len() > 1 => {
+                        tokens.len() + count_required(&options.minimum_should_match, 0).unwrap_or(0)
+                    }
                     _ => tokens.len(),
                 };
                 (scores.len() >= required_count.max(1)).then(|| scores.iter().sum())
@@ -407,6 +410,7 @@ impl Oracle<'_> {
         if let Predicate::Match(options @ MatchOptions { operator: Operator::AndAcrossFields, .. }) =
             &query.predicate
             && let tokens @ [_, _, ..] = &split_tokens(&options.value.text)[..]
+            && count_required(&options.minimum_should_match, 0).unwrap_or(0) == 0
         {
             let create_predicate = |token| {
                 Predicate::Match(MatchOptions::new(Literal::from_text(token), Operator::AndAcrossFields))

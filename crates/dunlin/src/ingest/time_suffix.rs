@@ -1,25 +1,9 @@
 //! Reads what follows the seconds of a time: a fraction, `AM` or `PM`, a zone and a year.
 
+use dunlin_date::ZONE_OFFSETS;
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::Offset;
 
-/// In hours.
-const ZONE_OFFSETS: [(&str, i8); 14] = [
-    ("Z", 0),
-    ("UTC", 0),
-    ("GMT", 0),
-    ("CET", 1),
-    ("CEST", 2),
-    ("EET", 2),
-    ("EEST", 3),
-    ("JST", 9),
-    ("EST", -5),
-    ("EDT", -4),
-    ("MST", -7),
-    ("MDT", -6),
-    ("PST", -8),
-    ("PDT", -7),
-];
 /// The other abbreviations of the IANA database, and Java's most common. Some name several zones or are also words,
 /// so `--time-zone` decides.
 const OTHER_ABBREVIATIONS: [&str; 38] = [

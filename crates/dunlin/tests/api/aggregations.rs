@@ -19,19 +19,19 @@ async fn computes_aggregations() {
     );
 }
 
-async fn create_index(client: &Client, index: &str, mappings: Value, sources: &[Value]) {
+pub async fn create_index(client: &Client, index: &str, mappings: Value, sources: &[Value]) {
     client.fetch_json(&format!("PUT /{index}"), json!({"mappings": mappings})).await;
     let body: String = sources.iter().map(|source| format!("{{\"index\":{{}}}}\n{source}\n")).collect();
     let response = client.fetch_json(&format!("POST /{index}/_bulk?refresh=wait_for"), body).await;
     assert_eq!(response["errors"], false, "{response}");
 }
 
-async fn run_aggregation(client: &Client, index: &str, aggregation: Value) -> Value {
+pub async fn run_aggregation(client: &Client, index: &str, aggregation: Value) -> Value {
     let search = json!({"size": 0, "aggs": {"result": aggregation}});
     client.fetch_json(&format!("POST /{index}/_search"), search).await["aggregations"]["result"].take()
 }
 
-async fn assert_refusal(client: &Client, index: &str, aggregation: Value, fragment: &str) {
+pub async fn assert_refusal(client: &Client, index: &str, aggregation: Value, fragment: &str) {
     let search = json!({"size": 0, "aggs": {"result": aggregation}});
     client.assert_error(&format!("POST /{index}/_search"), search, 400, fragment).await;
 }

@@ -10,6 +10,7 @@ mod harness;
 mod administration;
 mod aggregations;
 mod catalog_changes;
+mod conversions;
 mod cursors;
 mod dates;
 mod deletions;

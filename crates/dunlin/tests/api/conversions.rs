@@ -1,0 +1,136 @@
+//! Formats, and values that are read as another type than their JSON's.
+
+use serde_json::{Value, json};
+
+use crate::aggregations::{assert_refusal, create_index, run_aggregation};
+use crate::client::*;
+
+#[tokio::test]
+async fn converts_and_formats_values() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    run_cases!(
+        client,
+        formats_numbers,
+        reads_numbers_for_formatted_dates,
+        reads_zone_abbreviations,
+        keeps_the_offset_in_a_repeated_hour,
+        ignores_the_minimum_of_a_negation,
+        refuses_multi_fields_of_number_templates,
+        refuses_unsupported_bucket_paths,
+        describes_quoted_numbers,
+        applies_the_minimum_to_required_tokens,
+        pages_past_half_floats_that_overflow,
+    );
+}
+
+async fn formats_numbers(client: Client) {
+    create_index(&client, "formats", json!({}), &[json!({"size": -1234})]).await;
+    let create_aggregation = |format| json!({"min": {"field": "size", "format": format}});
+    for (format, expected) in [
+        ("0.0'%'", "-1234.0%"),
+        ("0‰", "-1234000‰"),
+        ("0.###E0", "-1.234E3"),
+        ("00.0E00", "-12.3E02"),
+        ("0.00;(0.00)", "(1234.00)"),
+        ("'#'0 o''c", "-#1234 o'c"),
+    ] {
+        let result = run_aggregation(&client, "formats", create_aggregation(format)).await;
+        assert_eq!(result["value_as_string"], expected);
+    }
+    assert_refusal(&client, "formats", create_aggregation("##0.#E0"), "is not supported").await;
+}
+
+async fn reads_numbers_for_formatted_dates(client: Client) {
+    let mappings = json!({"properties": {"end": {"type": "date", "format": "epoch_second"}}});
+    create_index(&client, "seconds", mappings, &[json!({"end": 1_767_323_045})]).await;
+    let terms = json!({"terms": {"field": "end", "include": [1_767_323_045]}});
+    assert_eq!(run_aggregation(&client, "seconds", terms).await["buckets"][0]["doc_count"], 1);
+    let range = json!({"range": {"field": "end", "ranges": [{"from": 1_767_323_000_000_i64}]}});
+    assert_eq!(
+        run_aggregation(&client, "seconds", range).await["buckets"][0],
+        json!({"key": "1767323000-*", "from": 1.767_323e12, "from_as_string": "1767323000", "doc_count": 1})
+    );
+}
+
+async fn reads_zone_abbreviations(client: Client) {
+    let mappings = json!({"properties": {"end": {"type": "date", "format": "yyyy-MM-dd HH:mm z"}}});
+    create_index(&client, "zones", mappings, &[json!({"end": "2026-07-02 03:04 EDT"})]).await;
+    let result = run_aggregation(&client, "zones", json!({"max": {"field": "end"}})).await;
+    assert_eq!(result["value"], 1_782_975_840_000.0);
+}
+
+async fn keeps_the_offset_in_a_repeated_hour(client: Client) {
+    create_index(&client, "repeated", json!({}), &[json!({})]).await;
+    for (bound, offset) in
+        [("26T02:30||-1d", "+01:00"), ("24T02:30||+1d", "+02:00"), ("25T01:30||+2h", "+01:00")]
+    {
+        let ranges = json!([{"from": format!("2026-10-{bound}")}]);
+        let range =
+            json!({"date_range": {"field": "@timestamp", "time_zone": "Europe/Berlin", "ranges": ranges}});
+        let result = run_aggregation(&client, "repeated", range).await;
+        assert_eq!(result["buckets"][0]["from_as_string"], format!("2026-10-25T02:30:00.000{offset}"));
+    }
+}
+
+async fn ignores_the_minimum_of_a_negation(client: Client) {
+    client.write_numbers("negated", 0..3).await;
+    let query =
+        json!({"bool": {"must_not": {"term": {"number": 1}}, "should": [], "minimum_should_match": 1}});
+    assert_eq!(client.fetch_json("POST /negated/_count", json!({"query": query})).await["count"], 2);
+}
+
+async fn refuses_multi_fields_of_number_templates(client: Client) {
+    let create_definition = |name: &str| {
+        let mapping = json!({"type": "long", "fields": {name: {"type": "keyword"}}});
+        json!({"mappings": {"dynamic_templates": [{"integers": {"match_mapping_type": "long", "mapping": mapping}}]}})
+    };
+    client.assert_error("PUT /multi", create_definition("raw"), 400, "a multi-field").await;
+    client.fetch_json("PUT /multi", create_definition("keyword")).await;
+}
+
+async fn refuses_unsupported_bucket_paths(client: Client) {
+    client.write_numbers("paths", 0..1).await;
+    for path in ["keys['0']>_count", "stats.std_upper"] {
+        let children = json!({
+            "keys": {"terms": {"field": "number"}},
+            "stats": {"extended_stats": {"field": "number"}},
+            "sum": {"cumulative_sum": {"buckets_path": path}},
+        });
+        let histogram = json!({"histogram": {"field": "number", "interval": 1}, "aggs": children});
+        assert_refusal(&client, "paths", histogram, "is not supported").await;
+    }
+}
+
+async fn describes_quoted_numbers(client: Client) {
+    let sources = [
+        json!({"a": 1, "b": true, "c": true, "d": 1}),
+        json!({"a": "0.25", "b": "5", "c": "false", "d": "ann"}),
+    ];
+    create_index(&client, "quoted", json!({}), &sources).await;
+    let response = client.fetch_json("GET /quoted/_mapping", "").await;
+    let types = ["a", "b", "c", "d"].map(|name| &response["quoted"]["mappings"]["properties"][name]["type"]);
+    assert_eq!(types.map(Value::as_str), ["double", "text", "boolean", "text"].map(Some));
+}
+
+async fn applies_the_minimum_to_required_tokens(client: Client) {
+    create_index(&client, "required", json!({}), &[json!({"user": "ann-lee"})]).await;
+    for (field, minimum, expected) in [("user", "1", 0), ("user", "50%", 1), ("user.keyword", "1", 1)] {
+        for match_type in ["best_fields", "cross_fields"] {
+            let options = json!({"query": "ann-lee", "fields": field, "type": match_type, "operator": "and", "minimum_should_match": minimum});
+            let search = json!({"query": {"multi_match": options}});
+            assert_eq!(
+                client.fetch_json("POST /required/_count", &search).await["count"],
+                expected,
+                "{search}"
+            );
+        }
+    }
+}
+
+async fn pages_past_half_floats_that_overflow(client: Client) {
+    let mappings = json!({"properties": {"load": {"type": "half_float"}}});
+    create_index(&client, "half", mappings, &[json!({"load": 1e39})]).await;
+    let page = client.fetch_json("POST /half/_search", json!({"sort": "load"})).await;
+    let search = json!({"sort": "load", "search_after": page["hits"]["hits"][0]["sort"]});
+    assert_eq!(client.fetch_json("POST /half/_search", search).await["hits"]["hits"], json!([]));
+}
