@@ -169,8 +169,9 @@ impl GarbageCollector<'_> {
     /// Frees what idle indexes hold, and reconsiders merges that depend on time.
     fn review_indexes(&self) {
         let now = self.shard.node.get_time();
+        let running_senders = self.shard.running_batches.list_senders();
         let state = &mut *self.shard.state.lock();
-        state.forget_expired_entries(now);
+        state.forget_expired_entries(now, &running_senders);
         let mut indexes_with_deletes = Vec::new();
         for index in state.indexes.values_mut() {
             self.shard.unload_idle_id_hashes(index);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::limits::{MAX_WRITE_DURATION, WRITE_RESPONSE_TIME, WRITE_TIMEOUT};
-use dunlin_core::{Environment, HashMap, MonotonicTime};
+use dunlin_core::{Environment, HashMap, HashSet, MonotonicTime, NodeId};
 use dunlin_protocol::{BatchId, WriteBatch};
 use parking_lot::Mutex;
 
@@ -77,6 +77,10 @@ impl RunningBatches {
 
     pub(super) fn contains_batch(&self, id: BatchId) -> bool {
         self.0.lock().contains_key(&id)
+    }
+
+    pub(super) fn list_senders(&self) -> HashSet<NodeId> {
+        self.0.lock().keys().map(|id| id.sender).collect()
     }
 
     pub(crate) fn get_progress_time(&self, id: BatchId) -> Option<MonotonicTime> {

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_catalog::is_obsolete_entry;
-use dunlin_core::limits::WRITE_TIMEOUT;
+use dunlin_core::limits::{MAX_WRITE_DURATION, WRITE_TIMEOUT};
 use dunlin_core::{
     Epoch, HashMap, HashSet, IndexUuid, MemoryBudget, MemoryReservation, MonotonicTime, NodeId, SegmentId,
     SequenceNumber, Timestamp,
@@ -43,9 +43,9 @@ use crate::format::head::Head;
 use crate::format::manifest::Manifest;
 use crate::format::record::{BatchRecord, Record};
 
-/// How long the batches of a silent sender are remembered. A sender gives a batch up within seconds.
+/// How long the batches of a silent sender are remembered. A sender gives a batch up within `MAX_WRITE_DURATION`.
 const SENDER_LIFETIME: Duration = Duration::from_secs(3_600);
-/// Larger outcomes are forgotten soon after their batches have timed out. A repeat is then refused, and not applied.
+/// Larger outcomes are forgotten soon after `MAX_WRITE_DURATION`. A repeat is then refused, and not applied.
 const MAX_IDLE_EXCEPTION_COUNT: usize = 256;
 
 /// An index with this much in its buffer is refreshed even if nobody searches it.
@@ -433,16 +433,20 @@ impl ShardState {
             || self.changed_keys.iter().any(|key| matches!(key, Key::Sender(_)))
     }
 
-    /// Forgets old senders. The manifest follows with the next commit.
-    pub(crate) fn forget_expired_entries(&mut self, now: MonotonicTime) {
+    /// Forgets old senders. The manifest follows with the next commit. `running_senders` have a batch in progress.
+    pub(crate) fn forget_expired_entries(&mut self, now: MonotonicTime, running_senders: &HashSet<NodeId>) {
         let senders = self.senders.extract_if(|_, (_, time)| now - *time > SENDER_LIFETIME);
         self.changed_keys.extend(senders.map(|(sender, _)| Key::Sender(sender)));
-        for (&id, (sender, _)) in
-            self.senders.iter_mut().filter(|(_, (_, time))| now - *time > 2 * WRITE_TIMEOUT)
-        {
+        for (&id, (sender, last_batch_time)) in &mut self.senders {
+            let idle_duration = now - *last_batch_time;
+            if idle_duration <= 2 * WRITE_TIMEOUT || running_senders.contains(&id) {
+                continue;
+            }
             let exception_count: usize =
                 sender.outcomes.values().map(|outcome| outcome.exceptions.len()).sum();
-            if exception_count > MAX_IDLE_EXCEPTION_COUNT
+            // Until then the sender may be between two attempts, which need the outcome or its resume point.
+            if idle_duration > MAX_WRITE_DURATION + 2 * WRITE_TIMEOUT
+                && exception_count > MAX_IDLE_EXCEPTION_COUNT
                 && let Some((last_number, _)) = std::mem::take(&mut sender.outcomes).pop_last()
             {
                 sender.lowest_pending_number = last_number + 1;

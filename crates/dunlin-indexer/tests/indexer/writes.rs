@@ -412,7 +412,11 @@ async fn a_successor_resumes_a_batch_of_large_updates_and_repeats_none() {
 async fn a_late_repeat_of_a_batch_with_a_large_outcome_is_refused() {
     let (cluster, index) = (Cluster::start(19, 1, IndexerConfig::default()).await, create_index(1, 1));
     let batch = cluster.create_batch(&index, &vec![create_put("a", "{}"); 1_000]);
-    cluster.send_batch(&batch).await;
+    let outcomes = cluster.send_batch(&batch).await;
+    // A sender repeats a batch for up to `MAX_WRITE_DURATION`.
+    cluster.sleep_seconds(dunlin_core::limits::MAX_WRITE_DURATION.as_secs_f64()).await;
+    assert!(cluster.call_node(0, &batch).await.is_ok());
+    assert_eq!(cluster.send_batch(&batch).await, outcomes);
     cluster.sleep_seconds(40.0).await;
     assert_eq!(cluster.call_node(0, &batch).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
     assert_eq!(cluster.write_document(&index, create_put("a", "{}")).await.unwrap().version, 1_001);

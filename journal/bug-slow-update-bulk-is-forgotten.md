@@ -1,0 +1,10 @@
+# A partly logged bulk failed after 17 s without a record
+
+Found by an independent model's test of the fixes of the write path.
+
+- **Symptom:** a bulk of updates got 503 "the sender has given up batch N" with a part applied, on a slow store or while it waited for a commit.
+- **Cause:** an owner forgot a sender's large outcomes, resume points included, after twice `WRITE_TIMEOUT`. That bound predates writes that run for `MAX_WRITE_DURATION`.
+- **Fix:** they are kept for that duration too, which also covers a sender between two attempts. The item errors of a running batch keep their messages.
+- **Cost,** by design: an idle sender's last large outcome stays in memory and in the manifest for 317 s instead of 17 s.
+- **Test:** `waiting_update_bulk_is_forgotten.py` and `a_late_repeat_of_a_batch_with_a_large_outcome_is_refused`.
+  That test required the refusal after 40 s, which was the bug. It now requires the original outcome after 300 s, and the refusal after 340 s.
