@@ -16,7 +16,6 @@ use http::header::USER_AGENT;
 use serde_json::json;
 
 use super::action::{Action, ActionKind};
-use super::metering::run_metered_write;
 use super::plan::MAX_NAME_BYTES;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
@@ -172,9 +171,10 @@ async fn write_repaired_items(
         index_quota: write.index_quota.clone(),
         ..*write
     });
-    // A refusal would claim that the valid lines were not stored either.
+    // A refusal would claim that the valid lines were not stored either. So the quota is not checked again.
+    let router = &request.api.get_clients()?.router;
     let repaired_outcome = loop {
-        match run_metered_write(request, &repaired_write).await {
+        match router.write_documents(repaired_write.clone()).await {
             Err(error)
                 if error.kind == ErrorKind::Overloaded
                     && request.start_time.elapsed() < MAX_WRITE_DURATION =>
