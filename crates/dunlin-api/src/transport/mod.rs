@@ -5,6 +5,7 @@ mod body_gate;
 mod compression;
 mod connections;
 mod discard;
+mod disconnection;
 pub mod dispatch;
 pub mod filter_path;
 mod indentation;

@@ -22,6 +22,7 @@ use tokio_io_timeout::TimeoutWriter;
 
 use super::body::BodyReader;
 use super::connections::{ConnectionPermit, ConnectionTable};
+use super::disconnection::ProbedStream;
 use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
 use super::streaming::ResponseBody;
@@ -243,18 +244,20 @@ async fn serve_requests(
         is_http_1_0: AtomicBool::new(false),
         lacks_required_tls: !is_encrypted && !api.config.allows_plain_api,
     });
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(idle_timeout));
+    let stream = ProbedStream::new(Box::pin(stream));
     let service = service_fn(|request: http::Request<_>| {
         connection.is_http_1_0.store(request.version() == http::Version::HTTP_10, Ordering::Relaxed);
         let (api, handler_connection) = (api.clone(), connection.clone());
         // Boxed, so that an idle connection does not hold the memory of a request.
         let handler = Box::pin(async move { api.serve_request(request, &handler_connection).await });
-        ResponseBody::start_response(handler, connection.clone())
+        stream.run_while_connected(ResponseBody::start_response(handler, connection.clone()))
     });
     let mut builder = http1::Builder::new();
+    builder.half_close(true);
     builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_header_size(MAX_HEADER_BYTES);
-    let mut stream = TimeoutWriter::new(stream);
-    stream.set_timeout(Some(idle_timeout));
-    let stream = TokioIo::new(EscapingStream::new(Box::pin(stream)));
+    let stream = TokioIo::new(EscapingStream::new(&stream));
     let mut server = std::pin::pin!(builder.serve_connection(stream, service));
     tokio::select! {
         _ = &mut server => return Some(connection.clone()),
