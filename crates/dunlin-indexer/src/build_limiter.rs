@@ -8,16 +8,21 @@ use std::sync::Arc;
 use dunlin_core::{CpuPriority, Environment, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// The most memory that a build takes for a byte of source: that of short words that are all distinct.
+/// The most memory that a build's values take for a byte of source: that of short words that are all distinct.
 const MEMORY_BYTES_PER_SOURCE_BYTE: usize = 16;
-/// A build of up to this many source bytes never queues behind a large one. The pool's threads bound their memory.
-const MAX_UNCOUNTED_SOURCE_BYTES: usize = 2 << 20;
+/// The same for short keys that are all distinct, and the memory of the columns at which a segment ends.
+const COLUMN_BYTES_PER_SOURCE_BYTE: usize = 64;
+const MAX_COLUMN_BYTES: usize = 64 << 20;
+/// A build of up to this many source bytes never queues behind a large one.
+const MAX_SMALL_SOURCE_BYTES: usize = 2 << 20;
 const TENANT_SEMAPHORE_COUNT: usize = 64;
 
 pub(crate) struct BuildLimiter {
     environment: Environment,
     /// One permit per MiB.
     memory_permits: Arc<Semaphore>,
+    /// The same for builds of up to `MAX_SMALL_SOURCE_BYTES`, which have half as many.
+    small_memory_permits: Arc<Semaphore>,
     memory_mib: usize,
     /// For builds that no request waits for. They leave a thread of the pool, and of the tenant's share, to the others.
     background_permits: Semaphore,
@@ -31,6 +36,7 @@ impl BuildLimiter {
         Self {
             environment: environment.clone(),
             memory_permits: Arc::new(Semaphore::new(memory_mib)),
+            small_memory_permits: Arc::new(Semaphore::new(memory_mib / 2)),
             memory_mib,
             background_permits: Semaphore::new(core_count),
             tenant_background_permits: std::array::from_fn(|_| {
@@ -50,11 +56,13 @@ impl BuildLimiter {
         source_bytes: usize,
         build: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let mut permit = None;
-        if source_bytes > MAX_UNCOUNTED_SOURCE_BYTES {
-            let needed_mib = ((source_bytes * MEMORY_BYTES_PER_SOURCE_BYTE) >> 20).min(self.memory_mib);
-            permit = self.memory_permits.clone().acquire_many_owned(needed_mib as u32).await.ok();
-        }
+        let column_bytes = (source_bytes * COLUMN_BYTES_PER_SOURCE_BYTE).min(MAX_COLUMN_BYTES);
+        let needed_mib = column_bytes.max(source_bytes * MEMORY_BYTES_PER_SOURCE_BYTE) >> 20;
+        let (permits, max_mib) = match source_bytes > MAX_SMALL_SOURCE_BYTES {
+            true => (&self.memory_permits, self.memory_mib),
+            false => (&self.small_memory_permits, self.memory_mib / 8),
+        };
+        let permit = permits.clone().acquire_many_owned(needed_mib.min(max_mib) as u32).await.ok();
         // The job owns the permit, since it continues if its caller is cancelled.
         let job = move || {
             let _permit = permit;
