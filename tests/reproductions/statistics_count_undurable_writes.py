@@ -6,8 +6,6 @@ does not wait until those records are durable.
 Control: the uploads are not held, so the counted documents exist after the restart.
 """
 
-# Expected failure: depends on timing
-
 import threading
 import time
 from typing import Any

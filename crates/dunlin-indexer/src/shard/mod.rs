@@ -297,11 +297,14 @@ impl Shard {
             ..ShardStatus::default()
         };
         if indexes.is_empty() {
-            state.indexes.values().for_each(|index| index.add_statistics(&mut status.total));
+            state
+                .indexes
+                .values()
+                .for_each(|index| index.add_statistics(status.durable_sequence, &mut status.total));
         }
         for index in indexes.iter().filter_map(|&uuid| state.get_writable_index(uuid)) {
             let mut statistics = IndexStatistics::default();
-            index.add_statistics(&mut statistics);
+            index.add_statistics(status.durable_sequence, &mut statistics);
             status.indexes.push((index.uuid, statistics));
         }
         status

@@ -350,10 +350,15 @@ impl Index {
     }
 
     /// Buffered writes count as if they had been refreshed.
-    pub(crate) fn add_statistics(&self, statistics: &mut IndexStatistics) {
-        let mut row_count: u64 =
-            self.buffer.records.iter().map(|record| record.get_writes().rows.len() as u64).sum();
-        let mut deleted_count = self.buffer.superseded_sequences.len() as u64;
+    pub(crate) fn add_statistics(&self, durable_sequence: SequenceNumber, statistics: &mut IndexStatistics) {
+        let (mut row_count, mut deleted_count) = (0, self.buffer.superseded_sequences.len() as u64);
+        for record in &self.buffer.records {
+            let writes = record.get_writes();
+            match record.last_sequence <= durable_sequence {
+                true => row_count += writes.rows.len() as u64,
+                false => deleted_count = deleted_count.saturating_sub(writes.superseded_rows.len() as u64),
+            }
+        }
         for LiveSegment { segment, .. } in &self.segments {
             row_count += u64::from(segment.entry.summary.row_count);
             deleted_count += u64::from(segment.get_deleted_count());
