@@ -7,8 +7,6 @@ is discarded.
 With --control the bulk has 20 updates.
 """
 
-# Expected failure: depends on timing
-
 from typing import Any
 
 from guards_support import ADMINISTRATOR, IS_CONTROL, SecuredCluster, require_success, run_check

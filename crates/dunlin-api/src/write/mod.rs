@@ -10,3 +10,4 @@ pub(crate) mod non_finite;
 pub(crate) mod otlp;
 mod plan;
 mod receipt;
+mod updated_sources;

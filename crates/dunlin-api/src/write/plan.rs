@@ -11,13 +11,14 @@ use dunlin_core::limits::{MAX_INDEX_NAME_BYTES, WRITE_TIMEOUT};
 use dunlin_core::{Error, MemoryReservation, Result, Timestamp, format_error, hash_tenant};
 use dunlin_dsl::SourceFilter;
 use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
-use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem, WrittenDocument};
+use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
 use super::invalid_lines::{
     find_authorized_repair, is_ignoring_item_errors, is_repairable, repair_action, store_invalid_lines,
 };
 use super::metering::run_metered_write;
+use super::updated_sources::{SourceRequest, fetch_updated_sources};
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
@@ -65,15 +66,16 @@ pub(super) struct CompletedWrite {
     write: Arc<BulkWrite>,
     outcome: BulkOutcome,
     /// One for each successful action that has a source filter.
-    updated_documents: Vec<Option<StoredDocument>>,
+    updated_documents: Vec<Result<StoredDocument>>,
+    source_memory: MemoryReservation,
     _memory: MemoryReservation,
 }
 
 pub(super) struct WrittenItem<'a> {
     pub index: &'a IndexMetadata,
     pub document: &'a WrittenDocument,
-    /// The document after an update, if it was asked for and still exists.
-    pub source: Option<(&'a SourceFilter, &'a StoredDocument)>,
+    /// The filtered document after an update, if it was asked for.
+    pub source: Option<&'a Result<StoredDocument>>,
 }
 
 pub(super) struct FailedItem<'a> {
@@ -230,10 +232,16 @@ impl WritePlan {
             write,
             outcome,
             updated_documents: Vec::new(),
+            source_memory: environment.get_memory_budget().create_reservation(request.get_tenant()),
             _memory: memory,
         };
         if completed.actions.iter().any(|action| action.source_filter.is_some()) {
-            Box::pin(completed.fetch_updated_documents(request)).await;
+            completed.updated_documents = Box::pin(fetch_updated_sources(
+                request,
+                completed.list_source_requests(),
+                &completed.source_memory,
+            ))
+            .await;
         }
         Ok(completed)
     }
@@ -314,22 +322,13 @@ fn is_append(item: &WriteItem) -> bool {
 }
 
 impl CompletedWrite {
-    /// A failed read omits the document: an error would make the client repeat a write that succeeded.
-    async fn fetch_updated_documents(&mut self, request: &Request<'_>) {
-        let Ok(clients) = request.api.get_clients() else { return };
-        let create_item = |(action, (_, result)): (&PlannedAction, (_, Result<WrittenItem, _>))| {
-            let WrittenItem { index, document, .. } = action.source_filter.as_ref().and(result.ok())?;
-            Some((GetItem { target: index.name.clone(), id: document.id.encode(index.uuid) }, index.uuid))
+    fn list_source_requests(&self) -> Vec<SourceRequest> {
+        let create_request = |(action, (_, result)): (&PlannedAction, (_, Result<WrittenItem, _>))| {
+            let (filter, document) = (action.source_filter.clone()?, result.ok()?.document);
+            let index = self.outcome.indexes[document.index].clone()?;
+            Some(SourceRequest { id: document.id.encode(index.uuid), index, filter })
         };
-        let (items, uuids): (Vec<GetItem>, Vec<_>) =
-            self.actions.iter().zip(self.list_items()).filter_map(create_item).unzip();
-        let outcome = clients.router.get_documents(&items).await;
-        request.session.record_read(&outcome.session);
-        // Another index may have taken the name since the write.
-        let results = outcome.items.into_iter().zip(uuids);
-        self.updated_documents = results
-            .map(|(result, uuid)| result.ok().filter(|result| result.index.uuid == uuid)?.document)
-            .collect();
+        self.actions.iter().zip(self.list_items()).filter_map(create_request).collect()
     }
 
     pub fn get_action_count(&self) -> usize {
@@ -353,9 +352,7 @@ impl CompletedWrite {
                 Ok(document) => Ok(WrittenItem {
                     index: self.outcome.indexes[document.index].as_ref()?,
                     document,
-                    source: source_filter
-                        .as_deref()
-                        .and_then(|filter| Some((filter, updated_documents.next()?.as_ref()?))),
+                    source: source_filter.as_ref().and_then(|_| updated_documents.next()),
                 }),
                 Err(error) => Err(FailedItem {
                     index: Some(&self.write.targets[item.target].name),

@@ -79,14 +79,17 @@ impl ReceiptFormat {
                 .write_raw(r#","_primary_term":"#)
                 .write_integer(receipt.epoch.0);
         }
-        if let Some((filter, stored)) = source {
-            json.write_key("get").write_raw(r#"{"_seq_no":"#).write_integer(stored.sequence.0);
-            json.write_key("_primary_term").write_integer(stored.epoch.0).write_raw(r#","found":true"#);
-            filter.write_source(
-                json.write_key("_source").output,
-                &dunlin_dsl::apply_mapping_filter(&index.mapping, &stored.source)?,
-            )?;
-            json.write_raw("}");
+        match source {
+            Some(Ok(stored)) => {
+                json.write_key("get").write_raw(r#"{"_seq_no":"#).write_integer(stored.sequence.0);
+                json.write_key("_primary_term").write_integer(stored.epoch.0).write_raw(r#","found":true"#);
+                json.write_key("_source").write_raw(&stored.source).write_raw("}");
+            }
+            Some(Err(error)) => {
+                write_error_cause(json.write_key("get").write_raw(r#"{"found":false,"error":{"#), error);
+                json.write_raw("}}");
+            }
+            None => {}
         }
         Ok(status)
     }
