@@ -9,3 +9,12 @@ Known from the scale benchmarks; reproduced by an independent model's test of th
 - **Result,** one run of a development build: 828 bulks got 200 and 459 got 429, none of them "does not respond".
 - **Not tried:** the same overload over many indexes, which only the [extended deadline](bug-large-bulk-never-succeeds.md) covers.
 - **Test:** tests/reproductions/random_updates_time_out.py
+
+## With other processes on the indexer's core
+
+At a load average of 60 to 90 on 32 cores, two runs again had 43 and 2 refusals that blamed the store.
+
+- **Cause:** the node itself was late with its probes.
+- **Fix:** if a probe started over 100 ms late in the last 2 s, the refusal names the node's CPU. A third run had five such refusals, and none that blamed the store.
+  The coordinator's load report still does not distinguish the two.
+- **Open:** in that run, 33 of 1,063 bulks got 503 "its owner did not answer in time". The cause was not traced; the router waits only 1 s for an owner's report of progress.

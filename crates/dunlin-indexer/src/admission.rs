@@ -99,6 +99,14 @@ fn is_store_unreachable(shard: &Shard) -> bool {
     !shard.log.is_ownership_confirmed(shard.node.get_time() - STORE_OUTAGE_THRESHOLD)
 }
 
+/// The cause of `is_store_unreachable`.
+fn describe_missing_probes(shard: &Shard) -> &'static str {
+    match shard.log.has_late_probes(shard.node.get_time() - STORE_OUTAGE_THRESHOLD) {
+        true => "its node lacks the CPU to probe the object store in time",
+        false => "the object store does not respond",
+    }
+}
+
 fn find_exceeded_limit(shard: &Shard, threshold: f64) -> Option<&'static str> {
     let (node, max_log_budget) = (&shard.node, shard.node.config.max_unconfirmed_bytes);
     let (log_budget, expected_bytes) = if threshold >= HARD_PRESSURE {
@@ -117,7 +125,7 @@ fn find_exceeded_limit(shard: &Shard, threshold: f64) -> Option<&'static str> {
     let uncommitted_bytes = node.uncommitted_bytes.get_bytes() + 4 * overdue_bytes;
     let is_above = |byte_count: usize, budget: usize| byte_count as f64 > budget as f64 * threshold;
     if is_store_unreachable(shard) {
-        Some("the object store does not respond")
+        Some(describe_missing_probes(shard))
     } else if is_above(shard.log.get_unconfirmed_bytes() + expected_bytes / COMPRESSION_RATIO, log_budget) {
         Some("too many bytes wait for the object store")
     } else if is_above(uncommitted_bytes + expected_bytes, node.config.max_uncommitted_bytes) {
@@ -212,8 +220,9 @@ pub(crate) async fn check_admission(shard: &Shard, batch: Option<BatchSummary>) 
     } else if is_store_unreachable(shard) {
         return Err(format_error!(
             Unavailable,
-            "shard {} refuses writes: the object store does not respond",
-            shard.id
+            "shard {} refuses writes: {}",
+            shard.id,
+            describe_missing_probes(shard)
         ));
     }
     Ok(get_headroom(shard))

@@ -13,6 +13,14 @@ use crate::writer::Stream;
 /// Bounds the requests that a stream of gets causes.
 const ON_DEMAND_INTERVAL: Duration = Duration::from_millis(25);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A probe takes about ten turns of the runtime, so at this scheduling delay it takes a second on any store.
+const MAX_START_DELAY: Duration = Duration::from_millis(100);
+
+/// Whether the node has lacked the CPU to start the probe that follows the one of `start_time`.
+pub(crate) fn is_probe_overdue(stream: &Stream, start_time: Option<MonotonicTime>) -> bool {
+    let now = stream.environment.get_monotonic_time();
+    start_time.is_some_and(|time| now - time > stream.config.probe_interval + MAX_START_DELAY)
+}
 
 pub(crate) async fn run_probes(stream: &Stream) {
     let environment = &stream.environment;
@@ -32,6 +40,9 @@ pub(crate) async fn run_probes(stream: &Stream) {
         if start_time <= now {
             last_start_time = now;
             let mut state = stream.state.lock();
+            if is_probe_overdue(stream, state.probe_start_time.replace(now)) {
+                state.late_probe_time = now;
+            }
             // A lagging stripe is probed too, to detect its recovery.
             for _ in 0..layout::STRIPE_COUNT {
                 stripe = (stripe + 1) % layout::STRIPE_COUNT;

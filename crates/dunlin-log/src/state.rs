@@ -86,6 +86,9 @@ pub(crate) struct WriterState {
     pub probe_times: [MonotonicTime; STRIPE_COUNT],
     /// The start of the latest probe that the store throttled.
     pub throttle_time: MonotonicTime,
+    pub probe_start_time: Option<MonotonicTime>,
+    /// The start of the latest probe that was overdue.
+    pub late_probe_time: MonotonicTime,
     pub confirmed: SlotExtent,
     /// Every slot that raised `confirmed` and is not truncated, ascending.
     chain: VecDeque<SlotExtent>,

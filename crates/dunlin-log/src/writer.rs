@@ -330,6 +330,12 @@ impl LogWriter {
         self.stream.get_last_confirmation_time()
     }
 
+    /// Whether a probe has been overdue after `since`. Missing confirmations then say nothing about the store.
+    pub fn has_late_probes(&self, since: MonotonicTime) -> bool {
+        let state = self.stream.state.lock();
+        state.late_probe_time > since || crate::probe::is_probe_overdue(&self.stream, state.probe_start_time)
+    }
+
     /// The start of the latest probe that the store throttled.
     pub fn get_last_throttle_time(&self) -> MonotonicTime {
         self.stream.state.lock().throttle_time
