@@ -32,6 +32,7 @@ struct DocumentDefaults {
     source_filter: Option<Arc<SourceFilter>>,
     stored_fields_filter: Result<SourceFilter>,
     version: Option<u64>,
+    version_type: Option<String>,
     has_routing: bool,
 }
 
@@ -45,6 +46,7 @@ impl DocumentDefaults {
             stored_fields_filter: find_parameter(parameters, "stored_fields")
                 .map_or(Ok(SourceFilter::default()), |list| convert_stored_fields(split_list(list))),
             version: find_parameter(parameters, "version").map(read_version).transpose()?,
+            version_type: find_parameter(parameters, "version_type").map(str::to_owned),
             has_routing: find_parameter(parameters, "routing").is_some_and(|routing| !routing.is_empty()),
         })
     }
@@ -65,7 +67,13 @@ fn convert_stored_fields<'a>(mut names: impl Iterator<Item = &'a str>) -> Result
 impl DocumentRequest {
     /// The members of `object` override `defaults`.
     fn take_from(defaults: &DocumentDefaults, object: &mut ObjectReader) -> Result<Self> {
-        object.ignore_keys(&["_type", "version_type"]);
+        object.ignore_keys(&["_type"]);
+        let version = object.take_integer("version")?.or(defaults.version);
+        let version_type =
+            object.take_value("version_type", Node::read_text)?.or(defaults.version_type.as_deref());
+        if version == Some(0) && version_type.is_none_or(|name| name == "internal") {
+            return Err(create_validation_error("illegal version value [0] for version type [INTERNAL]"));
+        }
         let take_name = |object: &mut ObjectReader, key: &str, default: &Option<String>| {
             let name = object.take_value(key, Node::read_string)?.or_else(|| default.clone());
             name.ok_or_else(|| create_validation_error(format_args!("{} is missing", &key[1..])))
@@ -83,7 +91,7 @@ impl DocumentRequest {
             source_filter: source_filter
                 .or(defaults.source_filter.clone())
                 .unwrap_or_else(|| stored_fields_filter.into()),
-            version: object.take_integer("version")?.or(defaults.version),
+            version,
         })
     }
 

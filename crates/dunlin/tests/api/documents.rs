@@ -272,6 +272,10 @@ async fn enforces_version_conditions(client: Client) {
         .assert_error("PUT /versions/_doc/1?version=5&version_type=external", "{}", 409, "version_conflict")
         .await;
     client.assert_error("PUT /versions/_create/1", "{}", 409, "version_conflict").await;
+    client.assert_error("GET /versions/_doc/1?version=0", "", 400, "illegal version value [0]").await;
+    client
+        .assert_error("GET /versions/_doc/1?version=0&version_type=external", "", 409, "version_conflict")
+        .await;
     client.assert_error("GET /versions/_doc/1?version=4", "", 409, "version_conflict").await;
     let conditional = format!(
         "PUT /versions/_doc/1?if_seq_no={}&if_primary_term={}",
