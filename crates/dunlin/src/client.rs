@@ -75,6 +75,15 @@ pub struct ClusterClient {
     has_responded: AtomicBool,
 }
 
+#[derive(Debug)]
+pub struct OversizedResponse;
+
+impl std::fmt::Display for OversizedResponse {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the response exceeds max_response_bytes")
+    }
+}
+
 pub struct FailedAttempt {
     error: anyhow::Error,
     is_temporary: bool,
@@ -141,7 +150,8 @@ impl ClusterClient {
     }
 
     pub async fn fetch_text(&self, path_segments: &[&str], query: &str) -> Result<String> {
-        self.send_with_retries(|| self.create_request(Method::GET, path_segments, query)).await
+        self.send_with_retries(|| self.create_request(Method::GET, path_segments, query), usize::MAX, Ok)
+            .await
     }
 
     pub async fn post_json<T: DeserializeOwned>(
@@ -150,9 +160,30 @@ impl ClusterClient {
         query: &str,
         body: String,
     ) -> Result<T> {
-        let text =
-            self.send_with_retries(|| self.create_post_request(path_segments, query, body.clone())).await?;
-        serde_json::from_str(&text).context("the cluster's response is invalid")
+        self.post_limited_json(path_segments, query, body, usize::MAX).await
+    }
+
+    /// Fails with `OversizedResponse` once the response exceeds `max_response_bytes`.
+    pub async fn post_limited_json<T: DeserializeOwned>(
+        &self,
+        path_segments: &[&str],
+        query: &str,
+        body: String,
+        max_response_bytes: usize,
+    ) -> Result<T> {
+        let parse_response = |text: String| {
+            serde_json::from_str(&text).map_err(|error| FailedAttempt {
+                // A proxy that uses HTTP/1.0 passes on a truncated response as a complete one.
+                is_temporary: error.is_eof(),
+                error: anyhow!(error).context("the cluster's response is invalid"),
+            })
+        };
+        self.send_with_retries(
+            || self.create_post_request(path_segments, query, body.clone()),
+            max_response_bytes,
+            parse_response,
+        )
+        .await
     }
 
     pub fn create_post_request(&self, path_segments: &[&str], query: &str, body: String) -> RequestBuilder {
@@ -170,7 +201,7 @@ impl ClusterClient {
         body: &Value,
     ) -> Result<Value> {
         let request = self.create_request(method, path_segments, "").header(CONTENT_TYPE, "application/json");
-        let (status, text) = self.send_request(request.body(body.to_string())).await?;
+        let (status, text) = self.send_request(request.body(body.to_string()), usize::MAX).await?;
         ensure!(status.is_success(), describe_failure(status, &text));
         serde_json::from_str(&text).context("the cluster's response is invalid")
     }
@@ -179,19 +210,28 @@ impl ClusterClient {
         RetrySchedule { deadline: Instant::now() + self.retry_timeout, delay: MIN_RETRY_DELAY }
     }
 
-    async fn send_with_retries(&self, create_attempt: impl Fn() -> RequestBuilder) -> Result<String> {
+    async fn send_with_retries<T>(
+        &self,
+        create_attempt: impl Fn() -> RequestBuilder,
+        max_response_bytes: usize,
+        parse_response: impl Fn(String) -> Result<T, FailedAttempt>,
+    ) -> Result<T> {
         let mut schedule = self.create_retry_schedule();
         loop {
-            match self.send_attempt(create_attempt()).await {
-                Ok(text) => return Ok(text),
+            match self.send_attempt(create_attempt(), max_response_bytes).await.and_then(&parse_response) {
+                Ok(response) => return Ok(response),
                 Err(attempt) => schedule.wait_for_retry(attempt).await?,
             }
         }
     }
 
     /// Returns the body of a successful response.
-    pub async fn send_attempt(&self, request: RequestBuilder) -> Result<String, FailedAttempt> {
-        match self.send_request(request).await {
+    pub async fn send_attempt(
+        &self,
+        request: RequestBuilder,
+        max_response_bytes: usize,
+    ) -> Result<String, FailedAttempt> {
+        match self.send_request(request, max_response_bytes).await {
             Ok((status, text)) if status.is_success() => Ok(text),
             Ok((status, text)) => {
                 // A quota outlasts any retry timeout.
@@ -200,19 +240,32 @@ impl ClusterClient {
                 Err(FailedAttempt { error: describe_failure(status, &text), is_temporary })
             }
             Err(error) => {
-                Err(FailedAttempt { error, is_temporary: self.has_responded.load(Ordering::Relaxed) })
+                let is_temporary =
+                    self.has_responded.load(Ordering::Relaxed) && !error.is::<OversizedResponse>();
+                Err(FailedAttempt { error, is_temporary })
             }
         }
     }
 
-    async fn send_request(&self, request: RequestBuilder) -> Result<(StatusCode, String)> {
+    async fn send_request(
+        &self,
+        request: RequestBuilder,
+        max_response_bytes: usize,
+    ) -> Result<(StatusCode, String)> {
         let describe_error = |error: reqwest::Error| {
             anyhow!(error.without_url())
                 .context(format!("cannot reach {}", self.url.origin().ascii_serialization()))
         };
-        let response = request.send().await.map_err(describe_error)?;
+        let mut response = request.send().await.map_err(describe_error)?;
         self.has_responded.store(true, Ordering::Relaxed);
-        Ok((response.status(), response.text().await.map_err(describe_error)?))
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
+            body.extend_from_slice(&chunk);
+            ensure!(body.len() <= max_response_bytes, OversizedResponse);
+        }
+        let text = String::from_utf8(body)
+            .unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into_owned());
+        Ok((response.status(), text))
     }
 }
 

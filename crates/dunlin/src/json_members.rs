@@ -1,6 +1,6 @@
 //! Splits a JSON object into its members, keeping their order and the spelling of their values.
 
-use dunlin_segment::{decode_raw_key, list_raw_members};
+use dunlin_segment::{decode_raw_key, list_raw_members, unescape_string};
 
 /// Each key with the slice of `json` that is its value. Empty if `json` is no object.
 pub fn list_members(json: &str) -> Vec<(String, &str)> {
@@ -26,10 +26,12 @@ pub fn flatten_members(json: &str) -> Vec<(String, &str)> {
     leaves
 }
 
-/// The content of a JSON string, or else `json` itself.
+/// The content of a JSON string, or else `json` itself. Half of a surrogate pair becomes U+FFFD.
 pub fn decode_value(json: &str) -> String {
-    json.starts_with('"')
-        .then(|| serde_json::from_str(json).ok())
-        .flatten()
-        .unwrap_or_else(|| json.to_owned())
+    let Some(content) = json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) else {
+        return json.to_owned();
+    };
+    let mut bytes = Vec::new();
+    unescape_string(content.as_bytes(), &mut bytes);
+    String::from_utf8_lossy(&bytes).into_owned()
 }

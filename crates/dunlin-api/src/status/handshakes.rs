@@ -19,6 +19,9 @@ pub(crate) async fn serve_information(request: &Request<'_>) -> Result<Reply> {
             "build_type": "dunlin",
             "build_hash": "unknown",
             "build_snapshot": false,
+            // The Java client requires these two.
+            "build_date": "1970-01-01T00:00:00Z",
+            "lucene_version": "9.12.2",
             "minimum_wire_compatibility_version": "7.17.0",
             "minimum_index_compatibility_version": "7.0.0",
             "dunlin": env!("CARGO_PKG_VERSION"),

@@ -247,7 +247,7 @@ async fn send_documents(
         let line_count = permit.document_count;
         let body = format_bulk(&documents[..line_count], id_prefix);
         let request = client.create_post_request(&[index, "_bulk"], BULK_QUERY, body);
-        let result = client.send_attempt(request.header("x-dunlin-id-window", "true")).await;
+        let result = client.send_attempt(request.header("x-dunlin-id-window", "true"), usize::MAX).await;
         permit.record_outcome(result.is_ok());
         match result {
             Ok(text) => {

@@ -17,9 +17,10 @@ use self::csv::CsvWriter;
 pub use self::output::ignore_broken_pipe;
 use self::output::{HitWriter, OutputFormat};
 use self::point_in_time::PointInTime;
-use crate::client::{ClusterArguments, ClusterClient, parse_index_expression};
+use crate::client::{ClusterArguments, ClusterClient, OversizedResponse, parse_index_expression};
 
 const PAGE_SIZE: usize = 2_000;
+const MAX_PAGE_BYTES: usize = 64 << 20;
 
 #[derive(Args, Debug)]
 pub struct QueryArguments {
@@ -101,7 +102,8 @@ pub fn parse_time_bound(text: &str) -> Result<i64> {
     let span =
         if text == "now" { "0s" } else { text.strip_prefix("now-").unwrap_or(text) }.parse::<Span>().ok();
     let span = span
-        .filter(|span| !span.is_negative())
+        // `09:30:00` is more likely a time without its date than 9.5 hours.
+        .filter(|span| !span.is_negative() && !text.contains(':'))
         .context("expected a duration such as 15m or 7d, or a time such as '2026-01-02 03:04:05' (UTC)")?;
     Ok(Timestamp::now().checked_sub(span.to_duration(SpanRelativeTo::days_are_24_hours())?)?.as_millisecond())
 }
@@ -151,9 +153,26 @@ impl SearchArguments {
         self.all || self.oldest_first
     }
 
-    /// `hit_count` includes the `page_length` hits of the latest page.
-    fn has_next_page(&self, page_length: usize, hit_count: usize) -> bool {
-        page_length == PAGE_SIZE && hit_count < self.get_limit()
+    /// `hit_count` includes the `page_length` hits of the latest page, which `request` fetched.
+    fn has_next_page(&self, request: &Value, page_length: usize, hit_count: usize) -> bool {
+        request["size"] == page_length && hit_count < self.get_limit()
+    }
+}
+
+/// Lowers the `size` of `request` until the response has at most `MAX_PAGE_BYTES`, or one hit.
+async fn fetch_page(
+    client: &ClusterClient,
+    path_segments: &[&str],
+    parameters: &str,
+    request: &mut Value,
+) -> Result<SearchResponse> {
+    loop {
+        let page_size = request["size"].as_u64().unwrap_or_default();
+        let max_bytes = if page_size > 1 { MAX_PAGE_BYTES } else { usize::MAX };
+        match client.post_limited_json(path_segments, parameters, request.to_string(), max_bytes).await {
+            Err(error) if error.is::<OversizedResponse>() => request["size"] = page_size.div_ceil(8).into(),
+            result => return result,
+        }
     }
 }
 
@@ -175,12 +194,12 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
 
     // Opening a point in time is slower than a search, and a result of one request needs none.
     let SearchResponse { hits: Hits { mut total, mut hits }, shards, .. } =
-        selection.send_search(&client, "wait_for_writes=true", &request).await?;
+        fetch_page(&client, &[&selection.index, "_search"], "wait_for_writes=true", &mut request).await?;
     if shards["total"] == 0 {
         eprintln!("note: no index matches --index [{}]", selection.index);
     }
     let mut hit_count = hits.len();
-    if arguments.has_next_page(hit_count, hit_count) || (arguments.context > 0 && hit_count > 0) {
+    if arguments.has_next_page(&request, hit_count, hit_count) || (arguments.context > 0 && hit_count > 0) {
         let read =
             async |point_in_time: &_| write_pages(point_in_time, &arguments, request, &mut writer).await;
         (hit_count, total) = PointInTime::run_reader(client, &selection.index, read).await?;
@@ -200,23 +219,26 @@ async fn write_pages(
     mut request: Value,
     writer: &mut HitWriter,
 ) -> Result<(usize, Value)> {
-    let Hits { total, hits: mut page } = point_in_time.send_search(request.clone()).await?.hits;
+    let Hits { total, hits: mut page } = point_in_time.fetch_page(&mut request).await?.hits;
     request["track_total_hits"] = false.into();
     let (mut hits, mut hit_count) = (Vec::new(), 0);
     loop {
         hit_count += page.len();
-        let cursor =
-            page.last().filter(|_| arguments.has_next_page(page.len(), hit_count)).map(|hit| hit.sort);
+        let source_bytes: usize = page.iter().map(|hit| hit.source.get().len()).sum();
+        let next_page_size = (MAX_PAGE_BYTES / 2 * page.len() / source_bytes.max(1)).clamp(1, PAGE_SIZE);
+        let cursor = page
+            .last()
+            .filter(|_| arguments.has_next_page(&request, page.len(), hit_count))
+            .map(|hit| hit.sort);
         if arguments.is_ascending() && arguments.context == 0 {
             writer.write_hits(&page)?;
         } else {
             hits.append(&mut page);
         }
         let Some(cursor) = cursor else { break };
-        request["size"] = PAGE_SIZE.min(arguments.get_limit() - hit_count).into();
+        request["size"] = next_page_size.min(arguments.get_limit() - hit_count).into();
         request["search_after"] = format_cursor(cursor);
-        page =
-            point_in_time.send_search(request.clone()).await.context("the output is incomplete")?.hits.hits;
+        page = point_in_time.fetch_page(&mut request).await.context("the output is incomplete")?.hits.hits;
     }
     hits.sort_unstable_by_key(|hit| hit.sort);
     match arguments.context {

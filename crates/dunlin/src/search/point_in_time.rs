@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
-use super::SearchResponse;
+use super::{SearchResponse, fetch_page};
 use crate::client::ClusterClient;
 
 /// How long the cluster holds the point in time of a command that was killed or suspended.
@@ -60,8 +60,18 @@ impl PointInTime {
         })
     }
 
-    pub async fn send_search(&self, mut request: Value) -> Result<SearchResponse> {
+    fn attach_id(&self, request: &mut Value) {
         request["pit"] = json!({"id": self.id, "keep_alive": KEEP_ALIVE});
+    }
+
+    /// May lower the `size` of `request`.
+    pub async fn fetch_page(&self, request: &mut Value) -> Result<SearchResponse> {
+        self.attach_id(request);
+        fetch_page(&self.client, &["_search"], "", request).await
+    }
+
+    pub async fn send_search(&self, mut request: Value) -> Result<SearchResponse> {
+        self.attach_id(&mut request);
         self.client.post_json(&["_search"], "", request.to_string()).await
     }
 }
