@@ -111,6 +111,8 @@ impl TimeHistory {
         let is_reliable = !matches!((month, day), (1, ..=7) | (12, 31));
         let (previous_year, previous_month) = self.previous_month.unwrap_or((first_year, month));
         let year = match (self.reliable_month, month - previous_month) {
+            // A late line from before the latest change of year.
+            (_, 11) if previous_year > first_year => previous_year - 1,
             (Some((year, reliable_month)), _) if is_reliable && month >= reliable_month => year,
             (_, ..-6) => previous_year.saturating_add(1),
             // Lines can be slightly out of order at the end of a year.

@@ -300,7 +300,35 @@ impl RecordReader {
         )
     }
 
+    /// Appends an indented object to the open text record. Only after a line with a time is its own time data.
+    fn append_indented_json(&mut self, number: u64, json: &str) -> bool {
+        let has_time_member = || {
+            let members = list_members(json);
+            [TIMESTAMP_FIELD].iter().chain(&TIME_FIELDS).any(|path| find_member(&members, path).is_some())
+        };
+        if !json.starts_with([' ', '\t']) || !self.is_last_dated_line_unindented && has_time_member() {
+            return false;
+        }
+        let (source, message) = (Source::Plain, json.to_owned());
+        let line =
+            TextLine { source, time: None, json_prefix: "", message, json_suffix: "", is_partial: false };
+        self.extend_open_record(number, &line, Instant::now())
+    }
+
+    /// Returns whether `line` continues the open record of its source.
+    fn extend_open_record(&mut self, number: u64, line: &TextLine, read_time: Instant) -> bool {
+        let Some(record) = self.open_records.get_mut(&line.source) else { return false };
+        let is_appended = record.append_line(line, number - self.last_line_number);
+        if is_appended {
+            (record.last_number, record.last_read_time) = (number, read_time);
+        }
+        is_appended
+    }
+
     fn add_json(&mut self, number: u64, json: String) -> Result<(), String> {
+        if self.append_indented_json(number, &json) {
+            return Ok(());
+        }
         self.close_record(&Source::Plain);
         let (time_field, has_format) =
             (self.parser.arguments.time_field.clone(), self.parser.arguments.time_format.is_some());
@@ -385,10 +413,7 @@ impl RecordReader {
 
     fn add_message(&mut self, number: u64, line: TextLine) -> Result<(), String> {
         let read_time = Instant::now();
-        if let Some(record) = self.open_records.get_mut(&line.source)
-            && record.append_line(&line, number - self.last_line_number)
-        {
-            (record.last_number, record.last_read_time) = (number, read_time);
+        if self.extend_open_record(number, &line, read_time) {
             return Ok(());
         }
         self.close_record(&line.source);

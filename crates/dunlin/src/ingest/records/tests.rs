@@ -113,6 +113,15 @@ async fn reads_the_time_of_each_format() {
 }
 
 #[tokio::test]
+async fn joins_indented_json_to_its_text_record() {
+    let event = "2026-01-02 03:04:05 ERROR invalid body:\n  {\"time\":\"2019-01-01T00:00:00Z\"}\n\tat a.B.run(B.java:1)";
+    let text = format!("{event}\n{{\"message\":\"a\"}}\n  {{\"message\":\"b\"}}");
+    assert_eq!(read_field(&text, &[], "message").await, json!([event, "a", "b"]));
+    let text = "banner\n {\"n\":1}\n {\"time\":\"2026-01-02T03:04:05Z\",\"message\":\"a\"}";
+    assert_eq!(read_field(text, &[], "message").await, json!(["banner\n {\"n\":1}", "a"]));
+}
+
+#[tokio::test]
 async fn infers_years_and_applies_overrides() {
     let syslog = "Dec 31 23:59:59 a\nJan  1 00:00:00.5 b\nno time";
     for (text, flags, expected_times) in [
@@ -140,6 +149,16 @@ async fn infers_years_and_applies_overrides() {
             "2025-10-26 02:40:00 a\n2025-10-26 02:39:59 late\n2025-10-26 02:20:00 b\n2025-10-26 02:50:00 c",
             &["--time-zone", "Europe/Paris"],
             &["2025-10-26T00:40:00Z", "2025-10-26T00:39:59Z", "2025-10-26T01:20:00Z", "2025-10-26T01:50:00Z"],
+        ),
+        (
+            "Dec 31 00:00:00 a\nJan  1 00:00:00 b\nDec 30 00:00:00 late\nJan  9 00:00:00 c",
+            &["--year", "2019"],
+            &["2019-12-31T00:00:00Z", "2020-01-01T00:00:00Z", "2019-12-30T00:00:00Z", "2020-01-09T00:00:00Z"],
+        ),
+        (
+            "Dec 20 00:00:00 a\nJan  8 00:00:00 b\nDec 31 00:00:00 late\nJan  9 00:00:00 c",
+            &["--year", "2019"],
+            &["2019-12-20T00:00:00Z", "2020-01-08T00:00:00Z", "2019-12-31T00:00:00Z", "2020-01-09T00:00:00Z"],
         ),
         ("Feb 29 00:00:00 a", &[], &["2024-02-29T00:00:00Z"]),
         (
