@@ -180,7 +180,7 @@ def test_crash_of_the_collector_and_a_disconnect_lose_no_count(cluster: Cluster)
     indexers = cluster.start_nodes("indexer")
     wait_for_table(acme, "keys?h=total.lines", "5")
 
-    # The update of a missing document stores nothing, so only the charge for a disconnect counts it.
+    # The update of a missing document stores nothing, so it is not counted.
     initial_count = indexers[0].read_metric("dunlin_indexer_operations_total")
     store.send_request("PUT /_admin/faults", {"stall_ms": 3_000})
     bulk = format_bulk({"create": {}}, DOCUMENT, {"update": {"_id": "missing"}}, {"doc": DOCUMENT})
@@ -190,7 +190,7 @@ def test_crash_of_the_collector_and_a_disconnect_lose_no_count(cluster: Cluster)
         "the owner has the write",
     )
     acme.connection.close()
-    wait_for_table(administrator, "keys?h=total.lines", "7")
+    wait_for_table(administrator, "keys?h=total.lines", "6")
 
     ledger = store.send_request("GET /dunlin/usage/ledger").body
     cluster.stop_nodes(indexers, signal.SIGKILL)
