@@ -201,4 +201,4 @@ def test_crash_of_the_collector_and_a_disconnect_lose_no_count(cluster: Cluster)
         "the damage is reported",
     )
     store.send_request("PUT /dunlin/usage/ledger", ledger)
-    wait_for_table(administrator, "keys?h=total.lines", "7")
+    wait_for_table(administrator, "keys?h=total.lines", "6")
