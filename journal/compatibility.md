@@ -153,3 +153,17 @@ About 110 query strings as people type them all agreed with OpenSearch. The defe
 | `"doubleValue":"NaN"` in OTLP's JSON | The whole export was refused. |
 | A byte order mark before a document | The line was refused. |
 | `dunlin ingest` of a JSON array or indented JSON | Each line was stored as a fragment of text, with no warning. It is now refused with the `jq` command that converts it. |
+
+## Restoring the cases that had been removed
+
+The generator again has values of `status` inside messages, `minimum_should_match` with `AND`, a lone `*`, sorts by `sum` without an aggregation,
+metrics below a nested `rare_terms`, missing buckets beside deletes, and every spelling of a `term` on an undeclared field.
+
+| Seed | Searches | Unexplained | Equal to the oracle only | Different by the known issue of mixed fields |
+|---|---|---|---|---|
+| 1 | 10,000 | 0 | 44 | 0 |
+| 2 | 10,000 | 0 | 68 | 2 |
+| 3 | 10,000 | 0 | 87 | 5 |
+
+Six REST tests stay listed as differences. Four advance a scroll with its first id, which cannot be told from a retry. One expects a sum to overflow,
+and one expects `.123456789` to sort after `.987`.
