@@ -305,15 +305,17 @@ impl Takeover {
         }
         let (start_time, shard) = (node.get_time(), self.shard);
         let (replays, shards) = (self.open_replays(&head), list_replayed_shards(&node));
-        let recoveries = replays.iter().map(|(replay, target)| replay.recover_records(*target, &shards));
+        let is_head_current = || async { Ok(read_head(&node, shard, true).await?.etag == etag) };
+        let recoveries = replays
+            .iter()
+            .map(|(replay, target)| replay.recover_or_mark_loss(*target, &shards, is_head_current()));
         let load_committed_state = async {
             match committed_state {
                 Some(committed_state) => Ok(committed_state),
                 None => self.load_committed_state(&head).await,
             }
         };
-        let is_head_outdated =
-            || async { read_head(&node, shard, true).await.is_ok_and(|current| current.etag != etag) };
+        let is_head_outdated = || async { is_head_current().await == Ok(false) };
         // The swap would fail too, but a second later.
         let wait_until_outdated = async {
             if !is_head_outdated().await {

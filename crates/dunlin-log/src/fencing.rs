@@ -41,6 +41,7 @@ pub(crate) struct SlotListing {
     pub fences: BTreeSet<u64>,
     /// Of one stripe: whether its seal marker was listed.
     has_seal: bool,
+    pub has_loss_marker: bool,
 }
 
 impl SlotListing {
@@ -55,6 +56,7 @@ impl SlotListing {
     fn add_listing(&mut self, listing: Self) {
         self.data.extend(listing.data);
         self.fences.extend(listing.fences);
+        self.has_loss_marker |= listing.has_loss_marker;
     }
 
     /// The fences of a swept stream show where its data ended.
@@ -220,7 +222,7 @@ pub(crate) async fn list_stripe(
         match layout::parse_key(&object.key) {
             Some(ParsedKey::Slot { slot, .. }) => listing.add_object(slot, object.byte_count),
             Some(ParsedKey::Seal { .. }) => listing.has_seal = true,
-            _ => {}
+            _ => listing.has_loss_marker |= object.key == layout::format_loss_marker_key(stream, stripe),
         }
     }
     Ok(listing)

@@ -12,6 +12,8 @@
 //! 5. Fences and seal markers are never deleted.
 //! 6. A replay starts above position 0 only in a stream that has confirmed a slot. By rules 3 to 5, such a stream
 //!    has a data slot or a fence above slot `WINDOW` for good. One with neither has been lost.
+//! 7. A replay that finds needed objects missing writes a loss marker in each stripe, and no replay passes one. Only
+//!    the operator deletes them, since a partly restored stream looks like a shorter one.
 //!
 //! Slots alternate between two prefixes, the stripes, so that the writer needs only one of them. It may skip a slot,
 //! which equals an upload that never arrives. A stream is sealed once both stripes have a marker, so a probe reads

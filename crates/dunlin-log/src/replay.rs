@@ -11,15 +11,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use dunlin_core::{Environment, Epoch, ErrorKind, MonotonicTime, Result, ShardId, StreamId, format_error};
+use dunlin_core::{
+    Environment, Epoch, Error, ErrorKind, MonotonicTime, Result, ShardId, StreamId, format_error,
+};
 use dunlin_store::{ReadOptions, Store, layout};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::fencing::{SealedStream, SlotListing, list_slots, list_streams, put_fences, seal_stream};
-use crate::format::{self, DecodedRange, RecordHeader};
+use crate::format::{self, DecodedRange, MARKER, RecordHeader};
 use crate::{FencedStream, LogPayload, LogPosition, LogRecord, WINDOW};
 
 /// The bytes being read at once. With more, a slow network would time out every read instead of finishing some.
@@ -52,6 +54,7 @@ type RangeCell = OnceCell<Option<Arc<DecodedRange>>>;
 /// errors and cancellation, so repeated calls make progress however slow the store is.
 pub struct StreamReplay(Mutex<Arc<ReplayProgress>>);
 
+/// Its methods fail with `NotFound` if an object that the target needs is missing.
 struct ReplayProgress {
     environment: Environment,
     store: Store,
@@ -110,8 +113,24 @@ impl StreamReplay {
         target: ReplayTarget,
         other_shards: &[ShardId],
     ) -> Result<RecoveredRecords> {
+        self.recover_or_mark_loss(target, other_shards, async { Ok(false) }).await
+    }
+
+    /// As [`Self::recover_records`], but applies rule 7 of the crate if objects are missing and `is_target_current`
+    /// then yields true. The objects of an outdated `target` may have been truncated.
+    pub async fn recover_or_mark_loss(
+        &self,
+        target: ReplayTarget,
+        other_shards: &[ShardId],
+        is_target_current: impl Future<Output = Result<bool>>,
+    ) -> Result<RecoveredRecords> {
         let progress = self.0.lock().clone();
         let result = progress.recover_records(target, other_shards).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound) && is_target_current.await? {
+            let put_marker = async |key: String| progress.store.put_object(&key, vec![MARKER]).await;
+            try_join_all(progress.list_loss_marker_keys().into_iter().map(put_marker)).await?;
+        }
+        let result = result.map_err(|error| progress.convert_error(error));
         let mut current = self.0.lock();
         // A listing may have been wrong, and an object may be restored, with another size, before the next call.
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt)
@@ -130,7 +149,7 @@ impl StreamReplay {
         other_shards: &[ShardId],
     ) -> Result<Vec<LogRecord>> {
         let progress = self.0.lock().clone();
-        progress.peek_records(target, other_shards).await
+        progress.peek_records(target, other_shards).await.map_err(|error| progress.convert_error(error))
     }
 }
 
@@ -179,24 +198,43 @@ impl ReplayProgress {
 
     async fn peek_records(&self, target: ReplayTarget, other_shards: &[ShardId]) -> Result<Vec<LogRecord>> {
         let listing = self.get_early_listing().await?;
-        self.check_stream_exists(listing, target)?;
         let (slot, byte_count) = listing.get_highest_data_slot();
-        self.read_records(slot, byte_count, target, other_shards).await
+        // Its error comes first, since it names the missing objects.
+        let records = self.read_records(slot, byte_count, target, other_shards).await?;
+        self.check_stream_exists(listing, target).map(|()| records)
     }
 
-    /// Applies rule 6 of the crate. `listing` must have started after `target` was read, or after the seal.
+    fn list_loss_marker_keys(&self) -> Vec<String> {
+        layout::list_stripes(self.stream)
+            .map(|stripe| layout::format_loss_marker_key(self.stream, stripe))
+            .collect()
+    }
+
+    fn convert_error(&self, error: Error) -> Error {
+        if error.kind == ErrorKind::NotFound { self.create_loss_error(&error.message) } else { error }
+    }
+
+    fn create_loss_error(&self, message: &str) -> Error {
+        let keys = self.list_loss_marker_keys().join("] and [");
+        format_error!(Corrupt, "{message}; when that is complete, delete [{keys}]")
+    }
+
+    /// Applies rules 6 and 7 of the crate. `listing` must have started after `target` was read, or after the seal.
     fn check_stream_exists(&self, listing: &SlotListing, target: ReplayTarget) -> Result<()> {
         if target.start == LogPosition::default() || listing.has_held_data() {
-            return Ok(());
+            let message = format!("objects under log-*/{}/ were found missing; restore them", self.stream);
+            return if listing.has_loss_marker { Err(self.create_loss_error(&message)) } else { Ok(()) };
         }
         let prefixes =
             layout::list_stripes(self.stream).map(|stripe| layout::format_stripe_prefix(self.stream, stripe));
-        Err(format_error!(
-            Corrupt,
+        let error = format_error!(
+            NotFound,
             "every log object under {} is missing; restore them, or give up their uncommitted writes by creating [{}] with the 5 bytes `fence`",
             Vec::from_iter(prefixes).join(" and "),
             layout::format_slot_key(self.stream, WINDOW + 1)
-        ))
+        );
+        // Writing the markers again could undo their deletion.
+        Err(if listing.has_loss_marker { self.convert_error(error) } else { error })
     }
 
     /// Its highest data slot has been read, so that slot has held data.
@@ -259,8 +297,8 @@ impl ReplayProgress {
                 (Err(error), None) if !missing_keys.is_empty() => {
                     let named_keys = missing_keys[..missing_keys.len().min(MAX_NAMED_KEY_COUNT)].join(", ");
                     return Err(format_error!(
-                        Corrupt,
-                        "{}; {} missing, newest first: {named_keys}",
+                        NotFound,
+                        "{}; {} missing, newest first: {named_keys}; restore every object of the stream, overwriting fences",
                         error.message,
                         missing_keys.len()
                     ));

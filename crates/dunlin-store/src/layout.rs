@@ -11,6 +11,7 @@
 //! usage/ledger                          usage of every index and API key; compare-and-swap
 //! usage/final/{node}                    last usage counts of a stopped node; immutable
 //! log-{0..3}/{stream}/{slot}            log objects and fences; put-if-absent
+//! log-{0..3}/{stream}/incomplete        loss marker: objects were found missing; deleted by the operator
 //! log-{0..3}/{stream}/sealed            seal marker; sorts after every slot
 //! data-{0..7}/{shard}/{epoch}-{number}  bundles, merged segments, manifest pages; immutable
 //! data-{0..7}/{shard}/{epoch}-{number}.{part}  one part of a split object; immutable
@@ -105,6 +106,10 @@ pub fn format_slot_key(stream: StreamId, slot: u64) -> String {
 
 pub fn format_seal_key(stream: StreamId, stripe: usize) -> String {
     format!("{}sealed", format_stripe_prefix(stream, stripe))
+}
+
+pub fn format_loss_marker_key(stream: StreamId, stripe: usize) -> String {
+    format!("{}incomplete", format_stripe_prefix(stream, stripe))
 }
 
 /// The list prefixes that together hold every data object of `shard`.

@@ -401,6 +401,7 @@ async fn missing_log_object_of_current_head_blocks_takeover_until_restored() {
     for (key, bytes) in keys.iter().zip(objects) {
         cluster.store.put_object(key, vec![bytes]).await.unwrap();
     }
+    crate::missing_objects::delete_loss_markers(&cluster).await;
     cluster.assert_lines(&index, 2).await;
 }
 

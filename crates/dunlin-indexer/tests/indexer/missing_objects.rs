@@ -106,13 +106,48 @@ async fn lost_log_blocks_its_shards_until_it_is_restored_or_given_up() {
         if is_restored {
             for (key, content) in keys.iter().zip(contents) {
                 cluster.store.put_if_absent(key, vec![content]).await.unwrap();
+                cluster.sleep_seconds(20.0).await;
             }
         } else {
             let fence_key = error.message.split(['[', ']']).nth(1).unwrap();
             cluster.store.put_object(fence_key, vec!["fence".into()]).await.unwrap();
         }
+        delete_loss_markers(&cluster).await;
         cluster.assert_lines(&index, if is_restored { 6 } else { committed_count }).await;
     }
+}
+
+pub async fn delete_loss_markers(cluster: &Cluster) {
+    let mut keys = cluster.list_keys("log-");
+    keys.retain(|key| key.ends_with("/incomplete"));
+    cluster.store.delete_objects(&keys).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_waits_for_newest_slots_after_an_older_one_was_found_missing() {
+    let (cluster, index) = (Cluster::start(4, 2, create_short_config()).await, create_index(1, 1));
+    cluster.get_node(0).backend.set_rule(|_, key| key.ends_with("/head").then_some(Fault::Lose));
+    let mut missing_keys = Vec::new();
+    for number in 0..3 {
+        let earlier_keys = cluster.list_keys("log-");
+        cluster.write_documents(&index, &create_lines(number..number + 1)).await;
+        cluster.sleep_seconds(1.5).await;
+        let keys = cluster.list_keys("log-").into_iter();
+        missing_keys.extend(keys.filter(|key| number != 1 && !earlier_keys.contains(key)));
+    }
+    cluster.kill_node(0);
+    let mut contents = Vec::new();
+    for key in &missing_keys {
+        contents.push(cluster.store.get_object(key).await.unwrap().unwrap().bytes);
+    }
+    cluster.store.delete_objects(&missing_keys).await.unwrap();
+    cluster.assign_all_shards(1);
+    for (key, content) in missing_keys.iter().zip(contents) {
+        cluster.sleep_seconds(40.0).await;
+        cluster.store.put_object(key, vec![content]).await.unwrap();
+    }
+    delete_loss_markers(&cluster).await;
+    cluster.assert_lines(&index, 3).await;
 }
 
 /// While a commit uploads its checkpoint, searches build segments beyond its sequence number, which it then includes.
