@@ -2,12 +2,14 @@
 //!
 //! A failed slot is not retried, because the next slot holds its records too. Only when the window is full
 //! is each stripe's highest slot sent again.
+//!
+//! Attempts share the bandwidth, so all may time out although one alone would finish. The first to time out therefore
+//! continues, outside the pacing, until its records are confirmed.
 
 use std::time::Duration;
 
 use dunlin_core::MonotonicTime;
 use dunlin_store::{BackendError, PutCondition, layout};
-use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::format::is_marker;
@@ -19,16 +21,22 @@ use crate::writer::Stream;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// In bytes a second: the transfer rate below which an upload times out.
 const TIMEOUT_RATE: f64 = 100e3;
+/// The same for the one upload that continues: 32 KiB/s, shared with up to five attempts.
+const OVERDUE_TIMEOUT_RATE: f64 = 32_768.0 / 6.0;
 
 pub(crate) async fn run_uploads(stream: &Stream) {
     let environment = &stream.environment;
     let mut attempts = FuturesUnordered::new();
     let mut pending_attempts = Vec::<PendingAttempt>::new();
+    let (mut overdue_uploads, mut overdue_slot) = (FuturesUnordered::new(), 0);
     let mut last_start_time = MonotonicTime::default();
     loop {
         let now = environment.get_monotonic_time();
         let interval = {
             let mut state = stream.state.lock();
+            if overdue_slot <= state.confirmed.slot {
+                overdue_uploads.clear();
+            }
             let oldest_attempt = pending_attempts.iter().find(|attempt| attempt.slot > state.confirmed.slot);
             state.oldest_attempt_time = oldest_attempt.map(|attempt| attempt.start_time);
             compute_upload_interval(&stream.config, &state, &pending_attempts, now)
@@ -49,17 +57,30 @@ pub(crate) async fn run_uploads(stream: &Stream) {
                 byte_count,
                 start_time: now,
             });
-            attempts.push(environment.run_with_timeout(timeout, upload_slot(stream, upload)).map(
-                move |outcome| {
-                    record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
-                    now
-                },
-            ));
+            attempts.push(async move {
+                let mut request = Box::pin(upload_slot(stream, upload));
+                let outcome = environment.run_with_timeout(timeout, &mut request).await;
+                record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
+                let continue_upload = async move {
+                    let timeout = Duration::from_secs_f64(byte_count as f64 / OVERDUE_TIMEOUT_RATE);
+                    if let Some(outcome) = environment.run_with_timeout(timeout, request).await {
+                        record_outcome(stream, slot, now, outcome);
+                    }
+                };
+                (now, slot, outcome.is_none().then_some(continue_upload))
+            });
             continue;
         }
         tokio::select! {
             biased;
-            Some(start_time) = attempts.next() => pending_attempts.retain(|attempt| attempt.start_time != start_time),
+            Some((start_time, slot, overdue_upload)) = attempts.next() => {
+                pending_attempts.retain(|attempt| attempt.start_time != start_time);
+                if let Some(upload) = overdue_upload.filter(|_| overdue_uploads.is_empty()) {
+                    overdue_slot = slot;
+                    overdue_uploads.push(upload);
+                }
+            }
+            Some(()) = overdue_uploads.next() => {}
             () = stream.upload_signal.notified() => {}
             () = async { environment.sleep_until(start_time.unwrap_or(now)).await }, if start_time.is_some() => {}
         }

@@ -1,0 +1,66 @@
+//! A large record is confirmed although concurrent uploads divide a low bandwidth among themselves.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use dunlin_core::{Environment, Epoch, ShardId};
+use dunlin_log::*;
+use dunlin_store::*;
+
+const PACKET_BYTES: usize = 8 << 10;
+
+struct SharedLinkBackend {
+    environment: Environment,
+    memory: MemoryBackend,
+    packet_duration: Duration,
+    /// It is fair, so uploads send their packets in turn.
+    link: tokio::sync::Mutex<()>,
+}
+
+#[async_trait]
+impl StoreBackend for SharedLinkBackend {
+    async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
+        self.memory.get_object(key, range).await
+    }
+
+    async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
+        for _ in 0..body.iter().map(Bytes::len).sum::<usize>() / PACKET_BYTES {
+            let _guard = self.link.lock().await;
+            self.environment.sleep(self.packet_duration).await;
+        }
+        self.memory.put_object(key, body, condition).await
+    }
+
+    async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
+        self.memory.list_page(prefix, start_after).await
+    }
+
+    async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
+        self.memory.delete_objects(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirms_a_large_record_at_a_low_bandwidth() {
+    for (bytes_per_second, timeout_seconds) in [(200e3, 122), (32_768.0, 700)] {
+        let environment = Environment::create_seeded(1);
+        let backend = SharedLinkBackend {
+            environment: environment.clone(),
+            memory: MemoryBackend::new(),
+            packet_duration: Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second),
+            link: Default::default(),
+        };
+        let store = Store::new(environment.clone(), Arc::new(backend));
+        let writer = LogWriter::start(&environment, &store, LogConfig::default(), LogMetrics::default());
+        environment.sleep(Duration::from_secs(5)).await;
+        let start_time = environment.get_monotonic_time();
+        let position = writer.append(ShardId(1), Epoch(1), vec![0; 4_000_000], LogPayload::default());
+        let timeout = Duration::from_secs(timeout_seconds);
+        let result = environment.run_with_timeout(timeout, writer.wait_until_durable(position)).await;
+        println!("{bytes_per_second} B/s: {:?}", environment.get_monotonic_time() - start_time);
+        assert_eq!(result, Some(Ok(())), "{bytes_per_second} B/s");
+    }
+}
