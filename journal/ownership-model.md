@@ -32,7 +32,7 @@ claim. With that step added, the first two rows have 376,635 and 1,753,442 state
 and the step counts below were not run again.
 
 With two stripes a listing is no longer in slot order, so the model now reads the stripes' pages in any order. The first two rows then have 1,061,224 and 13,809,470 states and
-no violation; the second runs only with `--ignored`. Listing one stripe alone loses a write in 19 steps. A stream with one of its two markers needs no state: a probe may read the other stripe, so it is unsealed.
+no violation. Listing one stripe alone loses a write in 19 steps. A stream with one of its two markers needs no state: a probe may read the other stripe, so it is unsealed.
 
 Each of twelve rules was then removed in turn. Every removal violates a property:
 

@@ -44,11 +44,15 @@ fn truncation_by_other_shards_loses_no_acknowledged_record() {
 }
 
 #[test]
+fn truncation_of_a_full_window_in_two_stripes_loses_no_acknowledged_record() {
+    check_protocol([4, 0, 0], 3, 2);
+}
+
+#[test]
 #[ignore = "takes several minutes of CPU time"]
 fn larger_models_lose_no_acknowledged_record() {
     check_protocol([4, 1, 0], 0, 1);
     check_protocol([4, 1, 0], 3, 1);
-    check_protocol([4, 0, 0], 3, 2);
     check_protocol([2, 1, 1], 0, 2);
 }
 
