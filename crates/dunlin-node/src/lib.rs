@@ -18,6 +18,7 @@ use dunlin_router::Router;
 use dunlin_searcher::{SearchClient, Searcher, SearcherConfig};
 use dunlin_store::{GatedBackend, MissingListAction, Store, StoreBackend};
 use dunlin_usage::UsageService;
+pub use dunlin_usage::read_ledger_object;
 pub use metric_totals::MetricTotalsRequest;
 use store_checks::StoreChecks;
 

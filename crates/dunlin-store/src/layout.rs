@@ -8,6 +8,7 @@
 //! meta/store-id                         in each store of `--store`: its random id; put-if-absent
 //! meta/store-list                       in each store: the ids of all, in order; put-if-absent
 //! meta/checks/{seconds}-{random}        temporary object of a start-up check
+//! meta/ledger-marker                    the usage ledger has existed; constant content
 //! usage/ledger                          usage of every index and API key; compare-and-swap
 //! usage/final/{node}                    last usage counts of a stopped node; immutable
 //! log-{0..3}/{stream}/{slot}            log objects and fences; put-if-absent
@@ -40,6 +41,7 @@ pub const STORE_ID_KEY: &str = "meta/store-id";
 pub const STORE_LIST_KEY: &str = "meta/store-list";
 pub const CHECKS_PREFIX: &str = "meta/checks/";
 pub const USAGE_LEDGER_KEY: &str = "usage/ledger";
+pub const LEDGER_MARKER_KEY: &str = "meta/ledger-marker";
 pub const FINAL_USAGE_PREFIX: &str = "usage/final/";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -9,8 +9,8 @@ use dunlin_catalog::CatalogClient;
 use dunlin_cluster::{ClusterState, Member, RpcServer};
 use dunlin_core::{Day, Error, HashMap, HashSet, IndexUuid, NodeId, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
-use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, ParsedKey, USAGE_LEDGER_KEY};
-use dunlin_store::{ETag, Store, SwapOutcome};
+use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, LEDGER_MARKER_KEY, ParsedKey, USAGE_LEDGER_KEY};
+use dunlin_store::{ETag, Store, StoredObject, SwapOutcome};
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -50,6 +50,8 @@ pub(crate) struct Collector {
     /// The nodes that had final batches in the last listing, and whether `stored_ledger` is known to have them.
     stopped_nodes: HashMap<NodeId, bool>,
     _deletion_task: Option<TaskGuard>,
+    /// Writes the ledger marker. It starts once a ledger is known to be stored.
+    marker_task: Option<TaskGuard>,
     size_meter: SizeMeter,
     preview_state: Arc<Mutex<PreviewState>>,
     rotation: usize,
@@ -66,6 +68,21 @@ type RoundResult = Result<Arc<HashSet<NodeId>>>;
 
 fn create_not_loaded_error() -> Error {
     format_error!(NotOwner, "the indexer has not loaded it yet")
+}
+
+/// Returns `None` if no ledger has been stored yet, and fails with `Corrupt` if it has been lost.
+pub async fn read_ledger_object(store: &Store) -> Result<Option<StoredObject>> {
+    let object = store.get_object(USAGE_LEDGER_KEY).await?;
+    if object.is_some() || store.get_object(LEDGER_MARKER_KEY).await?.is_none() {
+        return Ok(object);
+    }
+    // A collector may have created it since the first read.
+    store.get_object(USAGE_LEDGER_KEY).await?.map(Some).ok_or_else(|| {
+        format_error!(
+            Corrupt,
+            "[{USAGE_LEDGER_KEY}] is missing; restore it, or delete [{LEDGER_MARKER_KEY}] to restart all counts from 0"
+        )
+    })
 }
 
 impl Round {
@@ -106,6 +123,7 @@ impl Collector {
             listed_topology_version: None,
             stopped_nodes: HashMap::default(),
             _deletion_task: None,
+            marker_task: None,
             size_meter: SizeMeter::new(node.clone(), catalog.clone()),
             preview_state: preview_state.clone(),
             rotation: 0,
@@ -176,7 +194,7 @@ impl Collector {
     }
 
     async fn load_ledger(&self) -> Result<(Arc<Ledger>, Option<ETag>)> {
-        let Some(object) = self.store.get_object(USAGE_LEDGER_KEY).await? else {
+        let Some(object) = read_ledger_object(&self.store).await? else {
             return Ok(Default::default());
         };
         let entry_count = object.bytes.len() / ENCODED_BYTES_PER_ENTRY;
@@ -227,6 +245,14 @@ impl Collector {
         self.preview_state.lock().ledger = ledger.clone();
         if is_current {
             self.preview_state.lock().update_time = self.node.environment.get_monotonic_time();
+        }
+        if etag.is_some() && self.marker_task.is_none() {
+            let (store, environment) = (self.store.clone(), self.node.environment.clone());
+            self.marker_task = Some(self.node.environment.spawn_guarded_task(async move {
+                while store.put_object(LEDGER_MARKER_KEY, vec!["created".into()]).await.is_err() {
+                    environment.sleep(COLLECTION_INTERVAL).await;
+                }
+            }));
         }
         self.stored_ledger = Some((ledger, etag));
         if !read_nodes.is_empty() {

@@ -28,7 +28,7 @@ use dunlin_protocol::Rpc;
 use dunlin_store::{Store, layout};
 use tokio::sync::OnceCell;
 
-pub use self::collector::COLLECTION_INTERVAL;
+pub use self::collector::{COLLECTION_INTERVAL, read_ledger_object};
 use self::collector::{Collector, find_collector};
 use self::ledger::FINAL_BATCHES_FORMAT;
 use self::messages::{FlushRequest, QuotaTableRequest};

@@ -43,6 +43,7 @@ pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
         report.pending_deletion_keys.len(),
         report.unreferenced_keys.len()
     );
+    report.errors.extend(dunlin_node::read_ledger_object(&store).await.err());
     let (record_count, log_errors) = dunlin_indexer::verify_logs(&environment, &store).await?;
     println!("{record_count} log records await a commit");
     report.errors.extend(log_errors.into_iter().chain(list_error));

@@ -8,8 +8,9 @@ use std::time::Duration;
 use cluster::{Cluster, KEY_ID};
 use dunlin_cluster::MemoryNetwork;
 use dunlin_core::{Environment, ErrorKind};
-use dunlin_store::{LatencyProfile, MemoryBackend};
-use dunlin_usage::{COLLECTION_INTERVAL, KeyQuota, QuotaAmounts};
+use dunlin_store::layout::{LEDGER_MARKER_KEY, USAGE_LEDGER_KEY};
+use dunlin_store::{LatencyProfile, MemoryBackend, PutCondition, StoreBackend};
+use dunlin_usage::{COLLECTION_INTERVAL, KeyQuota, QuotaAmounts, UsageRequest};
 
 async fn start_cluster(seed: u64, node_count: u64) -> (Cluster, MemoryNetwork, MemoryBackend) {
     let network = MemoryNetwork::new();
@@ -53,7 +54,7 @@ async fn counts_each_line_once_through_two_collectors_outages_partitions_and_sto
         (0..3).for_each(|index| cluster.publish_state(index, 0));
         wait_for_rounds(&cluster, 12).await;
         assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, expected_count, "seed {seed}");
-        assert_eq!(backend.list_keys(), ["usage/ledger"], "seed {seed}");
+        assert_eq!(backend.list_keys(), ["meta/ledger-marker", "usage/ledger"], "seed {seed}");
     }
 }
 
@@ -125,4 +126,27 @@ async fn daily_quota_sums_all_nodes_while_the_ledger_cannot_be_written() {
         cluster.nodes[0].environment.sleep(Duration::from_secs(1)).await;
     }
     assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_ledger_is_an_error_until_it_is_restored_or_given_up() {
+    for (is_restored, expected_count) in [(true, 5), (false, 2)] {
+        let (cluster, _, backend) = start_cluster(1, 3).await;
+        cluster.nodes[2].record_lines(0..3);
+        wait_for_rounds(&cluster, 3).await;
+        let ledger = backend.get_object(USAGE_LEDGER_KEY, None).await.unwrap().bytes;
+        backend.delete_objects(&[USAGE_LEDGER_KEY.to_owned()]).await.unwrap();
+        cluster.nodes[2].record_lines(0..2);
+        wait_for_rounds(&cluster, 6).await;
+        let request = UsageRequest::Keys(vec![KEY_ID.to_owned()]);
+        let error = cluster.nodes[2].usage.fetch_usage(&request).await.unwrap_err();
+        assert!(error.message.contains(LEDGER_MARKER_KEY), "{error}");
+        if is_restored {
+            backend.put_object(USAGE_LEDGER_KEY, vec![ledger], PutCondition::IfAbsent).await.unwrap();
+        } else {
+            backend.delete_objects(&[LEDGER_MARKER_KEY.to_owned()]).await.unwrap();
+        }
+        wait_for_rounds(&cluster, 3).await;
+        assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, expected_count);
+    }
 }
