@@ -1,7 +1,7 @@
 """After a shard has been given up, a later drain of an indexer restarts no node and fails no request.
 
-Trigger: the indexer is stopped, and shard 1 is given up as the manual says, by deleting its head, its claim
-marker and its data objects. The coordinator and the searcher keep running. The cluster is green again. The
+Trigger: the indexer is stopped, and shard 1 is given up while it has no data, by deleting its head and its
+claim marker. The coordinator and the searcher keep running. The cluster is green again. The
 indexer is later replaced by a new one, with a drain, while a client writes and searches.
 Control: nothing is deleted.
 """

@@ -1,7 +1,8 @@
 """After a shard is given up as docs/storage.md describes, searches return the documents written since then.
 
 Trigger: a searcher has cached a segment of the shard. The shard's head is lost, and the operator deletes its
-claim marker and its data objects. Control: the searcher restarts after the shard is given up.
+data objects and writes `discard` to its claim marker.
+Control: the searcher restarts after the shard is given up.
 """
 
 import time
@@ -28,8 +29,9 @@ def check_behaviour(is_control: bool) -> tuple[bool, str]:
         indexer.stop_process()
         data_keys = [key for key in bucket.list_keys("data-") if key.split("/")[1] != "00000"]
         (shard,) = {key.split("/")[1] for key in data_keys}
-        for key in [f"meta/shards/{shard}/head", f"meta/claims/{shard}", *data_keys]:
+        for key in [f"meta/shards/{shard}/head", *data_keys]:
             bucket.delete_object(key)
+        bucket.put_object(f"meta/claims/{shard}", b"discard")
         start_nodes([indexer])
         if is_control:
             searcher.stop_process()

@@ -5,7 +5,10 @@
 //! so it also covers data that is only in the log or in the head.
 //!
 //! A bucket of 0.3.0, or a copy without `meta/`, has no markers. The log is therefore searched too until the catalog's
-//! shard has its marker, which is written only after those of all shards in the log.
+//! shard has its marker, which is written only after those of all shards in the log. Afterwards a node searches it once,
+//! for shards that have lost their marker too. The cluster state shows any ownership that starts later.
+
+use std::collections::BTreeSet;
 
 use dunlin_core::{Error, Result, ShardId, format_error};
 use dunlin_log::list_logged_shards;
@@ -13,11 +16,17 @@ use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{ReadOptions, Store, StoredObject};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::OnceCell;
 
 use crate::node::Node;
 
 const CLAIM_MARKER: &str = "claimed";
+/// An operator overwrites a claim marker with this to give up the shard's log records.
+const DISCARD_MARKER: &str = "discard";
 const CONCURRENT_PUT_COUNT: usize = 64;
+
+/// The shards that the log had when this node first found a shard without a head.
+pub(crate) type LoggedShardCache = OnceCell<BTreeSet<ShardId>>;
 
 /// The head of `shard` must exist.
 pub(crate) async fn write_claim_marker(node: &Node, shard: ShardId) {
@@ -50,22 +59,22 @@ pub(crate) fn create_missing_head_error(shard: ShardId, trace: &str) -> Error {
 
 /// Returns `None` for a new shard, and fails with `Corrupt` if the head has been lost.
 pub(crate) async fn read_head_object(
-    store: &Store,
+    node: &Node,
     shard: ShardId,
     options: ReadOptions,
 ) -> Result<Option<StoredObject>> {
-    let key = layout::format_head_key(shard);
+    let (store, key) = (&node.store, layout::format_head_key(shard));
     if let Some(object) = store.get_object_with_options(&key, options).await? {
         return Ok(Some(object));
     }
-    let Some(trace) = find_trace(store, shard).await? else { return Ok(None) };
+    let Some(trace) = find_trace(node, shard).await? else { return Ok(None) };
     // Another node may have claimed the shard since the first read.
     store.get_object(&key).await?.map(Some).ok_or_else(|| create_missing_head_error(shard, &trace))
 }
 
 /// Nothing is written to any shard before the catalog has an index, so all data is a trace of the catalog's shard.
-async fn find_trace(store: &Store, shard: ShardId) -> Result<Option<String>> {
-    let is_catalog = shard == ShardId::CATALOG;
+async fn find_trace(node: &Node, shard: ShardId) -> Result<Option<String>> {
+    let (store, is_catalog) = (&node.store, shard == ShardId::CATALOG);
     let list_data = |prefix: String| async move {
         let prefix = if is_catalog { format!("{}/", layout::get_rate_prefix(&prefix)) } else { prefix };
         store.list_page(&prefix, None).await
@@ -74,10 +83,14 @@ async fn find_trace(store: &Store, shard: ShardId) -> Result<Option<String>> {
     let find_marker_or_record = async {
         // Read first: if it exists, so does the marker of every shard in the log.
         let are_markers_complete = has_claim_marker(store, ShardId::CATALOG).await?;
-        let has_marker =
-            if is_catalog { are_markers_complete } else { has_claim_marker(store, shard).await? };
-        if has_marker || are_markers_complete {
-            return Ok(has_marker.then(|| layout::format_claim_key(shard)));
+        let key = layout::format_claim_key(shard);
+        if let Some(marker) = store.get_object(&key).await? {
+            return Ok((marker.bytes.trim_ascii() != DISCARD_MARKER.as_bytes()).then_some(key));
+        }
+        if are_markers_complete
+            && !node.logged_shards.get_or_try_init(|| list_logged_shards(store)).await?.contains(&shard)
+        {
+            return Ok(None);
         }
         let mut logged_shards = list_logged_shards(store).await?.into_iter();
         Ok(logged_shards.find(|&logged| is_catalog || logged == shard).map(describe_log_trace))

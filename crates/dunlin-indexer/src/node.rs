@@ -22,6 +22,7 @@ use crate::build_limiter::BuildLimiter;
 use crate::clock::RetentionClock;
 use crate::field_sampler::FieldSampler;
 use crate::metrics::Metrics;
+use crate::missing_head::LoggedShardCache;
 use crate::recovery::Recovery;
 use crate::segment_storage::SegmentStorage;
 use crate::shard::Shard;
@@ -76,6 +77,7 @@ pub(crate) struct Node {
     pub lookup_permits: [Semaphore; 256],
     pub field_sampler: Arc<FieldSampler>,
     pub recovery: Recovery,
+    pub logged_shards: LoggedShardCache,
     /// The shards whose history could not be loaded. They are claimed only with their whole manifest.
     pub damaged_histories: Mutex<BTreeSet<ShardId>>,
     pub is_draining: AtomicBool,
@@ -133,6 +135,7 @@ impl Node {
                 Semaphore::new(LOOKUP_IDS_PER_CORE * environment.get_core_count())
             }),
             field_sampler: Arc::default(),
+            logged_shards: LoggedShardCache::new(),
             recovery: Recovery::default(),
             damaged_histories: Mutex::default(),
             config,

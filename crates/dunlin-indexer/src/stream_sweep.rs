@@ -23,7 +23,7 @@ async fn list_named_streams(node: &Node) -> Result<BTreeSet<StreamId>> {
     // A listed head that then reads as missing is decoded as one that was never swapped.
     heads.iter().filter(|head| head.swap_count > 0).for_each(|head| _ = unread_shards.remove(&head.shard));
     for shard in unread_shards {
-        let stored = read_head_object(&node.store, shard, ReadOptions::default()).await?;
+        let stored = read_head_object(node, shard, ReadOptions::default()).await?;
         heads.push(Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?);
     }
     Ok(heads.iter().flat_map(|head| &head.streams).map(|reference| reference.stream).collect())

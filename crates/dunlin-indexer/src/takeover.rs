@@ -171,7 +171,7 @@ async fn wait_while_expected(node: &Node, shard: ShardId) {
 async fn read_head(node: &Node, shard: ShardId, is_duplicated: bool) -> Result<ObtainedHead> {
     let options = ReadOptions { is_duplicated, ..ReadOptions::default() };
     let served_epoch = node.membership.get_state().shard_epochs.get(&shard).copied().unwrap_or_default();
-    let stored = read_head_object(&node.store, shard, options).await?;
+    let stored = read_head_object(node, shard, options).await?;
     let head = Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?;
     // The nodes have cached views and catalog entries that this head's history lacks.
     if head.epoch < served_epoch {
