@@ -1,15 +1,9 @@
 """One changed byte in the catalog's entry of one index leaves the other indexes usable.
 
 Trigger: one byte changes in each object of shard 0 that holds the name of the index `damaged`, and the
-nodes restart. The shard's takeover is then blocked; for shard 0 that stops every index.
+nodes restart.
 The control changes nothing.
-
-Cause: all entries share one checksummed object, and `CatalogState::decode_entries`
-(dunlin-catalog/src/service/ state.rs) fails at the first bad entry. There is no second copy, and no tool
-that rebuilds it.
 """
-
-# Expected failure: depends on timing
 
 import re
 import time

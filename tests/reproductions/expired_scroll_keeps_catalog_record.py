@@ -1,6 +1,6 @@
 """The catalog deletes the record of an expired scroll without a request of its key, and keeps that of a live one.
 
-Trigger: one scroll expires after 45 s and another stays open. The records are counted in the shards' heads.
+Trigger: one scroll expires after 45 s and another stays open. The records are counted in the catalog's head.
 Control: the client clears the first scroll.
 """
 
@@ -18,7 +18,8 @@ TIMEOUT_SECONDS = 300
 
 
 def count_records(bucket: Bucket) -> int:
-    return sum(bucket.get_object(key).count(RECORD_MAGIC) for key in bucket.list_keys("meta/shards/"))
+    """The catalog's head holds each record twice."""
+    return bucket.get_object("meta/shards/00000/head").count(RECORD_MAGIC) // 2
 
 
 def check_behaviour(is_control: bool) -> Any:

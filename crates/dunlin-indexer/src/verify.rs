@@ -21,6 +21,7 @@ use crate::format::entry::{Key, Segment, Value, decode_deleted_rows};
 use crate::format::format_object_key;
 use crate::format::head::{Head, read_each_head};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
+use crate::format::redundancy::select_record;
 use crate::missing_head::{create_missing_head_error, describe_log_trace};
 
 const CONCURRENT_READ_COUNT: usize = 8;
@@ -145,6 +146,16 @@ async fn verify_shard(
     let mut pages = PageCache::default();
     fetch_pages(store, head, &mut pages).await?;
     let manifest = Manifest::decode(head, &pages)?;
+    if head.shard == ShardId::CATALOG {
+        for key in head.pages.iter().copied().map(format_key).chain([layout::format_head_key(head.shard)]) {
+            if store.get_object(&key).await?.is_some_and(|stored| select_record(head.shard, &stored.bytes).1)
+            {
+                report
+                    .errors
+                    .push(format_error!(Corrupt, "{key} is readable, but one of its two copies is damaged"));
+            }
+        }
+    }
     report.referenced_keys.extend(manifest.list_checkpoints().map(|(object, _)| format_key(object)));
     for stored in fetch_checkpoints(store, head.shard, &manifest).await? {
         let buffers = stored.decode(head.shard)?.buffers;

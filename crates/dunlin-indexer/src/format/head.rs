@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arrival_history::ArrivalHistory;
 use super::entry::Change;
+use super::redundancy::{add_redundancy, select_record};
 
 /// Raise the version with that of any object that a head can reference, so that earlier releases refuse the shard.
 const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 4 };
@@ -61,13 +62,14 @@ pub(crate) struct Head {
 
 impl Head {
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        HEAD_FORMAT.encode_record(&(self, self.ownership_lease, &self.arrival_history)).map(Bytes::from)
+        let record = HEAD_FORMAT.encode_record(&(self, self.ownership_lease, &self.arrival_history))?;
+        Ok(add_redundancy(self.shard, record).into())
     }
 
     /// A shard without a head object is empty and released.
     pub(crate) fn decode(shard: ShardId, bytes: Option<&Bytes>) -> Result<Self> {
         let Some(bytes) = bytes else { return Ok(Self { shard, ..Self::default() }) };
-        let key = layout::format_head_key(shard);
+        let (key, (bytes, _)) = (layout::format_head_key(shard), select_record(shard, bytes));
         let decoded = HEAD_FORMAT.decode_record(bytes).or_else(|error| {
             let decode_version_1 = |_| {
                 let head = RecordFormat { version: 1, ..HEAD_FORMAT }.decode_record(bytes);

@@ -10,6 +10,7 @@ pub(crate) mod manifest_writer;
 mod mapping_table;
 mod page;
 pub(crate) mod record;
+pub(crate) mod redundancy;
 pub(crate) mod tombstone_group;
 
 use dunlin_core::ShardId;

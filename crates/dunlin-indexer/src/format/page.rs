@@ -11,9 +11,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::entry::{Key, Value};
 use super::format_object_key;
 use super::head::Head;
+use super::redundancy::{add_redundancy, select_record};
 
-/// Version 2 adds the entries of [`super::mapping_table`], and references to mappings.
-const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 2 };
+/// Version 2 adds the entries of [`super::mapping_table`], and references to mappings. Version 3 adds [`super::redundancy`].
+const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 3 };
 const CONCURRENT_READ_COUNT: usize = 128;
 /// One of the catalog's pages may have 8 MiB.
 const CONCURRENT_CATALOG_READ_COUNT: usize = 32;
@@ -95,7 +96,7 @@ impl Page {
     pub fn encode(shard: ShardId, object: ObjectId, entries: &[(Key, Value)]) -> Result<Self> {
         let content = encode_message(entries)?;
         let compressed = Bytes::from(lz4_flex::compress_prepend_size(&content));
-        let bytes = PAGE_FORMAT.encode_record(&((shard, object), compressed))?;
+        let bytes = add_redundancy(shard, PAGE_FORMAT.encode_record(&((shard, object), compressed))?);
         Self::new(object, &bytes, content.len(), entries)
             .ok_or_else(|| format_error!(Internal, "a manifest page of shard {shard} has no entry"))
     }
@@ -104,7 +105,7 @@ impl Page {
     pub fn decode(shard: ShardId, object: ObjectId, bytes: &[u8]) -> Result<(Self, Entries)> {
         let decode_page = || {
             let (name, compressed): ((ShardId, ObjectId), Bytes) =
-                PAGE_FORMAT.decode_compatible_record(1, bytes)?;
+                PAGE_FORMAT.decode_compatible_record(1, select_record(shard, bytes).0)?;
             let content = lz4_flex::decompress_size_prepended(&compressed)
                 .map_err(|error| format_error!(Corrupt, "cannot decompress the manifest page: {error}"))?;
             let mut entries: Entries = decode_message(&content)?;

@@ -37,6 +37,26 @@ async fn lost_head_keeps_data_that_is_only_in_the_log() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn log_shows_a_shard_without_head_and_claim_marker_unless_it_is_discarded() {
+    for is_discarded in [false, true] {
+        let (cluster, index) = (Cluster::start(1, 2, create_short_config()).await, create_index(1, 1));
+        cluster.get_node(0).backend.set_rule(|_, key| key.starts_with("data-").then_some(Fault::Lose));
+        cluster.write_documents(&index, &create_lines(0..3)).await;
+        let marker_key = layout::format_claim_key(ShardId(1));
+        if is_discarded {
+            cluster.kill_node(0);
+            cluster.store.delete_objects(&[layout::format_head_key(ShardId(1))]).await.unwrap();
+            cluster.store.put_object(&marker_key, vec!["discard\n".into()]).await.unwrap();
+            cluster.assign_all_shards(1);
+            cluster.write_documents(&index, &create_lines(0..1)).await;
+        } else {
+            check_lost_head(&cluster, ShardId(1), &[marker_key], 0.0).await;
+        }
+        cluster.assert_lines(&index, if is_discarded { 1 } else { 3 }).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_head_is_detected_in_a_bucket_without_claim_markers() {
     for (shard, is_committed, claim_delay_seconds) in [
         (ShardId(1), true, 0.0),
@@ -175,4 +195,32 @@ async fn keeps_new_writes_after_giving_up_a_log_whose_records_are_partly_committ
     cluster.write_document(&index, create_put("new", "{}")).await.unwrap();
     cluster.restart_all_nodes().await;
     assert!(cluster.list_documents(&index).await.contains_key("new"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalog_shard_is_served_with_a_damaged_byte_in_its_head_and_each_page() {
+    for offset_percent in [0, 40, 90] {
+        let cluster = Cluster::start(6, 1, create_short_config()).await;
+        let indexes: Vec<_> = (1..30).map(|uuid| create_index(uuid, 0)).collect();
+        for index in &indexes {
+            cluster.write_documents(index, &create_lines(0..1)).await;
+        }
+        cluster.sleep_seconds(10.0).await;
+        cluster.kill_node(0);
+        cluster.sleep_seconds(2.0).await;
+        let mut damaged_count = 0;
+        for key in verify_store(&cluster.store).await.unwrap().referenced_keys {
+            let mut content = cluster.store.get_object(&key).await.unwrap().unwrap().bytes.to_vec();
+            if key.contains("/00000/") && (content.starts_with(b"DLHD") || content.starts_with(b"DLMP")) {
+                let offset = content.len() * offset_percent / 100;
+                content[offset] ^= 1;
+                cluster.store.put_object(&key, vec![content.into()]).await.unwrap();
+                damaged_count += 1;
+            }
+        }
+        assert!(damaged_count > 1, "shard 0 has no page");
+        assert_eq!(verify_store(&cluster.store).await.unwrap().errors.len(), damaged_count);
+        cluster.restart_all_nodes().await;
+        cluster.assert_lines(&indexes[0], 1).await;
+    }
 }
