@@ -332,6 +332,18 @@ impl Takeover {
             Err(error) if !error.kind.is_transient() && is_head_outdated().await => return Ok(None),
             result => result?,
         };
+        let served_epoch = node.membership.get_state().shard_epochs.get(&shard).copied();
+        // As in `read_head`, the nodes have cached what the log held. The restart clears `served_epoch`, and the
+        // next owner's stream is not emptied.
+        let is_served_log_lost = (head.streams.iter().zip(&recoveries))
+            .any(|(reference, recovery)| recovery.is_emptied && Some(reference.epoch) == served_epoch);
+        if is_served_log_lost {
+            if !is_head_current().await? {
+                return Ok(None);
+            }
+            tracing::error!(%shard, "the log of a shard was given up");
+            return Err(node.membership.get_lineage().restart_history(&node.store).await);
+        }
         let replay_time = node.get_time();
         let sealed_time = recoveries.iter().map(|recovery| recovery.sealed_time).max();
         let [acknowledgement_time, lease_end] = [ACKNOWLEDGEMENT_LEASE, head.ownership_lease]

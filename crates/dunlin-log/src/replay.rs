@@ -45,6 +45,8 @@ pub struct RecoveredRecords {
     pub sealed_time: MonotonicTime,
     /// In order. They may include records that were never acknowledged.
     pub records: Vec<LogRecord>,
+    /// Whether the stream has held data and has none left. If a current head needs it, an operator has given it up.
+    pub is_emptied: bool,
 }
 
 /// `None` is an object that was deleted.
@@ -187,7 +189,8 @@ impl ReplayProgress {
                     target,
                     other_shards,
                 );
-                Ok(RecoveredRecords { sealed_time: fenced.sealed_time, records: records.await? })
+                let is_emptied = fenced.highest_data_slot == 0 && target.start > LogPosition::default();
+                Ok(RecoveredRecords { sealed_time: fenced.sealed_time, records: records.await?, is_emptied })
             };
             let (slot, byte_count) = sealed.listing.get_highest_data_slot();
             run_with_prefetch(read_fenced_records, self.read_records(slot, byte_count, target, other_shards))
