@@ -16,13 +16,14 @@ use dunlin_core::{Environment, Error, NodeId, Result, TaskGuard};
 use dunlin_indexer::{Indexer, IndexerConfig};
 use dunlin_router::Router;
 use dunlin_searcher::{SearchClient, Searcher, SearcherConfig};
-use dunlin_store::{GatedBackend, MissingListAction, Store, StoreBackend};
+use dunlin_store::{GatedBackend, MissingListAction, Store, StoreBackend, StoreGenerations};
 use dunlin_usage::UsageService;
 pub use dunlin_usage::read_ledger_object;
 pub use metric_totals::MetricTotalsRequest;
 use store_checks::StoreChecks;
 
 const STORE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const FINAL_ADVANCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -63,6 +64,7 @@ pub struct Node {
     role: Role,
     store: Store,
     gate: Arc<GatedBackend>,
+    generations: Arc<StoreGenerations>,
     deferred_store_checks: OnceLock<Vec<TaskGuard>>,
     server: RpcServer,
     membership: Membership,
@@ -81,8 +83,9 @@ impl Node {
         let NodeConfig { role, http_address, .. } = config;
         let (node_id, lineage) = (NodeId(environment.generate_random_u64()), Lineage::default());
         let gate = Arc::new(GatedBackend::new(resources.store_backend));
+        let generations = Arc::new(StoreGenerations::new(environment, &*gate));
         let store_backend = match role {
-            Role::Indexer => lineage.guard_backend(environment, gate.clone()),
+            Role::Indexer => lineage.guard_backend(environment, gate.clone(), generations.clone()),
             Role::Coordinator | Role::Searcher => gate.clone(),
         };
         let store = Store::new(environment.clone(), store_backend);
@@ -146,6 +149,7 @@ impl Node {
             role,
             store,
             gate,
+            generations,
             deferred_store_checks: OnceLock::new(),
             server,
             membership,
@@ -189,6 +193,7 @@ impl Node {
                 role: self.role,
                 store: self.store.clone(),
                 gate: self.gate.clone(),
+                generations: self.generations.clone(),
                 membership: self.membership.clone(),
                 list,
             };
@@ -234,6 +239,14 @@ impl Node {
             tracing::warn!(%error, "the last usage counts of this node may be lost");
         }
         self.membership.leave().await;
+        // A copy from before this indexer's last writes becomes outdated.
+        if self.role == Role::Indexer && self.deferred_store_checks.get().is_some() {
+            let indexes = self.generations.list_indexes().into_iter();
+            let advances: Vec<_> = indexes.map(|index| self.generations.advance_generation(index)).collect();
+            self.environment
+                .run_with_timeout(FINAL_ADVANCE_TIMEOUT, futures::future::join_all(advances))
+                .await;
+        }
         if let RoleService::Coordinator(coordinator) = self.service {
             coordinator.resign().await;
         }

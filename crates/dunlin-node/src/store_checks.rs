@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use dunlin_cluster::{Membership, Role};
 use dunlin_core::{Environment, Result, TaskGuard, format_error};
-use dunlin_store::{GatedBackend, Store, StoreList};
+use dunlin_store::{GatedBackend, Store, StoreGenerations, StoreList};
 use futures::future::{try_join, try_join_all};
 
 use crate::STORE_RETRY_INTERVAL;
@@ -18,15 +18,17 @@ pub(crate) struct StoreChecks {
     pub role: Role,
     pub store: Store,
     pub gate: Arc<GatedBackend>,
+    pub generations: Arc<StoreGenerations>,
     pub membership: Membership,
     pub list: StoreList,
 }
 
 impl StoreChecks {
-    /// Returns a searcher's tasks that check the stores that do not answer. Fails if a store is misplaced or unsuitable.
+    /// Returns a searcher's tasks that check the stores that do not answer, or an indexer's that advance the generations.
+    /// Fails if a store is misplaced, outdated or unsuitable.
     pub async fn check_stores(&self) -> Result<Vec<TaskGuard>> {
         let run_first_check = async |index| match self.role {
-            Role::Indexer => self.repeat_check(index).await,
+            Role::Indexer => self.repeat_check(index, || self.check_store(index)).await,
             _ => match self.store.limit_optional_request(index, self.check_store(index)).await {
                 Err(error) if error.kind.is_transient() => Ok(()),
                 result => result,
@@ -34,21 +36,37 @@ impl StoreChecks {
         };
         try_join_all(self.gate.list_disabled_stores().into_iter().map(run_first_check).collect::<Vec<_>>())
             .await?;
+        if self.role == Role::Indexer {
+            let indexes = self.generations.list_indexes().into_iter();
+            return try_join_all(indexes.map(|index| self.start_advances(index)).collect::<Vec<_>>()).await;
+        }
         let spawn_check = |index| self.environment.spawn_guarded_task(self.clone().run_deferred_check(index));
         Ok(self.gate.list_disabled_stores().into_iter().map(spawn_check).collect())
     }
 
+    /// It follows the proofs of all stores, since an advance of a copy would make the cluster's store outdated.
+    async fn start_advances(&self, index: usize) -> Result<TaskGuard> {
+        self.repeat_check(index, || self.generations.advance_generation(index)).await?;
+        let (generations, lineage) = (self.generations.clone(), self.membership.get_lineage().clone());
+        let task = async move { lineage.record_divergence(generations.run_advances(index).await) };
+        Ok(self.environment.spawn_guarded_task(task))
+    }
+
     /// After a failure the process restarts, and then exits with the error of its first check.
     async fn run_deferred_check(self, index: usize) {
-        match self.repeat_check(index).await {
+        match self.repeat_check(index, || self.check_store(index)).await {
             Ok(()) => tracing::info!("URL {} of --store has passed its check", index + 1),
             Err(error) => self.membership.get_lineage().record_divergence(error),
         }
     }
 
-    async fn repeat_check(&self, index: usize) -> Result<()> {
+    async fn repeat_check<F: Future<Output = Result<()>>>(
+        &self,
+        index: usize,
+        run_check: impl Fn() -> F,
+    ) -> Result<()> {
         loop {
-            match self.check_store(index).await {
+            match run_check().await {
                 Err(error) if error.kind.is_transient() => {
                     tracing::warn!(%error, "waiting for URL {} of --store", index + 1);
                 }

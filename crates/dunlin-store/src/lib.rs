@@ -21,6 +21,7 @@ mod s3_checksum;
 mod s3_response;
 mod s3_transport;
 mod store;
+mod store_generations;
 mod store_list;
 mod upload_probes;
 
@@ -33,4 +34,5 @@ pub use gated_backend::GatedBackend;
 pub use memory::{LatencyProfile, MemoryBackend};
 pub use s3::{ACCESS_KEY_ID, S3Backend, is_loopback_url};
 pub use store::{CreateOutcome, ReadOptions, Store, SwapOutcome};
+pub use store_generations::{StoreAccess, StoreGenerations};
 pub use store_list::{MissingListAction, StoreList};

@@ -42,7 +42,7 @@ pub struct StoreList(Vec<u64>);
 
 type Endpoint = Arc<dyn StoreBackend>;
 
-fn create_access_error(key: &str, cause: impl std::fmt::Display) -> Error {
+pub(crate) fn create_access_error(key: &str, cause: impl std::fmt::Display) -> Error {
     format_error!(Unavailable, "the check of --store cannot access [{key}]: {cause}")
 }
 
@@ -65,7 +65,7 @@ async fn read_ids(endpoint: &Endpoint, key: &str) -> Result<Option<Vec<u64>>> {
     }
 }
 
-async fn read_store_id(endpoint: &Endpoint) -> Result<Option<u64>> {
+pub(crate) async fn read_store_id(endpoint: &Endpoint) -> Result<Option<u64>> {
     Ok(read_ids(endpoint, STORE_ID_KEY).await?.and_then(|ids| ids.first().copied()))
 }
 

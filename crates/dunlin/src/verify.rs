@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use clap::Args;
 use dunlin_core::Environment;
-use dunlin_store::{MissingListAction, Store};
+use dunlin_store::{MissingListAction, Store, StoreGenerations};
 
 use crate::plain_http::PlainHttpPolicy;
 
@@ -47,6 +47,10 @@ pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
     let (record_count, log_errors) = dunlin_indexer::verify_logs(&environment, &store).await?;
     println!("{record_count} log records await a commit");
     report.errors.extend(log_errors.into_iter().chain(list_error));
+    let generations = StoreGenerations::new(&environment, &**store.get_backend());
+    for index in generations.list_indexes() {
+        report.errors.extend(generations.check_generation(index).await.err());
+    }
     let mut messages = BTreeSet::new();
     report.errors.retain(|error| messages.insert(error.message.clone()));
     report.errors.iter().for_each(|error| eprintln!("{error}"));

@@ -4,6 +4,7 @@
 //! Invariant: after such an interruption no request is sent, and no response is delivered, until a later read of the
 //! leader record has confirmed the [`Lineage`]. Without an interruption it adds no request. If only one of several stores
 //! was down, that holds for the requests to that store, so the log outlasts an outage of the record's store.
+//! Any other store may have been moved meanwhile, so its requests also wait for [`StoreGenerations`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,7 +16,8 @@ use bytes::Bytes;
 use dunlin_core::{Environment, MonotonicTime};
 use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{
-    BackendError, BackendResult, ETag, KeySelection, ListPage, PutCondition, StoreBackend, StoredObject,
+    BackendError, BackendResult, ETag, KeySelection, ListPage, PutCondition, StoreAccess, StoreBackend,
+    StoreGenerations, StoredObject,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -35,6 +37,7 @@ struct GuardedBackend {
     environment: Environment,
     backend: Arc<dyn StoreBackend>,
     lineage: Lineage,
+    generations: Arc<StoreGenerations>,
     state: Mutex<GuardState>,
     read_ended: Notify,
 }
@@ -87,10 +90,14 @@ impl GuardState {
     }
 
     /// Ends the interruptions that were detected no later than `end_time`.
-    fn end_interruptions(&mut self, end_time: MonotonicTime) {
-        let store_times = self.stores.values_mut().map(|store| &mut store.interruption_time);
-        for time in store_times.chain([&mut self.interruption_time]) {
-            time.take_if(|time| *time <= end_time);
+    fn end_interruptions(&mut self, end_time: MonotonicTime, generations: &StoreGenerations) {
+        if self.interruption_time.take_if(|time| *time <= end_time).is_some() {
+            generations.list_indexes().into_iter().for_each(|index| generations.record_interruption(index));
+        }
+        for (&index, store) in &mut self.stores {
+            if store.interruption_time.take_if(|time| *time <= end_time).is_some() {
+                generations.record_interruption(index);
+            }
         }
     }
 }
@@ -101,11 +108,13 @@ impl Lineage {
         &self,
         environment: &Environment,
         backend: Arc<dyn StoreBackend>,
+        generations: Arc<StoreGenerations>,
     ) -> Arc<dyn StoreBackend> {
         Arc::new(GuardedBackend {
             environment: environment.clone(),
             backend,
             lineage: self.clone(),
+            generations,
             state: Mutex::default(),
             read_ended: Notify::new(),
         })
@@ -116,10 +125,11 @@ impl GuardedBackend {
     async fn run_request<T>(
         &self,
         keys: KeySelection<'_>,
+        access: StoreAccess,
         request: impl Future<Output = BackendResult<T>>,
     ) -> BackendResult<T> {
         let store_indexes = self.backend.locate_endpoints(keys);
-        self.wait_for_confirmation(&store_indexes).await?;
+        self.wait_for_access(&store_indexes, access).await?;
         let result = request.await;
         let is_response =
             matches!(result, Ok(_) | Err(BackendError::NotFound | BackendError::PreconditionFailed));
@@ -133,8 +143,23 @@ impl GuardedBackend {
                 _ => {}
             }
         }
-        while is_response && self.wait_for_confirmation(&store_indexes).await.is_err() {}
+        while is_response && self.wait_for_access(&store_indexes, access).await.is_err() {}
         result
+    }
+
+    /// Fails if a read of the record does, or a request for the generation of one of the stores.
+    async fn wait_for_access(&self, store_indexes: &[usize], access: StoreAccess) -> BackendResult<()> {
+        let mut has_waited = false;
+        loop {
+            self.wait_for_confirmation(store_indexes).await?;
+            let mut accesses = store_indexes.iter().map(|&index| self.generations.get_access(index));
+            match accesses.find(|(granted_access, _)| *granted_access < access) {
+                None => return Ok(()),
+                Some((_, Some(error))) if has_waited => return Err(BackendError::Unreachable(error.message)),
+                Some(_) => self.environment.sleep(READ_INTERVAL).await,
+            }
+            has_waited = true;
+        }
     }
 
     /// Fails if a read of the record does.
@@ -144,9 +169,10 @@ impl GuardedBackend {
             let now = self.environment.get_monotonic_time();
             let is_read_due = {
                 let mut state = self.state.lock();
+                state.response_time = state.response_time.max(self.generations.get_response_time());
                 state.record_activity(now);
                 if self.lineage.get_known_version().is_none() {
-                    state.end_interruptions(now);
+                    state.end_interruptions(now, &self.generations);
                     state.record_response(now, store_indexes);
                 } else if self.lineage.get_divergence().is_some() {
                     state.interruption_time = Some(now);
@@ -190,7 +216,7 @@ impl GuardedBackend {
         state.record_activity(now);
         state.read_error = result.err();
         if state.read_error.is_none() {
-            state.end_interruptions(start_time);
+            state.end_interruptions(start_time, &self.generations);
             state.record_response(now, &self.backend.locate_endpoints(KeySelection::Key(COORDINATOR_KEY)));
         }
         self.read_ended.notify_waiters();
@@ -204,20 +230,31 @@ impl StoreBackend for GuardedBackend {
         if key == COORDINATOR_KEY {
             request.await
         } else {
-            self.run_request(KeySelection::Key(key), request).await
+            self.run_request(KeySelection::Key(key), StoreAccess::Read, request).await
         }
     }
 
     async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
-        self.run_request(KeySelection::Key(key), self.backend.put_object(key, body, condition)).await
+        self.run_request(
+            KeySelection::Key(key),
+            StoreAccess::Write,
+            self.backend.put_object(key, body, condition),
+        )
+        .await
     }
 
     async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
-        self.run_request(KeySelection::Prefix(prefix), self.backend.list_page(prefix, start_after)).await
+        self.run_request(
+            KeySelection::Prefix(prefix),
+            StoreAccess::Read,
+            self.backend.list_page(prefix, start_after),
+        )
+        .await
     }
 
     async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
-        self.run_request(KeySelection::Keys(keys), self.backend.delete_objects(keys)).await
+        self.run_request(KeySelection::Keys(keys), StoreAccess::Write, self.backend.delete_objects(keys))
+            .await
     }
 
     /// Only the start-up checks use them.

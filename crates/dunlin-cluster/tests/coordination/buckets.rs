@@ -6,7 +6,7 @@ use std::time::Duration;
 use dunlin_cluster::*;
 use dunlin_core::ErrorKind;
 use dunlin_store::layout::COORDINATOR_KEY;
-use dunlin_store::{BackendError, MemoryBackend, PutCondition, StoreBackend};
+use dunlin_store::{BackendError, MemoryBackend, PutCondition, StoreBackend, StoreGenerations};
 use futures::FutureExt;
 
 use crate::fixture::{TestCluster, TestNode};
@@ -135,8 +135,12 @@ async fn survivor_detects_a_restore_after_the_new_history_has_overtaken_its_own(
 async fn guarded_backend_sends_nothing_to_a_bucket_that_was_restored_during_a_pause() {
     let (cluster, nodes) = start_cluster().await;
     let (bucket, backup, indexer) = (MemoryBackend::new(), MemoryBackend::new(), &nodes.indexers[0]);
-    let guarded =
-        indexer.membership.get_lineage().guard_backend(&indexer.environment, Arc::new(bucket.clone()));
+    let generations = Arc::new(StoreGenerations::new(&indexer.environment, &bucket));
+    let guarded = indexer.membership.get_lineage().guard_backend(
+        &indexer.environment,
+        Arc::new(bucket.clone()),
+        generations,
+    );
     let put_object = async |key| guarded.put_object(key, Vec::new(), PutCondition::IfAbsent).await;
     copy_leader_record(&cluster.backend, &backup).await;
     cluster.advance_time(5.0).await;
