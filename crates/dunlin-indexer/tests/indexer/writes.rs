@@ -389,10 +389,15 @@ async fn a_successor_resumes_a_batch_of_large_updates_and_repeats_none() {
     let updates = (0..40).map(|n| create_update(&(n % 20).to_string(), &format!(r#"{{"n":{n}}}"#)));
     let batch = cluster.create_batch(&index, &updates.chain(create_lines(0..1)).collect::<Vec<_>>());
     let get_version = async |id| cluster.get_document(&index, id).await.unwrap().0;
+    let mut upload_count = 0;
+    cluster.get_node(0).backend.set_rule(move |method, key| {
+        upload_count += u32::from(method == Method::Put && key.starts_with("log-"));
+        (method == Method::Put && upload_count > 1).then_some(Fault::Lose)
+    });
     tokio::select! {
         biased;
         _ = cluster.call_node(0, &batch) => panic!("the batch needs five records"),
-        () = async { while get_version("0").await == 1 {} } => {}
+        () = cluster.sleep_seconds(2.0) => {}
     }
     cluster.restart_all_nodes().await;
     assert!(get_version("0").await > 1 && get_version("19").await < 3);
