@@ -28,6 +28,8 @@ use crate::state::objects::{ObjectTable, TICKS_PER_VIEW_LEASE};
 const CONCURRENT_READ_COUNT: usize = 16;
 /// After a change of a retention period, so that many changes share one round.
 const RETENTION_CHANGE_DELAY: Duration = Duration::from_secs(1);
+/// Before an ownership's first expiry round. With a whole interval, frequent changes of owner would prevent every round.
+const FIRST_EXPIRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Only committed segments qualify: a successor would not find any other.
 fn list_expired_segments(
@@ -102,12 +104,15 @@ impl GarbageCollector<'_> {
         let (retention_signal, round_signal) =
             (self.shard.state.lock().retention_signal.clone(), Notify::new());
         let segment_rounds = async {
+            let mut next_interval = FIRST_EXPIRY_DELAY;
             loop {
-                let interval = node.environment.apply_jitter(node.config.maintenance_interval);
+                let interval = std::mem::replace(&mut next_interval, node.config.maintenance_interval);
+                let interval = node.environment.apply_jitter(interval);
                 if node.environment.run_with_timeout(interval, retention_signal.notified()).await.is_some() {
                     node.environment.sleep(RETENTION_CHANGE_DELAY).await;
                 }
                 if !self.shard.is_serving() {
+                    next_interval = FIRST_EXPIRY_DELAY;
                     continue;
                 }
                 if node.clock.needs_measurement() {

@@ -137,3 +137,17 @@ async fn crash_of_an_idle_owner_delays_a_deletion_by_at_most_25_seconds() {
     cluster.sleep_seconds(60.0 + 25.0).await;
     assert_eq!(cluster.list_keys("data-"), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn expires_rows_although_no_ownership_lasts_a_maintenance_interval() {
+    let (cluster, index) =
+        (Cluster::start(1, 1, IndexerConfig::default()).await, create_index_version(1, 24));
+    cluster.write_documents(&index, &[create_put("a", "{}")]).await;
+    let deadline = cluster.get_time() + std::time::Duration::from_secs(60);
+    cluster.get_view(&create_view_request(&index, ViewRequirement::Committed)).await;
+    while cluster.get_time() < deadline {
+        cluster.restart_all_nodes().await;
+        cluster.sleep_seconds(4.0).await;
+    }
+    assert!(cluster.list_documents(&index).await.is_empty());
+}
