@@ -134,7 +134,11 @@ class SecuredCluster(LocalCluster):
 
 
 def check_isolation(
-    cases: list[Callable[..., Any]], privileges: list[str], indexer_count: int = 1, timeout: float = 30.0
+    cases: list[Callable[..., Any]],
+    privileges: list[str],
+    indexer_count: int = 1,
+    timeout: float = 30.0,
+    **key_attributes: Any,
 ) -> tuple[bool, str, str]:
     """Runs each of `cases` on a new cluster, and returns the result for `run_check`.
 
@@ -147,7 +151,7 @@ def check_isolation(
     for case in [case for case in cases if case.__name__ in sys.argv] or cases:
         with SecuredCluster(indexer_count=indexer_count) as cluster:
             port = cluster.get_port("searcher")
-            _, acme = cluster.create_key("acme", "acme-*", privileges)
+            _, acme = cluster.create_key("acme", "acme-*", privileges, **key_attributes)
             _, globex = cluster.create_key("globex", "globex-*", ["read", "write"])
             require_success(port, globex, "PUT", "/globex-logs/_doc/1?refresh=true", {"message": "a"})
             request, searches, stop_event = case(port), [], threading.Event()

@@ -189,13 +189,26 @@ async fn refresh_indexes(request: &Request<'_>, indexes: &[IndexDescription]) ->
 /// `_resolve/index`. Lists each name under its kind, as the expression matched it.
 pub(crate) async fn serve_resolution(request: &Request<'_>) -> Result<Reply> {
     let expression = request.authorize_path_expression()?;
+    let (descriptions, text) = (request.describe_expression(&expression).await?, expression.text.to_string());
+    let name_count: usize = descriptions.iter().map(|index| 1 + index.aliases.len()).sum();
+    let byte_count = name_count * text.len();
+    let match_names = move || {
+        // The catalog has bounded the cost of the distinct terms. The last term that matches a name decides.
+        let mut seen_terms = dunlin_core::HashSet::default();
+        let mut terms = Vec::from_iter(text.rsplit(',').filter(|term| seen_terms.insert(*term)));
+        terms.reverse();
+        let patterns = terms.join(",");
+        let names = descriptions.iter().flat_map(|index| index.aliases.keys().chain([&index.metadata.name]));
+        let names: dunlin_core::HashSet<_> =
+            names.filter(|name| super::matches_name_list(&patterns, name)).cloned().collect();
+        Ok((descriptions, names))
+    };
+    let (descriptions, matched_names) = request.run_read_job(byte_count, match_names).await?;
     let is_match = |name: &str| {
-        super::matches_name_list(&expression.text, name)
-            && request.principal.has_privileges(name, request.privileges)
+        matched_names.contains(name) && request.principal.has_privileges(name, request.privileges)
     };
     let (mut indexes, mut data_streams) = (Vec::new(), Vec::new());
     let mut aliases = std::collections::BTreeMap::<&str, Vec<&str>>::new();
-    let descriptions = request.describe_expression(&expression).await?;
     for index in &descriptions {
         let name = &index.metadata.name;
         index

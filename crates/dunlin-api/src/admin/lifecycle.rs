@@ -2,10 +2,11 @@
 //! Dunlin does not have, so they are only stored.
 
 use dunlin_catalog::LifecyclePolicy;
-use dunlin_core::{Result, format_error};
-use serde_json::{Value, json};
+use dunlin_core::{Result, check_job_cancellation, format_error};
+use dunlin_dsl::json::JsonWriter;
+use serde_json::json;
 
-use super::{convert_to_value, parse_stored_json};
+use super::{STORED_JSON_WEIGHT, convert_to_value, parse_stored_json};
 use crate::transport::{Reply, Request};
 
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
@@ -28,10 +29,19 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
     if policies.is_empty() && !request.get_name().contains('*') {
         return Err(format_error!(NotFound, "Lifecycle policy not found: {}", request.get_name()));
     }
-    let describe = |policy: LifecyclePolicy| {
-        Ok((policy.name, json!({"version": 1, "policy": parse_stored_json(&policy.source)?})))
+    let byte_count: usize = policies.iter().map(|policy| policy.source.len()).sum();
+    let write_policies = move || {
+        let mut body = b"{".to_vec();
+        let json = &mut JsonWriter { output: &mut body };
+        for LifecyclePolicy { name, source, .. } in policies {
+            json.write_key(&name)
+                .write_raw(json!({"version": 1, "policy": parse_stored_json(&source)?}).to_string());
+            check_job_cancellation()?;
+        }
+        json.write_raw("}");
+        Ok(Reply::from_json_bytes(body))
     };
-    Ok(Reply::from_json(policies.into_iter().map(describe).collect::<Result<Value>>()?))
+    request.run_read_job(byte_count * STORED_JSON_WEIGHT, write_policies).await
 }
 
 pub(crate) async fn serve_deletion(request: &Request<'_>) -> Result<Reply> {

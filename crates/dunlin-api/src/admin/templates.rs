@@ -1,12 +1,12 @@
 //! Index templates, component templates and legacy templates.
 
 use dunlin_catalog::{IndexDefinition, Retention, Template, TemplateKind};
-use dunlin_core::{Result, format_error};
+use dunlin_core::{HashSet, Result, check_job_cancellation, format_error};
 use dunlin_dsl::json::{JsonWriter, Node, ObjectReader};
 use serde_json::{Value, json};
 
 use super::indexes::take_definition;
-use super::{aliases, parse_stored_json, settings};
+use super::{STORED_JSON_WEIGHT, aliases, parse_stored_json, settings};
 use crate::transport::{Reply, Request};
 
 fn get_kind(request: &Request) -> TemplateKind {
@@ -56,7 +56,6 @@ fn read_hidden_flag(data_stream: Node) -> Result<bool> {
 
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
     let (kind, source) = (get_kind(request), request.require_body()?);
-    parse_stored_json(&source)?;
     let mut optional_components = Vec::new();
     let template = request.read_body_with(|body| {
         body.ignore_keys(&["version", "_meta", "deprecated"]);
@@ -98,6 +97,8 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
         }
         Ok(template)
     })?;
+    parse_stored_json(&source)?;
+    let optional_components = HashSet::from_iter(optional_components);
     let mut required_components = template.composed_of.clone();
     required_components.retain(|name| !optional_components.contains(name));
     request
@@ -133,17 +134,13 @@ fn describe_template(template: &Template, is_flat: bool) -> Result<Value> {
 pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
     let (kind, is_flat) = (get_kind(request), request.read_flag("flat_settings")?);
     let templates = request.get_catalog()?.list_templates(kind, request.get_name()).await?;
-    let describe = |template: &Template| Ok((template.name.clone(), describe_template(template, is_flat)?));
-    let descriptions = templates.iter().map(describe).collect::<Result<Vec<_>>>()?.into_iter();
     let is_found = request.name.is_none() || !templates.is_empty();
     let noun = match kind {
-        TemplateKind::Legacy => {
-            return Ok(Reply::from_json(Value::from_iter(descriptions)).with_existence(is_found));
-        }
-        TemplateKind::Composable => "index_template",
-        TemplateKind::Component => "component_template",
+        TemplateKind::Legacy => None,
+        TemplateKind::Composable => Some("index_template"),
+        TemplateKind::Component => Some("component_template"),
     };
-    if !is_found && !request.get_name().contains('*') {
+    if let Some(noun) = noun.filter(|_| !is_found && !request.get_name().contains('*')) {
         return Err(format_error!(
             NotFound,
             "{} matching [{}] not found",
@@ -151,9 +148,27 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
             request.get_name()
         ));
     }
-    let entries =
-        Value::from_iter(descriptions.map(|(name, description)| json!({"name": name, noun: description})));
-    Ok(Reply::from_json(json!({format!("{noun}s"): entries})).with_existence(is_found))
+    let byte_count: usize = templates.iter().map(|template| template.source.len()).sum();
+    // Only one template at a time is a `Value`, which can be a hundred times as large as its JSON.
+    let write_templates = move || {
+        let mut body = Vec::new();
+        let json = &mut JsonWriter { output: &mut body };
+        json.write_raw(noun.map_or("{".to_owned(), |noun| format!(r#"{{"{noun}s":["#)));
+        for template in &templates {
+            let description = describe_template(template, is_flat)?.to_string();
+            match noun {
+                None => json.write_key(&template.name).write_raw(description),
+                Some(noun) => {
+                    json.write_separator().write_raw(r#"{"name":"#).write_string(&template.name);
+                    json.write_key(noun).write_raw(description).write_raw("}")
+                }
+            };
+            check_job_cancellation()?;
+        }
+        json.write_raw(if noun.is_some() { "]}" } else { "}" });
+        Ok(Reply::from_json_bytes(body).with_existence(is_found))
+    };
+    request.run_read_job(byte_count * STORED_JSON_WEIGHT, write_templates).await
 }
 
 pub(crate) async fn serve_deletion(request: &Request<'_>) -> Result<Reply> {

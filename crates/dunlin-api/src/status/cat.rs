@@ -164,10 +164,10 @@ pub(crate) async fn serve_indexes(request: &Request<'_>) -> Result<Reply> {
 }
 
 pub(crate) async fn serve_aliases(request: &Request<'_>) -> Result<Reply> {
-    let mut rows = Vec::new();
-    for index in describe_aliased_indexes(request).await? {
-        let aliases = index.aliases.iter().filter(|(name, _)| matches_name_list(request.get_name(), name));
-        rows.extend(aliases.map(|(name, alias)| {
+    let patterns = request.get_name().to_owned();
+    let create_rows = move |index: dunlin_catalog::IndexDescription| {
+        let aliases = index.aliases.iter().filter(|(name, _)| matches_name_list(&patterns, name));
+        Vec::from_iter(aliases.map(|(name, alias)| {
             let filter = alias.filter.as_ref().and(format_cell("*"));
             [
                 format_cell(name),
@@ -175,9 +175,10 @@ pub(crate) async fn serve_aliases(request: &Request<'_>) -> Result<Reply> {
                 filter,
                 alias.is_write_index.and_then(format_cell),
             ]
-        }));
-    }
-    render_table(request, ["alias", "index", "filter", "is_write_index"], rows).await
+        }))
+    };
+    let indexes = describe_aliased_indexes(request).await?;
+    render_items(request, ["alias", "index", "filter", "is_write_index"], indexes, create_rows).await
 }
 
 pub(crate) async fn serve_templates(request: &Request<'_>) -> Result<Reply> {

@@ -31,6 +31,8 @@ pub(crate) const SEARCH_DSL_PARAMETERS: &[&str] = &[];
 
 /// Describing an index costs about as much as copying this many bytes.
 const LISTING_BYTES_PER_ITEM: usize = 4 << 10;
+/// In the `{name}` of a listing. Each can cost a substring search of every alias or setting.
+const MAX_NAME_WILDCARD_COUNT: usize = 256;
 
 pub(crate) struct Request<'a> {
     pub api: &'a Api,
@@ -131,13 +133,32 @@ impl Request<'_> {
         self.api.run_sized_job(self.get_tenant(), byte_count, job)
     }
 
-    /// Runs `format` on the CPU pool if there are many items, as in a listing of every index.
+    /// As [`Self::run_sized_job`], for a job without effects. What it allocates counts against the memory budget.
+    pub async fn run_read_job<T: Send + 'static>(
+        &self,
+        byte_count: usize,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let memory = self.reserve_memory(0)?;
+        self.run_sized_job(byte_count, move || Ok(memory.run_step(|_| job())?.0)).await
+    }
+
+    /// Runs `format` on the CPU pool if there are many items, as in a listing of every index, or if it matches the
+    /// path's `{name}` with any number of names in each.
     pub async fn format_listing<T: Send + 'static>(
         &self,
         items: Vec<T>,
         format: impl FnOnce(Vec<T>) -> Result<Reply> + Send + 'static,
     ) -> Result<Reply> {
-        self.run_sized_job(items.len() * LISTING_BYTES_PER_ITEM, move || format(items)).await
+        if self.name.is_some_and(|name| name.matches('*').count() > MAX_NAME_WILDCARD_COUNT) {
+            return Err(format_error!(
+                LimitExceeded,
+                "[name] exceeds the limit of {MAX_NAME_WILDCARD_COUNT} wildcards"
+            ));
+        }
+        let has_name_list = self.name.is_some_and(|name| name.contains([',', '*']));
+        let byte_count = if has_name_list { usize::MAX } else { items.len() * LISTING_BYTES_PER_ITEM };
+        self.run_read_job(byte_count, move || format(items)).await
     }
 
     /// The body without a byte order mark. Fails if it is empty.

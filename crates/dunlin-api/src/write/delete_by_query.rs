@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::MAX_RESULT_WINDOW;
-use dunlin_core::{Error, ErrorKind, Result, format_error};
+use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, format_error};
 use dunlin_dsl::json::{Json, JsonWriter, Node};
 use dunlin_protocol::{WriteCondition, WriteEffect};
 use dunlin_query::{SearchRequest, SortField, SortKey, SortOrder, TrackTotalHits};
@@ -82,7 +82,7 @@ fn merge_option<T: PartialEq>(name: &str, url_value: Option<T>, body_value: Opti
     Ok(url_value.or(body_value))
 }
 
-fn read_options(request: &Request) -> Result<Options> {
+async fn read_options(request: &Request<'_>) -> Result<(Options, MemoryReservation)> {
     check_parameters(request)?;
     let mut search_body = b"{".to_vec();
     let (body_max_count, body_conflicts) = request.read_body_with(|body| {
@@ -105,18 +105,22 @@ fn read_options(request: &Request) -> Result<Options> {
     let url_max_count = request.find_parameter("max_docs").map(read_count).transpose()?;
     let conflicts =
         merge_option("conflicts", request.find_parameter("conflicts"), body_conflicts.as_deref())?;
-    let mut search = dunlin_dsl::parse_count(&search_body, request.parameters, request.get_wall_time())?;
+    let (byte_count, parameters, now) =
+        (search_body.len(), request.parameters.to_vec(), request.get_wall_time());
+    let parse = move || dunlin_dsl::parse_count(&search_body, &parameters, now);
+    let (mut search, parsed_memory) = request.parse_query_text(byte_count, parse).await?;
     search.request.sort = vec![SortField::new(SortKey::Doc, SortOrder::Ascending)];
-    Ok(Options {
+    let options = Options {
         search: SearchRequest { is_deletion: true, ..search.request },
         max_document_count: merge_option("max_docs", url_max_count, body_max_count)?.unwrap_or(u64::MAX),
         proceeds_on_conflict: Node::from_root(&Json::from_text(conflicts.unwrap_or("abort")))
             .read_choice(&[("abort", false), ("proceed", true)])?,
-    })
+    };
+    Ok((options, parsed_memory))
 }
 
 pub(crate) async fn serve_delete_by_query(request: &Request<'_>) -> Result<Reply> {
-    let (mut options, mut progress) = (read_options(request)?, Progress::default());
+    let ((mut options, _parsed_memory), mut progress) = (read_options(request).await?, Progress::default());
     let (context, guard) =
         SearchContext::open_guarded(request, ContextKind::Internal, KEEP_ALIVE, &mut options.search).await?;
     let result = delete_matches(request, &context.point_in_time_id, options, &mut progress).await;

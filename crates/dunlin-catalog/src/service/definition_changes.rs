@@ -6,6 +6,7 @@ use bytes::Bytes;
 use dunlin_core::{Result, format_error, has_common_match};
 
 use super::transaction::Transaction;
+use super::work_budget::WorkBudget;
 use crate::limits::{MAX_NAME_BYTES, MAX_NAMESPACE_BYTES};
 use crate::names::*;
 use crate::records::*;
@@ -102,6 +103,8 @@ impl Transaction<'_> {
 
     pub fn delete_templates(&mut self, kind: TemplateKind, pattern: &str) -> Result<()> {
         let templates = &self.get_state().templates;
+        let names = templates.keys().filter(|key| key.0 == kind).map(|key| key.1.as_str());
+        WorkBudget::create_exclusive().charge_pattern_list(pattern, names)?;
         let is_missing = |name: &&str| !templates.contains_key(&(kind, (*name).to_owned()));
         // As in an index expression, an exclusion needs an earlier wildcard.
         let wildcard_position = pattern.split(',').position(|term| term.contains('*')).unwrap_or(usize::MAX);

@@ -86,6 +86,17 @@ impl WorkBudget {
         })
     }
 
+    /// For matching each of the comma-separated `patterns` with each of `names`.
+    pub fn charge_pattern_list<'a>(
+        &self,
+        patterns: &str,
+        mut names: impl Iterator<Item = &'a str>,
+    ) -> Result<()> {
+        let costs: Vec<_> = patterns.split(',').map(SubstringSearchCost::new).collect();
+        names.all(|name| self.charge_steps(costs.iter().map(|cost| 1 + cost.count_steps(name)).sum()));
+        self.check_steps()
+    }
+
     pub fn charge_response_bytes(&self, byte_count: usize) -> Result<()> {
         self.response_bytes.update(|total| total + byte_count);
         (self.response_bytes.get() <= self.max_response_bytes).then_some(()).ok_or_else(|| {

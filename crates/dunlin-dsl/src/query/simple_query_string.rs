@@ -1,6 +1,7 @@
 //! `simple_query_string`. Its syntax has no errors: an unmatched quote or parenthesis is skipped. Operators
 //! have no precedence and apply from left to right.
 
+use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{Result, check_step};
 use dunlin_query::{
     CaseMode, Clause, FieldPattern, FieldQuery, Fuzziness, MatchOptions, Occurrence, Operator, Predicate,
@@ -103,12 +104,12 @@ impl SimpleParser<'_> {
         let mut clauses = Vec::new();
         let (mut list_operator, mut pending_operator) = (self.default_operator, None);
         let (mut is_negated, mut height) = (false, 0);
-        let mut rest = text;
+        let (mut rest, mut unmatched_lengths) = (text, Vec::new());
         while let Some(first) = rest.chars().next() {
             let special = Some(first)
                 .filter(|&first| self.operators.contains(first) && !matches!(first, '\\' | '*' | '~'));
             let (operand, length) = match special {
-                Some('(') => self.read_group(rest, depth)?,
+                Some('(') => self.read_group(rest, depth, &mut unmatched_lengths)?,
                 Some('"') => self.read_phrase(rest)?,
                 Some('-') => {
                     (is_negated, rest) = (!is_negated, &rest[1..]);
@@ -148,18 +149,32 @@ impl SimpleParser<'_> {
     }
 
     /// Each `read_` function returns an operand with its height, and the number of bytes read.
-    fn read_group(&self, text: &str, depth: usize) -> Result<(Option<(Query, usize)>, usize)> {
+    /// `unmatched_lengths` has, ascending, the length of the text from each `(` that is known to have no `)`.
+    fn read_group(
+        &self,
+        text: &str,
+        depth: usize,
+        unmatched_lengths: &mut Vec<usize>,
+    ) -> Result<(Option<(Query, usize)>, usize)> {
         // The search for the closing parenthesis is linear, so their number is bounded too.
         self.parser.count_clauses(1)?;
+        if unmatched_lengths.binary_search(&text.len()).is_ok() {
+            return Ok((None, 1));
+        }
         check_step(text.len())?;
-        let mut open_count = 0;
-        let closing = self.find_operators(text).find(|&(_, character)| {
-            open_count += i32::from(character == '(') - i32::from(character == ')');
+        let (mut open_count, mut open_lengths) = (0, Vec::new());
+        let closing = self.find_operators(text).find(|&(offset, character)| {
+            open_count = open_count + usize::from(character == '(') - usize::from(character == ')');
+            open_lengths.resize(open_count.min(MAX_QUERY_CLAUSES), text.len() - offset);
             open_count == 0
         });
         match closing {
             Some((offset, _)) => Ok((self.read_sequence(&text[1..offset], depth + 1)?, offset + 1)),
-            None => Ok((None, 1)),
+            None => {
+                open_lengths.reverse();
+                *unmatched_lengths = open_lengths;
+                Ok((None, 1))
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::{DocumentCursor, trim_body};
 use serde::de::IgnoredAny;
 
+use super::element_limit::check_json_elements;
 use super::messages::{
     AnyValue, ArrayValue, ExportRequest, KeyValue, KeyValueList, LogRecord, ResourceLogs, Scope, ScopeLogs,
     Value,
@@ -26,6 +27,7 @@ pub(super) trait JsonMessage: Default {
 }
 
 pub(super) fn decode_request(body: &[u8]) -> Result<ExportRequest> {
+    check_json_elements(body)?;
     let text = String::from_utf8_lossy(trim_body(body));
     // The cursor checks no syntax. Python writes NaN and the infinities without quotes.
     serde_json::from_str::<IgnoredAny>(&text)

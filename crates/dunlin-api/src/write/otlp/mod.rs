@@ -1,5 +1,6 @@
 //! OTLP/HTTP logs, in protobuf and JSON. Each record becomes one document in the index of its `service.name`.
 
+mod element_limit;
 mod json;
 mod messages;
 #[cfg(test)]
@@ -93,6 +94,7 @@ async fn store_logs(request: &Request<'_>, is_json: bool, prefix: String) -> Res
 }
 
 fn decode_protobuf<T: Message + Default>(bytes: Bytes) -> Result<T> {
+    element_limit::check_protobuf_elements(&bytes)?;
     T::decode(bytes).map_err(|error| format_error!(Parsing, "{:.300}", error.to_string()))
 }
 
