@@ -1,0 +1,25 @@
+# Leads on limits and reads that did not occur
+
+An independent model's tests of fc6d7ea left leads without a script. These runs were on a busy 32-core machine, with one-core searchers and a limit of 2,048 MB for each node.
+
+## Seeded enlargement
+
+`tests/reproductions/enlarged_requests_stop_nodes.py` derives 1,258 enlargements from the table of endpoints, and CI sends 400 of them. On fc6d7ea the 199th, a long `missing` value of a sort, kills the searcher.
+With `--count 0`, seeds 1 and 2 passed on ee368c4 and seed 3 on a later build, in about 8 minutes each and with a peak of 865 MB.
+It enlarges one part of one request against little stored state, so it misses [the cases that need both](bug-long-lists-stop-node.md). Its scroll and point in time ids are invalid.
+
+## Tried
+
+| Lead | Result |
+|---|---|
+| CPU use after `timeout=1s`: a 4,000-word phrase on a 1 M-word document, its highlighting, 62 nested `terms` with `top_hits` | 503 within 1.1 s, and no CPU time a second later. On fc6d7ea only the highlighting continued, in one of two runs, so these inputs may be weaker than the lead's. |
+| `date_histogram` with a zone and `200000d`, on 50,000 rows | 200 in 0.4 s |
+| Searches hang on a slow data prefix that they do not need | Each of 8 prefixes was slow in turn while a cold searcher got 48 searches of 12 one-segment indexes. Each index was delayed by exactly one prefix. |
+| `_field_caps` of many indexes of one template | `many_indexes_of_large_template.py` passed with 40,000 indexes in 139 s, at a peak of 443 MB. All 898 requests of the other tenant succeeded. |
+| `"retention": null` is refused | It restores the default. |
+
+## Not tried
+
+An overload of cold searches that ends in timeouts; repeated restarts of a search that outlasts fresh segments; handovers in a tier of over 64 searchers; quotas at midnight; malformed peer messages.
+
+`search_all_fields` of `memory_exceeds_limit.py` got 503 in two runs at a load average of about 80. The response was not recorded, and two later runs got the documented 400.
