@@ -1,11 +1,8 @@
-"""When the machine of the leader and an indexer stops answering, requests wait about 5 s, against a target of 4.
+"""When the machine of the leader and an indexer stops answering, requests wait at most 4 s.
 
 Trigger: the leader and one of three indexers get SIGSTOP together, on a store with the `cloud` profile.
-Cause: no connection is refused, so the standby waits for a missed renewal, and then for the indexer's timeout.
 Control: the standby is paused in place of the leader.
 """
-
-# Expected failure: depends on timing
 
 import signal
 import time

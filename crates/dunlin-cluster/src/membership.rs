@@ -395,14 +395,26 @@ impl Membership {
 
     /// Whether the last heartbeat failed, or the pending one should have been answered.
     pub(crate) fn is_heartbeat_overdue(&self) -> bool {
-        let (local, now) = (self.link.local.lock(), self.link.environment.get_monotonic_time());
-        let timeout = self.link.role.get_hold_time() + OVERDUE_DELAY;
-        local.has_heartbeat_failed || local.response_time.is_some_and(|time| now - time > timeout)
+        let has_heartbeat_failed = self.link.local.lock().has_heartbeat_failed;
+        has_heartbeat_failed || self.compute_time_until_overdue().is_some_and(|duration| duration.is_zero())
     }
 
-    /// Returns when a heartbeat fails after one that succeeded.
+    /// `None` before the first response to a heartbeat.
+    fn compute_time_until_overdue(&self) -> Option<Duration> {
+        let deadline = self.link.local.lock().response_time? + self.link.role.get_hold_time() + OVERDUE_DELAY;
+        Some(deadline - self.link.environment.get_monotonic_time())
+    }
+
+    /// Returns when a heartbeat fails or becomes overdue after one that succeeded.
     pub(crate) async fn wait_for_heartbeat_failure(&self) {
-        self.link.heartbeat_failed.notified().await;
+        let mut failure = std::pin::pin!(self.link.heartbeat_failed.notified());
+        let get_timeout = || self.compute_time_until_overdue().filter(|duration| !duration.is_zero());
+        if get_timeout().is_none() {
+            return failure.await;
+        }
+        while let Some(timeout) = get_timeout()
+            && self.link.environment.run_with_timeout(timeout, &mut failure).await.is_none()
+        {}
     }
 
     pub(crate) fn follow_leader(&self, record: &LeaderRecord) {

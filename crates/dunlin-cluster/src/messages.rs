@@ -22,7 +22,7 @@ pub(crate) const ASSIGNMENT_LIFETIME: Duration = Duration::from_secs(2);
 impl Role {
     /// The longest time for which the leader holds a heartbeat.
     pub(crate) fn get_hold_time(self) -> Duration {
-        Duration::from_millis(if self == Self::Indexer { 200 } else { 500 })
+        Duration::from_millis(if self == Self::Searcher { 500 } else { 200 })
     }
 
     /// A member whose last heartbeat is older is removed.

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{MonotonicTime, Result};
+use dunlin_core::{MonotonicTime, NodeId, Result};
 use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{ETag, SwapOutcome};
 use futures::future::join_all;
@@ -49,11 +49,12 @@ impl SharedState {
         self.membership.wait_for_start().await;
         let mut claim_time = None;
         loop {
-            let (record, etag) = self.win_election(Standby::new(&self.membership, claim_time)).await;
+            let mut standby = Standby::new(&self.membership, claim_time);
+            let (record, etag) = self.win_election(&mut standby).await;
             claim_time = Some(self.environment.get_monotonic_time());
             let term = record.location.term;
             tracing::info!(term, "this coordinator leads");
-            self.run_leadership(record, etag).await;
+            self.run_leadership(record, etag, standby.take_silent_indexers()).await;
             tracing::info!(term, "this coordinator no longer leads");
         }
     }
@@ -62,10 +63,10 @@ impl SharedState {
         self.membership.get_rpc_client().get_local_address()
     }
 
-    async fn win_election(&self, mut standby: Standby<'_>) -> (LeaderRecord, ETag) {
+    async fn win_election(&self, standby: &mut Standby<'_>) -> (LeaderRecord, ETag) {
         let mut observation = None;
         loop {
-            match self.try_election(&mut standby, &mut observation).await {
+            match self.try_election(standby, &mut observation).await {
                 Ok(Some(claim)) => return claim,
                 Ok(None) => {}
                 Err(error) => {
@@ -73,6 +74,7 @@ impl SharedState {
                     observation = None;
                 }
             }
+            standby.take_silent_indexers();
             let interval = self.environment.apply_jitter(POLL_INTERVAL);
             self.environment.run_with_timeout(interval, self.membership.wait_for_heartbeat_failure()).await;
         }
@@ -94,7 +96,8 @@ impl SharedState {
         if let Some((record, etag)) = &current {
             observation
                 .take_if(|(last_etag, _)| last_etag != etag || end_time - start_time > STALLED_READ_DURATION);
-            let unchanged_duration = start_time - observation.get_or_insert((etag.clone(), end_time)).1;
+            let change_time = observation.get_or_insert((etag.clone(), end_time)).1;
+            let unchanged_duration = start_time - change_time;
             let timeout = if self.membership.has_leader_contact() {
                 REACHABLE_ELECTION_TIMEOUT
             } else {
@@ -107,7 +110,7 @@ impl SharedState {
                 || record.leader == self.membership.get_node_id()
                 || unchanged_duration >= timeout
                 // The swap fails if the leader renews the record during the probes.
-                || standby.has_leader_failed(record, unchanged_duration + PROBE_TIMEOUT >= RENEWAL_INTERVAL).await;
+                || standby.has_leader_failed(record, change_time + RENEWAL_INTERVAL).await;
             if !is_abandoned {
                 if !unchanged_duration.is_zero() || !standby.has_higher_reach(record).await {
                     return Ok(None);
@@ -165,10 +168,16 @@ impl SharedState {
     }
 
     /// Returns once this leader was replaced.
-    async fn run_leadership(&self, record: LeaderRecord, etag: ETag) {
+    async fn run_leadership(
+        &self,
+        record: LeaderRecord,
+        etag: ETag,
+        silent_indexers: Vec<(NodeId, MonotonicTime)>,
+    ) {
         let now = self.environment.get_monotonic_time();
-        *self.leader.lock() =
-            Some(Leader::new(&record, self.config.clone(), self.membership.create_snapshot(), now));
+        let mut leader = Leader::new(&record, self.config.clone(), self.membership.create_snapshot(), now);
+        silent_indexers.into_iter().for_each(|(id, time)| leader.record_earlier_silence(id, time));
+        *self.leader.lock() = Some(leader);
         let _guard = LeadershipGuard(self);
         self.membership.follow_leader(&record);
         tokio::select! {
@@ -214,7 +223,7 @@ impl SharedState {
             if outcome.has_new_successors {
                 self.successors_changed.notify_waiters();
             }
-            if outcome.needs_shards || outcome.needs_handover {
+            if outcome.needs_shards || outcome.needs_handover || outcome.needs_renewal {
                 self.renewal_needed.notify_waiters();
             }
             if !outcome.announcement_targets.is_empty() {

@@ -35,6 +35,8 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const STARVED_TICK_GAP: Duration = Duration::from_millis(300);
 /// Hearing from no other node for this long means that the leader may be the one that is cut off.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(700);
+/// After this long it renews its record without pause, so that no standby takes it for failed.
+const FAST_RENEWAL_SILENCE: Duration = Duration::from_millis(350);
 /// After this long its record says so, and a standby can replace it.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time that members get to reconnect after an election or the leader's isolation.
@@ -99,6 +101,8 @@ struct Tracker {
     heartbeat_time: MonotonicTime,
     /// False while `heartbeat_time` is that of the adoption.
     has_heartbeat: bool,
+    /// `heartbeat_time` is that of a request before the election, and the node has been silent since.
+    was_silent_before_election: bool,
     cpu_utilization: f32,
     delays: NodeDelays,
     load: LoadReport,
@@ -121,6 +125,7 @@ impl Tracker {
             member,
             heartbeat_time,
             has_heartbeat: false,
+            was_silent_before_election: false,
             cpu_utilization: 0.0,
             delays: NodeDelays::default(),
             load,
@@ -161,6 +166,8 @@ pub(super) struct TickOutcome {
     pub has_new_successors: bool,
     /// The record should tell the standbys at once that most indexers are silent.
     pub needs_handover: bool,
+    /// A standby may suspect that this leader has failed.
+    pub needs_renewal: bool,
     /// The standbys that should probe `silent_indexers`.
     pub handover_candidates: Vec<Address>,
     pub silent_indexers: Vec<Address>,
@@ -225,6 +232,8 @@ pub(super) struct Leader {
     grace_deadline: MonotonicTime,
     /// The same for all roles but indexers.
     adoption_grace_deadline: MonotonicTime,
+    /// The same for indexers, except those that were silent before the election.
+    indexer_grace_deadline: MonotonicTime,
     /// `reach` is not updated before this time.
     reach_grace_deadline: MonotonicTime,
     /// `LOST_RELAY_TIMEOUT_FACTOR` applies until this time.
@@ -283,6 +292,7 @@ impl Leader {
             worker_contact_time: now,
             grace_deadline: now,
             adoption_grace_deadline: now,
+            indexer_grace_deadline: now,
             reach_grace_deadline: now,
             relay_grace_deadline: now,
             upload_grace_deadline: now,
@@ -316,10 +326,22 @@ impl Leader {
         }
         self.recovery_deadline = Some(now + ADOPTION_TIMEOUT);
         self.adoption_grace_deadline = now + RECONNECTION_GRACE + MAX_PUBLISH_INTERVAL;
-        let indexer_grace =
-            Role::Indexer.get_silence_timeout() + INDEXER_GRACE_PER_MEMBER * self.state.members.len() as u32;
-        self.grace_deadline = self.adoption_grace_deadline.min(now + indexer_grace);
-        self.reach_grace_deadline = self.grace_deadline;
+        let reconnection_time = now + INDEXER_GRACE_PER_MEMBER * self.state.members.len() as u32;
+        [self.grace_deadline, self.indexer_grace_deadline] =
+            [ADOPTION_TIMEOUT, Role::Indexer.get_silence_timeout()]
+                .map(|timeout| self.adoption_grace_deadline.min(reconnection_time + timeout));
+        self.reach_grace_deadline = self.indexer_grace_deadline;
+    }
+
+    /// Starts the timeout of the indexer `id` at `request_time`, so that it overlaps the election.
+    pub fn record_earlier_silence(&mut self, id: NodeId, request_time: MonotonicTime) {
+        if let Some(tracker) = self.trackers.get_mut(&id) {
+            (tracker.heartbeat_time, tracker.was_silent_before_election) = (request_time, true);
+        }
+    }
+
+    fn is_in_election_grace(&self, indexer: &Tracker, now: MonotonicTime) -> bool {
+        now < self.indexer_grace_deadline && !indexer.was_silent_before_election
     }
 
     fn record_heartbeat(&mut self, request: HeartbeatRequest, now: MonotonicTime) {
@@ -363,7 +385,8 @@ impl Leader {
                 load.is_store_unreachable.then(|| tracker.store_failure_time.unwrap_or(now));
             (tracker.member, tracker.heartbeat_time, tracker.has_heartbeat) = (member, now, true);
             (tracker.cpu_utilization, tracker.delays, tracker.load) = (cpu_utilization, delays, load);
-            tracker.unreachable_indexers = unreachable_indexers;
+            (tracker.unreachable_indexers, tracker.was_silent_before_election) =
+                (unreachable_indexers, false);
         }
         if let Some(snapshot) = snapshot {
             self.adopt_snapshot(snapshot, now);
@@ -578,6 +601,9 @@ impl Leader {
             }
         }
         self.discount_own_silence(now);
+        outcome.needs_renewal = (FAST_RENEWAL_SILENCE..ISOLATION_TIMEOUT)
+            .contains(&(now - self.contact_time))
+            && self.list_trackers(Role::Coordinator).any(|tracker| tracker.member.id != self.node_id);
         self.recovery_deadline.take_if(|deadline| *deadline <= now);
         let is_sample_due = now - self.sample_time >= SAMPLE_INTERVAL;
         if self.recovery_deadline.is_none() {
@@ -646,7 +672,7 @@ impl Leader {
             (self.contact_time, self.worker_contact_time) = (now, now);
             // Twice the gap lets the queued heartbeats be read and the next ones arrive.
             self.grace_deadline = self.grace_deadline.max(now + RECONNECTION_GRACE.min(2 * gap));
-            self.reach_grace_deadline = self.grace_deadline;
+            self.reach_grace_deadline = self.grace_deadline.max(self.indexer_grace_deadline);
         } else if self.state.members.values().any(|member| {
             let contact_time =
                 if member.role == Role::Coordinator { self.contact_time } else { self.worker_contact_time };
@@ -671,7 +697,8 @@ impl Leader {
     fn is_removable(&self, indexer: &Tracker, now: MonotonicTime) -> bool {
         let list_peers = |role| {
             self.list_trackers(role).filter(move |tracker| {
-                tracker.heartbeat_time > indexer.heartbeat_time + SUCCESSOR_HEARTBEAT_MARGIN
+                tracker.has_heartbeat
+                    && tracker.heartbeat_time > indexer.heartbeat_time + SUCCESSOR_HEARTBEAT_MARGIN
                     && !self.has_timed_out(tracker, now)
             })
         };
@@ -713,6 +740,7 @@ impl Leader {
             let is_failed = |tracker: &&Tracker| match tracker.member.role {
                 Role::Indexer => {
                     is_record_fresh
+                        && !self.is_in_election_grace(tracker, now)
                         && self.indexer_silence.has_failed(tracker.member.id, tracker.heartbeat_time, now)
                 }
                 _ if now < self.adoption_grace_deadline => false,
@@ -871,8 +899,10 @@ impl Leader {
     ) -> bool {
         let is_suspected = |indexer: &IndexerLoad| {
             let id = indexer.member.id;
-            (self.trackers.get(&id))
-                .is_some_and(|tracker| self.indexer_silence.is_suspected(id, tracker.heartbeat_time, now))
+            (self.trackers.get(&id)).is_some_and(|tracker| {
+                !self.is_in_election_grace(tracker, now)
+                    && self.indexer_silence.is_suspected(id, tracker.heartbeat_time, now)
+            })
         };
         let (suspects, mut others): (Vec<_>, Vec<_>) =
             list_indexers(&self.state.members, &self.trackers, &self.indexer_outliers)

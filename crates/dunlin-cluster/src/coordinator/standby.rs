@@ -6,18 +6,25 @@
 //! any indexer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{Environment, MonotonicTime};
-use futures::StreamExt;
-use futures::future::join_all;
+use dunlin_core::{Environment, MonotonicTime, NodeId};
+use futures::future::{BoxFuture, Shared, join_all};
+use futures::{FutureExt, StreamExt};
 
 use crate::leader_record::{LeaderReach, LeaderRecord, Worker, WorkerCounts};
 use crate::membership::WITNESS_COUNT;
 use crate::messages::{PROBE_TIMEOUT, ProbeAddressRequest};
-use crate::{Address, Membership, Role};
+use crate::{Address, Member, Membership, Role, RpcClient};
 
 const MAX_CONCURRENT_PROBES: usize = 64;
+/// Of a request for a probe.
+const RESPONSE_TIMEOUT: Duration = PROBE_TIMEOUT.saturating_add(Duration::from_millis(150));
+/// A later response is no evidence about the leader, but shows that its sender runs.
+const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A leader whose renewals have defeated this many claims is running, so later probes wait for a missed renewal.
+const MAX_EARLY_VERDICT_COUNT: u32 = 2;
 /// Of the probes of an unchanged list of lost workers.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The same after probes of every worker have shown no higher reach than the leader's.
@@ -28,6 +35,20 @@ const CONFIRMATION_DURATION: Duration = Duration::from_secs(3);
 const EMPTY_LEADER_TIMEOUT: Duration = Duration::from_secs(15);
 /// Unless the leader lacks most indexers, a coordinator claims a renewed record at most once in this time.
 const CLAIM_INTERVAL: Duration = Duration::from_secs(60);
+
+type ProbeCall<'a> = Shared<BoxFuture<'a, Option<bool>>>;
+
+/// Whether `worker` can connect to `target`. `None` if it does not answer within `timeout`.
+async fn send_probe_request(
+    client: &RpcClient,
+    worker: &Address,
+    target: &Address,
+    timeout: Duration,
+) -> Option<bool> {
+    let result = client.call(worker, &ProbeAddressRequest(target.clone()), timeout).await;
+    client.close_idle_connection(worker);
+    result.ok()
+}
 
 /// Lasts from the end of one leadership to the start of the next.
 pub(super) struct Standby<'a> {
@@ -42,6 +63,10 @@ pub(super) struct Standby<'a> {
     link_failure_times: BTreeMap<Worker, MonotonicTime>,
     /// Since when the record has listed no indexer.
     empty_time: Option<MonotonicTime>,
+    /// How often the witnesses have confirmed a failure since the leader last answered this node.
+    failure_verdict_count: u32,
+    /// The requests of the current attempt at an election, with their start times.
+    indexer_probes: Vec<(NodeId, MonotonicTime, ProbeCall<'a>)>,
 }
 
 impl<'a> Standby<'a> {
@@ -54,6 +79,8 @@ impl<'a> Standby<'a> {
             next_probe_time: MonotonicTime::default(),
             link_failure_times: BTreeMap::new(),
             empty_time: None,
+            failure_verdict_count: 0,
+            indexer_probes: Vec::new(),
         }
     }
 
@@ -61,12 +88,8 @@ impl<'a> Standby<'a> {
         self.claim_time.is_some()
     }
 
-    /// Whether `worker` can connect to `target`. `None` if it does not answer.
     async fn request_probe(&self, worker: &Address, target: &Address) -> Option<bool> {
-        let (client, request) = (self.membership.get_rpc_client(), ProbeAddressRequest(target.clone()));
-        let result = client.call(worker, &request, PROBE_TIMEOUT * 3 / 2).await;
-        client.close_idle_connection(worker);
-        result.ok()
+        send_probe_request(self.membership.get_rpc_client(), worker, target, RESPONSE_TIMEOUT).await
     }
 
     /// Those of `workers` that can connect to this node and, if `leader` is given, not to that.
@@ -85,29 +108,57 @@ impl<'a> Standby<'a> {
     }
 
     /// Whether the leader of `record` has stopped answering this node and at least half of the indexers that are asked,
-    /// and answers no witness. Unless `is_renewal_overdue`, it must also refuse connections.
-    pub async fn has_leader_failed(&self, record: &LeaderRecord, is_renewal_overdue: bool) -> bool {
+    /// and answers no witness. Unless it refuses connections, a true result waits until `renewal_time`, when its next
+    /// renewal is due.
+    pub async fn has_leader_failed(&mut self, record: &LeaderRecord, renewal_time: MonotonicTime) -> bool {
         let (state, leader) = (self.membership.get_state(), &record.location.address);
         // The two sides of a partition would otherwise claim the record from each other.
         if state.leader != Some(record.leader) || !self.membership.is_heartbeat_overdue() {
+            self.failure_verdict_count = 0;
             return false;
         }
-        if !is_renewal_overdue {
-            let probe = self.membership.get_rpc_client().probe_address(leader);
-            if self.environment.run_with_timeout(PROBE_TIMEOUT / 3, probe).await != Some(false) {
-                return false;
-            }
+        if self.failure_verdict_count >= MAX_EARLY_VERDICT_COUNT
+            && self.environment.get_monotonic_time() < renewal_time
+        {
+            return false;
         }
-        let ask_witnesses = |role| {
-            let witnesses = state.list_members(role).take(WITNESS_COUNT);
-            join_all(witnesses.map(|witness| self.request_probe(&witness.rpc_address, leader)))
+        let (environment, client) = (self.environment, self.membership.get_rpc_client());
+        let start_probe = |indexer: &Arc<Member>| {
+            let (address, leader) = (indexer.rpc_address.clone(), leader.clone());
+            let call =
+                async move { send_probe_request(client, &address, &leader, LATE_RESPONSE_TIMEOUT).await };
+            (indexer.id, environment.get_monotonic_time(), call.boxed().shared())
         };
-        let (indexer_results, searcher_results) =
-            futures::join!(ask_witnesses(Role::Indexer), ask_witnesses(Role::Searcher));
+        self.indexer_probes =
+            state.list_members(Role::Indexer).take(MAX_CONCURRENT_PROBES).map(start_probe).collect();
+        let indexer_calls = (self.indexer_probes.iter()).map(|(.., call)| {
+            environment.run_with_timeout(RESPONSE_TIMEOUT, call.clone()).map(Option::flatten)
+        });
+        let searchers = state.list_members(Role::Searcher).take(WITNESS_COUNT);
+        let (indexer_results, searcher_results, own_result) = futures::join!(
+            join_all(indexer_calls),
+            join_all(searchers.map(|witness| self.request_probe(&witness.rpc_address, leader))),
+            environment.run_with_timeout(PROBE_TIMEOUT / 3, client.probe_address(leader))
+        );
         let failure_count = indexer_results.iter().filter(|result| **result == Some(false)).count();
-        2 * failure_count >= indexer_results.len().max(1)
-            && !indexer_results.contains(&Some(true))
-            && !searcher_results.contains(&Some(true))
+        if 2 * failure_count < indexer_results.len().max(1)
+            || indexer_results.contains(&Some(true))
+            || searcher_results.contains(&Some(true))
+        {
+            return false;
+        }
+        if own_result != Some(false) {
+            environment.sleep_until(renewal_time).await;
+        }
+        self.failure_verdict_count += 1;
+        self.membership.is_heartbeat_overdue()
+    }
+
+    /// The indexers that have still not answered [`Self::has_leader_failed`], each with the time of the request.
+    pub fn take_silent_indexers(&mut self) -> Vec<(NodeId, MonotonicTime)> {
+        (self.indexer_probes.drain(..))
+            .filter_map(|(id, time, call)| call.now_or_never().flatten().is_none().then_some((id, time)))
+            .collect()
     }
 
     /// Whether this node should replace the running leader of `record`.

@@ -146,7 +146,7 @@ async fn loss_of_most_indexers_is_not_delayed_by_standbys_that_lost_them_too() {
 
 #[tokio::test(start_paused = true)]
 async fn indexer_that_fails_with_the_leader_is_replaced_without_both_timeouts() {
-    for (has_exited, max_seconds) in [(true, 1.5), (false, 3.6)] {
+    for (has_exited, max_seconds) in [(true, 1.5), (false, 1.8)] {
         for phase_index in 0..8 {
             let (cluster, mut nodes) = start_ordered_cluster(2).await;
             cluster.advance_time(0.37 * f64::from(phase_index)).await;
@@ -159,6 +159,24 @@ async fn indexer_that_fails_with_the_leader_is_replaced_without_both_timeouts() 
             assert!(seconds < max_seconds, "has_exited={has_exited}: {seconds} s");
             assert_eq!(nodes.searchers[0].count_shards(&nodes.indexers), [12, 12]);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn indexer_that_is_silent_for_less_than_its_timeout_during_an_election_keeps_its_shards() {
+    for phase_index in 0..8 {
+        let (cluster, nodes) = start_ordered_cluster(2).await;
+        cluster.advance_time(0.37 * f64::from(phase_index)).await;
+        let action = async {
+            cluster.network.isolate_address(nodes.indexers[0].server.get_address());
+            for seconds in [0.9, 10.0] {
+                cluster.network.isolate_address(nodes.coordinators[0].server.get_address());
+                cluster.advance_time(seconds).await;
+                cluster.network.restore_links();
+            }
+            assert!(nodes.coordinators[1].is_leader());
+        };
+        Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, action).await;
     }
 }
 
