@@ -10,14 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{HashMap, MonotonicTime, NodeId, Result, Timestamp, format_error};
+use dunlin_core::{HashMap, MonotonicTime, NodeId, Result, ShardId, Timestamp, format_error};
 
 use super::CoordinatorConfig;
 use super::autoscaling::{NodeSample, TierScaler};
 use super::ejection::{HealthSample, OutlierDetector};
 use super::history::StateHistory;
 use super::links::LinkJudge;
-use super::moves::PlannedMoves;
+use super::moves::{HANDOVER_TIMEOUT, PlannedMoves};
 use super::placement::{BUSY_UTILIZATION, IndexerLoad, ShardPlacer, compute_shard_count};
 use super::reach::ReachMonitor;
 use super::relays::assign_relays;
@@ -213,6 +213,8 @@ pub(super) struct Leader {
     shard_count_policy: ShardCountPolicy,
     /// `None` until every shard is active or `RECONNECTION_GRACE` has passed since `election_time`.
     active_shard_count: Option<usize>,
+    /// Until when each shard that was added to a fully active cluster counts as active without a report.
+    added_shard_deadlines: BTreeMap<ShardId, MonotonicTime>,
     election_time: MonotonicTime,
     /// Until then, the leader only collects heartbeats and states.
     recovery_deadline: Option<MonotonicTime>,
@@ -280,6 +282,7 @@ impl Leader {
             persisted_shard_count: record.shard_count,
             shard_count_policy: ShardCountPolicy::new(record.shard_count),
             active_shard_count: None,
+            added_shard_deadlines: BTreeMap::new(),
             election_time: now,
             recovery_deadline: Some(if term == 1 { now } else { now + RECOVERY_TIMEOUT }),
             snapshot_request: Default::default(),
@@ -658,6 +661,8 @@ impl Leader {
                 shards.extend(served_shards.filter(|shard| !load.loading_shards.contains(shard)));
             }
         }
+        self.added_shard_deadlines.retain(|shard, deadline| now < *deadline && !shards.contains(shard));
+        shards.extend(self.added_shard_deadlines.keys());
         if shards.len() >= self.state.get_shard_count()
             || now - self.election_time >= RECONNECTION_GRACE
             || self.active_shard_count.is_some()
@@ -927,6 +932,10 @@ impl Leader {
     /// Returns whether the planned moves have changed.
     fn place_shards(&mut self, now: MonotonicTime, is_sample_due: bool, needs_shards: bool) -> bool {
         let owners = &mut self.state.shard_owners;
+        if !owners.is_empty() && self.active_shard_count == Some(owners.len()) {
+            let added_shards = (owners.len() as u16..self.persisted_shard_count).map(ShardId);
+            self.added_shard_deadlines.extend(added_shards.map(|shard| (shard, now + HANDOVER_TIMEOUT)));
+        }
         owners.resize(owners.len().max(usize::from(self.persisted_shard_count)), None);
         let indexers = list_indexers(&self.state.members, &self.trackers, &self.indexer_outliers);
         let targets = &mut self.planned_moves.list_targets(owners);

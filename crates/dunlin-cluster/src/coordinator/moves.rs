@@ -11,8 +11,8 @@ use dunlin_core::{MonotonicTime, NodeId, ShardId};
 
 use super::placement::IndexerLoad;
 
-/// A released shard counts as active for this long, since its requests only wait for one swap of its head.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A released or added shard counts as active for this long, since its requests only wait for one swap of its head.
+pub(super) const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct PlannedMoves {

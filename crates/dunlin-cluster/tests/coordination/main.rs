@@ -361,6 +361,21 @@ async fn rolling_update_adds_no_shards_but_lasting_indexer_does() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn added_shards_are_inactive_only_if_their_claim_takes_seconds() {
+    let (mut cluster, nodes) = start_cluster().await;
+    let indexer = cluster.start_node(Role::Indexer).await;
+    indexer.load.lock().loading_shards = (24..32).map(dunlin_core::ShardId).collect();
+    let membership = &nodes.searchers[0].membership;
+    membership.wait_until(|state| state.get_shard_count() == 32).await;
+    for _ in 0..50 {
+        assert_eq!(membership.get_active_shard_count(), 32);
+        cluster.advance_time(0.05).await;
+    }
+    cluster.advance_time(2.0).await;
+    assert_eq!(membership.get_active_shard_count(), 24);
+}
+
+#[tokio::test(start_paused = true)]
 async fn shards_stay_active_during_planned_moves() {
     let mut cluster = TestCluster::new();
     let coordinator = cluster.start_node(Role::Coordinator).await;
