@@ -293,7 +293,7 @@ impl Membership {
 
     /// Whether this node is [`Member::is_cut_off`], is a searcher without the store, or is not listed by the leader. An
     /// indexer without the store can still route requests. It expires like [`Self::is_slow`]. It also holds
-    /// while a partition separates this node from a running leader and all its members.
+    /// while a partition separates this node from a running leader and all its members, and once a newer release has led.
     pub fn is_cut_off(&self) -> bool {
         let is_cut_off = self.link.state.read().get_member(self.link.node_id).is_none_or(|member| {
             member.is_cut_off || (member.role == Role::Searcher && member.is_isolated_from_store)
@@ -487,7 +487,11 @@ impl Link {
             let state_term = self.local.lock().log.get_stamp().term;
             if !self.has_leader_contact() || self.get_leader().is_some_and(|leader| leader.term < state_term)
             {
-                match self.find_leader(&store).await {
+                let result = self.find_leader(&store).await;
+                if result.as_ref().is_err_and(|error| error.kind == dunlin_core::ErrorKind::Unsupported) {
+                    self.local.lock().record_observation.has_newer_format = true;
+                }
+                match result {
                     Ok(record) => {
                         if let Some(record) = &record {
                             let now = self.environment.get_monotonic_time();

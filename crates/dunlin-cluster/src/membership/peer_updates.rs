@@ -33,6 +33,8 @@ pub(super) struct RecordObservation {
     /// Since when every read has shown a running leader with indexers.
     activity_start_time: Option<MonotonicTime>,
     read_time: MonotonicTime,
+    /// A coordinator of a newer release wrote the record, so this node can follow no leader again.
+    pub has_newer_format: bool,
 }
 
 impl RecordObservation {
@@ -43,7 +45,7 @@ impl RecordObservation {
         let is_active = now - self.change_time < RENEWAL_TIMEOUT
             && record.reach.as_ref().is_none_or(|reach| reach.counts.indexer_count > 0);
         self.activity_start_time = is_active.then(|| self.activity_start_time.unwrap_or(now));
-        self.read_time = now;
+        (self.read_time, self.has_newer_format) = (now, false);
     }
 }
 
@@ -53,9 +55,11 @@ impl LocalState {
     }
 
     pub(super) fn is_partitioned(&self) -> bool {
-        let RecordObservation { activity_start_time, read_time, .. } = self.record_observation;
+        let RecordObservation { activity_start_time, read_time, has_newer_format, .. } =
+            self.record_observation;
         let contact_time = self.peer_response_time.unwrap_or_default();
-        activity_start_time.is_some_and(|time| read_time - time.max(contact_time) >= PARTITION_TIMEOUT)
+        has_newer_format
+            || activity_start_time.is_some_and(|time| read_time - time.max(contact_time) >= PARTITION_TIMEOUT)
     }
 }
 

@@ -2,6 +2,9 @@
 
 use dunlin_cluster::Role;
 use dunlin_core::NodeId;
+use dunlin_core::codec::RecordFormat;
+use dunlin_store::layout::COORDINATOR_KEY;
+use dunlin_store::{PutCondition, StoreBackend};
 
 use crate::fixture::{TestCluster, TestNode};
 use crate::{Nodes, start_cluster};
@@ -214,4 +217,16 @@ async fn leader_without_a_state_waits_for_the_owner_that_arrives_last() {
     cluster.network.restore_links();
     cluster.advance_time(3.0).await;
     assert_eq!(nodes.searchers[0].get_layout().0, expected_owners);
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_are_cut_off_once_a_newer_release_has_written_the_leader_record() {
+    let (cluster, nodes) = start_cluster().await;
+    let format = RecordFormat { name: "leader record", magic: *b"DLCO", version: u16::MAX };
+    let body = vec![format.encode_record(&()).unwrap().into()];
+    cluster.backend.put_object(COORDINATOR_KEY, body, PutCondition::None).await.unwrap();
+    for seconds in [5.0, 60.0] {
+        cluster.advance_time(seconds).await;
+        assert!(nodes.indexers.iter().chain(&nodes.searchers).all(|node| node.membership.is_cut_off()));
+    }
 }
