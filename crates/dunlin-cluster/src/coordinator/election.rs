@@ -231,13 +231,13 @@ impl SharedState {
             }
             self.update_metrics();
             probes.extend(
-                outcome
-                    .probe_targets
-                    .into_iter()
-                    .map(|member| self.probe_indexer(record, member).left_future()),
+                outcome.probe_targets.into_iter().map(|member| self.probe_indexer(record, member).boxed()),
             );
             for standby in outcome.handover_candidates {
-                probes.push(self.probe_from_standby(standby, outcome.silent_indexers.clone()).right_future());
+                probes.push(self.probe_from_standby(standby, outcome.silent_indexers.clone()).boxed());
+            }
+            for (indexer, searcher) in outcome.searcher_probes {
+                probes.push(self.probe_searcher(indexer, searcher).boxed());
             }
             let run_probes = async {
                 while probes.next().await.is_some() {}
@@ -257,6 +257,14 @@ impl SharedState {
             let _ = self.with_leader(|leader| leader.handle_refused_connection(indexer.id));
         }
         client.close_idle_connection(&indexer.rpc_address);
+    }
+
+    /// Tells the leader if `indexer` can connect to `searcher`.
+    async fn probe_searcher(&self, indexer: Address, searcher: crate::Member) {
+        let (client, request) = (self.membership.get_rpc_client(), ProbeAddressRequest(searcher.rpc_address));
+        if let Ok(true) = client.call(&indexer, &request, 4 * PROBE_TIMEOUT).await {
+            let _ = self.with_leader(|leader| leader.retain_searcher(searcher.id));
+        }
     }
 
     /// Tells the leader if `standby` has exited, or can connect to none of `indexers`.

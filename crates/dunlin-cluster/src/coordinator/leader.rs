@@ -77,6 +77,12 @@ const MASS_SILENCE_TIMEOUT_FACTOR: u32 = 5;
 /// The same after a relay has fallen silent, since its searchers need time to notice that.
 const LOST_RELAY_TIMEOUT_FACTOR: u32 = 2;
 const RELAY_SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Once every ready searcher has been silent for this long, indexers probe them.
+const SEARCHER_SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
+const SEARCHER_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_PROBED_SEARCHER_COUNT: usize = 64;
+/// A silent searcher stays a member for this long after such a probe has succeeded.
+const SEARCHER_PROBE_LIFETIME: Duration = Duration::from_secs(3);
 /// When over one indexer in this many is suspected, and over one, preparing takeovers would add to a shared delay.
 const MASS_SUSPICION_RATIO: usize = 10;
 /// An indexer that returns after its removal may be flapping, so no shard is moved to it for this long,
@@ -103,6 +109,8 @@ struct Tracker {
     has_heartbeat: bool,
     /// `heartbeat_time` is that of a request before the election, and the node has been silent since.
     was_silent_before_election: bool,
+    /// Until then it stays a member without heartbeats, since an indexer has connected to it.
+    retention_deadline: MonotonicTime,
     cpu_utilization: f32,
     delays: NodeDelays,
     load: LoadReport,
@@ -126,6 +134,7 @@ impl Tracker {
             heartbeat_time,
             has_heartbeat: false,
             was_silent_before_election: false,
+            retention_deadline: MonotonicTime::default(),
             cpu_utilization: 0.0,
             delays: NodeDelays::default(),
             load,
@@ -176,6 +185,8 @@ pub(super) struct TickOutcome {
     pub announcement_targets: Vec<Address>,
     /// Newly suspected indexers, whose process may have exited.
     pub probe_targets: Vec<Arc<Member>>,
+    /// Silent searchers, each after the indexer that should probe it.
+    pub searcher_probes: Vec<(Address, Member)>,
 }
 
 pub(super) struct Leader {
@@ -225,6 +236,9 @@ pub(super) struct Leader {
     tick_time: MonotonicTime,
     publish_time: MonotonicTime,
     sample_time: MonotonicTime,
+    /// When the last round of probes of searchers started, and the number of rounds.
+    searcher_probe_time: MonotonicTime,
+    searcher_probe_count: usize,
     renewal_time: MonotonicTime,
     /// The last heartbeat of any other node.
     contact_time: MonotonicTime,
@@ -290,6 +304,8 @@ impl Leader {
             tick_time: now,
             publish_time: MonotonicTime::default(),
             sample_time: MonotonicTime::default(),
+            searcher_probe_time: MonotonicTime::default(),
+            searcher_probe_count: 0,
             renewal_time: now,
             contact_time: now,
             worker_contact_time: now,
@@ -535,6 +551,32 @@ impl Leader {
             .start_minority(standbys.map(|member| member.rpc_address.clone()).collect(), now);
     }
 
+    /// Returns [`TickOutcome::searcher_probes`]. Removing the last searchers would stop every search, although only their
+    /// links to this leader may have failed.
+    fn plan_searcher_probes(&mut self, now: MonotonicTime) -> Vec<(Address, Member)> {
+        let is_heard = |tracker: &&Tracker| now - tracker.heartbeat_time < SEARCHER_SUSPICION_TIMEOUT;
+        let list_searchers =
+            || self.list_trackers(Role::Searcher).filter(|tracker| tracker.member.is_ready());
+        if now - self.searcher_probe_time < SEARCHER_PROBE_INTERVAL
+            || list_searchers().any(|tracker| is_heard(&tracker))
+        {
+            return Vec::new();
+        }
+        let indexers: Vec<_> = self.list_trackers(Role::Indexer).filter(is_heard).collect();
+        let probes = (indexers.iter().cycle().skip(self.searcher_probe_count % indexers.len().max(1)))
+            .zip(list_searchers().take(MAX_PROBED_SEARCHER_COUNT))
+            .map(|(indexer, searcher)| (indexer.member.rpc_address.clone(), searcher.member.clone()))
+            .collect();
+        (self.searcher_probe_time, self.searcher_probe_count) = (now, self.searcher_probe_count + 1);
+        probes
+    }
+
+    pub fn retain_searcher(&mut self, id: NodeId) {
+        if let Some(tracker) = self.trackers.get_mut(&id) {
+            tracker.retention_deadline = self.tick_time + SEARCHER_PROBE_LIFETIME;
+        }
+    }
+
     /// Returns [`TickOutcome::needs_handover`].
     fn update_reach(&mut self, now: MonotonicTime) -> bool {
         if now < self.reach_grace_deadline
@@ -613,6 +655,7 @@ impl Leader {
             let is_record_fresh = self.is_record_fresh();
             self.state.leader = Some(self.node_id);
             self.detect_minority(now, &mut outcome);
+            outcome.searcher_probes = self.plan_searcher_probes(now);
             self.remove_silent_members(now, is_record_fresh);
             self.admit_changed_nodes(wall_time);
             outcome.needs_handover = self.update_reach(now);
@@ -748,7 +791,7 @@ impl Leader {
                         && !self.is_in_election_grace(tracker, now)
                         && self.indexer_silence.has_failed(tracker.member.id, tracker.heartbeat_time, now)
                 }
-                _ if now < self.adoption_grace_deadline => false,
+                _ if now < self.adoption_grace_deadline.max(tracker.retention_deadline) => false,
                 _ if is_mass_silence => is_silent(tracker, MASS_SILENCE_TIMEOUT_FACTOR),
                 _ if now < self.relay_grace_deadline && !is_relay(tracker) => {
                     is_silent(tracker, LOST_RELAY_TIMEOUT_FACTOR)

@@ -230,3 +230,14 @@ async fn workers_are_cut_off_once_a_newer_release_has_written_the_leader_record(
         assert!(nodes.indexers.iter().chain(&nodes.searchers).all(|node| node.membership.is_cut_off()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn last_searchers_stay_members_until_the_indexers_lose_them_too() {
+    let (cluster, nodes) = start_ordered_cluster(1).await;
+    partition_nodes(&cluster, &[&nodes.coordinators[0]], &nodes.searchers);
+    Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, cluster.advance_time(60.0)).await;
+    assert!(!nodes.searchers.iter().any(|node| node.membership.is_cut_off()));
+    partition_nodes(&cluster, &Vec::from_iter(&nodes.indexers), &nodes.searchers);
+    cluster.advance_time(4.0).await;
+    assert_eq!(nodes.indexers[0].get_layout().1, []);
+}
