@@ -96,6 +96,8 @@ struct LocalState {
     response_time: Option<MonotonicTime>,
     /// The same for a peer that has contact with the leader.
     peer_response_time: Option<MonotonicTime>,
+    /// The polls of peers, since this node last reached the leader or every owner, in which a peer had that contact.
+    unreachable_owner_poll_count: u32,
     record_observation: RecordObservation,
     has_heartbeat_failed: bool,
     leader: Option<LeaderLocation>,
@@ -185,6 +187,7 @@ impl Membership {
                 leader_response_time: None,
                 response_time: None,
                 peer_response_time: None,
+                unreachable_owner_poll_count: 0,
                 record_observation: RecordObservation::default(),
                 has_heartbeat_failed: false,
                 leader: None,
@@ -293,7 +296,8 @@ impl Membership {
 
     /// Whether this node is [`Member::is_cut_off`], is a searcher without the store, or is not listed by the leader. An
     /// indexer without the store can still route requests. It expires like [`Self::is_slow`]. It also holds
-    /// while a partition separates this node from a running leader and all its members, and once a newer release has led.
+    /// while a partition separates this node from a running leader and all its members or an owner, and
+    /// once a newer release has led.
     pub fn is_cut_off(&self) -> bool {
         let is_cut_off = self.link.state.read().get_member(self.link.node_id).is_none_or(|member| {
             member.is_cut_off || (member.role == Role::Searcher && member.is_isolated_from_store)

@@ -2,7 +2,8 @@
 //!
 //! A node whose link to the leader has failed is removed, but clients still reach it. Without updates it would send
 //! their requests to former owners for as long as the link is down. If no peer has updates either, although a leader
-//! with indexers renews its record, the node is on the wrong side of a partition, and is not ready.
+//! with indexers renews its record, the node is on the wrong side of a partition, and is not ready. Nor is it
+//! while it cannot connect to an owner, since no leader judges its links.
 //!
 //! Invariant: it applies only updates of the term that this node follows.
 
@@ -22,6 +23,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is partitioned once neither the leader nor a peer that reaches it has answered for this long.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(8);
+/// The leader replaces a failed owner in fewer polls than this.
+const MAX_UNREACHABLE_OWNER_POLL_COUNT: u32 = 5;
 /// A leader is running if its record changed within this time before the last read.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -59,6 +62,7 @@ impl LocalState {
             self.record_observation;
         let contact_time = self.peer_response_time.unwrap_or_default();
         has_newer_format
+            || self.unreachable_owner_poll_count >= MAX_UNREACHABLE_OWNER_POLL_COUNT
             || activity_start_time.is_some_and(|time| read_time - time.max(contact_time) >= PARTITION_TIMEOUT)
     }
 }
@@ -100,6 +104,13 @@ impl Link {
             self.environment.sleep(POLL_INTERVAL).await;
             let now = self.environment.get_monotonic_time();
             let is_silent = self.local.lock().is_leader_silent(now);
+            let state = self.state.read().clone();
+            let is_owner = |id: &_| state.shard_owners.contains(&Some(*id));
+            let has_unreachable_owner = self.local.lock().unreachable_indexers.iter().any(is_owner);
+            drop(state);
+            if !(is_silent && has_unreachable_owner) {
+                self.local.lock().unreachable_owner_poll_count = 0;
+            }
             let Some(leader) = self.get_leader().filter(|_| is_silent) else { continue };
             let known_stamp = self.local.lock().log.get_stamp();
             let request = ListUpdatesRequest { known_stamp, term: leader.term };
@@ -115,6 +126,14 @@ impl Link {
                 }
             };
             join_all(self.choose_peers(&leader.address).into_iter().map(&fetch_updates)).await;
+            let mut local = self.local.lock();
+            match local.peer_response_time.filter(|time| now - *time < PARTITION_TIMEOUT) {
+                Some(time) => {
+                    local.unreachable_owner_poll_count += u32::from(has_unreachable_owner && time == now)
+                }
+                // Without a leader, the owner may have failed for every node.
+                None => local.unreachable_owner_poll_count = 0,
+            }
         }
     }
 }

@@ -139,3 +139,19 @@ async fn searchers_without_store_are_cut_off_only_while_they_are_a_minority() {
         assert_eq!(list_cut_off_indexes(&nodes.searchers), Vec::from_iter(0..expected_count));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_that_loses_the_leader_and_an_owner_is_cut_off_only_while_the_leader_runs() {
+    let (cluster, mut nodes) = start_cluster().await;
+    nodes.coordinators.retain(TestNode::is_leader);
+    let (searcher, leader) = (&nodes.searchers[0], &nodes.coordinators[0]);
+    cluster.network.block_link(searcher.server.get_address(), leader.server.get_address());
+    cluster.advance_time(20.0).await;
+    assert!(!searcher.membership.is_cut_off());
+    fail_link(&cluster, searcher, &nodes.indexers[0]).await;
+    cluster.advance_time(20.0).await;
+    assert!(searcher.membership.is_cut_off());
+    nodes.coordinators.clear();
+    cluster.advance_time(20.0).await;
+    assert!(!searcher.membership.is_cut_off());
+}
