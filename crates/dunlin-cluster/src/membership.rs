@@ -9,6 +9,7 @@ mod peer_updates;
 mod relay;
 mod store_probes;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,7 +84,8 @@ struct LocalState {
     member: Member,
     load: LoadReport,
     unreachable_indexers: Vec<NodeId>,
-    has_failed_store_probe: bool,
+    /// By index in `--store`.
+    unreachable_stores: BTreeSet<usize>,
     /// Whether some store gave no answer in the proof with which this node joined.
     has_unproved_store: bool,
     /// Of `Link::state`, which is replaced only under this lock.
@@ -139,11 +141,11 @@ impl Membership {
         if config.role != Role::Coordinator {
             membership.tasks.lock().push(environment.spawn_guarded_task(link.clone().probe_failed_links()));
         }
-        if config.role == Role::Searcher {
-            membership
-                .tasks
-                .lock()
-                .push(environment.spawn_guarded_task(link.clone().probe_silent_store(store)));
+        let store_count = store.list_store_backends().len();
+        // The probes of an indexer's log cover a single store.
+        if config.role == Role::Searcher || config.role == Role::Indexer && store_count > 1 {
+            let probes = (0..store_count).map(|index| link.clone().probe_silent_store(store.clone(), index));
+            membership.tasks.lock().extend(probes.map(|probe| environment.spawn_guarded_task(probe)));
         }
         link.register_relay_handlers(server);
         link.clone().register_update_handler(server);
@@ -180,7 +182,7 @@ impl Membership {
                 member,
                 load: LoadReport::default(),
                 unreachable_indexers: Vec::new(),
-                has_failed_store_probe: false,
+                unreachable_stores: BTreeSet::new(),
                 has_unproved_store: false,
                 log: UpdateLog::default(),
                 relay_retry_time: MonotonicTime::default(),
@@ -622,7 +624,7 @@ impl Link {
                 member,
                 load,
                 unreachable_indexers,
-                has_failed_store_probe,
+                unreachable_stores,
                 log,
                 relay_retry_time,
                 ..
@@ -632,7 +634,7 @@ impl Link {
                 cpu_utilization,
                 delays: self.delay_meter.get_delays(),
                 load: LoadReport {
-                    is_store_unreachable: load.is_store_unreachable || *has_failed_store_probe,
+                    is_store_unreachable: load.is_store_unreachable || !unreachable_stores.is_empty(),
                     ..load.clone()
                 },
                 unreachable_indexers: unreachable_indexers.clone(),

@@ -3,6 +3,7 @@
 //! Invariant: it returns the first response that is not retryable, and drops the other attempts. A dropped
 //! write may still take effect, so only requests that are safe to apply twice or late may pass through it.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::budget::ReadBudget;
 use crate::latency::LatencyTracker;
 use crate::layout::{DATA_PREFIX_COUNT, HEADS_PREFIX, parse_data_prefix};
 use crate::retry_budget::RetryBudget;
-use crate::{BackendError, BackendResult};
+use crate::{BackendError, BackendResult, KeySelection, StoreBackend};
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// Applies to every attempt but the first, which may be transferring an object of unknown size.
@@ -41,14 +42,17 @@ pub(crate) struct Retrier {
     retry_budgets: [RetryBudget; DATA_PREFIX_COUNT as usize],
     head_hedge_budget: RetryBudget,
     pub(crate) is_upload_congested: AtomicBool,
-    /// The start of the first attempt since the store last answered any.
-    pub(crate) silence_start_time: Mutex<Option<MonotonicTime>>,
+    backend: Arc<dyn StoreBackend>,
+    /// By index in `--store`: the start of the first attempt since that store last answered any.
+    pub(crate) silence_start_times: Vec<Mutex<Option<MonotonicTime>>>,
     hedges: Counter,
     retries: Counter,
 }
 
 pub(crate) struct RetryPlan<'a> {
     pub(crate) latency: &'a LatencyTracker,
+    /// The index in `--store` of the store that gets the request.
+    pub(crate) store_index: usize,
     pub(crate) budget: Option<&'a ReadBudget>,
     /// `None` for the log, the coordinator's record and reads of heads.
     retry_budget: Option<&'a RetryBudget>,
@@ -72,7 +76,7 @@ fn compute_transfer_time(byte_count: u64, bytes_per_second: f64) -> Duration {
 }
 
 impl Retrier {
-    pub(crate) fn new(environment: Environment) -> Self {
+    pub(crate) fn new(environment: Environment, backend: Arc<dyn StoreBackend>) -> Self {
         let register_counter = |name, help| environment.register_metric(name, help, Counter::default());
         let hedges = register_counter("store_hedges", "Store requests repeated while another was pending");
         let retries = register_counter("store_retries", "Store requests repeated after a failure");
@@ -81,7 +85,10 @@ impl Retrier {
             retry_budgets: Default::default(),
             head_hedge_budget: RetryBudget::default(),
             is_upload_congested: AtomicBool::new(false),
-            silence_start_time: Mutex::default(),
+            silence_start_times: (0..backend.list_endpoints().len().max(1))
+                .map(|_| Mutex::default())
+                .collect(),
+            backend,
             hedges,
             retries,
         }
@@ -98,6 +105,7 @@ impl Retrier {
         let deadline = self.environment.get_monotonic_time() + timeout;
         RetryPlan {
             latency,
+            store_index: self.backend.locate_endpoints(KeySelection::Key(key))[0],
             budget: None,
             retry_budget,
             has_exempt_retries: false,
@@ -130,14 +138,15 @@ impl Retrier {
         let environment = &self.environment;
         let attempt_timeout = ATTEMPT_TIMEOUT + compute_transfer_time(plan.byte_count, TIMEOUT_RATE);
         let create_timeout_error = || BackendError::OutcomeUnknown("no response before the timeout".into());
+        let silence_start_time = &self.silence_start_times[plan.store_index];
         let start_attempt = |start_time: MonotonicTime, deadline: MonotonicTime| {
             let request = send_request();
-            self.silence_start_time.lock().get_or_insert(start_time);
+            silence_start_time.lock().get_or_insert(start_time);
             async move {
                 use BackendError::{OutcomeUnknown, Rejected, Unreachable};
                 let result = environment.run_until(deadline, request).await;
                 if !matches!(result, None | Some(Err(Unreachable(_) | Rejected(_) | OutcomeUnknown(_)))) {
-                    *self.silence_start_time.lock() = None;
+                    *silence_start_time.lock() = None;
                 }
                 (start_time, result)
             }

@@ -94,8 +94,8 @@ impl Store {
         let backend = Arc::new(MeteredBackend::new(&environment, backend));
         Self(Arc::new(Inner {
             health: PrefixHealth::new(environment.clone(), backend.clone()),
+            retrier: Retrier::new(environment, backend.clone()),
             backend,
-            retrier: Retrier::new(environment),
             has_upload_failed: AtomicBool::new(false),
             budgets: ReadBudgets::default(),
             pacer: ReadPacer::new(),
@@ -110,10 +110,25 @@ impl Store {
         &self.0.backend
     }
 
-    /// For how long every request has failed or gone unanswered. Throttling counts as an answer.
+    /// Reads the id of the store at `index` in `--store`, which updates [`Self::get_silence_duration`].
+    pub async fn probe_store(&self, index: usize) {
+        let Inner { retrier, read_latency, .. } = &*self.0;
+        let (endpoint, key) = (self.list_store_backends().swap_remove(index), crate::layout::STORE_ID_KEY);
+        let mut plan = retrier.create_plan(key, read_latency, 0);
+        plan.store_index = index;
+        let _ = retrier.run_request(&plan, || endpoint.get_object(key, None)).await;
+    }
+
+    /// The longest [`Self::get_store_silence_duration`] of any store.
     pub fn get_silence_duration(&self) -> Duration {
+        let indexes = 0..self.0.retrier.silence_start_times.len();
+        indexes.map(|index| self.get_store_silence_duration(index)).max().unwrap_or_default()
+    }
+
+    /// For how long every request to the store at `index` has failed or gone unanswered. Throttling counts as an answer.
+    pub fn get_store_silence_duration(&self, index: usize) -> Duration {
         let retrier = &self.0.retrier;
-        let start_time = *retrier.silence_start_time.lock();
+        let start_time = *retrier.silence_start_times[index].lock();
         start_time.map_or(Duration::ZERO, |time| retrier.environment.get_monotonic_time() - time)
     }
 

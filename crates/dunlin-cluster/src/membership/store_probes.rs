@@ -1,40 +1,77 @@
-//! Finds out whether a searcher has lost the store. Its heartbeats report that to the leader.
+//! Finds out whether this node has lost a store of `--store`. Its heartbeats report that to the leader.
 //!
 //! Invariant: once a store request is unanswered, it probes until any is answered. So moving the searcher's work away
-//! does not make it look repaired, and one slow prefix does not make it look faulty.
+//! does not make it look repaired, and one slow prefix does not make it look faulty. An outage of one store for all
+//! nodes moves no work, although they notice it at different times.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_store::Store;
-use dunlin_store::layout::COORDINATOR_KEY;
+use dunlin_store::layout::STORE_ID_KEY;
 
 use super::Link;
+use crate::Role;
+use crate::messages::FindObjectRequest;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_DELAY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// It is below `PROBE_TIMEOUT`, so that a store that is slow for every node has no witness.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A witness's read counts for this long, so that one lost answer moves no work back.
+const WITNESS_LIFETIME: Duration = Duration::from_secs(10);
+/// An indexer reports a store after this long without an answer, since the leader then moves its shards within seconds.
+const MIN_INDEXER_SILENCE: Duration = Duration::from_secs(8);
 /// A searcher with warm caches sends no request, so it also probes at this interval.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// It is lengthened by this much per member, so that all searchers together probe at most 20 times a second.
+/// It is lengthened by this much per member, so that all nodes together probe a store at most 20 times a second.
 const IDLE_PROBE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(50);
 
 impl Link {
-    pub(super) async fn probe_silent_store(self: Arc<Self>, store: Store) {
+    pub(super) async fn probe_silent_store(self: Arc<Self>, store: Store, store_index: usize) {
         let mut probe_time = self.environment.get_monotonic_time();
+        let (mut witness_index, mut witness_deadline) = (self.node_id.0 as usize, probe_time);
+        let min_silence = if self.role == Role::Indexer { MIN_INDEXER_SILENCE } else { PROBE_DELAY };
+        // The leader's renewals show whether that store is up.
+        let needs_witness = self.role == Role::Indexer || store_index != store.get_record_store_index();
         loop {
             self.environment.sleep(POLL_INTERVAL).await;
-            let is_silent = || store.get_silence_duration() >= PROBE_DELAY;
             let member_count = self.state.read().members.len() as u32;
             let interval = IDLE_PROBE_INTERVAL + IDLE_PROBE_INTERVAL_PER_MEMBER * member_count;
             let now = self.environment.get_monotonic_time();
-            if is_silent() || now - probe_time >= interval {
+            let mut is_unreachable = false;
+            if store.get_store_silence_duration(store_index) >= PROBE_DELAY || now - probe_time >= interval {
                 probe_time = now;
-                self.environment.run_with_timeout(PROBE_TIMEOUT, store.get_object(COORDINATOR_KEY)).await;
-                self.local.lock().has_failed_store_probe = is_silent();
+                self.environment.run_with_timeout(PROBE_TIMEOUT, store.probe_store(store_index)).await;
+                let is_silent = store.get_store_silence_duration(store_index) >= min_silence;
+                if is_silent
+                    && needs_witness
+                    && self.is_store_read_by_witness(store_index, &mut witness_index).await
+                {
+                    witness_deadline = now + WITNESS_LIFETIME;
+                }
+                is_unreachable = is_silent && (!needs_witness || now < witness_deadline);
+            }
+            let stores = &mut self.local.lock().unreachable_stores;
+            if is_unreachable {
+                stores.insert(store_index);
             } else {
-                self.local.lock().has_failed_store_probe = false;
+                stores.remove(&store_index);
             }
         }
+    }
+
+    /// Asks the other live indexer that `witness_index` selects. After a failure, `witness_index` selects the next.
+    async fn is_store_read_by_witness(&self, store_index: usize, witness_index: &mut usize) -> bool {
+        let indexers: Vec<_> = (self.state.read().list_members(Role::Indexer))
+            .filter(|member| member.id != self.node_id && member.is_ready() && member.is_live())
+            .cloned()
+            .collect();
+        let Some(index) = witness_index.checked_rem(indexers.len()) else { return false };
+        let request = FindObjectRequest { store_index, key: STORE_ID_KEY.to_owned() };
+        let is_read = self.client.call(&indexers[index].rpc_address, &request, WITNESS_TIMEOUT).await.is_ok();
+        *witness_index = index + usize::from(!is_read);
+        is_read
     }
 }

@@ -125,7 +125,7 @@ impl ChunkLoader {
         hedge_failures
     }
 
-    /// While the store answers no request of this node, other searchers are asked to read it. `loads` is not empty.
+    /// While a store answers no request of this node, other searchers are asked to read it. `loads` is not empty.
     async fn load_from_store_or_peer(&self, loads: &[ChunkRead]) -> FailedLoads {
         let remaining = Mutex::new(None::<Vec<ChunkRead>>);
         let load_from_peers = async {
