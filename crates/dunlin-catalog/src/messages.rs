@@ -100,6 +100,7 @@ pub(crate) enum Mutation {
     GrowIndex {
         index: IndexUuid,
         known_shard_count: usize,
+        is_newest_shard_hot: bool,
     },
     UpdateAliases {
         actions: Vec<AliasAction>,

@@ -227,7 +227,7 @@ impl Router {
                 false => error,
             })?;
         for index in plan.indexes.iter().filter(|index| outcome.hot_indexes.contains(&index.uuid)) {
-            self.catalog.request_growth(index);
+            self.catalog.request_growth(index, shard);
         }
         let outcomes = Vec::from_iter([outcome].into_iter().chain(later_outcomes));
         meter.count_outcomes(&outcomes);

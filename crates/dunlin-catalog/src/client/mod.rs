@@ -59,7 +59,8 @@ struct ClientState {
     peers: Mutex<Arc<PeerList>>,
     /// Set by a batch of reads that timed out, and cleared by one that succeeds.
     outage_deadline: Mutex<Option<MonotonicTime>>,
-    growth_request_times: Mutex<HashMap<IndexUuid, MonotonicTime>>,
+    /// By index, and whether the hot shard is its newest.
+    growth_request_times: Mutex<HashMap<(IndexUuid, bool), MonotonicTime>>,
 }
 
 /// For the look-up of one name.
@@ -214,16 +215,21 @@ impl CatalogClient {
     }
 
     /// Asks in the background for a hot index to be placed on more shards, and caches the result. Rate-limited.
-    pub fn request_growth(&self, index: &IndexMetadata) {
+    pub fn request_growth(&self, index: &IndexMetadata, hot_shard: ShardId) {
+        let is_newest_shard_hot = index.shards.last() == Some(&hot_shard);
         let now = self.0.environment.get_monotonic_time();
         let mut request_times = self.0.growth_request_times.lock();
         request_times.retain(|_, time| now - *time < GROWTH_REQUEST_INTERVAL);
-        if request_times.contains_key(&index.uuid) {
+        if request_times.contains_key(&(index.uuid, is_newest_shard_hot)) {
             return;
         }
-        request_times.insert(index.uuid, now);
+        request_times.insert((index.uuid, is_newest_shard_hot), now);
         let (client, name) = (self.clone(), index.name.clone());
-        let mutation = Mutation::GrowIndex { index: index.uuid, known_shard_count: index.shards.len() };
+        let mutation = Mutation::GrowIndex {
+            index: index.uuid,
+            known_shard_count: index.shards.len(),
+            is_newest_shard_hot,
+        };
         self.0.environment.spawn_task(async move {
             let growth = async { client.send_mutation(mutation).await.and(client.fetch_index(&name).await) };
             if let Err(error) = client.run_with_timeout(READ_TIMEOUT, growth).await {

@@ -164,17 +164,27 @@ impl Transaction<'_> {
         placer.add_shards(shards, shard_count, self.cluster, state, self.environment.get_monotonic_time());
     }
 
-    pub fn grow_index(&mut self, uuid: IndexUuid, known_shard_count: usize) -> Result<()> {
+    pub fn grow_index(
+        &mut self,
+        uuid: IndexUuid,
+        known_shard_count: usize,
+        is_newest_shard_hot: bool,
+    ) -> Result<()> {
         let mut record = self.copy_existing_record(uuid)?;
         let now = self.environment.get_monotonic_time();
-        self.working.growth_times.retain(|_, time| now - *time < GROWTH_INTERVAL);
+        self.working.growth_times.retain(|_, (time, _)| now - *time < GROWTH_INTERVAL);
         let shard_count = record.get_latest_version().shards.len();
-        if shard_count <= known_shard_count && !self.working.growth_times.contains_key(&uuid) {
-            self.working.growth_times.insert(uuid, now);
-            // Every shard adds a view check and segments to each search, and the set never shrinks.
-            record.change_version(|version| {
-                self.place_index(&mut version.shards, shard_count + shard_count.div_ceil(2))
-            });
+        // Every shard adds a view check and segments to each search, and the set never shrinks.
+        let added_count = match self.working.growth_times.get(&uuid) {
+            None => shard_count.div_ceil(2),
+            // An owner's average rate starts at zero and has a time constant of 15 s. So a shard that is hot within
+            // `GROWTH_INTERVAL` of its addition gets over twice the threshold.
+            Some(&(_, previous_count)) if is_newest_shard_hot && previous_count < shard_count => shard_count,
+            Some(_) => return Ok(()),
+        };
+        if shard_count <= known_shard_count {
+            self.working.growth_times.insert(uuid, (now, shard_count));
+            record.change_version(|version| self.place_index(&mut version.shards, shard_count + added_count));
             self.put_record(record);
         }
         Ok(())

@@ -30,7 +30,8 @@ pub(super) struct WorkingState {
     pub composed_schemas: BTreeMap<Vec<TemplateKey>, (SchemaKey, Arc<Schema>)>,
     pub placer: IndexPlacer,
     pub quota_checker: QuotaChecker,
-    pub growth_times: HashMap<IndexUuid, MonotonicTime>,
+    /// With the shard count before that growth.
+    pub growth_times: HashMap<IndexUuid, (MonotonicTime, usize)>,
 }
 
 pub(super) struct Transaction<'a> {
@@ -205,7 +206,9 @@ impl Transaction<'_> {
             {
                 Ok(())
             }
-            Mutation::GrowIndex { index, known_shard_count } => self.grow_index(*index, *known_shard_count),
+            Mutation::GrowIndex { index, known_shard_count, is_newest_shard_hot } => {
+                self.grow_index(*index, *known_shard_count, *is_newest_shard_hot)
+            }
             Mutation::UpdateAliases { actions, wildcards, scope } => {
                 self.update_aliases(&self.extend_removals(actions, wildcards), scope.as_deref(), quota)
             }

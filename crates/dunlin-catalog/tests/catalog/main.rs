@@ -410,7 +410,7 @@ async fn new_version_resolves_only_after_home_shard_has_logged_it() {
     let fixture = Fixture::start().await;
     let index = fixture.client.create_index("logs", Default::default()).await.unwrap();
     fixture.storage.lock().unavailable_shard = Some(index.shards[0]);
-    fixture.client.request_growth(&index);
+    fixture.client.request_growth(&index, index.shards[0]);
     fixture.advance_time(Duration::from_secs(20)).await;
     fixture.move_catalog();
     assert_eq!(fixture.create_client().get_index("logs").await.unwrap(), index);
@@ -428,9 +428,21 @@ async fn new_version_resolves_only_after_home_shard_has_logged_it() {
     assert!(grown.shards.iter().all(is_logged));
 
     // A writer with the old entry learns of the new one, and causes no further growth.
-    fixture.client.request_growth(&index);
+    fixture.client.request_growth(&index, index.shards[0]);
     fixture.advance_time(Duration::from_secs(5)).await;
     assert_eq!(fixture.client.get_index("logs").await.unwrap(), grown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_grows_again_at_once_only_if_its_newest_shard_is_hot() {
+    let fixture = Fixture::start().await;
+    let mut index = fixture.client.create_index("logs", Default::default()).await.unwrap();
+    for (hot_shard_index, expected_count) in [(0, 2), (0, 2), (1, 4), (1, 4)] {
+        fixture.client.request_growth(&index, index.shards[hot_shard_index]);
+        fixture.advance_time(Duration::from_secs(3)).await;
+        index = fixture.client.get_index("logs").await.unwrap();
+        assert_eq!(index.shards.len(), expected_count);
+    }
 }
 
 #[tokio::test(start_paused = true)]
