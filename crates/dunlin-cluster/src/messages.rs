@@ -52,6 +52,7 @@ pub(crate) struct StateUpdate {
     pub shard_epochs: Vec<(ShardId, Epoch)>,
     pub assignment: AssignmentDelta,
     pub desired_counts: Option<(u32, u32)>,
+    pub is_search_tier_complete: bool,
 }
 
 impl StateUpdate {
@@ -64,6 +65,7 @@ impl StateUpdate {
             Self { stamp, leader: new.leader, shard_count: new.shard_owners.len() as u16, ..Self::default() };
         update.assignment = AssignmentDelta::compute_delta(&old.assignment, &new.assignment);
         update.desired_counts = new.desired_counts;
+        update.is_search_tier_complete = new.is_search_tier_complete;
         let mut old_members = old.members.iter().peekable();
         for (id, member) in &new.members {
             while let Some((old_id, _)) = old_members.next_if(|(old_id, _)| *old_id < id) {
@@ -110,6 +112,7 @@ impl StateUpdate {
             };
         }
         (state.leader, state.desired_counts) = (self.leader, self.desired_counts);
+        state.is_search_tier_complete = self.is_search_tier_complete;
         state.shard_epochs.extend(self.shard_epochs);
         self.assignment.apply_to_table(&mut state.assignment);
         self.removed_members.into_iter().for_each(|id| drop(state.members.remove(&id)));

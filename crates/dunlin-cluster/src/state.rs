@@ -105,7 +105,8 @@ impl Member {
 pub struct ClusterState {
     /// Raised by every change that this node sees. It is 0 until the first, and means nothing on another node.
     pub version: u64,
-    /// The last `version` at which anything but `assignment`, `shard_epochs`, `desired_counts` or a `load_percent` changed.
+    /// The last `version` at which anything but `assignment`, `shard_epochs`, `desired_counts`,
+    /// `is_search_tier_complete` or a `load_percent` changed.
     pub topology_version: u64,
     pub leader: Option<NodeId>,
     /// A node that is silent or has left is absent.
@@ -118,9 +119,14 @@ pub struct ClusterState {
     /// The autoscaling signal for searchers and for indexers, from which the next leader continues. `None` while the
     /// first members join.
     pub desired_counts: Option<(u32, u32)>,
+    /// The leaders know that no searcher has left without draining for [`Self::SEARCHER_ABSENCE_TIMEOUT`].
+    pub is_search_tier_complete: bool,
 }
 
 impl ClusterState {
+    /// A searcher that has been absent for this long counts as lost.
+    pub const SEARCHER_ABSENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
     pub fn get_member(&self, id: NodeId) -> Option<&Arc<Member>> {
         self.members.get(&id)
     }

@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use crate::messages::ChangePointInTimeRequest;
 use crate::peers::Peers;
 
-/// A searcher that has been absent for this long counts as lost.
-pub(crate) const ABSENCE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const ABSENCE_TIMEOUT: Duration = ClusterState::SEARCHER_ABSENCE_TIMEOUT;
 const MAX_DEPARTURE_COUNT: usize = 4_096;
 const MAX_LOST_POINT_IN_TIME_COUNT: usize = 4_096;
 
@@ -104,10 +103,11 @@ impl DepartureTracker {
     pub(crate) fn declare_loss(&self, number: u64) -> bool {
         let (now, departures) = (self.peers.environment.get_monotonic_time(), &mut *self.departures.lock());
         departures.update_members(&self.peers);
-        // A searcher may have left just before this node joined.
         let Some((_, start_time)) = departures.known_state else { return false };
+        // Only the leader knows whether a searcher left just before this node joined.
+        let start_time = (!self.peers.membership.get_state().is_search_tier_complete).then_some(start_time);
         let departure_times = departures.absent_searchers.values().map(|(_, time)| *time);
-        let is_lost = departure_times.chain([start_time]).all(|time| now - time >= ABSENCE_TIMEOUT);
+        let is_lost = departure_times.chain(start_time).all(|time| now - time >= ABSENCE_TIMEOUT);
         if is_lost {
             departures.record_loss(number);
         }

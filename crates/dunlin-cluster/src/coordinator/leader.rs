@@ -256,6 +256,8 @@ pub(super) struct Leader {
     relay_grace_deadline: MonotonicTime,
     /// No indexer is isolated for its uploads before this time.
     upload_grace_deadline: MonotonicTime,
+    /// Until then, a searcher that is no member may rejoin with its points in time.
+    searcher_absence_deadline: MonotonicTime,
     /// No shard is moved for balance before this time.
     probation_deadline: MonotonicTime,
 }
@@ -315,6 +317,11 @@ impl Leader {
             reach_grace_deadline: now,
             relay_grace_deadline: now,
             upload_grace_deadline: now,
+            searcher_absence_deadline: if term == 1 {
+                now
+            } else {
+                now + ClusterState::SEARCHER_ABSENCE_TIMEOUT
+            },
             probation_deadline: now,
             config,
         };
@@ -343,6 +350,11 @@ impl Leader {
             self.searcher_scaler.inherit_count(searcher_count, now);
             self.indexer_scaler.inherit_count(indexer_count, now);
         }
+        self.searcher_absence_deadline = if self.state.is_search_tier_complete {
+            now
+        } else {
+            now + ClusterState::SEARCHER_ABSENCE_TIMEOUT
+        };
         self.recovery_deadline = Some(now + ADOPTION_TIMEOUT);
         self.adoption_grace_deadline = now + RECONNECTION_GRACE + MAX_PUBLISH_INTERVAL;
         let reconnection_time = now + INDEXER_GRACE_PER_MEMBER * self.state.members.len() as u32;
@@ -658,6 +670,9 @@ impl Leader {
             outcome.searcher_probes = self.plan_searcher_probes(now);
             self.remove_silent_members(now, is_record_fresh);
             self.admit_changed_nodes(wall_time);
+            let is_complete = now >= self.searcher_absence_deadline;
+            self.has_unpublished_changes |=
+                std::mem::replace(&mut self.state.is_search_tier_complete, is_complete) != is_complete;
             outcome.needs_handover = self.update_reach(now);
             self.detect_store_isolation(Role::Indexer, now);
             self.detect_store_isolation(Role::Searcher, now);
@@ -737,6 +752,9 @@ impl Leader {
             self.has_unpublished_changes = true;
             if member.role == Role::Indexer && member.status != MemberStatus::Draining {
                 self.indexer_silence.record_failure(self.tick_time);
+            }
+            if member.role == Role::Searcher && member.status != MemberStatus::Draining {
+                self.searcher_absence_deadline = self.tick_time + ClusterState::SEARCHER_ABSENCE_TIMEOUT;
             }
         }
     }

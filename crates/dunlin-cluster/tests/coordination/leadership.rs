@@ -241,3 +241,20 @@ async fn last_searchers_stay_members_until_the_indexers_lose_them_too() {
     cluster.advance_time(4.0).await;
     assert_eq!(nodes.indexers[0].get_layout().1, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn search_tier_is_incomplete_only_after_a_loss_and_also_across_an_election() {
+    let (cluster, Nodes { mut coordinators, indexers, mut searchers }) = start_ordered_cluster(3).await;
+    let is_complete = || indexers[0].membership.get_state().is_search_tier_complete;
+    searchers[0].membership.set_status(dunlin_cluster::MemberStatus::Draining);
+    cluster.advance_time(1.0).await;
+    for is_drained in [true, false] {
+        searchers.remove(0);
+        cluster.advance_time(4.0).await;
+        coordinators.retain(|node| !node.is_leader());
+        cluster.advance_time(20.0).await;
+        assert_eq!(is_complete(), is_drained);
+    }
+    cluster.advance_time(15.0).await;
+    assert!(is_complete());
+}
