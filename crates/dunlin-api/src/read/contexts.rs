@@ -296,7 +296,11 @@ impl SearchContext {
 
     pub async fn list_open_of_kind(request: &Request<'_>, kind: ContextKind) -> Result<Vec<Self>> {
         let records = list_records(request.api.get_clients()?, &format_namespace(request)).await?;
-        let open_records = records.into_iter().filter(|(_, status)| *status == PointInTimeStatus::Open);
+        let may_holder_rejoin = !request.api.membership.get_state().is_search_tier_complete;
+        let open_records = records.into_iter().filter(|(_, status)| {
+            *status == PointInTimeStatus::Open
+                || *status == PointInTimeStatus::Unreachable && may_holder_rejoin
+        });
         Ok(open_records.map(|(context, _)| context).filter(|context| context.kind == kind).collect())
     }
 
