@@ -44,6 +44,12 @@ fn only_shards_of_slow_indexers_move_and_each_moves_once() {
 }
 
 #[test]
+fn refusals_of_large_bulks_move_no_shard_of_a_healthy_indexer() {
+    let report = check_moves_from_slow_indexers(LOW_RATES);
+    assert!(report.error_counts.keys().all(|error| error.contains("refuses writes")), "{report}");
+}
+
+#[test]
 fn slow_indexers_fail_no_request_if_the_largest_index_fits_one_shard() {
     let report = check_moves_from_slow_indexers(&format!("{LOW_RATES} --modelled-indexer-line-rate 3000"));
     assert!(report.error_counts.is_empty(), "{report}");
