@@ -10,7 +10,7 @@
   the election. An indexer that has answered none is timed from their start. The slowest search after a power loss went from 4.9 s to 3.7 s in the median of 30 seeds, and from 5.7 to 4.2 s
   at worst; one seed exceeded 4 s. Bulks went from 4.3 and 6.5 s to 3.0 and 4.6 s.
 - **Failed attempts.** The earlier claim deposed a leader that was cut off for only 2 s, so a leader that hears nobody now renews without pause for 3 s. Claims that lost to renewals then kept
-  the standby from comparing its reach, so it makes at most two.
+  the standby from comparing its reach, so it makes only one. Two were too many in `leader-in-minority`.
 - **Cost.** Coordinators send five heartbeats a second instead of two.
 - **Tests.** `tests/reproductions/leader_and_indexer_pause_exceeds_4_seconds.py`, `indexer_that_is_silent_for_less_than_its_timeout_during_an_election_keeps_its_shards`,
   `tests/reproductions/leader_and_indexer_loss_waits_twice.py`, `indexer_that_fails_with_the_leader_is_replaced_without_both_timeouts`, and the `owner-and-leader-*` scenarios.

@@ -23,8 +23,6 @@ const MAX_CONCURRENT_PROBES: usize = 64;
 const RESPONSE_TIMEOUT: Duration = PROBE_TIMEOUT.saturating_add(Duration::from_millis(150));
 /// A later response is no evidence about the leader, but shows that its sender runs.
 const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
-/// A leader whose renewals have defeated this many claims is running, so later probes wait for a missed renewal.
-const MAX_EARLY_VERDICT_COUNT: u32 = 2;
 /// Of the probes of an unchanged list of lost workers.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The same after probes of every worker have shown no higher reach than the leader's.
@@ -63,8 +61,9 @@ pub(super) struct Standby<'a> {
     link_failure_times: BTreeMap<Worker, MonotonicTime>,
     /// Since when the record has listed no indexer.
     empty_time: Option<MonotonicTime>,
-    /// How often the witnesses have confirmed a failure since the leader last answered this node.
-    failure_verdict_count: u32,
+    /// Whether a claim has waited for a renewal since the leader last answered this node. If that claim failed, the
+    /// leader is running, and another wait would delay the comparison of their reach.
+    has_awaited_renewal: bool,
     /// The requests of the current attempt at an election, with their start times.
     indexer_probes: Vec<(NodeId, MonotonicTime, ProbeCall<'a>)>,
 }
@@ -79,7 +78,7 @@ impl<'a> Standby<'a> {
             next_probe_time: MonotonicTime::default(),
             link_failure_times: BTreeMap::new(),
             empty_time: None,
-            failure_verdict_count: 0,
+            has_awaited_renewal: false,
             indexer_probes: Vec::new(),
         }
     }
@@ -114,12 +113,10 @@ impl<'a> Standby<'a> {
         let (state, leader) = (self.membership.get_state(), &record.location.address);
         // The two sides of a partition would otherwise claim the record from each other.
         if state.leader != Some(record.leader) || !self.membership.is_heartbeat_overdue() {
-            self.failure_verdict_count = 0;
+            self.has_awaited_renewal = false;
             return false;
         }
-        if self.failure_verdict_count >= MAX_EARLY_VERDICT_COUNT
-            && self.environment.get_monotonic_time() < renewal_time
-        {
+        if self.has_awaited_renewal && self.environment.get_monotonic_time() < renewal_time {
             return false;
         }
         let (environment, client) = (self.environment, self.membership.get_rpc_client());
@@ -148,9 +145,9 @@ impl<'a> Standby<'a> {
             return false;
         }
         if own_result != Some(false) {
+            self.has_awaited_renewal = true;
             environment.sleep_until(renewal_time).await;
         }
-        self.failure_verdict_count += 1;
         self.membership.is_heartbeat_overdue()
     }
 
