@@ -36,7 +36,9 @@ def check_behaviour(is_control: bool) -> tuple[bool, str]:
             "ready": send_http(port, "GET", "/_ready").status,
             "health on another node": get_health(searchers[1]).get("status"),
         }
-        return summarize_result(actual["bulk"] == 200 or actual["ready"] == 503, "bulk 200 or ready 503", actual)
+        return summarize_result(
+            actual["bulk"] == 200 or actual["ready"] == 503, "bulk 200 or ready 503", actual
+        )
 
 
 run_reproduction(check_behaviour)
