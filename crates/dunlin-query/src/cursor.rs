@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::conversion::Conversion;
 use crate::plan::aggregation::convert_to_sort_value;
-use crate::plan::field::{FieldResolver, KEYWORD, Usage};
+use crate::plan::field::{FieldClass, FieldResolver, KEYWORD, Usage};
 use crate::*;
 
 /// Epoch milliseconds from 1973 to 9999, which as nanoseconds are in the first three days of 1970.
@@ -69,9 +69,15 @@ impl Conversion {
         matches!(self, Self::Float | Self::Rounded(FieldType::HalfFloat))
     }
 
+    /// Whether `200` and `"200"` both become that string.
+    fn reads_numbers_as_text(&self) -> bool {
+        self.get_number_text_conversion().is_some()
+    }
+
     /// Whether both conversions read the values that either of them returns alike.
     fn has_same_type(&self, other: &Self) -> bool {
         match (self.has_32_bit_floats(), other.has_32_bit_floats()) {
+            _ if self.reads_numbers_as_text() != other.reads_numbers_as_text() => false,
             (false, false) => self.is_date() && other.is_date() || discriminant(self) == discriminant(other),
             (left, right) => left && right,
         }
@@ -116,6 +122,18 @@ pub(crate) fn read_cursor_value(
     value.map_or_else(|| conversion.convert_literal(literal), Ok)
 }
 
+/// The conversion of `name`. It has an undeclared field's options only if they make its numbers strings.
+fn resolve_key_conversion(name: &str, usage: Usage, mapping: &Mapping) -> Result<Conversion> {
+    let mut resolver = FieldResolver::new(mapping);
+    let conversion = resolver.resolve_values(name, usage)?.get_conversion().clone();
+    Ok(match resolver.resolve_name(name)?.first() {
+        Some((_, FieldClass::Undeclared { options, .. })) if options.has_text_scalars => {
+            conversion.apply_options(*options)
+        }
+        _ => conversion,
+    })
+}
+
 /// How all indexes of a search read one key of a cursor.
 pub struct CursorKey {
     /// Distinct, and empty for `_score` and `_doc`.
@@ -129,7 +147,7 @@ impl CursorKey {
     fn new(conversions: Vec<Conversion>) -> Self {
         let conflict = if conversions.iter().all(|conversion| conversion.has_same_type(&conversions[0])) {
             TypeConflict::None
-        } else if conversions.iter().any(|conversion| matches!(conversion, Conversion::Keyword { .. })) {
+        } else if conversions.iter().any(Conversion::reads_numbers_as_text) {
             TypeConflict::WithKeywords
         } else {
             TypeConflict::WithoutKeywords
@@ -143,10 +161,10 @@ impl CursorKey {
     fn from_field(name: &str, usage: Usage, mappings: &[&Mapping]) -> Self {
         let mut conversions = Vec::new();
         for equal_mappings in mappings.chunk_by(|left, right| std::ptr::eq(*left, *right)) {
-            if let Ok(field) = FieldResolver::new(equal_mappings[0]).resolve_values(name, usage)
-                && !conversions.contains(field.get_conversion())
+            if let Ok(conversion) = resolve_key_conversion(name, usage, equal_mappings[0])
+                && !conversions.contains(&conversion)
             {
-                conversions.push(field.get_conversion().clone());
+                conversions.push(conversion);
             }
         }
         Self::new(conversions)
@@ -208,8 +226,11 @@ impl CursorKey {
         self.conversions.iter().any(Conversion::has_nanoseconds)
     }
 
-    /// Reads a sort's `missing` as an index does that declares a date, or else any type.
+    /// Reads a sort's `missing` as an index does that declares a keyword, or else a date, or else any type.
     fn read_missing_value(&self, literal: &Literal) -> Option<Value> {
+        if self.conflict == TypeConflict::WithKeywords {
+            return KEYWORD.convert_literal(literal).ok();
+        }
         let declared = self
             .conversions
             .iter()
@@ -288,7 +309,7 @@ fn unify_sort(sort: &mut [SortField], mappings: &[&Mapping], conflicts: &mut Typ
         if key.has_nanoseconds() {
             field.nanosecond_override = Some(true);
         }
-        if let (SortMissing::Value(literal), TypeConflict::WithoutKeywords) = (&field.missing, key.conflict)
+        if let (SortMissing::Value(literal), true) = (&field.missing, key.has_type_conflict())
             && let Some(value) = key.read_missing_value(literal)
         {
             field.missing = SortMissing::Exact(value);

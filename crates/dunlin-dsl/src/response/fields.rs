@@ -240,6 +240,9 @@ impl Selection<'_> {
     }
 
     fn convert_scalar(&self, scalar: Scalar) -> Option<Value> {
+        if self.field.is_dynamic_keyword && dunlin_query::selects_scalar_texts(&self.request.format.field) {
+            return Some(Value::String(scalar.text.to_owned()));
+        }
         let text = Some(scalar.text).filter(|_| self.field.accepts_value(scalar))?;
         match self.get_type() {
             None if scalar.is_string && self.is_formatted_as_date(text) => parse_timestamp(text)

@@ -8,7 +8,7 @@ mod index_names;
 pub(crate) mod mixed;
 pub(crate) mod negation;
 pub(crate) mod node;
-mod pattern;
+pub(crate) mod pattern;
 mod predicate;
 mod query;
 mod ranking;

@@ -8,7 +8,7 @@ use dunlin_core::{
 };
 
 use super::Compiler;
-use super::field::{FieldClass, KEYWORD_SUFFIX, Source, create_option_error};
+use super::field::{FieldClass, KEYWORD, KEYWORD_SUFFIX, Source, create_option_error};
 use super::node::{Node, PatternFields, SelectedFields};
 use crate::conversion::Conversion;
 use crate::*;
@@ -93,6 +93,7 @@ impl Compiler<'_> {
     /// The suffix and class of each field that `rule` gives to a path. `options` is `None` if it types every value.
     fn list_template_classes<'r>(
         &mut self,
+        pattern: &str,
         rule: &'r PathRule,
         options: Option<ValueOptions>,
         predicate: &Predicate,
@@ -108,7 +109,7 @@ impl Compiler<'_> {
         let template = match &rule.effect {
             RuleEffect::Template(template) => template,
             RuleEffect::TextStrings => {
-                return Ok(vec![undeclared, (KEYWORD_SUFFIX, FieldClass::Typed(Conversion::Strings))]);
+                return Ok(vec![undeclared, (KEYWORD_SUFFIX, select_keyword_class(pattern))]);
             }
             RuleEffect::KeywordStrings => return Ok(vec![undeclared]),
             _ => return Ok(Vec::new()),
@@ -168,7 +169,7 @@ impl Compiler<'_> {
             let (options, other_options) = rules.list_template_options(Some(index));
             option_keys
                 .extend(other_options.into_iter().map(|options| (rule.has_keyword_strings(), options)));
-            let classes = self.list_template_classes(rule, options, predicate)?;
+            let classes = self.list_template_classes(pattern, rule, options, predicate)?;
             let compile_class = |(suffix, class): (&str, _)| {
                 Ok((suffix.to_owned(), self.compile_shared(predicate, class, &mut nodes)?))
             };
@@ -186,7 +187,7 @@ impl Compiler<'_> {
                 &FieldClass::Undeclared { has_keyword_strings: false, is_named: false, options },
                 false,
             )?,
-            keyword: self.compile_counted(predicate, &FieldClass::Typed(Conversion::Strings), false)?,
+            keyword: self.compile_counted(predicate, &select_keyword_class(pattern), false)?,
             is_keyword_redundant: super::predicate::is_implied_by_tokens(predicate)?,
             declared,
             rules,
@@ -197,4 +198,14 @@ impl Compiler<'_> {
             declared_names,
         })))
     }
+}
+
+/// Whether a `.keyword` that `pattern` selects holds the text of values that are no strings. A pattern that ends with `*`
+/// selects those values under the path's own name.
+pub fn selects_scalar_texts(pattern: &str) -> bool {
+    !pattern.ends_with('*')
+}
+
+fn select_keyword_class(pattern: &str) -> FieldClass {
+    FieldClass::Typed(if selects_scalar_texts(pattern) { KEYWORD } else { Conversion::Strings })
 }

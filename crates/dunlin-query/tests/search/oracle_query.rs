@@ -469,6 +469,7 @@ impl Oracle<'_> {
                             &query.predicate,
                         ) {
                             (false, ..) | (_, true, Predicate::Range { .. }) => {}
+                            (_, false, _) if !pattern.ends_with('*') => add_field(&name, 1.0),
                             (
                                 _,
                                 true,

@@ -5,7 +5,9 @@ use serde_json::{Value, json};
 
 use crate::client::*;
 
-const SEED_COUNT: u64 = 24;
+const SEED_COUNT: u64 = 42;
+/// From this seed on, the first index makes every undeclared value but a date a keyword.
+const FIRST_KEYWORD_TEMPLATE_SEED: u64 = 24;
 const FIELD_COUNT: usize = 6;
 const DOCUMENTS_PER_INDEX: usize = 14;
 const SEARCHES_PER_SEED: usize = 12;
@@ -180,7 +182,13 @@ async fn check_composite(client: &Client, path: &str, sources: Vec<Value>, page_
 async fn check_seed(client: &Client, seed: u64) {
     let random = &mut Rng::with_seed(seed);
     for index in 0..1 + seed as usize % 3 {
-        let mappings = generate_mappings(random);
+        let mut mappings = generate_mappings(random);
+        if seed >= FIRST_KEYWORD_TEMPLATE_SEED && index == 0 {
+            mappings["dynamic_templates"] = json!([
+                {"dates": {"match_mapping_type": "date", "mapping": {"type": "date"}}},
+                {"keywords": {"match": "f*", "mapping": {"type": "keyword"}}},
+            ]);
+        }
         let ids = index * DOCUMENTS_PER_INDEX..(index + 1) * DOCUMENTS_PER_INDEX;
         create_index(
             client,
