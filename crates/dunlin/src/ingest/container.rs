@@ -39,10 +39,14 @@ pub fn parse_cri_prefix(line: &[u8]) -> Option<CriPrefix> {
     Some(CriPrefix { time_length, stream, is_partial, message_offset })
 }
 
+pub fn find_part_tag<'a>(members: &[(String, &'a str)]) -> Option<&'a str> {
+    members.iter().find(|(key, _)| PART_TAG_KEYS.contains(&key.as_str())).map(|(_, tag)| *tag)
+}
+
 /// Whether the next line of the same source continues `message`, the `log` of a JSON line with `members`.
 pub fn is_partial_log(members: &[(String, &str)], message: &str) -> bool {
-    if let Some((_, tag)) = members.iter().find(|(key, _)| PART_TAG_KEYS.contains(&key.as_str())) {
-        return *tag == r#""P""#;
+    if let Some(tag) = find_part_tag(members) {
+        return tag == r#""P""#;
     }
     // Docker replaces each invalid byte of a part with the 3 bytes of U+FFFD.
     message.len() >= DOCKER_PART_BYTES
@@ -53,8 +57,9 @@ pub fn is_partial_log(members: &[(String, &str)], message: &str) -> bool {
 /// The members that must be equal in joined lines, since a record keeps only those of its first line. Fluent Bit
 /// repeats the time as `date`.
 pub fn format_source_key(members: &[(String, &str)], time_key: &str) -> String {
-    let identifies_source =
-        |key: &str| ![time_key, "@timestamp", "log", "date"].contains(&key) && !PART_TAG_KEYS.contains(&key);
+    let identifies_source = |key: &str| {
+        ![time_key, "time", "@timestamp", "log", "date"].contains(&key) && !PART_TAG_KEYS.contains(&key)
+    };
     let members = members.iter().filter(|(key, _)| identifies_source(key));
     members.flat_map(|(key, value)| [key, "\n", value, "\n"]).collect()
 }

@@ -17,7 +17,9 @@ use serde_json::Value;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
-use super::container::{Stream, format_source_key, is_partial_log, parse_cri_prefix, parse_stream};
+use super::container::{
+    Stream, find_part_tag, format_source_key, is_partial_log, parse_cri_prefix, parse_stream,
+};
 use super::input::{InputLine, LineContent};
 use super::line_time::{TIME_FIELDS, TimeParser, format_timestamp_value, has_padded_level};
 use super::stack_trace::TraceState;
@@ -341,19 +343,12 @@ impl RecordReader {
         let members = if first_value.is_some() { Vec::new() } else { list_members(&json) };
         let stored_value = first_value.or_else(|| find_member(&members, TIMESTAMP_FIELD));
         if let Some(value) = stored_value.filter(|value| !has_override && !is_absent_value(value)) {
-            let document = self.adjust_timestamp_value(value).map(|new_value| {
+            let (time, new_value) = self.adjust_timestamp_value(value).unzip();
+            let document = new_value.flatten().map(|new_value| {
                 let (before, after) = split_around(&json, value);
                 [before, &new_value, after].concat()
             });
-            let document = document.unwrap_or(json);
-            if document.contains(r#""stream""#)
-                && let Some(time) = self.times.last_time
-                && let Some(line) = parse_container_line(&document, &list_members(&document), "time", time)
-            {
-                return self.add_message(number, line);
-            }
-            self.push_document(number, document);
-            return Ok(());
+            return self.add_dated_document(number, document.unwrap_or(json), time);
         }
         let mut read_field = |path| {
             let text = decode_value(find_member(&members, path)?);
@@ -374,18 +369,35 @@ impl RecordReader {
         {
             return self.add_message(number, line);
         }
-        let time = self.assign_time(time);
+        let (own_time, time) = (time, self.assign_time(time));
         let document = match stored_value.map(|value| split_around(&json, value)) {
             Some((before, after)) => format!("{before}\"{time}\"{after}"),
             None if body.trim() == "}" => format!("{{\"@timestamp\":\"{time}\"}}"),
             None => format!("{{\"@timestamp\":\"{time}\",{body}"),
         };
+        self.add_dated_document(number, document, own_time)
+    }
+
+    /// `document` has its final `@timestamp`.
+    fn add_dated_document(
+        &mut self,
+        number: u64,
+        document: String,
+        own_time: Option<Timestamp>,
+    ) -> Result<(), String> {
+        let time_key = self.parser.arguments.time_field.as_deref().unwrap_or("time");
+        if document.contains(r#""stream""#)
+            && let Some(time) = own_time
+            && let Some(line) = parse_container_line(&document, &list_members(&document), time_key, time)
+        {
+            return self.add_message(number, line);
+        }
         self.push_document(number, document);
         Ok(())
     }
 
-    /// Returns a replacement for the JSON `value` of `@timestamp`, if `--time-zone` or a tie changes its instant.
-    fn adjust_timestamp_value(&mut self, value: &str) -> Option<String> {
+    /// Returns the time in the JSON `value` of `@timestamp`, and a replacement if `--time-zone` or a tie changes it.
+    fn adjust_timestamp_value(&mut self, value: &str) -> Option<(Timestamp, Option<String>)> {
         let Some((server_time, own_time)) = self.parser.parse_timestamp_value(&decode_value(value)) else {
             self.times.last_time = None;
             return None;
@@ -397,7 +409,7 @@ impl RecordReader {
             matches!(value.as_bytes(), [b'"', b'0'..=b'9', _, b'0'..=b'9', _, b'-' | b'/', ..]);
         let is_replaced = own_time != server_time || starts_with_year && time != own_time;
         self.times.unordered_count += u64::from(!is_replaced && time != own_time);
-        is_replaced.then(|| format_timestamp_value(time, value))
+        Some((own_time, is_replaced.then(|| format_timestamp_value(time, value))))
     }
 
     /// Fails if a flag says where or how the time is written, and none was found.
@@ -457,10 +469,16 @@ impl RecordReader {
     fn close_record(&mut self, source: &Source) {
         if let Some(record) = self.open_records.remove(source) {
             let message = Value::String(record.message).to_string();
-            self.push_document(
-                record.first_number,
-                [record.json_prefix, message, record.json_suffix].concat(),
-            );
+            let mut document = [record.json_prefix, message, record.json_suffix].concat();
+            // The members are those of the first part.
+            if !record.is_partial
+                && document.contains(r#""P""#)
+                && let Some(tag @ r#""P""#) = find_part_tag(&list_members(&document))
+            {
+                let (before, after) = split_around(&document, tag);
+                document = [before, r#""F""#, after].concat();
+            }
+            self.push_document(record.first_number, document);
         }
     }
 

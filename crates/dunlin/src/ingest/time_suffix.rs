@@ -51,7 +51,11 @@ pub fn read_time_suffix<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Optio
     let text = read_meridiem(fields, text, may_have_host).unwrap_or(text);
     // After a space, `EST-web01` and `-1200.50` start the message. PostgreSQL appends a process id, as in `EST-512`.
     let is_whole_word = |(_, rest): &(Zone, &str)| {
-        !text.starts_with(' ') || !continues_word(rest) || matches!(rest.as_bytes(), [b'-', b'0'..=b'9', ..])
+        let is_offset_before_hyphen = text.trim_start().starts_with(['+', '-']) && rest.starts_with('-');
+        !text.starts_with(' ')
+            || !continues_word(rest)
+            || is_offset_before_hyphen
+            || matches!(rest.as_bytes(), [b'-', b'0'..=b'9', ..])
     };
     let zone = read_zone(text).filter(is_whole_word).or_else(|| {
         // `date` prints any abbreviation before the year.

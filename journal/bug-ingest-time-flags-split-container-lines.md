@@ -1,0 +1,7 @@
+# Time flags kept `dunlin ingest` from joining container lines
+
+- **Found by** an independent model's test of unreleased changes.
+- **Symptom.** With `--time-field` or `--no-parse-time`, records that had `@timestamp` stayed in parts.
+- **Cause.** Only the path without these flags looked for a container record.
+- **Fix.** Every dated document passes through `add_dated_document`.
+- **Test.** `ingest_time_flags_split_container_lines.py`. No cost.
