@@ -144,13 +144,17 @@ impl Ledger {
         Arc::new(QuotaTable { ledger_version: self.version, keys })
     }
 
-    /// The amounts that storing `sum` and `sizes` would give, of the keys that are near a limit before or after.
+    /// The amounts that storing `sum` and `sizes` would give, of the keys that are near a limit before or after, or
+    /// were measured: a node's quota table may be from a ledger that this collector could not read.
     pub(crate) fn preview_amounts(&self, sum: &Batch, sizes: Vec<(String, u64)>, today: Day) -> KeyAmounts {
         let mut preview = Self { keys: self.keys.clone(), ..Self::default() };
         preview.add_batches(sum, &[], today);
+        let measured_keys = HashSet::from_iter(sizes.iter().map(|(key_id, _)| key_id.clone()));
         preview.set_stored_bytes(sizes);
         preview.list_amounts(|key_id, key| {
-            key.is_near_limit(today) || self.keys.get(key_id).is_some_and(|key| key.is_near_limit(today))
+            measured_keys.contains(key_id)
+                || key.is_near_limit(today)
+                || self.keys.get(key_id).is_some_and(|key| key.is_near_limit(today))
         })
     }
 
