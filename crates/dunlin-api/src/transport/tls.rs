@@ -36,7 +36,9 @@ impl TlsIdentity {
                 let reload = async {
                     let new_files = read_files(&certificate_path, &key_path).await?;
                     if new_files != files {
-                        *identity.0.write() = create_acceptor(&new_files)?;
+                        let acceptor = create_acceptor(&new_files)?;
+                        check_validity_period(&new_files)?;
+                        *identity.0.write() = acceptor;
                         files = new_files;
                         tracing::info!("reloaded --tls-cert and --tls-key");
                     }
@@ -72,6 +74,20 @@ async fn read_files(certificate_path: &Path, key_path: &Path) -> Result<PemFiles
         tokio::fs::read(path).await.map_err(create_error)
     };
     Ok([read_file("--tls-cert", certificate_path).await?, read_file("--tls-key", key_path).await?])
+}
+
+/// Only a replacement is checked, so that an expired certificate does not prevent a node's restart.
+fn check_validity_period([certificate_file, _]: &PemFiles) -> Result<()> {
+    let create_error =
+        |error: &dyn std::error::Error| format_error!(InvalidArgument, "cannot parse --tls-cert: {error}");
+    let der = CertificateDer::from_pem_slice(certificate_file).map_err(|error| create_error(&error))?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&der).map_err(|error| create_error(&error))?;
+    let validity = certificate.validity();
+    if !validity.is_valid() {
+        let (start, end) = (validity.not_before, validity.not_after);
+        return Err(format_error!(InvalidArgument, "--tls-cert is valid only from {start} to {end}"));
+    }
+    Ok(())
 }
 
 fn create_acceptor([certificate_file, key_file]: &PemFiles) -> Result<TlsAcceptor> {
