@@ -34,7 +34,16 @@ pub(crate) struct FoundRow {
     /// Of a row in a segment whose source a write has not read.
     pub estimated_source_bytes: usize,
     /// Other live rows with the id. Only a `create` outside an id window adds any.
-    pub older_rows: Vec<RowAddress>,
+    pub older_rows: Vec<FoundRow>,
+}
+
+/// Of the live `rows` of one id, returns the one that a get reads, with the others in `older_rows`.
+pub(crate) fn select_current_row(mut rows: Vec<FoundRow>) -> Option<FoundRow> {
+    rows.sort_unstable_by_key(|row| row.address.sequence);
+    // A `create` outside an id window adds a row of version 1, which must not hide a stored one.
+    let position = rows.iter().rposition(|row| row.version > 1).unwrap_or(0);
+    let current_row = (!rows.is_empty()).then(|| rows.remove(position))?;
+    Some(FoundRow { older_rows: rows, ..current_row })
 }
 
 /// Which of some hashes are in the segments whose hashes were not in memory.
@@ -176,12 +185,7 @@ impl Lookups {
                 rows.extend(self.find_live_rows(index, live, id)?);
             }
         }
-        rows.sort_unstable_by_key(|row| row.address.sequence);
-        // A `create` outside an id window adds a row of version 1, which must not hide a stored one.
-        let position = rows.iter().rposition(|row| row.version > 1).unwrap_or(0);
-        let current_row = (!rows.is_empty()).then(|| rows.remove(position));
-        Ok(current_row
-            .map(|row| FoundRow { older_rows: rows.iter().map(|row| row.address).collect(), ..row }))
+        Ok(select_current_row(rows))
     }
 
     /// The segments that may hold `id`, newest first. There are none while a scan of the index is missing.

@@ -14,7 +14,7 @@ use dunlin_protocol::{
 };
 
 use super::ShardState;
-use super::lookup::{FoundRow, Lookups};
+use super::lookup::{FoundRow, Lookups, select_current_row};
 use super::update::{Update, UpdateMerger, read_timestamp};
 use crate::format::record::{BatchRecord, IndexWrites, Record, Row, RowAddress, convert_range};
 
@@ -149,7 +149,10 @@ pub(crate) fn resolve_batch(
     }
     lookups.start_attempt();
     merger.start_attempt(first_operation);
-    let mut resolver = Resolver { remapped_indexes, ..Resolver::new(state, batch, lookups, merger, &record) };
+    let mut resolver = Resolver {
+        remapped_indexes,
+        ..Resolver::new(state, batch, lookups, merger, &record, first_operation)
+    };
     let (exceptions, end_operation) = resolver.resolve_operations(first_operation, max_id_count)?;
     if !resolver.lookups.is_attempt_complete() {
         return Ok(Resolution::NeedReads);
@@ -188,7 +191,7 @@ struct Resolver<'a> {
     writes: Vec<IndexWrites>,
     /// The documents that earlier operations of the batch have written, with the range of their id.
     written_documents: HashMap<(u32, &'a str), (Document, Range<u32>)>,
-    /// In a batch with updates, the documents of the operations that have a condition.
+    /// In a batch with updates, the documents of the remaining operations that have a condition.
     conditional_documents: dunlin_core::HashSet<(u32, &'a str)>,
     /// The stored rows that this record updates, and the length of their sources.
     rewritten_rows: dunlin_core::HashSet<SequenceNumber>,
@@ -204,6 +207,7 @@ impl<'a> Resolver<'a> {
         lookups: &'a mut Lookups,
         merger: &'a mut UpdateMerger,
         record: &Record,
+        first_operation: u32,
     ) -> Self {
         let mut row_counts = vec![0; batch.indexes.len()];
         let mut id_count = 0;
@@ -216,7 +220,7 @@ impl<'a> Resolver<'a> {
             rows: smallvec::SmallVec::with_capacity(row_count),
             ..IndexWrites::default()
         });
-        let conditional_documents = (batch.operations.iter())
+        let conditional_documents = (batch.operations.iter().skip(first_operation as usize))
             .filter(|operation| lookups.needs_sources && operation.condition != WriteCondition::None)
             .map(|operation| (operation.index, get_operation_id(batch, operation)))
             .collect();
@@ -321,6 +325,9 @@ impl<'a> Resolver<'a> {
         id: &'a str,
         document: Document,
     ) -> OperationOutcome {
+        if let Some(receipt) = self.delete_duplicate_row(operation, id, &document) {
+            return Ok(receipt);
+        }
         let (stored_row, stored_version) = match document {
             Document::Live(row) => (Some(row.clone()), Some(row.version)),
             Document::Absent(version) => (None, version),
@@ -386,10 +393,38 @@ impl<'a> Resolver<'a> {
         if let Some(row) = stored_row {
             self.writes[operation.index as usize]
                 .superseded_rows
-                .extend(row.older_rows.iter().chain([&row.address]));
+                .extend(row.older_rows.iter().chain([row]).map(|row| row.address));
         }
         self.record_write(operation, id, receipt, content);
         Ok(receipt)
+    }
+
+    /// If an id has several live rows, a conditional delete removes only the one that it names. A tombstone would hide the others.
+    fn delete_duplicate_row(
+        &mut self,
+        operation: &Operation,
+        id: &'a str,
+        document: &Document,
+    ) -> Option<WriteReceipt> {
+        let (Action::Delete, WriteCondition::LastWrite { sequence, epoch }, Document::Live(current_row)) =
+            (&operation.action, operation.condition, document)
+        else {
+            return None;
+        };
+        let mut rows = Some(current_row.older_rows.clone()).filter(|rows| !rows.is_empty())?;
+        rows.push(FoundRow { older_rows: Vec::new(), ..current_row.clone() });
+        let deleted_row =
+            rows.remove(rows.iter().position(|row| (row.address.sequence, row.epoch) == (sequence, epoch))?);
+        let mut remaining_row = select_current_row(rows)?;
+        if self.lookups.needs_sources {
+            self.merger.intern_source(remaining_row.address.sequence, &mut remaining_row.source);
+        }
+        self.written_documents
+            .insert((operation.index, id), (Document::Live(remaining_row), operation.id.clone()));
+        self.writes[operation.index as usize].superseded_rows.push(deleted_row.address);
+        let (version, sequence) = (deleted_row.version.saturating_add(1), SequenceNumber(self.next_sequence));
+        self.next_sequence += 1;
+        Some(WriteReceipt { effect: WriteEffect::Deleted, version, sequence, epoch: self.state.epoch })
     }
 
     fn record_write(
@@ -435,7 +470,9 @@ impl<'a> Resolver<'a> {
                 &mut self.writes[batch_index as usize];
             match document {
                 Document::Absent(Some(version)) => tombstones.push((id, version)),
-                Document::Live(FoundRow { address, source, .. }) if !source.is_empty() => {
+                Document::Live(FoundRow { address, source, .. })
+                    if !source.is_empty() && address.sequence > self.state.applied_sequence =>
+                {
                     let position = rows.partition_point(|row| row.sequence < address.sequence);
                     if rows[position].source.is_empty() {
                         let start = self.batch.payload.len() + updated_sources.len();
@@ -446,7 +483,9 @@ impl<'a> Resolver<'a> {
                 _ => {}
             }
         }
-        self.writes.retain(|writes| !writes.rows.is_empty() || !writes.tombstones.is_empty());
+        self.writes.retain(|writes| {
+            !writes.rows.is_empty() || !writes.tombstones.is_empty() || !writes.superseded_rows.is_empty()
+        });
         self.writes
     }
 }

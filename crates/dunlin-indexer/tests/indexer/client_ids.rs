@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use dunlin_core::ErrorKind;
 use dunlin_indexer::IndexerConfig;
-use dunlin_protocol::{Action, BatchIndex, IndexMetadata, ViewRequirement, WriteBatch, WriteEffect};
+use dunlin_protocol::{
+    Action, BatchIndex, IndexMetadata, ViewRequirement, WriteBatch, WriteCondition, WriteEffect,
+};
 use futures::future::join_all;
 
 use crate::harness::*;
@@ -152,6 +154,23 @@ async fn id_window_bounds_look_ups_and_still_finds_retries() {
     // In a larger batch, a `create` with another timestamp makes a second row. Reads by id get the older, and deletes remove both.
     let writes = [create_insert("id-5", r#"{"n":2}"#), create_insert("id-6", r#"{"n":2}"#)];
     assert_eq!(write_effects(&writes).await, [WriteEffect::Created; 2]);
+    let writes = [create_insert("id-7", r#"{"n":2}"#), create_insert("id-8", r#"{"n":2}"#)];
+    let newer_receipt = cluster.write_documents(&index, &writes).await.remove(1).unwrap();
+    let older_receipt = cluster.write_document(&index, create_update("id-7", "{}")).await.unwrap();
+    assert_eq!(older_receipt.effect, WriteEffect::Noop);
+    // A conditional delete removes only the row that it names.
+    let [older_delete, newer_delete] =
+        [("id-7", older_receipt), ("id-8", newer_receipt)].map(|(id, receipt)| Write {
+            condition: WriteCondition::LastWrite { sequence: receipt.sequence, epoch: receipt.epoch },
+            ..create_delete(id)
+        });
+    assert_eq!(
+        write_effects(&[older_delete, newer_delete, create_update("id-8", "{}")]).await,
+        [WriteEffect::Deleted, WriteEffect::Deleted, WriteEffect::Noop]
+    );
+    cluster.restart_all_nodes().await;
+    assert_eq!(cluster.get_document(&index, "id-7").await, Some((1, r#"{"n":2}"#.into())));
+    assert_eq!(cluster.get_document(&index, "id-8").await, Some((1, "{}".into())));
     for id in ["id-5", "id-6"] {
         assert_eq!(cluster.get_document(&index, id).await, Some((1, "{}".into())));
         assert_eq!(write_effects(&[create_delete(id)]).await, [WriteEffect::Deleted]);
