@@ -17,4 +17,5 @@ At a load average of 60 to 90 on 32 cores, two runs again had 43 and 2 refusals 
 - **Cause:** the node itself was late with its probes.
 - **Fix:** if a probe started over 100 ms late in the last 2 s, the refusal names the node's CPU. A third run had five such refusals, and none that blamed the store.
   The coordinator's load report still does not distinguish the two.
-- **Open:** in that run, 33 of 1,063 bulks got 503 "its owner did not answer in time". The cause was not traced; the router waits only 1 s for an owner's report of progress.
+- **Twin:** in that run, 33 of 1,063 bulks got 503. By the code, an owner with late probes refused to report its batches' progress; it now reports it.
+  One further run had no 503, which does not prove that this was the only cause.

@@ -1,4 +1,4 @@
-"""The request that crosses a quota is stored whole (S25, docs/usage.md), so its shipper does not send it again.
+"""The request that crosses a quota is stored whole (docs/usage.md), so its shipper does not send it again.
 
 Trigger: a bulk from syslog-ng or rsyslog crosses `max_lines_per_day`, and has one line of invalid JSON.
 Cause: `write_repaired_items` in dunlin-api/src/write/invalid_lines.rs calls `run_metered_write`, which checks the quota

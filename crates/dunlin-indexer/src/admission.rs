@@ -99,9 +99,18 @@ fn is_store_unreachable(shard: &Shard) -> bool {
     !shard.log.is_ownership_confirmed(shard.node.get_time() - STORE_OUTAGE_THRESHOLD)
 }
 
+fn has_late_probes(shard: &Shard) -> bool {
+    shard.log.has_late_probes(shard.node.get_time() - STORE_OUTAGE_THRESHOLD)
+}
+
+/// Fails in a store outage, in which no batch progresses. A lack of CPU only slows the running ones.
+pub(crate) async fn check_store_progress(shard: &Shard) -> Result<()> {
+    if has_late_probes(shard) { Ok(()) } else { check_admission(shard, None).await.map(drop) }
+}
+
 /// The cause of `is_store_unreachable`.
 fn describe_missing_probes(shard: &Shard) -> &'static str {
-    match shard.log.has_late_probes(shard.node.get_time() - STORE_OUTAGE_THRESHOLD) {
+    match has_late_probes(shard) {
         true => "its node lacks the CPU to probe the object store in time",
         false => "the object store does not respond",
     }

@@ -11,7 +11,7 @@ use dunlin_protocol::{
 };
 use futures::future::join_all;
 
-use crate::admission::check_admission;
+use crate::admission::{check_admission, check_store_progress};
 use crate::handover::HandoverRequest;
 use crate::node::Node;
 use crate::shard::Shard;
@@ -48,7 +48,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     });
     register_handler(node, server, |node, request: BatchProgressRequest| async move {
         let shard = node.get_shard(request.shard, Shard::is_writable)?;
-        check_admission(&shard, None).await?;
+        check_store_progress(&shard).await?;
         Ok(shard.running_batches.get_progress_time(request.batch).map(|time| node.get_time() - time))
     });
     register_handler(node, server, |node, request: BatchOutcomesRequest| async move {

@@ -15,6 +15,10 @@ use crate::Router;
 
 /// Later refusals do not count as progress. It exceeds the lifetime of the tombstones for which deletes are refused.
 const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(90);
+/// By then an owner reports a store outage that began with the batch, which therefore fails at its first deadline.
+const FIRST_POLL_DELAY: Duration = Duration::from_secs(3);
+/// Between requests for a batch's progress, so that nearly all of `WRITE_TIMEOUT` remains if its owner fails.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The attempts of one batch.
 pub(crate) struct Delivery {
@@ -57,19 +61,26 @@ impl Router {
     pub(crate) async fn wait_for_expiry(&self, batch: &WriteBatch, delivery: &Delivery) {
         let request = BatchProgressRequest { shard: batch.shard, batch: batch.id };
         let mut deadline = delivery.get_deadline();
+        let mut poll_time = delivery.start_time + FIRST_POLL_DELAY;
         loop {
-            self.environment.sleep_until(deadline - WRITE_RESPONSE_TIME).await;
+            self.environment.sleep_until(poll_time.min(deadline - WRITE_RESPONSE_TIME)).await;
             let send_time = self.environment.get_monotonic_time();
             let call = Box::pin(self.membership.call_shard_owner(batch.shard, &request, deadline));
-            let Ok(idle_duration) = call.await else { break };
-            let progress_time = idle_duration.map(|duration| send_time - duration);
-            let Some(progress_time) = progress_time.max(*delivery.last_refusal_time.lock()) else { break };
-            deadline =
-                (progress_time + WRITE_TIMEOUT).min(delivery.start_time + MAX_WRITE_DURATION).max(deadline);
-            *delivery.deadline.lock() = deadline;
-            if deadline - WRITE_RESPONSE_TIME <= self.environment.get_monotonic_time() {
+            if let Ok(idle_duration) = call.await
+                && let Some(progress_time) =
+                    idle_duration.map(|duration| send_time - duration).max(*delivery.last_refusal_time.lock())
+            {
+                deadline = (progress_time + WRITE_TIMEOUT)
+                    .min(delivery.start_time + MAX_WRITE_DURATION)
+                    .max(deadline);
+                *delivery.deadline.lock() = deadline;
+            }
+            if deadline - WRITE_RESPONSE_TIME <= send_time
+                || deadline <= self.environment.get_monotonic_time()
+            {
                 break;
             }
+            poll_time = send_time + POLL_INTERVAL;
         }
         self.environment.sleep_until(deadline).await;
     }
