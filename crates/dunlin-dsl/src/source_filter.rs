@@ -27,6 +27,10 @@ impl SourceFilter {
     /// `_source: false`.
     pub const DISABLED: Self = Self { is_disabled: true, includes: Vec::new(), excludes: Vec::new() };
 
+    pub fn count_patterns(&self) -> usize {
+        self.includes.len() + self.excludes.len()
+    }
+
     /// Reads `_source`, `_source_includes` and `_source_excludes`. `None` if there is none of them.
     pub fn from_parameters(parameters: &Parameters) -> Option<Self> {
         let [source, includes, excludes] =

@@ -30,6 +30,8 @@ const ACTION_BYTES: usize = 512;
 const MAX_ACTION_COUNT: usize = 1_000_000;
 const MAX_INLINE_ACTION_COUNT: usize = 32_768;
 const MAX_TARGET_COUNT: usize = 100_000;
+/// A parsed pattern takes ten times the bytes of its JSON.
+const MAX_SOURCE_PATTERN_COUNT: usize = 4_000_000;
 /// Before date math is evaluated. Every item may repeat the name.
 pub(super) const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
 const ID_WINDOW_HEADER: &str = "x-dunlin-id-window";
@@ -45,6 +47,8 @@ pub(crate) struct WritePlan {
     actions: Vec<PlannedAction>,
     /// By name as sent, in one map for each `AutoCreate` that an action can have.
     target_positions: [foldhash::HashMap<String, usize>; 4],
+    last_source_filter: Option<Arc<SourceFilter>>,
+    source_pattern_count: usize,
 }
 
 struct PlannedAction {
@@ -115,8 +119,24 @@ impl WritePlan {
         });
         let source_filter =
             action.source_filter.filter(|filter| action.kind == ActionKind::Update && filter.is_enabled());
+        let source_filter = source_filter.map(|filter| self.share_source_filter(filter)).transpose()?;
         self.actions.push(PlannedAction { kind: action.kind, is_renamed, refusal, source_filter });
         Ok(())
+    }
+
+    /// Returns the previous filter if `filter` equals it.
+    fn share_source_filter(&mut self, filter: Arc<SourceFilter>) -> Result<Arc<SourceFilter>> {
+        if let Some(previous) = self.last_source_filter.as_ref().filter(|previous| **previous == filter) {
+            return Ok(previous.clone());
+        }
+        self.source_pattern_count += filter.count_patterns();
+        if self.source_pattern_count > MAX_SOURCE_PATTERN_COUNT {
+            return Err(format_error!(
+                BodyTooLarge,
+                "the request exceeds the limit of {MAX_SOURCE_PATTERN_COUNT} [_source] patterns"
+            ));
+        }
+        Ok(self.last_source_filter.insert(filter).clone())
     }
 
     fn add_item(&mut self, action: &mut Action, body: Bytes, is_renamed: bool) -> Result<()> {
