@@ -33,7 +33,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         owner = max(cluster.list_running_nodes("indexer"), key=count_operations)
         assert count_operations(owner) >= 10
         lines: list[Any] = []
-        for number in range(600):
+        for number in range(2_000):
             lines += [{"update": {"_id": str(number % 10)}}, {"doc": {"count": number}}]
         timer = threading.Timer(2.0 if is_control else 7.3, owner.stop_process)
         timer.start()

@@ -15,7 +15,6 @@ searcher's catalog cache, templates, messages before they have arrived, and bodi
 (dunlin-api/src/transport/body.rs) do not scale with the limit.
 """
 
-# Expected failure: depends on timing
 # Duration: 80 s
 
 import os
