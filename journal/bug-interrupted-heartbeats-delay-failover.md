@@ -6,3 +6,5 @@
   Consecutive late heartbeats, and those of a busy indexer, raise the timeout as before, which prevents the collapse in [overload.md](overload.md).
 - **Cost**, by design: an indexer with spare CPU that stalls for over 1.2 s again and again is replaced each time.
 - **Tests.** `interrupted_heartbeats_do_not_delay_the_next_failover` and `interruption_raises_the_timeout_only_of_a_busy_or_repeatedly_late_indexer` in `dunlin-cluster`.
+- **Open.** A busy indexer with late heartbeats is still replaced after up to 12 s. A limit of 1.5 s on every timeout was tried in four simulated overloads. It moved 0, 0, 11 and 16 shards,
+  against 0, 0, 10 and 16 without it. Those runs thus do not reproduce the collapse that real processes showed with a fixed timeout, and cannot show the limit to be safe, so it was not kept.

@@ -934,7 +934,9 @@ impl Leader {
         let reporters = self.trackers.values().filter(is_heartbeating).filter(|_| is_record_fresh);
         let links = reporters
             .flat_map(|tracker| tracker.unreachable_indexers.iter().map(|id| (tracker.member.id, *id)))
-            .filter(|(_, id)| self.trackers.get(id).filter(is_heartbeating).is_some());
+            .filter(|(_, id)| {
+                self.trackers.get(id).filter(is_heartbeating).is_some() || self.retained_indexers.contains(id)
+            });
         self.has_unpublished_changes |=
             self.link_judge.update_members(&mut self.state.members, links, &self.retained_indexers, now);
     }

@@ -3,8 +3,8 @@
 //! Every node calls every owner, so one end of a failed link must give up its work and its clients. It is the end with
 //! more failed links, or else the reporter, since the witnesses reach the other end.
 //!
-//! Invariants: a link counts only while both ends heartbeat. At most half of a tier is cut off. The verdict is part of
-//! the published state, so it outlives an election.
+//! Invariants: a link counts only while both ends heartbeat, or its silent indexer has no successor. At most half of a
+//! tier is cut off. The verdict is part of the published state, so it outlives an election.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,7 +59,7 @@ impl LinkJudge {
             reported_links.filter(|link| members.contains_key(&link.0) && members.contains_key(&link.1));
         self.report_times =
             links.map(|link| (link, self.report_times.get(&link).copied().unwrap_or(now))).collect();
-        let cut_off_ids = self.choose_cut_off_members(members, now);
+        let cut_off_ids = self.choose_cut_off_members(members, silent_indexers, now);
         let is_open = |(reporter, _): &&ReportedLink| !cut_off_ids.contains(reporter);
         let mut reported_ids: BTreeSet<_> =
             self.report_times.keys().filter(is_open).map(|link| link.1).collect();
@@ -82,6 +82,7 @@ impl LinkJudge {
     fn choose_cut_off_members(
         &mut self,
         members: &BTreeMap<NodeId, Arc<Member>>,
+        silent_indexers: &[NodeId],
         now: MonotonicTime,
     ) -> BTreeSet<NodeId> {
         self.records
@@ -103,7 +104,8 @@ impl LinkJudge {
         open_links.retain(|link, _| !members[&link.1].is_isolated_from_store);
         let all_links: Vec<_> = open_links.keys().copied().collect();
         let mut chosen_ids = Vec::new();
-        let mut rejected_ids = BTreeSet::new();
+        // No indexer could take their shards.
+        let mut rejected_ids: BTreeSet<_> = silent_indexers.iter().copied().collect();
         loop {
             // By member: the number of its open links, and whether one of them is confirmed.
             let mut ends = BTreeMap::<NodeId, (usize, bool)>::new();

@@ -258,3 +258,20 @@ async fn search_tier_is_incomplete_only_after_a_loss_and_also_across_an_election
     cluster.advance_time(15.0).await;
     assert!(is_complete());
 }
+
+#[tokio::test(start_paused = true)]
+async fn searchers_that_lose_every_indexer_together_with_the_leader_are_cut_off() {
+    let (cluster, Nodes { coordinators, indexers, searchers }) = start_ordered_cluster(1).await;
+    let expected_owners = searchers[0].get_layout().0;
+    partition_nodes(&cluster, &[&coordinators[0], &searchers[0], &searchers[1]], &indexers);
+    cluster.advance_time(20.0).await;
+    for _ in 0..60 {
+        cluster.advance_time(1.0).await;
+        let flags: Vec<_> = searchers.iter().map(|node| node.membership.is_cut_off()).collect();
+        assert_eq!(flags, [true, true, false, false, false, false]);
+        assert_eq!(searchers[0].get_layout().0, expected_owners);
+    }
+    cluster.network.restore_links();
+    cluster.advance_time(20.0).await;
+    assert!(!searchers.iter().any(|node| node.membership.is_cut_off()));
+}
