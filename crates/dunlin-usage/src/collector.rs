@@ -3,12 +3,12 @@
 //! Invariant: a round without usage, and without a change of members or of a measured size, makes no store request.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::{ClusterState, Member, RpcServer};
-use dunlin_core::{Day, Error, HashMap, HashSet, IndexUuid, NodeId, Result, TaskGuard, format_error};
-use dunlin_protocol::Rpc;
+use dunlin_core::{Error, HashMap, HashSet, IndexUuid, NodeId, Result, TaskGuard, format_error};
 use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, LEDGER_MARKER_KEY, ParsedKey, USAGE_LEDGER_KEY};
 use dunlin_store::{ETag, Store, StoredObject, SwapOutcome};
 use futures::future::{join, try_join_all};
@@ -43,6 +43,8 @@ pub(crate) struct Collector {
     catalog: CatalogClient,
     /// What requests are answered from.
     served_ledger: Arc<Mutex<Result<Arc<Ledger>>>>,
+    /// Until `served_ledger` is from this node's own swap, a previous collector's swap can still replace it.
+    has_swapped: Arc<AtomicBool>,
     /// `None` if the ledger must be read again. The ETag is `None` if no ledger is stored yet.
     stored_ledger: Option<(Arc<Ledger>, Option<ETag>)>,
     /// The topology version before the last listing that left no final batches.
@@ -119,6 +121,7 @@ impl Collector {
             store,
             catalog: catalog.clone(),
             served_ledger: Arc::new(Mutex::new(Err(create_not_loaded_error()))),
+            has_swapped: Arc::default(),
             stored_ledger: None,
             listed_topology_version: None,
             stopped_nodes: HashMap::default(),
@@ -128,11 +131,7 @@ impl Collector {
             preview_state: preview_state.clone(),
             rotation: 0,
         };
-        collector
-            .register_reader(server, |ledger, QuotaTableRequest, today| ledger.create_quota_table(today));
-        collector.register_reader(server, |ledger, request: UsageRequest, today| {
-            ledger.list_usage(&request, today)
-        });
+        collector.register_readers(server);
         let (flush_sender, flush_receiver) = mpsc::channel(MAX_QUEUED_FLUSH_COUNT);
         let served_ledger = collector.served_ledger.clone();
         server.register_handler(move |FlushRequest(nodes)| {
@@ -156,11 +155,24 @@ impl Collector {
         })
     }
 
-    fn register_reader<R: Rpc>(&self, server: &RpcServer, read: fn(&Ledger, R, Day) -> R::Response) {
-        let (ledger, environment) = (self.served_ledger.clone(), self.node.environment.clone());
-        server.register_handler(move |request: R| {
-            let (ledger, today) = (ledger.lock().clone(), Day::from_timestamp(environment.get_wall_time()));
-            std::future::ready(ledger.map(|ledger| read(&ledger, request, today)))
+    fn register_readers(&self, server: &RpcServer) {
+        let (ledger, node) = (self.served_ledger.clone(), self.node.clone());
+        server.register_handler(move |QuotaTableRequest| {
+            let ledger = ledger.lock().clone();
+            std::future::ready(ledger.map(|ledger| ledger.create_quota_table(node.get_today())))
+        });
+        let sources =
+            (self.served_ledger.clone(), self.has_swapped.clone(), self.node.clone(), self.store.clone());
+        server.register_handler(move |request: UsageRequest| {
+            let (served_ledger, has_swapped, node, store) = sources.clone();
+            async move {
+                let has_swapped = has_swapped.load(Ordering::Acquire);
+                let mut ledger = served_ledger.lock().clone()?;
+                if !has_swapped {
+                    ledger = Self::load_ledger(&node, &store).await?.0;
+                }
+                Ok(ledger.list_usage(&request, node.get_today()))
+            }
         });
     }
 
@@ -193,13 +205,13 @@ impl Collector {
         }
     }
 
-    async fn load_ledger(&self) -> Result<(Arc<Ledger>, Option<ETag>)> {
-        let Some(object) = read_ledger_object(&self.store).await? else {
+    async fn load_ledger(node: &TreeNode, store: &Store) -> Result<(Arc<Ledger>, Option<ETag>)> {
+        let Some(object) = read_ledger_object(store).await? else {
             return Ok(Default::default());
         };
         let entry_count = object.bytes.len() / ENCODED_BYTES_PER_ENTRY;
         let decode = move || Ok((Arc::new(LEDGER_FORMAT.decode_record(&object.bytes)?), Some(object.etag)));
-        self.node.run_sized_job(entry_count, decode).await
+        node.run_sized_job(entry_count, decode).await
     }
 
     /// After an error `stored_ledger` is `None`, unless the swap is known to have succeeded.
@@ -208,7 +220,8 @@ impl Collector {
             Some(stored) => stored,
             None => {
                 (self.listed_topology_version, self.stopped_nodes) = Default::default();
-                let result = self.load_ledger().await;
+                self.has_swapped.store(false, Ordering::Release);
+                let result = Self::load_ledger(&self.node, &self.store).await;
                 *self.served_ledger.lock() = result.clone().map(|(ledger, _)| ledger);
                 result?
             }
@@ -241,6 +254,7 @@ impl Collector {
         {
             (ledger, etag) = self.swap_ledger(ledger, etag, round, sizes).await?;
             *self.served_ledger.lock() = Ok(ledger.clone());
+            self.has_swapped.store(true, Ordering::Release);
         }
         self.preview_state.lock().ledger = ledger.clone();
         if is_current {
