@@ -11,6 +11,7 @@ mod service;
 mod types;
 
 pub use client::CatalogClient;
+pub use messages::RedeliveryRequest;
 pub use names::{matches_name_patterns, repair_index_name, validate_alias_name, validate_index_name};
 pub use records::{StoredIndex, decode_stored_index, is_obsolete_entry};
 pub use service::retention::DATA_RETENTION_KEY;

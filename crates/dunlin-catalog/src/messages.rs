@@ -171,6 +171,16 @@ pub(crate) struct ListNamespacesRequest(pub String);
 
 declare_rpc!(215, ListNamespacesRequest => Vec<String>);
 
+/// A shard that lost its log, or got an older head, lacks changes that the catalog considers delivered.
+#[derive(Serialize, Deserialize)]
+pub struct RedeliveryRequest {
+    pub shard: dunlin_core::ShardId,
+    /// The version that the shard has of each index.
+    pub versions: Vec<(IndexUuid, u64)>,
+}
+
+declare_rpc!(219, RedeliveryRequest => ());
+
 /// Asks a searcher for the index of this exact name, and whether it is a data stream. The answer may be stale.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CachedIndexRequest(pub String);

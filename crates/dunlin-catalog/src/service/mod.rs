@@ -103,6 +103,9 @@ impl CatalogService {
                 result => result,
             }
         });
+        service.register_handler(server, |ownership, request| async move {
+            ownership.redeliver_changes(request).await
+        });
         service.register_reader(server, |state, ListTemplatesRequest(kind, pattern)| {
             let templates = state.templates.values().filter(|template| template.kind == kind);
             Ok(templates

@@ -335,6 +335,22 @@ impl Ownership {
         }
     }
 
+    /// Returns once `shard` has logged the changes that came after its `versions`.
+    pub async fn redeliver_changes(
+        &self,
+        RedeliveryRequest { shard, versions }: RedeliveryRequest,
+    ) -> Result<()> {
+        let create_plan = |state: &CatalogState| {
+            let find_newer_record = |&(uuid, version): &(IndexUuid, u64)| {
+                state.find_record(uuid).filter(|record| record.current.number > version).cloned()
+            };
+            group_changes(state, &Vec::from_iter(versions.iter().filter_map(find_newer_record)))
+        };
+        let mut plan = self.read_state(create_plan).await?;
+        plan.retain(|id, _| *id == shard);
+        self.change_sender.send_changes(plan).await.1.map_or(Ok(()), Err)
+    }
+
     /// Settles each of `records` whose shards all log its change, and returns them all.
     async fn run_delivery(
         &self,

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{ErrorKind, IndexUuid, MonotonicTime, Result, SegmentId, Timestamp};
+use dunlin_catalog::RedeliveryRequest;
+use dunlin_core::{ErrorKind, IndexUuid, MonotonicTime, Result, SegmentId, ShardId, Timestamp};
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_store::layout::{self, ParsedKey};
 use futures::future::join_all;
@@ -30,6 +31,7 @@ const CONCURRENT_READ_COUNT: usize = 16;
 const RETENTION_CHANGE_DELAY: Duration = Duration::from_secs(1);
 /// Before an ownership's first expiry round. With a whole interval, frequent changes of owner would prevent every round.
 const FIRST_EXPIRY_DELAY: Duration = Duration::from_secs(2);
+const REDELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Only committed segments qualify: a successor would not find any other.
 fn list_expired_segments(
@@ -104,6 +106,7 @@ impl GarbageCollector<'_> {
         let (retention_signal, round_signal) =
             (self.shard.state.lock().retention_signal.clone(), Notify::new());
         let segment_rounds = async {
+            let mut has_current_versions = false;
             let mut next_interval = FIRST_EXPIRY_DELAY;
             loop {
                 let interval = std::mem::replace(&mut next_interval, node.config.maintenance_interval);
@@ -121,6 +124,11 @@ impl GarbageCollector<'_> {
                         node.clock.measure_offset(&node.store).await,
                     );
                 }
+                if !has_current_versions && let Err(error) = self.request_redelivery().await {
+                    self.report_result("confirming the retention periods", Err(error));
+                    continue;
+                }
+                has_current_versions = true;
                 self.report_result("applying retention", self.expire_segments().await);
                 round_signal.notify_one();
             }
@@ -132,6 +140,19 @@ impl GarbageCollector<'_> {
             }
         };
         futures::join!(segment_rounds, row_rounds);
+    }
+
+    async fn request_redelivery(&self) -> Result<()> {
+        let versions = Vec::from_iter(
+            self.shard.state.lock().indexes.values().map(|index| (index.uuid, index.settings.version)),
+        );
+        if versions.is_empty() {
+            return Ok(());
+        }
+        let (node, request) = (&self.shard.node, RedeliveryRequest { shard: self.shard.id, versions });
+        node.membership
+            .call_shard_owner(ShardId::CATALOG, &request, node.get_time() + REDELIVERY_TIMEOUT)
+            .await
     }
 
     async fn measure_served_time(&self) {
