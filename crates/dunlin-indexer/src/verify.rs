@@ -16,11 +16,11 @@ use futures::{StreamExt, stream};
 
 pub use self::logs::verify_logs;
 use crate::format::bundle::decode_directory;
-use crate::format::checkpoint::fetch_checkpoints;
+use crate::format::checkpoint::list_checkpoint_reads;
 use crate::format::entry::{Key, Segment, Value, decode_deleted_rows};
 use crate::format::format_object_key;
 use crate::format::head::{Head, read_each_head};
-use crate::format::manifest::{Manifest, PageCache, fetch_pages};
+use crate::format::manifest::{Manifest, PageCache, fetch_pages, list_page_errors};
 use crate::format::redundancy::select_record;
 use crate::missing_head::{create_missing_head_error, describe_log_trace};
 
@@ -144,8 +144,16 @@ async fn verify_shard(
     let format_key = |object: ObjectId| format_object_key(head.shard, object);
     report.referenced_keys.extend(head.pages.iter().copied().map(format_key));
     let mut pages = PageCache::default();
-    fetch_pages(store, head, &mut pages).await?;
-    let manifest = Manifest::decode(head, &pages)?;
+    let manifest =
+        match fetch_pages(store, head, &mut pages).await.and_then(|()| Manifest::decode(head, &pages)) {
+            Ok(manifest) => manifest,
+            Err(error) => {
+                let mut errors = list_page_errors(store, head).await;
+                let last_error = errors.pop().unwrap_or(error);
+                report.errors.extend(errors);
+                return Err(last_error);
+            }
+        };
     if head.shard == ShardId::CATALOG {
         for key in head.pages.iter().copied().map(format_key).chain([layout::format_head_key(head.shard)]) {
             if store.get_object(&key).await?.is_some_and(|stored| select_record(head.shard, &stored.bytes).1)
@@ -157,11 +165,17 @@ async fn verify_shard(
         }
     }
     report.referenced_keys.extend(manifest.list_checkpoints().map(|(object, _)| format_key(object)));
-    for stored in fetch_checkpoints(store, head.shard, &manifest).await? {
-        let buffers = stored.decode(head.shard)?.buffers;
-        let row_counts =
-            stored.live_positions.iter().map(|&position| buffers[position as usize].rows.len() as u64);
-        report.document_count += row_counts.sum::<u64>();
+    for read in list_checkpoint_reads(store, head.shard, &manifest) {
+        let row_count = read.await.and_then(|stored| {
+            let buffers = stored.decode(head.shard)?.buffers;
+            let row_counts =
+                stored.live_positions.iter().map(|&position| buffers[position as usize].rows.len() as u64);
+            Ok(row_counts.sum::<u64>())
+        });
+        match row_count {
+            Ok(row_count) => report.document_count += row_count,
+            Err(error) => report.errors.push(error),
+        }
     }
     let mut bundles = BTreeMap::<ObjectId, Vec<&Segment>>::new();
     for entry in manifest.list_entries() {

@@ -85,6 +85,14 @@ pub(crate) async fn fetch_checkpoints(
     shard: ShardId,
     manifest: &Manifest,
 ) -> Result<Vec<StoredCheckpoint>> {
+    try_join_all(list_checkpoint_reads(store, shard, manifest)).await
+}
+
+pub(crate) fn list_checkpoint_reads(
+    store: &Store,
+    shard: ShardId,
+    manifest: &Manifest,
+) -> Vec<impl Future<Output = Result<StoredCheckpoint>>> {
     let mut reads = Vec::new();
     for (object, bitmap) in manifest.list_checkpoints() {
         let (key, live_positions) = (format_object_key(shard, object), decode_positions(bitmap));
@@ -95,5 +103,5 @@ pub(crate) async fn fetch_checkpoints(
             Ok(StoredCheckpoint { object, live_positions, bytes: stored.bytes })
         });
     }
-    try_join_all(reads).await
+    reads
 }

@@ -12,7 +12,7 @@ use super::entry::{IndexSettings, Key, Segment, Value};
 use super::head::Head;
 use super::mapping_table::MappingTable;
 use super::page::{Page, find_page};
-pub(crate) use super::page::{PageCache, fetch_pages};
+pub(crate) use super::page::{PageCache, fetch_pages, list_page_errors};
 use super::tombstone_group::{TombstoneGroup, group_tombstones};
 
 #[derive(Default)]

@@ -43,9 +43,7 @@ pub(super) struct Page {
 /// Reads the pages of `head` that `cache` lacks.
 pub(crate) async fn fetch_pages(store: &Store, head: &Head, cache: &mut PageCache) -> Result<()> {
     let read_page = |object: ObjectId| async move {
-        let key = format_object_key(head.shard, object);
-        let stored = store.get_object(&key).await?;
-        let bytes = stored.ok_or_else(|| format_error!(Corrupt, "manifest page {key} is missing"))?.bytes;
+        let bytes = fetch_page(store, head.shard, object).await?;
         if head.shard != ShardId::CATALOG || bytes.len() < LARGE_PAGE_BYTES {
             return Ok((object, bytes));
         }
@@ -64,6 +62,21 @@ pub(crate) async fn fetch_pages(store: &Store, head: &Head, cache: &mut PageCach
     let pages: Result<Vec<_>> = stream::iter(reads).buffered(read_count).try_collect().await;
     cache.extend(pages?);
     Ok(())
+}
+
+/// An error for each page of `head` that cannot be read and decoded.
+pub(crate) async fn list_page_errors(store: &Store, head: &Head) -> Vec<dunlin_core::Error> {
+    let check_page = async |object| {
+        Page::decode(head.shard, object, &fetch_page(store, head.shard, object).await?).map(drop)
+    };
+    let results = stream::iter(head.pages.clone()).map(check_page).buffered(CONCURRENT_CATALOG_READ_COUNT);
+    results.filter_map(|result| std::future::ready(result.err())).collect().await
+}
+
+async fn fetch_page(store: &Store, shard: ShardId, object: ObjectId) -> Result<Bytes> {
+    let key = format_object_key(shard, object);
+    let stored = store.get_object(&key).await?;
+    Ok(stored.ok_or_else(|| format_error!(Corrupt, "manifest page {key} is missing"))?.bytes)
 }
 
 pub(super) fn is_obsolete_key(key: &Key) -> bool {
