@@ -153,4 +153,10 @@ impl SearchClient {
             HolderLookup::Absent => PointInTimeStatus::Unreachable,
         })
     }
+
+    /// Whether a search of the point in time would fail with `NotFound`. If so, a holder that rejoins is told to close it.
+    pub async fn confirm_point_in_time_loss(&self, id: &str) -> Result<bool> {
+        let lookup = self.locate_holders(&PointInTimeId::decode(id)?).await;
+        Ok(matches!(lookup, Err(AttemptError::Refused(_))))
+    }
 }

@@ -28,6 +28,7 @@ pub(crate) async fn run_context_sweeps(membership: Membership, clients: NodeClie
 }
 
 /// An unreachable context is deleted only if it is in `previous_ids`, since a paused holder rejoins with its snapshots.
+/// The loss must also be confirmed, since the holders may have rejoined and left again between the two sweeps.
 async fn sweep_records(
     clients: &NodeClients,
     previous_ids: &HashSet<String>,
@@ -38,7 +39,10 @@ async fn sweep_records(
         for (SearchContext { point_in_time_id: id, .. }, status) in list_records(clients, &namespace).await? {
             match status {
                 PointInTimeStatus::Open => {}
-                PointInTimeStatus::Unreachable if !previous_ids.contains(&id) => {
+                PointInTimeStatus::Unreachable
+                    if !previous_ids.contains(&id)
+                        || !clients.search.confirm_point_in_time_loss(&id).await? =>
+                {
                     unreachable_ids.insert(id);
                 }
                 _ => expired_ids.push(id),
