@@ -16,7 +16,7 @@ use super::manifest::Manifest;
 use super::mapping_table::MappingTable;
 use super::page::{Entries, Page, find_page, is_obsolete_key};
 
-/// Per commit, the pages that are rewritten only to remove document ids.
+/// Per commit, the pages that are rewritten only to remove document ids or definitions.
 const MAX_ERASED_PAGE_COUNT: usize = 4;
 
 #[derive(Default)]
@@ -43,6 +43,10 @@ pub(crate) struct PageChanges {
 
 fn measure_entry(key: &Key, value: Option<&Value>) -> Result<usize> {
     dunlin_core::codec::measure_message(&(key, value))
+}
+
+fn is_definition_removal(key: &Key, value: &Option<Value>) -> bool {
+    matches!((key, value), (Key::Catalog(_) | Key::Mapping(_), None))
 }
 
 fn find_last_segment<'a>(keys: impl DoubleEndedIterator<Item = &'a Key>) -> Option<SegmentId> {
@@ -137,11 +141,11 @@ impl ManifestWriter {
         self.pages.get(find_page(&self.pages, key)).is_some_and(|page| page.has_document_ids)
     }
 
-    /// The recent changes that may override an entry with a document's id, which then stays in its page.
+    /// The recent changes that may override an entry with a document's id or a definition, which then stays in its page.
     fn list_id_overrides(&self) -> impl Iterator<Item = &Key> {
         self.recent_changes.iter().filter_map(|(key, (value, _))| {
             let is_override = matches!((key, value), (Key::Tombstone(..), None) | (Key::Sender(_), _));
-            (is_override && self.may_page_hold_id(key)).then_some(key)
+            (is_override && self.may_page_hold_id(key) || is_definition_removal(key, value)).then_some(key)
         })
     }
 
@@ -175,6 +179,10 @@ impl ManifestWriter {
     }
 
     fn insert_change(&mut self, (key, value): Change) -> Result<()> {
+        if is_definition_removal(&key, &value) && self.find_page_value(&key)?.is_none() {
+            self.recent_changes.remove(&key);
+            return Ok(());
+        }
         let byte_count = measure_entry(&key, value.as_ref())?;
         self.recent_changes.insert(key, (value, byte_count));
         Ok(())
@@ -361,6 +369,26 @@ mod tests {
         let arrival_class = ArrivalClass::Current;
         let segment = Segment { index: Default::default(), arrival_class, retention_start: 0, entry };
         (Key::Segment(id), Value::Segment(segment))
+    }
+
+    #[test]
+    fn removed_catalog_entry_leaves_its_page() {
+        let mut writer = Writer::new();
+        let create_key = |number: u8| Key::Catalog(format!("index/{number}").into());
+        for number in 0..50 {
+            let value = Value::Catalog(vec![number; 100].into());
+            writer.manifest.apply_change((create_key(number), Some(value))).unwrap();
+        }
+        writer.commit_changes();
+        writer.manifest.apply_change((create_key(7), None)).unwrap();
+        let mut numbers = 0..;
+        let allocate_object = || ObjectId { epoch: Epoch(2), number: numbers.next().unwrap() };
+        writer.manifest.erase_overridden_ids(PAGE_BYTES, allocate_object).unwrap();
+        assert!(writer.manifest.find_page_value(&create_key(7)).unwrap().is_none());
+        assert!(writer.manifest.find_page_value(&create_key(8)).unwrap().is_some());
+        // No page holds this key, so its removal needs no override.
+        writer.manifest.apply_change((create_key(99), None)).unwrap();
+        assert!(writer.manifest.list_recent_changes().is_empty());
     }
 
     #[test]
