@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use s3s::dto::ETagCondition;
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
 use crate::object_file::{ObjectRecord, StagedFile, StagedObject};
 use crate::statistics::Statistics;
@@ -81,6 +81,12 @@ impl WriteCondition {
 pub(crate) fn convert_io_error(error: io::Error) -> S3Error {
     tracing::error!(%error, "a disk operation of the blob service failed");
     s3_error!(InternalError, "a disk operation failed: {error}")
+}
+
+/// Its code tells nodes that a retry cannot succeed. The status of an unknown code is 500.
+fn create_damage_error() -> S3Error {
+    let code = S3ErrorCode::Custom("ObjectDamaged".into());
+    S3Error::with_message(code, "the object's file is damaged; write or delete the key")
 }
 
 pub(crate) struct Storage {
@@ -209,7 +215,7 @@ impl Storage {
             return Err(s3_error!(NoSuchKey, "the key does not exist"));
         };
         if object.is_damaged {
-            return Err(s3_error!(InternalError, "the object's file is damaged; write or delete the key"));
+            return Err(create_damage_error());
         }
         Ok(object)
     }
@@ -240,12 +246,19 @@ impl Storage {
         let open_file = || {
             self.get_readable_object(key).map(|object| File::open(&object.path).map(|file| (object, file)))
         };
-        open_file()?.or_else(|_| {
+        let (object, file) = open_file()?.or_else(|_| {
             // A concurrent write or delete has removed the file. Its lock outlasts its update of the index.
             let keys = [key.to_owned()];
             let _lock = self.lock_keys(&keys, false)?;
-            open_file()?.map_err(convert_io_error)
-        })
+            open_file()?.map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound => create_damage_error(),
+                _ => convert_io_error(error),
+            })
+        })?;
+        if file.metadata().map_err(convert_io_error)?.len() < object.record.byte_count {
+            return Err(create_damage_error());
+        }
+        Ok((object, file))
     }
 
     pub(crate) fn commit_object(&self, staged: StagedObject, condition: &WriteCondition) -> S3Result<()> {

@@ -377,9 +377,12 @@ async fn damaged_file_fails_only_its_key_which_still_exists() {
         backend.put_object(key, vec!["old".into()], PutCondition::IfAbsent).await.unwrap();
     }
     child.kill().and_then(|()| child.wait()).unwrap();
-    let mut paths =
-        std::fs::read_dir(directory.path().join("objects")).unwrap().map(|entry| entry.unwrap().path());
-    std::fs::write(paths.find(|path| path.to_string_lossy().contains("log-0")).unwrap(), "").unwrap();
+    let truncate_file = || {
+        let mut paths =
+            std::fs::read_dir(directory.path().join("objects")).unwrap().map(|entry| entry.unwrap().path());
+        std::fs::write(paths.find(|path| path.to_string_lossy().contains("log-0")).unwrap(), "").unwrap();
+    };
+    truncate_file();
 
     let (mut child, backend) = start_child_server(directory.path());
     let damaged_read = backend.get_object(&keys[0], None).await;
@@ -388,8 +391,10 @@ async fn damaged_file_fails_only_its_key_which_still_exists() {
     let creation = backend.put_object(&keys[0], vec!["new".into()], PutCondition::IfAbsent).await;
     let deletion = backend.delete_objects(&keys[..1]).await;
     let second_creation = backend.put_object(&keys[0], vec!["new".into()], PutCondition::IfAbsent).await;
+    truncate_file();
+    let truncated_read = backend.get_object(&keys[0], None).await;
     child.kill().and_then(|()| child.wait()).unwrap();
-    assert!(damaged_read.is_err_and(|error| error != BackendError::NotFound));
+    assert_eq!([damaged_read, truncated_read], [const { Err(BackendError::Damaged) }; 2]);
     assert_eq!(intact_read.unwrap().bytes, "old");
     assert!(listing.unwrap().objects.iter().map(|object| &object.key).eq(&keys));
     assert_eq!(creation, Err(BackendError::PreconditionFailed));

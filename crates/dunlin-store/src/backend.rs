@@ -60,6 +60,8 @@ pub enum BackendError {
     NotFound,
     /// 416: the object ends before the start of the range.
     RangeNotSatisfiable,
+    /// 500 `ObjectDamaged`, from Dunlin's blob service: the object exists, but its content is permanently lost.
+    Damaged,
     /// 503 `SlowDown`. S3 does not promise that such a write had no effect, so no caller may assume it.
     Throttled,
     /// No connection could be opened, so the request was not sent.
@@ -86,6 +88,7 @@ impl fmt::Display for BackendError {
             Self::Race => formatter.write_str("the request conflicted with a concurrent write"),
             Self::NotFound => formatter.write_str("the object does not exist"),
             Self::RangeNotSatisfiable => formatter.write_str("the object ends before the requested range"),
+            Self::Damaged => formatter.write_str("the object's file in the store is damaged"),
             Self::Throttled => formatter.write_str("the store throttled the request"),
             Self::Unreachable(cause) => write!(formatter, "the store is unreachable: {cause}"),
             Self::Rejected(cause) => write!(formatter, "the store rejected the request: {cause}"),

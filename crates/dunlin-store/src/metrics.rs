@@ -76,7 +76,9 @@ impl MeteredBackend {
             Err(BackendError::Race) => "race",
             Err(BackendError::Throttled) => "throttled",
             Err(BackendError::Unreachable(_)) => "unreachable",
-            Err(BackendError::Rejected(_) | BackendError::RangeNotSatisfiable) => "rejected",
+            Err(BackendError::Rejected(_) | BackendError::RangeNotSatisfiable | BackendError::Damaged) => {
+                "rejected"
+            }
             Err(BackendError::OutcomeUnknown(_)) => "outcome_unknown",
         };
         self.errors.get_or_create(&[("cause", cause)]).inc();

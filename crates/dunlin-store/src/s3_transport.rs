@@ -65,6 +65,7 @@ fn classify_response(status: StatusCode, body: &str) -> BackendError {
         409 => BackendError::Race,
         404 if has_code("NoSuchKey") => BackendError::NotFound,
         416 => BackendError::RangeNotSatisfiable,
+        500 if has_code("ObjectDamaged") => BackendError::Damaged,
         429 => BackendError::Throttled,
         503 if SLOW_DOWN_CODES.into_iter().any(has_code) => BackendError::Throttled,
         400 if THROTTLING_CODES.into_iter().any(has_code) => BackendError::Throttled,

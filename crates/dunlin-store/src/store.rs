@@ -73,7 +73,7 @@ struct Inner {
 fn convert_read_error(error: BackendError, key: &str) -> Error {
     let kind = match error {
         BackendError::NotFound => ErrorKind::NotFound,
-        BackendError::RangeNotSatisfiable => ErrorKind::Corrupt,
+        BackendError::RangeNotSatisfiable | BackendError::Damaged => ErrorKind::Corrupt,
         BackendError::Throttled => ErrorKind::Overloaded,
         _ => ErrorKind::Unavailable,
     };

@@ -96,7 +96,7 @@ fn compare_id(expected_ids: &[u64], index: usize, id: Option<u64>) -> Result<()>
 
 async fn has_object(backend: &dyn StoreBackend, key: &str) -> Result<bool> {
     match backend.get_object(key, Some(0..1)).await {
-        Ok(_) | Err(BackendError::RangeNotSatisfiable) => Ok(true),
+        Ok(_) | Err(BackendError::RangeNotSatisfiable | BackendError::Damaged) => Ok(true),
         Err(BackendError::NotFound) => Ok(false),
         Err(error) => Err(create_access_error(key, error)),
     }
