@@ -42,3 +42,7 @@ In `replay_from_outdated_head_loses_nothing_and_reports_no_corruption`, the succ
 
 The opposite test deletes log objects that the current head needs. The takeover stops and reports it, as it should. But it kept failing after the
 objects were restored, against the documentation, because the replay cached "not found" across attempts. A failed replay now drops those entries.
+
+## A further attempt to reproduce it
+
+Seeds 0 to 299 of `dunlin-sim --log warn`, with its random faults, logged no `holds record` error. So no second cause was found.

@@ -280,8 +280,9 @@ impl StoreBackend for ProcessBackend {
                     object.bytes = bytes.into();
                     store.log.lock().corrupted_read_count += 1;
                 }
-                store.log.lock().deleted_object_read_count +=
-                    u64::from(is_data && result == Err(BackendError::NotFound));
+                store.log.lock().deleted_object_read_count += u64::from(
+                    is_data && parse_key(&owned_key).is_some() && result == Err(BackendError::NotFound),
+                );
                 result
             })
             .await;
