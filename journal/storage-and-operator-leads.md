@@ -1,0 +1,19 @@
+# Leads from the tests of storage and of the operator's tools
+
+Two independent models' tests left these suspicions untried.
+
+| Lead | Result |
+|---|---|
+| Frequent restarts delay expiry | Occurred: [fixed](bug-frequent-restarts-delay-expiry.md) |
+| The blob service loses objects with the power | Its [system calls](blob-service-power-loss.md) are in a safe order. No power was cut. |
+| A wrong store clock and a later wrong node clock expire rows | Does not occur now: `wrong_store_time_and_a_later_wrong_wall_clock_expire_nothing` |
+| A wrong slot in a listing gives an empty log | Does not occur now: `wrong_listing_never_gives_an_empty_log` |
+| A damaged segment keeps a deleted index in its bundle | Does not occur now: `erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable` |
+| Stored item errors keep ids | Does not occur now: `erases_the_id_in_an_item_error_and_still_recognizes_its_batch` |
+| A reordered `--store` list opens empty | Does not occur now: `reordered_store_list_drops_log.py` |
+| An older catalog passes `verify` | Does not occur now: `older_catalog_head_passes_verify.py` |
+| `verify` skips sequence continuity and catalog entries | By reading: it shares `decode_records` with the takeover, and decodes every entry |
+| An expunge skips its second round if its client leaves | By reading only: the promise starts when a request returns, and a repeated one runs both rounds |
+| A corrupt head stops every log sweep | Intended, since that head may name any stream |
+| A searcher outlives a restore; `/_autoscaling` fails in an election; the chart; credential refresh | Not tried again. They now have `surviving_searcher_serves_old_bucket.py`, `rolling_update_fails_autoscaling_request.py`, `test_helm_chart.py` and a unit test. |
+| Ejection; a wait for the catalog is missing from the search metrics | Not tried |
