@@ -98,6 +98,8 @@ pub(crate) struct WriterState {
     pub upload_health: UploadHealth,
     /// The start of the oldest running upload above `confirmed`.
     pub oldest_attempt_time: Option<MonotonicTime>,
+    /// Whether an upload that has timed out is still running.
+    pub has_overdue_upload: bool,
     pub confirmed_bytes: RecentBytes,
     /// The start of the first successful probe after the last outage. Earlier uploads count as lost.
     pub outage_end_time: MonotonicTime,

@@ -37,6 +37,7 @@ pub(crate) async fn run_uploads(stream: &Stream) {
             if overdue_slot <= state.confirmed.slot {
                 overdue_uploads.clear();
             }
+            state.has_overdue_upload = !overdue_uploads.is_empty();
             let oldest_attempt = pending_attempts.iter().find(|attempt| attempt.slot > state.confirmed.slot);
             state.oldest_attempt_time = oldest_attempt.map(|attempt| attempt.start_time);
             compute_upload_interval(&stream.config, &state, &pending_attempts, now)

@@ -153,6 +153,11 @@ impl LogWriter {
         self.stream.state.lock().upload_health.is_stream_failing()
     }
 
+    /// Whether an upload that has timed out is still running, and may only be slow.
+    pub fn has_overdue_upload(&self) -> bool {
+        self.stream.state.lock().has_overdue_upload
+    }
+
     /// Whether the last upload to some stripe has failed. Further uploads would show whether that lasts.
     pub fn has_recent_upload_failure(&self) -> bool {
         self.stream.state.lock().upload_health.has_recent_failure()

@@ -405,7 +405,7 @@ impl Shard {
             let max_duration =
                 Duration::from_secs(self.log.get_unconfirmed_bytes() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
             self.node.get_time() + WRITE_TIMEOUT < start_time + max_duration
-                && !self.log.has_failing_uploads()
+                && (!self.log.has_failing_uploads() || self.log.has_overdue_upload())
         };
         loop {
             let (durable_position, timeout) =
