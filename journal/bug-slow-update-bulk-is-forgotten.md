@@ -8,3 +8,5 @@ Found by an independent model's test of the fixes of the write path.
 - **Cost,** by design: an idle sender's last large outcome stays in memory and in the manifest for 317 s instead of 17 s.
 - **Test:** `waiting_update_bulk_is_forgotten.py` and `a_late_repeat_of_a_batch_with_a_large_outcome_is_refused`.
   That test required the refusal after 40 s, which was the bug. It now requires the original outcome after 300 s, and the refusal after 340 s.
+- **Open:** `slow_update_bulk_is_forgotten.py` is no longer forgotten, but gets 503 after 300 s with 838 of 2,000 updates visible. At 400 KB/s the log started
+  about 100 MB of uploads for 20 MB of records, and the shard then moved to the other indexer. Letting one timed-out upload continue did not change that result.

@@ -6,7 +6,7 @@ owner then, or the new one has not received the batch yet, it gives up, however 
 Control: the owner is killed after 2 s.
 """
 
-# Duration: 60 s
+# Duration: 90 s
 
 import threading
 import time
