@@ -4,4 +4,5 @@
 - **Symptom.** With `--time-field` or `--no-parse-time`, records that had `@timestamp` stayed in parts.
 - **Cause.** Only the path without these flags looked for a container record.
 - **Fix.** Every dated document passes through `add_dated_document`.
+- **Failed attempt.** The first fix ignored `time` under every `--time-field`, so a joined line lost its value of that member.
 - **Test.** `ingest_time_flags_split_container_lines.py`. No cost.

@@ -26,7 +26,14 @@ def list_stored_logs(is_control: bool) -> tuple[object, object]:
                 cluster, f"logs-{number}", content, *([] if is_control else [flag])
             ).check_returncode()
             actual[flag] = [line["log"] for line in search_documents(get_api_port(cluster), f"logs-{number}")]
-    return {flag: ["card declined\n\tat a.b(C.java:1)"] for flag in FLAGS}, actual
+        # With another time field, `time` is data, which joining would drop.
+        content = encode_lines(
+            {"ts": time, "time": number, "stream": "stderr", "log": log}
+            for number, (_, log) in enumerate(PARTS)
+        )
+        ingest_content(cluster, "durations", content, "--time-field=ts").check_returncode()
+        durations = [line["time"] for line in search_documents(get_api_port(cluster), "durations")]
+    return ({flag: ["card declined\n\tat a.b(C.java:1)"] for flag in FLAGS}, [0, 1, 2]), (actual, durations)
 
 
 run_script(list_stored_logs)

@@ -57,9 +57,8 @@ pub fn is_partial_log(members: &[(String, &str)], message: &str) -> bool {
 /// The members that must be equal in joined lines, since a record keeps only those of its first line. Fluent Bit
 /// repeats the time as `date`.
 pub fn format_source_key(members: &[(String, &str)], time_key: &str) -> String {
-    let identifies_source = |key: &str| {
-        ![time_key, "time", "@timestamp", "log", "date"].contains(&key) && !PART_TAG_KEYS.contains(&key)
-    };
+    let identifies_source =
+        |key: &str| ![time_key, "@timestamp", "log", "date"].contains(&key) && !PART_TAG_KEYS.contains(&key);
     let members = members.iter().filter(|(key, _)| identifies_source(key));
     members.flat_map(|(key, value)| [key, "\n", value, "\n"]).collect()
 }

@@ -385,7 +385,8 @@ impl RecordReader {
         document: String,
         own_time: Option<Timestamp>,
     ) -> Result<(), String> {
-        let time_key = self.parser.arguments.time_field.as_deref().unwrap_or("time");
+        let time_field = self.parser.arguments.time_field.as_deref();
+        let time_key = time_field.filter(|field| *field != TIMESTAMP_FIELD).unwrap_or("time");
         if document.contains(r#""stream""#)
             && let Some(time) = own_time
             && let Some(line) = parse_container_line(&document, &list_members(&document), time_key, time)
