@@ -223,6 +223,16 @@ async fn plain_index_and_unlimited_id_window_are_exact_at_any_size() {
 /// 30 days at 1,000 lines/s.
 #[tokio::test(start_paused = true)]
 async fn plain_index_accepts_creates_with_bounded_memory_and_no_scans() {
+    check_creates_with_bounded_memory(true).await;
+}
+
+/// What Fluent Bit's `Generate_ID` sends. Exact creates need scans.
+#[tokio::test(start_paused = true)]
+async fn plain_index_accepts_exact_creates_with_bounded_memory() {
+    check_creates_with_bounded_memory(false).await;
+}
+
+async fn check_creates_with_bounded_memory(accepts_id_window: bool) {
     const SCALE: u64 = 50_000;
     let defaults = create_short_config();
     let max_id_hash_bytes = defaults.max_id_hash_bytes / SCALE as usize;
@@ -237,7 +247,7 @@ async fn plain_index_accepts_creates_with_bounded_memory_and_no_scans() {
     let (mut node, mut bulks) = (cluster.get_node(0), Vec::new());
     let assert_errors = async |writes: &[Write], expected: Option<ErrorKind>| {
         let batch = cluster.create_batch(&index, writes);
-        let batch = WriteBatch { accepts_id_window: true, lowest_pending_number: batch.id.number, ..batch };
+        let batch = WriteBatch { accepts_id_window, lowest_pending_number: batch.id.number, ..batch };
         for outcome in cluster.send_batch(&batch).await {
             assert_eq!(outcome.err().map(|error| error.kind), expected);
         }
@@ -249,7 +259,7 @@ async fn plain_index_accepts_creates_with_bounded_memory_and_no_scans() {
         bulks.push(Vec::from_iter(writes.iter().map(|write| Write { timestamp, ..write.clone() })));
         assert_errors(&bulks[bulk_number], None).await;
         cluster.sleep_seconds(310.0).await;
-        assert_eq!(node.get_metric("scanned_ids_total"), 0, "bulk {bulk_number}");
+        assert!(!accepts_id_window || node.get_metric("scanned_ids_total") == 0, "bulk {bulk_number}");
         assert!(node.get_metric("id_hash_bytes") <= max_id_hash_bytes as u64, "bulk {bulk_number}");
         if bulk_number % 100 == 99 {
             node = cluster.get_node(cluster.restart_all_nodes().await);
