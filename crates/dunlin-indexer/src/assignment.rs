@@ -85,6 +85,7 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
     let upload_monitor = Arc::new(UploadMonitor::default());
     let supervise_streams = async {
         let mut has_failing_uploads = false;
+        let mut _seal_task = None;
         loop {
             let log = LogWriter::start(
                 &node.environment,
@@ -99,6 +100,15 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
             has_failing_uploads = supervisor.has_failing_uploads();
             if node.is_draining() {
                 return stream;
+            }
+            // A head may name the ended stream, and its successor would wait for this live node's release.
+            if supervisor.log.get_durable_position() >= FIRST_RECORD_POSITION {
+                let (task_node, ended_stream) = (node.clone(), supervisor.log.get_stream_id());
+                _seal_task = Some(node.environment.spawn_guarded_task(async move {
+                    if let Err(error) = dunlin_log::put_seal_markers(&task_node.store, ended_stream).await {
+                        task_node.report_error("sealing an ended log stream", &error);
+                    }
+                }));
             }
         }
     };

@@ -91,6 +91,17 @@ async fn run_twice<T, F: Future<Output = Result<T>>>(send_request: impl Fn() -> 
     Ok(select_ok([(); 2].map(|()| Box::pin(send_request()))).await?.0)
 }
 
+/// The first step of fencing `stream`. It tells successors that its writer will release no shard.
+pub async fn put_seal_markers(store: &Store, stream: StreamId) -> Result<()> {
+    // The marker has one possible content, and a condition would cost each successor but the first another round trip.
+    let put_marker = |stripe| async move {
+        let seal_key = layout::format_seal_key(stream, stripe);
+        run_twice(|| store.put_object(&seal_key, vec![MARKER])).await
+    };
+    try_join_all(layout::list_stripes(stream).map(put_marker)).await?;
+    Ok(())
+}
+
 /// `first_slot` is 0, or has held data. Its writer deletes it only below a higher data slot, so the listing
 /// can start there.
 pub(crate) async fn seal_stream(
@@ -99,12 +110,7 @@ pub(crate) async fn seal_stream(
     stream: StreamId,
     first_slot: u64,
 ) -> Result<SealedStream> {
-    // The marker has one possible content, and a condition would cost each successor but the first another round trip.
-    let put_marker = |stripe| async move {
-        let seal_key = layout::format_seal_key(stream, stripe);
-        run_twice(|| store.put_object(&seal_key, vec![MARKER])).await
-    };
-    try_join_all(layout::list_stripes(stream).map(put_marker)).await?;
+    put_seal_markers(store, stream).await?;
     let sealed_time = environment.get_monotonic_time();
     // The marker sorts last, so a listing without it is stale or has ended early. Fences that followed from it would be
     // in truncated slots, and the log would read as empty.

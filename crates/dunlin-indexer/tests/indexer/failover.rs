@@ -251,6 +251,29 @@ async fn successor_awaits_no_release_from_an_owner_with_one_seal_marker() {
     }
 }
 
+/// The owner's commit fails, which ends its stream. It can take no shard over, which would seal that stream.
+#[tokio::test(start_paused = true)]
+async fn successor_awaits_no_release_from_an_owner_that_has_ended_its_stream() {
+    let index = create_index(1, 1);
+    let (cluster, _) = start_with_one_line(&index).await;
+    let mut heads = Vec::new();
+    for key in cluster.list_keys("meta/shards/").into_iter().filter(|key| key.ends_with("/head")) {
+        let head = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+        cluster.store.put_object(&key, vec!["x".into()]).await.unwrap();
+        heads.push((key, head));
+    }
+    cluster.sleep_seconds(15.0).await;
+    cluster.assign_all_shards(1);
+    cluster.sleep_seconds(2.0).await;
+    for (key, head) in heads {
+        cluster.store.put_object(&key, vec![head]).await.unwrap();
+    }
+    let start_time = cluster.get_time();
+    cluster.assert_lines(&index, 1).await;
+    let duration = cluster.get_time() - start_time;
+    assert!(duration < Duration::from_secs(10), "the takeover took {duration:?}");
+}
+
 /// The owner's uploads are too slow for an offer, so the successor polls the head and the seal markers.
 #[tokio::test(start_paused = true)]
 async fn slow_log_prefix_does_not_delay_the_claim_of_a_released_shard() {
