@@ -190,12 +190,15 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
     let mut hit_options = HitOptions::take_from(&parser, object, SourceFilter::from_parameters(parameters))?;
     if let Some(field) = &request.collapse_field
         && !hit_options.fields.iter().any(|other| {
-            matches_wildcard(&other.format.field, field) && other.origin != FieldOrigin::StoredFields
+            matches_wildcard(&other.format.field, field) && other.origin == FieldOrigin::DocValueFields
         })
     {
-        hit_options
-            .fields
-            .push(FieldRequest { format: ValueFormat::new(field), origin: FieldOrigin::DocValueFields });
+        // It precedes the requests of `fields`, so one of those replaces it.
+        let index = hit_options.fields.partition_point(|other| other.origin != FieldOrigin::Fields);
+        hit_options.fields.insert(
+            index,
+            FieldRequest { format: ValueFormat::new(field), origin: FieldOrigin::DocValueFields },
+        );
     }
     hit_options.sort_formats = sort_formats;
     hit_options.has_cursors = !is_scroll;

@@ -83,6 +83,13 @@ impl SourceFilter {
         (filter != Self::default()).then_some(filter)
     }
 
+    /// Whether the filter keeps a scalar at `path`.
+    pub(crate) fn keeps_path(&self, path: &str) -> bool {
+        let (mut source, mut output) = (Vec::new(), Vec::new());
+        JsonWriter { output: &mut source }.write_raw("{").write_string(path).write_raw(":0}");
+        self.write_source(&mut output, &source).is_ok() && output != b"{}"
+    }
+
     /// What a searcher must fetch for this filter alone.
     pub(crate) fn get_hit_content(&self) -> HitContent {
         if self.is_disabled {

@@ -18,6 +18,7 @@ use super::source_walk::{FieldLister, PathCache, PathField, Scalar, visit_scalar
 use crate::hit_options::{FieldOrigin, FieldRequest, HitOptions};
 use crate::json::{JsonWriter, format_float};
 use crate::literal::EPOCH_MILLIS;
+use crate::source_filter::SourceFilter;
 
 /// One field as one request selects it.
 struct Selection<'a> {
@@ -32,6 +33,8 @@ struct Selection<'a> {
 pub(super) struct FieldWriter<'a> {
     options: &'a HitOptions,
     fields: FieldLister<'a>,
+    /// The mapping's filter of `_source`. It applies only to [`FieldOrigin::Fields`].
+    source_filter: Option<SourceFilter>,
     timestamp_selections: Vec<Rc<Selection<'a>>>,
     /// False if the row's timestamp is the only value.
     reads_source: bool,
@@ -69,7 +72,7 @@ impl<'a> FieldWriter<'a> {
             }
         }
         let fields = FieldLister::new(mapping);
-        let timestamp_selections = select_fields(options, &fields, TIMESTAMP_FIELD);
+        let timestamp_selections = select_fields(options, &fields, TIMESTAMP_FIELD, true);
         Ok(Self {
             options,
             reads_source: options
@@ -78,6 +81,7 @@ impl<'a> FieldWriter<'a> {
                 .any(|request| request.format.field != TIMESTAMP_FIELD || timestamp_selections.is_empty()),
             timestamp_selections,
             fields,
+            source_filter: SourceFilter::from_mapping(mapping),
             selections: PathCache::new(),
             values: Vec::new(),
             date_text: String::new(),
@@ -125,7 +129,13 @@ impl<'a> FieldWriter<'a> {
         let options = self.options;
         let mut collect_scalar = |path: &str, scalar: Scalar| {
             let create_selections = || {
-                if path == TIMESTAMP_FIELD { Vec::new() } else { select_fields(options, &self.fields, path) }
+                let is_in_source = matches!(path, "_id" | "_index" | "_version")
+                    || self.source_filter.as_ref().is_none_or(|filter| filter.keeps_path(path));
+                if path == TIMESTAMP_FIELD {
+                    Vec::new()
+                } else {
+                    select_fields(options, &self.fields, path, is_in_source)
+                }
             };
             self.selections.visit_entries(path, create_selections, |selection| {
                 if !is_step_interrupted(1) {
@@ -157,12 +167,14 @@ fn select_fields<'a>(
     options: &'a HitOptions,
     fields: &FieldLister<'a>,
     path: &str,
+    is_in_source: bool,
 ) -> Vec<Rc<Selection<'a>>> {
     let mut selections: Vec<Rc<Selection>> = Vec::new();
     for (request_index, request) in options.fields.iter().enumerate() {
         for field in fields.list_fields(path) {
             let is_excluded = (field.is_dynamic_keyword
                 && (path == TIMESTAMP_FIELD || matches!(path, "_id" | "_index" | "_version")))
+                || (request.origin == FieldOrigin::Fields && !is_in_source)
                 || (request.origin == FieldOrigin::StoredFields && field.declared.is_none());
             if is_excluded || !matches_wildcard(&request.format.field, &field.name) {
                 continue;

@@ -107,13 +107,10 @@ impl ResponseWriter<'_> {
                     })
                 }
             };
-            let filtered_row;
-            let row = if state.has_source_filter && !row.source.is_empty() {
-                let source = apply_mapping_filter(&index.mapping, &row.source)?.into_owned().into();
-                filtered_row = HitRow { source, ..row.clone() };
-                &filtered_row
+            let source = if state.has_source_filter && !row.source.is_empty() {
+                apply_mapping_filter(&index.mapping, &row.source)?
             } else {
-                row
+                row.source[..].into()
             };
             check_response_size(json.output, self.memory)?;
             json.write_separator().write_raw(prefix);
@@ -136,13 +133,13 @@ impl ResponseWriter<'_> {
             json.write_raw(r#","_score":"#).write_score(hit.score);
             if options.source.is_enabled() {
                 json.write_raw(r#","_source":"#);
-                options.source.write_source(json.output, &row.source)?;
+                options.source.write_source(json.output, &source)?;
             }
             if !options.fields.is_empty() {
                 state.fields.write_fields(json, index, row)?;
             }
             if !options.highlights.is_empty() {
-                state.highlights.write_highlights(json, &row.source)?;
+                state.highlights.write_highlights(json, &source)?;
             }
             if !hit.sort_values.is_empty() && !options.sort_formats.is_empty() {
                 json.write_raw(r#","sort":["#);

@@ -111,6 +111,36 @@ fn writes_fields_by_declared_type() {
 }
 
 #[test]
+fn source_filter_of_mapping_keeps_stored_fields_and_doc_values() {
+    for filter in [json!({"enabled": false}), json!({"excludes": ["host"]}), json!({"includes": ["seen"]})] {
+        let mapping =
+            json!({"_source": filter, "properties": {"host.name": {"type": "keyword", "store": true}}});
+        let mut response = build_response(Vec::new(), Vec::new());
+        Arc::make_mut(&mut response.indexes[0]).mapping =
+            Arc::new(dunlin_dsl::parse_stored_mapping(mapping.to_string().as_bytes()).unwrap());
+        let render_first_hit = |body| {
+            serde_json::from_str::<Json>(&render_response(body, "", &response)).unwrap()["hits"]["hits"][0]
+                .take()
+        };
+        for body in [
+            json!({"stored_fields": ["host.name"]}),
+            json!({"docvalue_fields": ["host.name"]}),
+            json!({"docvalue_fields": ["host.name"], "fields": ["host.name"]}),
+            json!({"collapse": {"field": "host.name"}, "fields": ["host.name"]}),
+        ] {
+            assert_eq!(
+                render_first_hit(body.clone())["fields"],
+                json!({"host.name": ["web-1"]}),
+                "{filter} {body}"
+            );
+        }
+        let hit = render_first_hit(json!({"fields": ["*"]}));
+        assert!(!hit.to_string().contains("web-1"), "{hit}");
+        assert_eq!(hit["fields"]["seen"].is_null(), filter["enabled"] == false, "{hit}");
+    }
+}
+
+#[test]
 fn writes_highlights() {
     let query = json!({"query_string": {"query": "declined OR use* OR host.name:web-1"}});
     let highlight =
