@@ -3,6 +3,7 @@
 //! Invariant: no rule changes how a document is stored, so a change of them needs no change of a segment.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +47,7 @@ pub enum RuleEffect {
     },
     /// A dynamic template that selects dates and no string or number, and keeps them dates.
     Dates,
-    /// `paths` are the fields that are declared with `ignore_malformed: false`.
+    /// `paths` are the fields that are declared with `ignore_malformed: false`, and `names` such dynamic templates.
     StrictFields,
     /// `paths` and `excluded_paths` are `_source.includes` and `_source.excludes`, which only release 0.1.0 accepted.
     SourceFilter,
@@ -296,9 +297,13 @@ impl Mapping {
             (!rule.is_template() && !rule.is_scalar_template()).then(|| std::mem::discriminant(&rule.effect))
         };
         let kept_names = self.get_strict_fields().iter().filter(|name| !other.fields.contains_key(*name));
-        self.set_path_list(
-            RuleEffect::StrictFields,
+        let kept_templates = self
+            .get_strict_templates()
+            .iter()
+            .filter(|name| !other.rules.iter().any(|rule| rule.is_dynamic_template() && rule.name == **name));
+        self.set_strict_rule(
             kept_names.chain(other.get_strict_fields()).cloned().collect(),
+            kept_templates.chain(other.get_strict_templates()).cloned().collect(),
         );
         for rule in other.rules.iter().filter(|rule| rule.effect != RuleEffect::StrictFields) {
             let is_replaced =
@@ -312,6 +317,7 @@ impl Mapping {
 
     pub fn remove_dynamic_templates(&mut self) {
         self.rules.retain(|rule| !rule.is_dynamic_template());
+        self.set_strict_rule(self.get_strict_fields().to_vec(), Vec::new());
     }
 
     /// The fields of a query that names none, each with an optional `^boost`. `None` is every field.
@@ -329,8 +335,47 @@ impl Mapping {
         self.rules.iter().find(|rule| rule.effect == RuleEffect::StrictFields).map_or(&[], |rule| &rule.paths)
     }
 
+    /// The names of the dynamic templates whose fields are strict.
+    pub fn get_strict_templates(&self) -> &[String] {
+        self.rules.iter().find(|rule| rule.effect == RuleEffect::StrictFields).map_or(&[], |rule| &rule.names)
+    }
+
+    /// Replaces the strict fields by `paths`, and the strict templates by `names`.
+    pub fn set_strict_rule(&mut self, paths: Vec<String>, names: Vec<String>) {
+        self.rules.retain(|rule| rule.effect != RuleEffect::StrictFields);
+        if !paths.is_empty() || !names.is_empty() {
+            self.rules.push(PathRule {
+                paths,
+                names,
+                effect: RuleEffect::StrictFields,
+                ..PathRule::default()
+            });
+        }
+    }
+
+    pub fn copy_strict_rule(&mut self, other: &Self) {
+        self.set_strict_rule(other.get_strict_fields().to_vec(), other.get_strict_templates().to_vec());
+    }
+
+    /// Changes with every update after which a strict field may refuse more documents. `None` if no field is strict.
+    pub fn hash_strict_fields(&self) -> Option<u64> {
+        let (paths, has_templates) = (self.get_strict_fields(), !self.get_strict_templates().is_empty());
+        if paths.is_empty() && !has_templates {
+            return None;
+        }
+        let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
+        BTreeMap::from_iter(paths.iter().map(|path| (path, self.fields.get(path)))).hash(&mut hasher);
+        // The other rules decide which paths reach a strict template.
+        for rule in self.rules.iter().filter(|rule| has_templates && rule.effect != RuleEffect::StrictFields)
+        {
+            rule.hash(&mut hasher);
+        }
+        self.get_strict_templates().hash(&mut hasher);
+        Some(hasher.digest())
+    }
+
     /// Replaces the only rule with `effect`, or removes it if `paths` is empty.
-    pub fn set_path_list(&mut self, effect: RuleEffect, paths: Vec<String>) {
+    fn set_path_list(&mut self, effect: RuleEffect, paths: Vec<String>) {
         self.rules.retain(|rule| rule.effect != effect);
         if !paths.is_empty() {
             self.rules.push(PathRule { paths, effect, ..PathRule::default() });

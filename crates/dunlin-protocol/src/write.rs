@@ -59,13 +59,15 @@ pub struct BatchIndex {
     pub metadata: Option<Arc<IndexMetadata>>,
     /// `Mapping::get_timestamp_format`, with which the owner reads the `@timestamp` of an updated document.
     pub timestamp_format: Option<String>,
+    /// `Mapping::hash_strict_fields`.
+    pub strict_fields_hash: Option<u64>,
 }
 
 impl BatchIndex {
     /// Whether the sender's validation holds under `mapping`. It must compare all that validation reads of a mapping.
     pub fn is_valid_for(&self, mapping: &Mapping) -> bool {
         self.timestamp_format.as_deref() == mapping.get_timestamp_format()
-            && mapping.get_strict_fields().is_empty()
+            && mapping.hash_strict_fields().is_none_or(|hash| self.strict_fields_hash == Some(hash))
     }
 }
 

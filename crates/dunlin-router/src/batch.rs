@@ -154,6 +154,7 @@ impl Router {
         let payload = self.compress_payload(payload).await?;
         let describe_index = |index: &Arc<IndexMetadata>| BatchIndex {
             timestamp_format: index.mapping.get_timestamp_format().map(str::to_owned),
+            strict_fields_hash: index.mapping.hash_strict_fields(),
             uuid: index.uuid,
             version: index.version,
             metadata: None,

@@ -172,6 +172,7 @@ impl Router {
         let list_strict_fields =
             |index: &Option<Arc<IndexMetadata>>| StrictFields::new(&index.as_ref()?.mapping).ok();
         let strict_fields: Vec<_> = progress.indexes.iter().map(list_strict_fields).collect();
+        let has_strict_templates = strict_fields.iter().flatten().any(StrictFields::has_templates);
         let (write, items) = (progress.write.clone(), std::mem::take(&mut progress.unrouted_items));
         let byte_count: usize =
             items.iter().map(|&(item_index, _)| write.items[item_index].source.len()).sum();
@@ -194,16 +195,17 @@ impl Router {
             };
             items.into_iter().map(validate_item).collect::<Vec<_>>()
         };
-        let validations = if byte_count <= MAX_INLINE_VALIDATION_BYTES && !progress.is_large() {
-            validate()
-        } else {
-            let permit =
-                self.environment.run_with_timeout(VALIDATION_TIMEOUT, self.validation_permits.acquire());
-            let _permit = permit
-                .await
-                .ok_or_else(|| format_error!(Overloaded, "too many writes wait for validation"))?;
-            self.environment.run_on_cpu_pool(CpuPriority::Foreground, validate).await?
-        };
+        let validations =
+            if byte_count <= MAX_INLINE_VALIDATION_BYTES && !progress.is_large() && !has_strict_templates {
+                validate()
+            } else {
+                let permit =
+                    self.environment.run_with_timeout(VALIDATION_TIMEOUT, self.validation_permits.acquire());
+                let _permit = permit
+                    .await
+                    .ok_or_else(|| format_error!(Overloaded, "too many writes wait for validation"))?;
+                self.environment.run_on_cpu_pool(CpuPriority::Foreground, validate).await?
+            };
         progress.unrouted_items.reserve(validations.len());
         let mut refused_items = Vec::new();
         for (item_index, validation) in validations {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{FieldMapping, FieldType, Mapping, Result, RuleEffect, format_error};
+use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error};
 
 use super::retention::DATA_RETENTION_KEY;
 use super::state::CatalogState;
@@ -72,7 +72,7 @@ fn reparse_mapping(definition: &IndexDefinition) -> Mapping {
         if !parsed.rules.is_empty() {
             mapping.rules = parsed.rules;
             // A definition of an earlier release must not start to refuse documents.
-            mapping.set_path_list(RuleEffect::StrictFields, definition.mapping.get_strict_fields().to_vec());
+            mapping.copy_strict_rule(&definition.mapping);
         }
     }
     mapping

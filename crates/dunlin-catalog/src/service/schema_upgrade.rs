@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{HashSet, Mapping, PathRule, RuleEffect};
+use dunlin_core::{HashSet, Mapping, PathRule};
 
 use super::definitions::{compose_schema, refresh_aliases};
 use super::state::CatalogState;
@@ -31,7 +31,7 @@ fn reparse_schema(schema: &Schema) -> Option<Schema> {
     let mut mapping = Mapping { fields: stored.fields.clone(), rules: parsed.rules };
     mapping.fields.extend(parsed.fields);
     refresh_aliases(&mut mapping, &schema.mapping_sources);
-    mapping.set_path_list(RuleEffect::StrictFields, stored.get_strict_fields().to_vec());
+    mapping.copy_strict_rule(stored);
     mapping.set_default_fields(stored.get_default_fields().unwrap_or_default().to_vec());
     // A source that is put again moves to the end, while its rules keep their positions.
     PathRule::sort_by_rule_order(&mut mapping.rules, &stored.rules, |rule| &rule.name);

@@ -145,6 +145,11 @@ pub(super) fn visit_descriptions(
                     rule.and_then(|rule| template_definitions.get(&*rule.name)).cloned()
                 {
                     definition.entry("type").or_insert(&type_names[index]);
+                    if !rule.is_some_and(|rule| templates.get_strict_templates().contains(&rule.name)) {
+                        definition.retain(|key, value| {
+                            *key != "ignore_malformed" || !Node::from_root(value).is_disabled()
+                        });
+                    }
                     return definition;
                 }
                 // The rule of a `flattened` field has no definition.
@@ -167,6 +172,13 @@ pub(super) fn visit_descriptions(
 
 impl<'a> Description<'a> {
     fn merge_definition(&mut self, node: Node<'a>, path: Option<&str>) -> Result<()> {
+        // As in `Mapping`, a field's later declaration replaces its options. Those of an object are merged.
+        if let Some(earlier) = path.and_then(|path| self.fields.get_mut(path))
+            && let Some(type_name) = node.read_object()?.take_node("type").and_then(Node::find_text)
+            && !matches!(type_name, "object" | "nested")
+        {
+            Rc::make_mut(earlier).retain(|key, _| *key == "fields");
+        }
         for (key, value) in node.read_members()?.into_iter().filter(|(_, value)| !value.is_null()) {
             match (key, path) {
                 ("properties", _) => {

@@ -85,6 +85,14 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
             for (name, definition) in element.read_members()? {
                 let rule = read_dynamic_template(name, definition, is_stored)?;
                 charge_expanded_bytes(&mut parser.expanded_bytes, measure_message(&rule)?, definition)?;
+                let template = rule.as_ref().and_then(PathRule::get_template);
+                if template.is_some_and(|template| !template.is_for_strings_only)
+                    && take_strict_flag(
+                        &mut definition.read_object()?.require_node("mapping")?.read_object()?,
+                    )
+                {
+                    parser.strict_templates.push(name.to_owned());
+                }
                 parser.mapping.rules.extend(rule);
             }
         }
@@ -99,6 +107,10 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
         Ok(())
     })?;
     Ok(parser)
+}
+
+fn take_strict_flag(field: &mut ObjectReader) -> bool {
+    field.take_node("ignore_malformed").is_some_and(Node::is_disabled)
 }
 
 /// Parses one field's definition as if it were declared at `path`.
@@ -127,6 +139,7 @@ struct MappingParser<'a> {
     aliases: Vec<(String, Node<'a>)>,
     copy_targets: Vec<String>,
     strict_fields: Vec<String>,
+    strict_templates: Vec<String>,
     expanded_bytes: usize,
     is_stored: bool,
 }
@@ -243,9 +256,7 @@ impl<'a> MappingParser<'a> {
         let multi_fields = object.take_value("fields", Node::read_members)?.unwrap_or_default();
         let copy_targets = object.take_value("copy_to", Node::read_strings)?.unwrap_or_default();
         // An invalid `@timestamp` is always an error.
-        if object.take_node("ignore_malformed").is_some_and(Node::is_disabled)
-            && path != dunlin_core::TIMESTAMP_FIELD
-        {
+        if take_strict_flag(&mut object) && path != dunlin_core::TIMESTAMP_FIELD {
             self.strict_fields.push(path.clone());
         }
         let field = FieldMapping {
@@ -270,7 +281,7 @@ impl<'a> MappingParser<'a> {
     }
 
     fn resolve_references(mut self) -> Result<Mapping> {
-        self.mapping.set_path_list(RuleEffect::StrictFields, self.strict_fields);
+        self.mapping.set_strict_rule(self.strict_fields, self.strict_templates);
         for path in self.copy_targets {
             let field = self.mapping.fields.entry(path).or_insert(FieldMapping::new(FieldType::Text));
             field.unsupported_option = Some("copy_to".into());

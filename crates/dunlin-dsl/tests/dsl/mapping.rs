@@ -165,3 +165,25 @@ fn field_caps_combines_shared_declarations_with_the_fields_of_each_index() {
     });
     assert_eq!(response["fields"], expected);
 }
+
+#[test]
+fn batch_stays_valid_until_the_strict_fields_change() {
+    let create_mapping = |name: &str, is_ignored: bool| {
+        let source = json!({"properties": {name: {"type": "long", "ignore_malformed": is_ignored}}});
+        parse_mapping(source.to_string().as_bytes()).unwrap()
+    };
+    let mut mapping = create_mapping("status", false);
+    let index = dunlin_protocol::BatchIndex {
+        uuid: dunlin_core::IndexUuid(1),
+        version: 1,
+        metadata: None,
+        timestamp_format: None,
+        strict_fields_hash: mapping.hash_strict_fields(),
+    };
+    for is_ignored in [true, false] {
+        let addition = create_mapping("size", is_ignored);
+        mapping.merge_rules(&addition);
+        mapping.fields.extend(addition.fields);
+        assert_eq!(index.is_valid_for(&mapping), is_ignored);
+    }
+}

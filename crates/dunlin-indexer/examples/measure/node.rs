@@ -52,7 +52,13 @@ pub fn create_batch_index(index: u64) -> BatchIndex {
         id_window_seconds: None,
         creation_time: 0,
     };
-    BatchIndex { uuid: metadata.uuid, version: 1, metadata: Some(Arc::new(metadata)), timestamp_format: None }
+    BatchIndex {
+        uuid: metadata.uuid,
+        version: 1,
+        metadata: Some(Arc::new(metadata)),
+        timestamp_format: None,
+        strict_fields_hash: None,
+    }
 }
 
 pub fn create_view_request(

@@ -17,6 +17,8 @@ async fn applies_or_refuses_mapping_options() {
         applies_default_fields,
         lists_dynamic_templates_in_the_order_in_which_they_apply,
         refuses_malformed_values_of_strict_fields,
+        refuses_malformed_values_of_strict_templates,
+        lists_only_the_options_of_the_latest_declaration,
         refuses_routing_across_shards,
     );
 }
@@ -223,6 +225,37 @@ async fn refuses_malformed_values_of_strict_fields(client: Client) {
     writer.fetch_json("DELETE /strict/_doc/1", "").await;
     client.with_node(2).fetch_json("PUT /strict/_mapping", create_mapping(true)).await;
     writer.fetch_json("PUT /strict/_doc/2", &malformed).await;
+}
+
+async fn refuses_malformed_values_of_strict_templates(client: Client) {
+    let create_mapping = |is_ignored| {
+        let field = json!({"type": "long", "ignore_malformed": is_ignored});
+        json!({"dynamic_templates": [{"sizes": {"match": "*_bytes", "mapping": field}}]})
+    };
+    let (writer, malformed) = (client.with_node(1), json!({"a": {"sent_bytes": "big"}}));
+    client.fetch_json("PUT /strict-template", json!({"mappings": create_mapping(true)})).await;
+    writer.fetch_json("PUT /strict-template/_doc/1", &malformed).await;
+    client.with_node(2).fetch_json("PUT /strict-template/_mapping", create_mapping(false)).await;
+    let properties = json!({"raw_bytes": {"type": "keyword"}, "payload": {"enabled": false}});
+    client.with_node(2).fetch_json("PUT /strict-template/_mapping", json!({"properties": properties})).await;
+    writer.assert_error("PUT /strict-template/_doc/2", &malformed, 400, "[a.sent_bytes]").await;
+    let valid = json!({"sent_bytes": "7", "raw_bytes": "big", "payload": malformed, "other": "big"});
+    writer.fetch_json("PUT /strict-template/_doc/2", valid).await;
+    client.fetch_json("PUT /strict-template/_mapping", create_mapping(true)).await;
+    writer.fetch_json("PUT /strict-template/_doc/2", &malformed).await;
+    client.fetch_json("PUT /strict-template-new", json!({"mappings": create_mapping(false)})).await;
+    writer.assert_error("PUT /strict-template-new/_doc/1", &malformed, 400, "[a.sent_bytes]").await;
+}
+
+async fn lists_only_the_options_of_the_latest_declaration(client: Client) {
+    let properties = json!({
+        "host": {"type": "keyword", "ignore_above": 5},
+        "status": {"type": "long", "ignore_malformed": false},
+    });
+    client.fetch_json("PUT /redeclared", json!({"mappings": {"properties": properties}})).await;
+    let expected = json!({"properties": {"host": {"type": "keyword"}, "status": {"type": "long"}}});
+    client.fetch_json("PUT /redeclared/_mapping", &expected).await;
+    assert_eq!(client.fetch_json("GET /redeclared/_mapping", "").await["redeclared"]["mappings"], expected);
 }
 
 async fn refuses_routing_across_shards(client: Client) {

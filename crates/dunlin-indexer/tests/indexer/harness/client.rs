@@ -113,6 +113,7 @@ impl Cluster {
             wait_until_visible: false,
             indexes: vec![BatchIndex {
                 timestamp_format: None,
+                strict_fields_hash: None,
                 uuid: index.uuid,
                 version: index.version,
                 metadata: Some(index.clone()),
