@@ -20,6 +20,7 @@ use tokio::sync::{Notify, OwnedMutexGuard, SemaphorePermit};
 use super::{Phase, Shard};
 use crate::accounting::ByteCounter;
 use crate::format::entry::{ArrivalClass, Key, Segment, decode_deleted_rows, encode_deleted_rows};
+use crate::format::format_object_key;
 use crate::format::record::RowAddress;
 use crate::merge_policy::{classify_arrival, compute_build_window, get_window_length};
 use crate::segment_storage::PinnedSegment;
@@ -252,9 +253,23 @@ impl Shard {
         });
         let (mut changed_entries, mut deferred_deletes) = (Vec::new(), Vec::new());
         for (segment, addresses) in deletes {
-            match self.add_deletes(&segment.entry, &addresses, sequence).await {
-                // One damaged segment must not stop the shard's commits, and with them the node's writes.
-                Err(error) if urgency == Urgency::Background && !error.kind.is_transient() => {
+            let key = match segment.entry.location {
+                SegmentLocation::Committed { object, .. } => Some(format_object_key(self.id, object)),
+                SegmentLocation::Fresh => None,
+            };
+            let deletion = Box::pin(self.add_deletes(&segment.entry, &addresses, sequence));
+            let needs_read = addresses.iter().any(|address| address.location.is_none());
+            let result = match key.as_ref().filter(|_| needs_read && urgency != Urgency::Request) {
+                Some(key) => self.node.store.run_unless_slow(key, deletion).await,
+                None => deletion.await,
+            };
+            let is_prefix_avoided = || key.as_ref().is_some_and(|key| self.node.store.is_prefix_avoided(key));
+            match result {
+                // One damaged segment or slow prefix must not stop the shard's commits, and with them the node's writes.
+                Err(error)
+                    if urgency == Urgency::Background
+                        && (!error.kind.is_transient() || is_prefix_avoided()) =>
+                {
                     self.node.report_error(format_args!("deleting rows of index {uuid}"), &error);
                     deferred_deletes.extend(addresses);
                 }
