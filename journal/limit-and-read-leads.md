@@ -17,9 +17,16 @@ It enlarges one part of one request against little stored state, so it misses [t
 | Searches hang on a slow data prefix that they do not need | Each of 8 prefixes was slow in turn while a cold searcher got 48 searches of 12 one-segment indexes. Each index was delayed by exactly one prefix. |
 | `_field_caps` of many indexes of one template | `many_indexes_of_large_template.py` passed with 40,000 indexes in 139 s, at a peak of 443 MB. All 898 requests of the other tenant succeeded. |
 | `"retention": null` is refused | It restores the default. |
+| A search that outlasts fresh segments restarts repeatedly | 60 wildcards on 1 M rows took 14 s on an idle index, and 15 and 22 s with 500 new lines every 0.2 s, without a restart. The lead's search took 94 s, and the code still allows six restarts before it takes a committed view. |
+| A handed-over scroll is lost in a tier of over 64 searchers | 90 scrolls were opened on 4 searchers. Two drained, 90 joined and the other two drained. All 270 later pages were correct. |
+| Quotas at midnight | With libfaketime, three nodes accepted a refused key again within 0.3 s after 00:00 UTC. `today.lines` and `total.lines` were exact, and the quota applied again. |
+| Malformed peer messages | Each role got 75,000 requests with random bodies for methods 0 to 1,499, and 300 connections with random frames. No node panicked or exceeded 47 MB. Random bytes rarely decode, so this hardly tests the handlers. |
 
-## Not tried
+The last four ran once each, with the default memory limit. The leads on OTLP bodies and unmatched parentheses [were bugs](bug-long-lists-stop-node.md).
 
-An overload of cold searches that ends in timeouts; repeated restarts of a search that outlasts fresh segments; handovers in a tier of over 64 searchers; quotas at midnight; malformed peer messages.
+## Open
+
+An overload of cold searches ends in timeouts: in `tests/reproductions/cold_search_overload_times_out.py`, 499 of 600 reached 10 s and none got 429.
+The whole burst is admitted before any read is throttled, so admission would need a measure of the store's capacity. A shorter wait for a read permit would also refuse a single large scan. Neither was built.
 
 `search_all_fields` of `memory_exceeds_limit.py` got 503 in two runs at a load average of about 80. The response was not recorded, and two later runs got the documented 400.
