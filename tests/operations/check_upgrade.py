@@ -130,6 +130,14 @@ def fetch_answers(client: Client, index: str, searches: list[Json]) -> list[obje
     return [response.parse_json() if response.status == 200 else response.status for response in responses]
 
 
+def apply_mixed_field_change(field_capabilities: Any) -> None:
+    """Earlier releases listed `code`, which has quoted and plain numbers, as `text` with a `.keyword`. It is now `double`."""
+    fields = field_capabilities["fields"]
+    if "7" in MIXED_VALUES and list(fields["code"]) == ["text"]:
+        fields["code"] = {"double": fields["code"]["text"] | {"type": "double", "aggregatable": True}}
+        del fields["code.keyword"]
+
+
 def write_until_killed(client: Client, index: str) -> int:
     """Bulk N creates group N, overwrites group N - 1, and deletes half of group N - 2. Returns the acknowledged count."""
     for number in count():
@@ -169,6 +177,7 @@ def check_upgrade(cluster: Cluster, old_binary: Path, new_binary: Path) -> bool:
     client = cluster.create_client(old_nodes[-1], key)
     load_documents(client, "logs-old", documents)
     old_answers = fetch_answers(client, "logs-old", searches)
+    apply_mixed_field_change(old_answers[-1])
     with ThreadPoolExecutor(WRITER_COUNT) as pool:
         clients = [cluster.create_client(old_nodes[-1], key) for _ in live_indexes]
         bulk_counts = pool.map(write_until_killed, clients, live_indexes)
