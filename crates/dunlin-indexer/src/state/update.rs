@@ -313,17 +313,43 @@ impl<'a> DocumentNode<'a> {
     }
 }
 
-/// Ignores white space. Digits and signs are compared too, since parsing rounds long numbers and equates -0.0 with 0.0.
+/// Rewrites each number of the valid JSON `text` as a string that starts with `n`, and prefixes each string with `s`.
+fn quote_numbers(text: &[u8]) -> Vec<u8> {
+    let (mut output, mut bytes) = (Vec::with_capacity(text.len()), text.iter().copied().peekable());
+    let mut is_in_string = false;
+    while let Some(byte) = bytes.next() {
+        if !is_in_string && matches!(byte, b'-' | b'0'..=b'9') {
+            output.extend([b'"', b'n', byte]);
+            output.extend(std::iter::from_fn(|| bytes.next_if(|byte| b"0123456789+-.eE".contains(byte))));
+            output.push(b'"');
+            continue;
+        }
+        output.push(byte);
+        if byte == b'\\' {
+            output.extend(bytes.next());
+        } else if byte == b'"' {
+            is_in_string = !is_in_string;
+            output.extend(is_in_string.then_some(b's'));
+        }
+    }
+    output
+}
+
+/// Ignores white space and the order of keys. Numbers are compared as text, since parsing rounds long ones and equates
+/// -0.0 with 0.0.
 fn is_same_value(left: &[u8], right: &[u8]) -> bool {
     // A parsed value has lost a repeated key's earlier values, and with them a colon.
     let count_colons = |text: &[u8]| text.iter().filter(|&&byte| byte == b':').count();
     let parse_value = |text| {
-        let value = serde_json::from_slice::<serde_json::Value>(text).ok()?;
+        let value = serde_json::from_slice::<serde_json::Value>(&quote_numbers(text)).ok()?;
         (count_colons(value.to_string().as_bytes()) >= count_colons(text)).then_some(value)
     };
-    let is_numeric = |byte: &&u8| byte.is_ascii_digit() || **byte == b'-';
+    // This rejects most changed numbers without parsing.
+    let sum_digits = |text: &[u8]| {
+        text.iter().filter(|byte| byte.is_ascii_digit()).map(|&byte| u64::from(byte)).sum::<u64>()
+    };
     left == right
-        || (left.iter().filter(is_numeric).eq(right.iter().filter(is_numeric))
+        || (sum_digits(left) == sum_digits(right)
             && parse_value(left).is_some_and(|left| Some(left) == parse_value(right)))
 }
 
@@ -412,6 +438,23 @@ mod tests {
             let (source, _) = merger.merge_or_defer(create_update()).unwrap().unwrap();
             assert!(source == [&stored[..stored.len() - 1], br#","b":1}"#].concat());
         }
+    }
+
+    #[test]
+    fn ignores_the_order_of_keys_inside_arrays() {
+        let stored = r#"{"a":[{"x":1,"y":-2.5,"z":"3\"4"},7]}"#;
+        assert_eq!(merge_texts(stored, r#"{"a":[{"z":"3\"4","y":-2.5,"x":1},7]}"#), None);
+        for partial in [
+            r#"{"a":[{"z":"3\"4","y":1,"x":-2.5},7]}"#,
+            r#"{"a":[{"z":"3\"4","y":-2.5,"x":"n1"},7]}"#,
+            r#"{"a":[7,{"x":1,"y":-2.5,"z":"3\"4"}]}"#,
+        ] {
+            assert_eq!(merge_texts(stored, partial).as_deref(), Some(partial));
+        }
+        assert!(
+            merge_texts(r#"{"a":[100000000000000000000012]}"#, r#"{"a":[100000000000000000000021]}"#)
+                .is_some()
+        );
     }
 
     #[test]
