@@ -109,7 +109,7 @@ async fn concurrent_creations_share_writes_uuids_and_one_stored_mapping() {
     fixture.client.delete_indexes(first.iter().map(|index| index.uuid).collect()).await.unwrap();
     assert!(fixture.storage.lock().entries.keys().all(|key| key.starts_with("request/")
         || key.starts_with("template/")
-        || key.ends_with("/mapping_parser")));
+        || key == "resource/8/upgrades/mapping_parser"));
 }
 
 #[tokio::test(start_paused = true)]
