@@ -1,8 +1,14 @@
 # Some undeclared values and names are read otherwise than by OpenSearch
 
 - **Found by** an independent model's test of queries, and the differential test.
-- **Symptom.** See the scripts.
-- **Cause.** Dunlin types each value when a search runs, where OpenSearch types a field by its first value.
-- **Fix.** None, and no change was tried. Which strings are dates and where a long word splits are stored in segments, so a change needs a new format. `fields` is written without knowing which fields are mixed. Keeping the index of an excluded alias would widen existing deletions. No type holds both numbers and booleans.
-- **Cost.** None.
-- **Test.** `undeclared_values_differ.py`, `names_and_long_words_differ.py` and `copied_mapping_hides_booleans.py` in `tests/reproductions` are expected to fail.
+- **Symptom, cause and fix.** These are open. Each option was rejected on paper, and none was built.
+
+| Difference | Obstacle |
+|---|---|
+| `fields` keeps the quotes of a number in a mixed field | The response is written without knowing which fields are mixed. For `fields: ["*"]`, finding out reads every footer in the time range. Inspecting only the quoted numbers of the fetched hits is untried. |
+| `_field_caps` and `_mapping` list dates in a template's format as strings | They read footers, which count only ISO 8601 dates. A row pass for such fields is untried. |
+| `-ALIAS` excludes the alias's indexes | That is a documented use. Keeping those indexes would make `logs-*,-keep/_delete_by_query` delete from them. |
+| A declared field has a `.keyword` | Without it, an existing deletion by `NOT level.keyword:error` would delete every document. The guard for clauses without a word also reads it. |
+| Punctuation at the 255th character of a word | Segments store token boundaries. With new ones, a result would depend on a segment's age until all were rewritten. |
+
+- **Test.** `undeclared_fields_are_described_by_value.py` and `names_and_long_words_differ.py` in `tests/reproductions` are expected to fail.

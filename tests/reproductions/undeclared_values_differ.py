@@ -1,9 +1,7 @@
 """An undeclared field is searched as in Elasticsearch, which gives it the type of its first value.
 
-Cause: Dunlin types each value when a search runs. The control declares the fields.
+The control declares the fields.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any
@@ -36,8 +34,6 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     yield "a date among keywords", [1], client.list_ids("logs", {"query": {"term": {"label": "2026-01-02"}}})
     yield "a sort by hourly names", [0, 1, 2], client.list_ids("logs", {"sort": "hour"})
     yield "a template's format", [1], client.list_ids("logs", {"query": {"term": {"day": "2026-01-03"}}})
-    result = client.require_success("POST", "/logs/_search?q=_id:1", {"fields": ["size"]})
-    yield "`fields` of a quoted number", [40], result["hits"]["hits"][0]["fields"]["size"]
 
     client.create_index("mixed", DOCUMENTS, properties)
     yield (

@@ -46,7 +46,7 @@ pub enum RuleEffect {
         selects_floats: bool,
     },
     /// A dynamic template that selects dates and no string or number, and keeps them dates.
-    Dates,
+    Dates(Box<FieldMapping>),
     /// `paths` are the fields that are declared with `ignore_malformed: false`, and `names` such dynamic templates.
     StrictFields,
     /// `paths` and `excluded_paths` are `_source.includes` and `_source.excludes`, which only release 0.1.0 accepted.
@@ -65,6 +65,8 @@ pub struct ValueOptions {
     pub integer_type: Option<FieldType>,
     /// The type to whose precision other numbers are rounded.
     pub float_type: Option<FieldType>,
+    /// The position in [`Mapping::list_date_templates`] of the template for dates, if it has a `format` or is `date_nanos`.
+    pub date_template: Option<usize>,
 }
 
 /// The `mapping` of a dynamic template.
@@ -103,7 +105,7 @@ impl PathRule {
     }
 
     fn is_scalar_template(&self) -> bool {
-        matches!(self.effect, RuleEffect::Numbers { .. } | RuleEffect::Dates)
+        matches!(self.effect, RuleEffect::Numbers { .. } | RuleEffect::Dates(_))
     }
 
     fn selects_every_path(&self) -> bool {
@@ -145,6 +147,11 @@ impl PathRule {
         self.effect == RuleEffect::KeywordStrings
             || self.get_template().is_some_and(|template| template.field.field_type == FieldType::Keyword)
     }
+}
+
+/// Whether a dynamic template for dates whose `mapping` is `field` differs from the default for detected dates.
+fn changes_dates(field: &FieldMapping) -> bool {
+    field.date_format.is_some() || field.field_type == FieldType::DateNanos
 }
 
 impl Mapping {
@@ -190,7 +197,7 @@ impl Mapping {
                 .filter(|rule| rule.is_scalar_template() && is_selected(rule))
                 .peekable();
             earlier_rules.peek()?;
-            has_text_scalars = earlier_rules.all(|rule| rule.effect == RuleEffect::Dates);
+            has_text_scalars = earlier_rules.all(|rule| matches!(rule.effect, RuleEffect::Dates(_)));
             if has_text_scalars && self.has_text_dates() {
                 return None;
             }
@@ -199,7 +206,13 @@ impl Mapping {
             let read_type = |rule: &PathRule| rule.get_number_type(is_integer).filter(|_| is_selected(rule));
             self.rules.iter().find_map(read_type).filter(|_| !has_text_scalars)
         };
+        let date_template = self
+            .list_date_templates()
+            .enumerate()
+            .find(|(_, (index, _))| is_selected(&self.rules[*index]))
+            .filter(|(_, (_, field))| changes_dates(field));
         Some(ValueOptions {
+            date_template: date_template.filter(|_| !self.has_text_dates()).map(|(position, _)| position),
             has_text_dates: self.has_text_dates(),
             has_text_scalars,
             ignore_above: template_index.and_then(|index| self.rules[index].get_ignore_above()),
@@ -234,7 +247,8 @@ impl Mapping {
             }
             types
         };
-        let selects_dates = |rule: &PathRule| rule.effect == RuleEffect::Dates || rule.selects_every_path();
+        let selects_dates =
+            |rule: &PathRule| matches!(rule.effect, RuleEffect::Dates(_)) || rule.selects_every_path();
         let mut others = Vec::from_iter(self.find_template_options(template_index, selects_dates));
         let float_types = list_number_types(false, FieldType::Double);
         for integer_type in list_number_types(true, FieldType::Long) {
@@ -244,6 +258,12 @@ impl Mapping {
                 ..base
             }));
         }
+        let date_templates =
+            self.list_date_templates().enumerate().filter(|(_, (_, field))| changes_dates(field));
+        let positions = Vec::from_iter(date_templates.map(|(position, _)| Some(position)).chain([None]));
+        let mut others = Vec::from_iter(others.into_iter().flat_map(|options| {
+            positions.iter().map(move |&date_template| ValueOptions { date_template, ..options })
+        }));
         others.retain(|options| Some(*options) != default);
         (default, others)
     }
@@ -264,6 +284,23 @@ impl Mapping {
     pub fn find_value_options(&self, path: &str) -> ValueOptions {
         self.find_template_options(self.find_template_index(path), |rule| rule.selects_path(path))
             .unwrap_or_default()
+    }
+
+    /// The index in `rules` and the `mapping` of each dynamic template for dates.
+    pub fn list_date_templates(&self) -> impl Iterator<Item = (usize, &FieldMapping)> {
+        self.rules.iter().enumerate().filter_map(|(index, rule)| match &rule.effect {
+            RuleEffect::Dates(field) => Some((index, &**field)),
+            _ => None,
+        })
+    }
+
+    /// The element of [`Self::list_date_templates`] that gives a format or nanoseconds to the dates at the undeclared `path`.
+    pub fn find_date_template(&self, path: &str) -> Option<(usize, &FieldMapping)> {
+        self.list_date_templates().nth(self.find_value_options(path).date_template?)
+    }
+
+    pub fn has_nanosecond_dates(&self, path: &str) -> bool {
+        self.find_date_template(path).is_some_and(|(_, field)| field.field_type == FieldType::DateNanos)
     }
 
     /// Whether `date_detection` is false.

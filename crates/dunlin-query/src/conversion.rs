@@ -26,6 +26,8 @@ pub(crate) enum Conversion {
     Mixed(Box<Self>),
     /// As the conversion inside, with the options of an undeclared field.
     Adjusted(Box<Self>, ValueOptions),
+    /// As the conversion inside, but the strings that [`parse_template_date`] reads are dates.
+    Formatted(Box<Self>, DateFormat),
     /// Numbers and booleans.
     Scalars,
     /// Numbers, without the strings that spell one.
@@ -36,6 +38,10 @@ pub(crate) enum Conversion {
     Strings,
     /// Strings that are not ISO 8601 dates.
     NonDateStrings,
+    /// Strings that a segment's footer does not count as dates. Unlike [`parse_iso_date`], it counts `2026-01-02-13`.
+    FooterStrings,
+    /// Those of `FooterStrings` that are no placeholder, number or boolean.
+    Words,
     /// Numbers, and strings that spell one.
     Numbers,
     /// As `Numbers`, and also booleans and ISO 8601 strings.
@@ -66,8 +72,18 @@ pub(crate) enum Conversion {
 }
 
 /// Parses a string that starts with a full ISO 8601 date. Other strings are rejected after a few bytes.
-pub(crate) fn parse_iso_date(text: &str) -> Option<Timestamp> {
+fn parse_full_date(text: &str) -> Option<Timestamp> {
     starts_like_date(text.as_bytes()).then(|| parse_timestamp(text))?
+}
+
+/// Detects a date in an undeclared field. In `2026-01-02-13` and `2026-01-02-0007`, the suffix is no UTC offset.
+pub(crate) fn parse_iso_date(text: &str) -> Option<Timestamp> {
+    parse_full_date(text).filter(|_| !matches!(text.as_bytes()[10..], [b'-', _, _] | [b'-', _, _, _, _]))
+}
+
+/// Reads `text` in the `format` of a dynamic template for dates. A string that spells a number is no date.
+pub fn parse_template_date(format: &DateFormat, text: &str) -> Option<Timestamp> {
+    format.parse_date(text, &TimeZone::UTC, false).filter(|_| Value::parse_number(text).is_none())
 }
 
 fn convert_raw_number(number: Number) -> Value {
@@ -123,6 +139,7 @@ pub(crate) fn round_number(value: Value, options: &ValueOptions, is_bound: bool)
 
 impl Conversion {
     pub fn apply_options(self, options: ValueOptions) -> Self {
+        let options = ValueOptions { date_template: None, ..options };
         if options == ValueOptions::default() { self } else { Self::Adjusted(Box::new(self), options) }
     }
 
@@ -131,12 +148,18 @@ impl Conversion {
         match (self, value_type) {
             (Self::Raw | Self::RawWithDates { .. } | Self::Metric | Self::Keyword { .. }, _) => true,
             (Self::Mixed(_), _) => true,
-            (Self::Adjusted(inner, _), _) => inner.accepts_some(value_type),
+            (Self::Adjusted(inner, _) | Self::Formatted(inner, _), _) => inner.accepts_some(value_type),
             (_, ValueType::String) => !matches!(self, Self::Scalars | Self::PlainNumbers | Self::ScalarText),
             (_, ValueType::Boolean) => matches!(self, Self::Scalars | Self::ScalarText | Self::Boolean),
             _ => !matches!(
                 self,
-                Self::Strings | Self::NonDateStrings | Self::IsoDates | Self::Ip | Self::Boolean
+                Self::Strings
+                    | Self::NonDateStrings
+                    | Self::FooterStrings
+                    | Self::Words
+                    | Self::IsoDates
+                    | Self::Ip
+                    | Self::Boolean
             ),
         }
     }
@@ -145,6 +168,7 @@ impl Conversion {
     pub fn accepts_all(&self, value_type: ValueType) -> bool {
         match self {
             Self::Raw | Self::RawWithDates { .. } | Self::Keyword { ignore_above: None } => true,
+            Self::Formatted(inner, _) => inner.accepts_all(value_type),
             Self::Adjusted(inner, options) => {
                 inner.accepts_all(value_type)
                     && (value_type != ValueType::String && !options.has_text_scalars
@@ -164,7 +188,11 @@ impl Conversion {
         }
         !matches!(
             self,
-            Self::Keyword { .. } | Self::ScalarText | Self::Weight | Self::Date { format: Some(_), .. }
+            Self::Keyword { .. }
+                | Self::ScalarText
+                | Self::Weight
+                | Self::Formatted(..)
+                | Self::Date { format: Some(_), .. }
         )
     }
 
@@ -210,6 +238,7 @@ impl Conversion {
             | Self::Adjusted(_, ValueOptions { has_text_scalars: true, ignore_above, .. }) => {
                 Some(Self::Keyword { ignore_above })
             }
+            Self::Formatted(ref inner, _) => inner.get_number_text_conversion(),
             Self::ScalarText => Some(Self::Strings),
             _ => None,
         }
@@ -222,7 +251,7 @@ impl Conversion {
     /// Whether a stored value of `value_type` can become a boolean.
     pub fn may_yield_booleans(&self, value_type: ValueType) -> bool {
         match self {
-            Self::Adjusted(inner, _) => inner.may_yield_booleans(value_type),
+            Self::Adjusted(inner, _) | Self::Formatted(inner, _) => inner.may_yield_booleans(value_type),
             Self::Boolean => true,
             Self::Mixed(_) if value_type == ValueType::String => true,
             _ => value_type == ValueType::Boolean,
@@ -245,6 +274,7 @@ impl Conversion {
             }
             (Self::ScalarText, _) => Value::String(format_number(number)),
             (Self::Adjusted(inner, options), _) => inner.convert_rounded_number(number, options),
+            (Self::Formatted(inner, _), _) => inner.convert_rounded_number(number, &ValueOptions::default()),
             (Self::Mixed(_), _) => convert_raw_number(number),
             (_, Number::Boolean(_)) => Value::Missing,
             _ => self.narrow_number(convert_raw_number(number)),
@@ -309,7 +339,14 @@ impl Conversion {
                 None
             }
             Self::NonDateStrings if parse_iso_date(text).is_some() => None,
-            Self::Raw | Self::Strings | Self::NonDateStrings | Self::Keyword { .. } => {
+            Self::FooterStrings | Self::Words if parse_full_date(text).is_some() => None,
+            Self::Words if is_placeholder(text) || Value::parse_scalar(text).is_some() => None,
+            Self::Raw
+            | Self::Strings
+            | Self::NonDateStrings
+            | Self::FooterStrings
+            | Self::Words
+            | Self::Keyword { .. } => {
                 return output.assign_string(text);
             }
             Self::RawWithDates { has_nanoseconds } => match parse_date(*has_nanoseconds) {
@@ -321,6 +358,12 @@ impl Conversion {
                 None if text.is_empty() || **inner != Self::Raw && is_placeholder(text) => None,
                 None => return inner.convert_string(text, output),
                 scalar => scalar,
+            },
+            Self::Formatted(inner, format) => match parse_template_date(format, text) {
+                Some(time) => {
+                    Some(Value::from_timestamp(time, inner.has_nanoseconds() || **inner == Self::IsoDates))
+                }
+                None => return inner.convert_string(text, output),
             },
             Self::Adjusted(inner, options) => {
                 inner.convert_string(text, output);
@@ -348,9 +391,9 @@ impl Conversion {
             {
                 parse_timestamp(text).map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds))
             }
-            Self::Date { format: None, has_nanoseconds } => {
-                parse_date(*has_nanoseconds).or_else(parse_number)
-            }
+            Self::Date { format: None, has_nanoseconds } => parse_full_date(text)
+                .map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds))
+                .or_else(parse_number),
             Self::Date { format: Some(format), has_nanoseconds } => format
                 .parse_date(text, &TimeZone::UTC, false)
                 .map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds)),

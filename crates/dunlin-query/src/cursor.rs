@@ -57,7 +57,9 @@ pub(crate) fn get_displayed_integer(value: &Value) -> Option<i128> {
 impl Conversion {
     pub(crate) fn has_nanoseconds(&self) -> bool {
         match self {
-            Self::Mixed(inner) | Self::Adjusted(inner, _) => inner.has_nanoseconds(),
+            Self::Mixed(inner) | Self::Adjusted(inner, _) | Self::Formatted(inner, _) => {
+                inner.has_nanoseconds()
+            }
             Self::RawWithDates { has_nanoseconds }
             | Self::Timestamp { has_nanoseconds }
             | Self::Date { has_nanoseconds, .. } => *has_nanoseconds,

@@ -20,6 +20,12 @@ pub struct InspectedPath {
     pub(crate) affects_strings: bool,
     /// If the field is mixed, the request reads its plain numbers and booleans differently.
     pub(crate) affects_scalars: bool,
+    /// If the field has words, the request compares its dates as keywords.
+    pub(crate) affects_dates: bool,
+    /// An index declares the field as a number or a boolean, so each of its values there counts as a plain one.
+    pub(crate) is_declared_scalar: bool,
+    /// A live row has a string that is no placeholder, number, boolean or date. Set only by [`RequestKind::InspectRows`].
+    pub(crate) has_words: bool,
     /// The name of a `name:value` clause, which is text if the field is absent.
     pub(crate) is_ambiguous: bool,
     /// The request has a quoted number for this field, which counts as one of its strings.
@@ -37,6 +43,9 @@ impl InspectedPath {
         self.is_pattern |= other.is_pattern;
         self.affects_strings |= other.affects_strings;
         self.affects_scalars |= other.affects_scalars;
+        self.affects_dates |= other.affects_dates;
+        self.is_declared_scalar |= other.is_declared_scalar;
+        self.has_words |= other.has_words;
         self.is_ambiguous |= other.is_ambiguous;
         self.has_quoted_literal |= other.has_quoted_literal;
         self.needs_dates |= other.needs_dates;
@@ -60,11 +69,14 @@ impl InspectedPath {
     fn needs_all_footers(&self) -> bool {
         self.is_pattern
             || self.may_be_absent()
+            || self.affects_dates && !self.kinds.has_strings
             || !self.is_mixed() && (self.affects_scalars || self.affects_strings && self.has_strings())
     }
 
     fn needs_rows(&self) -> bool {
-        self.is_mixed() || self.may_be_absent() && self.kinds != ValueKinds::default()
+        self.is_mixed()
+            || self.affects_dates && self.kinds.has_strings
+            || self.may_be_absent() && self.kinds != ValueKinds::default()
     }
 }
 
@@ -111,14 +123,20 @@ impl<'a> FieldInspection<'a> {
         self.has_rows = request.kind == RequestKind::InspectRows;
     }
 
-    /// After the last pass: the request whose result replaces the first, if a field is mixed or absent.
+    /// After the last pass: the request whose result replaces the first, if a field is mixed, absent or has dates among keywords.
     pub fn create_final_request(&self) -> Option<SearchRequest> {
         let (mixed_paths, absent_paths) =
             (self.list_paths(InspectedPath::is_mixed), self.list_paths(InspectedPath::may_be_absent));
-        (!mixed_paths.is_empty() || !absent_paths.is_empty()).then(|| SearchRequest {
-            mixed_paths,
-            absent_paths,
-            ..self.search.clone()
+        let keyword_paths = self.list_paths(|entry| entry.affects_dates && entry.has_words);
+        (!mixed_paths.is_empty() || !absent_paths.is_empty() || !keyword_paths.is_empty()).then(|| {
+            SearchRequest {
+                scalar_paths: self
+                    .list_paths(|entry| entry.is_mixed() && entry.affects_scalars && !entry.has_words),
+                keyword_paths,
+                mixed_paths,
+                absent_paths,
+                ..self.search.clone()
+            }
         })
     }
 

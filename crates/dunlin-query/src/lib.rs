@@ -24,6 +24,7 @@ mod sort_mode;
 mod substrings;
 mod value;
 
+pub use conversion::parse_template_date;
 pub use cursor::{CursorKey, TypeConflict};
 pub use execute::{HitMode, ReadStrategy, SegmentContext};
 pub use finalize::MAX_RESULT_VALUES;

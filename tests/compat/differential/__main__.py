@@ -6,7 +6,6 @@ request that still shows it. The exit status is 1 if there is any.
 
 import argparse
 import json
-import re
 import sys
 from collections import Counter
 from collections.abc import Iterator
@@ -19,7 +18,6 @@ from documents import DECLARED_MAPPING, INDEXES, OPENSEARCH_SETTINGS, IndexProfi
 from log_lines import (
     LINE_INDEXES,
     LINE_MAPPING,
-    MIXED_LINE_INDEX,
     UNQUOTED_LINE_INDEX,
     LineSearchGenerator,
     generate_line_bulks,
@@ -52,7 +50,9 @@ class ServerPair:
             bulks = generate_bulks(Random(f"{seed}/{index.name}"), index, document_count)
             self.replace_index(index, DECLARED_MAPPING, bulks)
         for index in LINE_INDEXES:
-            bulks = generate_line_bulks(Random(f"{seed}/lines"), document_count, index != UNQUOTED_LINE_INDEX)
+            bulks = generate_line_bulks(
+                Random(f"{seed}/{index.name}"), document_count, index != UNQUOTED_LINE_INDEX
+            )
             self.replace_index(index, LINE_MAPPING, bulks)
         bulks = generate_typed_bulks(Random(f"{seed}/{TYPED_INDEX.name}"), document_count)
         self.replace_index(TYPED_INDEX, TYPED_MAPPING, bulks)
@@ -81,15 +81,6 @@ class ServerPair:
             return Outcome(statuses, None)
         return Outcome(
             statuses, f"the statuses are {statuses}: {actual.get('error') or expected['error']!r}"[:500]
-        )
-
-    def is_mixed_value_difference(self, index: IndexProfile, body: Json, outcome: Outcome) -> bool:
-        """Whether `outcome` is the known issue that a value of a mixed field matches a word of a longer text."""
-        return (
-            index == MIXED_LINE_INDEX
-            and outcome.statuses == (200, 200)
-            and re.search("200|404|502|true|false", json.dumps(body)) is not None
-            and not self.compare_search(UNQUOTED_LINE_INDEX, body).difference
         )
 
     def shrink_search(self, index: IndexProfile, body: Json, outcome: Outcome) -> tuple[Json, Outcome]:
@@ -169,9 +160,7 @@ def main() -> int:
         else:
             body = SearchGenerator(random, index).generate_search()
         outcome = servers.compare_search(index, body)
-        if outcome.difference and servers.is_mixed_value_difference(index, body, outcome):
-            counts["different by the known issue of mixed fields"] += 1
-        elif outcome.difference:
+        if outcome.difference:
             counts["different"] += 1
             if counts["different"] <= arguments.report_count:
                 body, outcome = servers.shrink_search(index, body, outcome)

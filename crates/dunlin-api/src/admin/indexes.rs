@@ -100,6 +100,7 @@ fn check_stored_fields(index: &ListedIndex, addition: &Mapping, updated: &Mappin
             let (kinds, options) = (&index.stored_fields[*path], mapping.find_value_options(path));
             let options = (
                 options.has_text_dates && kinds.has_dates,
+                mapping.find_date_template(path).filter(|_| kinds.has_dates).map(|(_, field)| field),
                 options.has_text_scalars && (kinds.has_integers || kinds.has_floats || kinds.has_booleans),
                 options.integer_type.filter(|_| kinds.has_integers),
                 options.float_type.filter(|_| kinds.has_floats),

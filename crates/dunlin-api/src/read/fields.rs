@@ -181,6 +181,7 @@ async fn list_index_group(
                 let has_plain_numbers = kinds.has_integers || kinds.has_floats;
                 kinds.has_strings = spelled.has_strings || spelled.has_integers && !has_plain_numbers;
                 kinds.has_floats |= spelled.has_floats;
+                kinds.has_booleans |= spelled.has_booleans;
             }
         }
         Result::<_>::Ok(response)

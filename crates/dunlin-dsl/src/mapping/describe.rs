@@ -8,6 +8,7 @@ use bytes::Bytes;
 use dunlin_core::{Mapping, PathRule, Result};
 use dunlin_query::ValueKinds;
 
+use super::parse::MIXED_TYPES_KEY;
 use super::{join_path, unwrap_mapping_type};
 use crate::json::{Json, JsonWriter, Node};
 
@@ -77,6 +78,8 @@ pub(super) fn visit_descriptions(
     let sources = mapping_sources.iter().map(|source| Json::parse(source)).collect::<Result<Vec<_>>>()?;
     let subfields = Json::parse(br#"{"keyword":{"type":"keyword"}}"#)?;
     let type_names = ["text", "date", "double", "long", "boolean"].map(Json::from_text);
+    let mixed_metadata =
+        Json::Object([(MIXED_TYPES_KEY.into(), Json::from_text("boolean"))].into_iter().collect());
     let keyword_name = Json::from_text("keyword");
     let mut template_definitions = BTreeMap::new();
     let rules = indexes.first().map_or(Vec::new(), |index| index.rules.to_vec());
@@ -135,10 +138,24 @@ pub(super) fn visit_descriptions(
                 .find_template_index(path)
                 .filter(|_| kinds.has_strings || templates.find_field(path).is_some())
                 .or_else(|| {
+                    Some(
+                        templates
+                            .find_date_template(path)
+                            .filter(|_| {
+                                kinds.has_dates && !kinds.has_strings && path != dunlin_core::TIMESTAMP_FIELD
+                            })?
+                            .0,
+                    )
+                })
+                .or_else(|| {
                     let is_numeric =
                         !kinds.has_strings && !kinds.has_dates && (kinds.has_floats || kinds.has_integers);
                     Some(templates.find_number_template(path, !kinds.has_floats).filter(|_| is_numeric)?.0)
                 });
+            let hides_booleans = kinds.has_booleans
+                && !kinds.has_strings
+                && (kinds.has_dates || kinds.has_floats || kinds.has_integers)
+                && templates.find_field(path).is_none();
             let create_definition = || {
                 let rule = rule_index.map(|index| &templates.rules[index]);
                 if let Some(mut definition) =
@@ -162,7 +179,11 @@ pub(super) fn visit_descriptions(
                     .collect()
             };
             let definition =
-                shared_definitions.entry((rule_index, index)).or_insert_with(|| Rc::new(create_definition()));
+                shared_definitions.entry((rule_index, index, hides_booleans)).or_insert_with(|| {
+                    let mut definition = create_definition();
+                    definition.extend(hides_booleans.then_some(("meta", &mixed_metadata)));
+                    Rc::new(definition)
+                });
             undeclared_fields.insert(path.into(), definition.clone());
         }
         visit(position, &description, &undeclared_fields)?;

@@ -129,7 +129,7 @@ fn read_template_mapping(
             ));
         }
         if !json_types.iter().any(|json_type| matches!(*json_type, "long" | "double")) {
-            return Ok(json_types.contains(&"date").then_some(RuleEffect::Dates));
+            return Ok(json_types.contains(&"date").then(|| RuleEffect::Dates(Box::new(field))));
         }
         let [selects_integers, selects_floats] =
             ["long", "double"].map(|name| type_name.is_some() && json_types.contains(&name));

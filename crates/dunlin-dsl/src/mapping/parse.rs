@@ -13,6 +13,9 @@ use super::{join_path, unwrap_mapping_type};
 use crate::json::{Json, Node, ObjectReader};
 
 const MAX_FIELD_COUNT: usize = 100_000;
+/// The key of `meta` with which `_mapping` marks an undeclared field that has booleans beside its listed type. No type
+/// holds both, so a field with this key stays undeclared.
+pub(super) const MIXED_TYPES_KEY: &str = "dunlin_mixed_with";
 const MAX_RULE_COUNT: usize = 4_096;
 const MAX_PATH_BYTES: usize = 1_024;
 /// A path repeats its parents, and an alias its target, so a small JSON can expand. The catalog stores only half of this.
@@ -187,6 +190,10 @@ impl<'a> MappingParser<'a> {
         let type_name = object.take_value("type", Node::read_text)?.unwrap_or("object");
         // A path may be both a value and an object, and `_mapping` describes the properties of any type.
         self.take_properties(&mut object, &path)?;
+        let metadata = object.take_node("meta").and_then(|node| node.read_object().ok());
+        if metadata.is_some_and(|metadata| metadata.has_key(MIXED_TYPES_KEY)) {
+            return Ok(());
+        }
         let field_type = match type_name {
             "object" | "nested" => {
                 // With either option, the values are also fields of the enclosing document.

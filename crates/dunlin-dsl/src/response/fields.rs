@@ -25,6 +25,8 @@ struct Selection<'a> {
     field: PathField<'a>,
     request: &'a FieldRequest,
     request_index: usize,
+    /// The field is a `.keyword` that holds the text of numbers, booleans and dates.
+    has_scalar_texts: bool,
     /// The declared format, which stored values are in.
     stored_format: Option<DateFormat>,
     date_format: DateFormat,
@@ -179,17 +181,23 @@ fn select_fields<'a>(
             if is_excluded || !matches_wildcard(&request.format.field, &field.name) {
                 continue;
             }
+            let mut has_scalar_texts =
+                field.is_dynamic_keyword && dunlin_query::selects_scalar_texts(&request.format.field, path);
             if request.origin == FieldOrigin::Fields {
+                has_scalar_texts |= selections
+                    .iter()
+                    .any(|selection| selection.has_scalar_texts && selection.field.name == field.name);
                 selections.retain(|selection| selection.field.name != field.name);
             }
+            let declaration = field.declared.or_else(|| fields.find_date_template(&field));
             selections.push(Rc::new(Selection {
-                stored_format: field
-                    .declared
+                stored_format: declaration
                     .and_then(|field| DateFormat::parse(field.date_format.as_ref()?).ok()),
-                date_format: request.format.select_date_format(field.declared),
+                date_format: request.format.select_date_format(declaration),
                 field,
                 request,
                 request_index,
+                has_scalar_texts,
             }));
         }
     }
@@ -252,7 +260,7 @@ impl Selection<'_> {
     }
 
     fn convert_scalar(&self, scalar: Scalar) -> Option<Value> {
-        if self.field.is_dynamic_keyword && dunlin_query::selects_scalar_texts(&self.request.format.field) {
+        if self.has_scalar_texts {
             return Some(Value::String(scalar.text.to_owned()));
         }
         let text = Some(scalar.text).filter(|_| self.field.accepts_value(scalar))?;
@@ -260,6 +268,13 @@ impl Selection<'_> {
             None if scalar.is_string && self.is_formatted_as_date(text) => parse_timestamp(text)
                 .filter(|_| !self.field.is_dynamic_keyword)
                 .map(|time| self.convert_time(time)),
+            None if let Some(time) = self
+                .stored_format
+                .as_ref()
+                .and_then(|format| dunlin_query::parse_template_date(format, text)) =>
+            {
+                Some(self.convert_time(time))
+            }
             None if !scalar.is_string && !self.field.options.has_text_scalars => {
                 text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text))
             }

@@ -92,6 +92,12 @@ impl<'a> FieldLister<'a> {
         Self { mapping, readers: OnceCell::new() }
     }
 
+    /// The `mapping` of the dynamic template for the dates of `field`.
+    pub fn find_date_template(&self, field: &PathField) -> Option<&'a FieldMapping> {
+        let position = field.options.date_template.filter(|_| !field.is_dynamic_keyword)?;
+        Some(self.mapping.list_date_templates().nth(position)?.1)
+    }
+
     /// The path itself, then its multi-fields and aliases.
     pub fn list_fields(&self, path: &str) -> Vec<PathField<'a>> {
         let is_declared = path == TIMESTAMP_FIELD || self.mapping.fields.contains_key(path);

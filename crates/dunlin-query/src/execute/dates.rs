@@ -17,9 +17,10 @@ const ENTRIES_PER_BUCKET_SEARCH: usize = 32;
 /// `None` unless `conversion` reads the entries of `column` as the dates that order them.
 fn get_ordered_dates<'a>(column: &StringColumn<'a>, conversion: &Conversion) -> Option<OrderedDates<'a>> {
     use Conversion::{Date, IsoDates, Metric, RawWithDates};
-    column
-        .get_ordered_dates()
-        .filter(|_| matches!(conversion, IsoDates | Metric | RawWithDates { .. } | Date { format: None, .. }))
+    column.get_ordered_dates().filter(|dates| match conversion {
+        IsoDates | Metric | RawWithDates { .. } => !dates.has_hyphen_after_day(),
+        _ => matches!(conversion, Date { format: None, .. }),
+    })
 }
 
 impl<'a> ValueColumn<'a> {

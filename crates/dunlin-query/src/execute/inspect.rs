@@ -50,11 +50,13 @@ impl<'a> SegmentInspector<'a, '_> {
             for column in select_columns(segment, path).filter(|_| usage.is_pattern) {
                 let entry = result.inspected_paths.entry(column.path.to_owned()).or_default();
                 entry.affects_scalars = true;
+                entry.affects_dates |= usage.affects_dates;
                 entry.kinds.add_column(column);
             }
             let entry = result.inspected_paths.entry(path.clone()).or_default();
             for column in segment.find_columns(path) {
                 entry.kinds.add_column(column);
+                entry.kinds.has_integers |= usage.is_declared_scalar;
                 entry.has_live_values |= usage.is_ambiguous && self.has_live_group(column);
             }
         }
@@ -63,8 +65,23 @@ impl<'a> SegmentInspector<'a, '_> {
     /// For [`crate::RequestKind::InspectRows`].
     pub fn inspect_rows(&mut self, result: &mut PartialResult) -> Result<()> {
         for (path, usage) in &self.plan.inspected_paths {
-            let kinds = self.find_live_kinds(self.reader.segment.find_columns(path))?;
-            let entry = InspectedPath { kinds, has_live_values: kinds != ValueKinds::default(), ..*usage };
+            let mut kinds = self.find_live_kinds(self.reader.segment.find_columns(path))?;
+            let (has_live_values, mut has_words) = (kinds != ValueKinds::default(), false);
+            kinds.has_integers |= usage.is_declared_scalar && has_live_values;
+            if kinds.has_strings && (usage.affects_scalars || usage.affects_dates) {
+                let words = match self.plan.inspected_formats.get(path) {
+                    Some(format) => Leaf::Pattern(
+                        Conversion::Formatted(Box::new(Conversion::Words), format.clone()),
+                        TermMatcher::from_prefix(""),
+                    ),
+                    None => Leaf::Exists(Conversion::Words),
+                };
+                for column in self.reader.segment.find_columns(path) {
+                    has_words |=
+                        column.value_type == ValueType::String && self.has_live_match(column, &words)?;
+                }
+            }
+            let entry = InspectedPath { kinds, has_live_values, has_words, ..*usage };
             result.inspected_paths.insert(path.clone(), entry);
         }
         Ok(())
@@ -107,9 +124,7 @@ impl<'a> SegmentInspector<'a, '_> {
 
     /// For [`crate::RequestKind::ListFields`] with candidate paths.
     pub fn list_paths_with_words(&mut self, result: &mut PartialResult) -> Result<()> {
-        let sort_conversion =
-            Conversion::Mixed(Box::new(Conversion::RawWithDates { has_nanoseconds: false }));
-        let words = Leaf::Pattern(sort_conversion, TermMatcher::from_prefix(""));
+        let booleans = Leaf::Pattern(Conversion::Strings, TermMatcher::from_regexp("true|false", false)?);
         let fractions =
             Leaf::Pattern(Conversion::Strings, TermMatcher::from_regexp(r"-?[0-9]+\.0*[1-9][0-9]*", false)?);
         for column in self.plan.inspected_paths.keys().flat_map(|path| self.reader.segment.find_columns(path))
@@ -117,7 +132,8 @@ impl<'a> SegmentInspector<'a, '_> {
             if column.value_type == ValueType::String {
                 let key = format_field_key(self.reader.context.index_name, column.path);
                 let kinds = result.fields.entry(key).or_default();
-                kinds.has_strings = self.has_live_match(column, &words)?;
+                kinds.has_strings = self.has_live_value(column, Conversion::Words)?;
+                kinds.has_booleans = !kinds.has_strings && self.has_live_match(column, &booleans)?;
                 kinds.has_integers =
                     !kinds.has_strings && self.has_live_value(column, Conversion::Numbers)?;
                 kinds.has_floats = kinds.has_integers && self.has_live_match(column, &fractions)?;
@@ -140,7 +156,7 @@ impl<'a> SegmentInspector<'a, '_> {
                 if self.has_live_group(column) || self.has_live_value(column, Conversion::Raw)? {
                     kinds = extended;
                 }
-            } else if self.has_live_value(column, Conversion::NonDateStrings)? {
+            } else if self.has_live_value(column, Conversion::FooterStrings)? {
                 kinds = extended;
             } else if self.reader.miss_count == 0 {
                 kinds.has_dates |= self.has_live_value(column, Conversion::Raw)?;

@@ -191,7 +191,7 @@ fn select_stored<'a>(
                 && values.points.len() + values.ranges.len() <= MAX_SCAN_COUNT
                 && match conversion {
                     Conversion::RawWithDates { .. } => !strings.may_have_dates(),
-                    Conversion::Adjusted(..) => false,
+                    Conversion::Adjusted(..) | Conversion::Formatted(..) => false,
                     _ => conversion.accepts_all(ValueType::String),
                 } =>
         {

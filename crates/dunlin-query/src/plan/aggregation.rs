@@ -411,6 +411,9 @@ impl Compiler<'_> {
             .map(|literal| field.get_conversion().convert_literal(literal))
             .transpose()?;
         self.inspect_literal(&field, source.missing.as_ref());
+        if let (Usage::Keys, Some(literal)) = (usage, &source.missing) {
+            self.inspect_missing_key(&field, literal);
+        }
         Ok((field, missing))
     }
 

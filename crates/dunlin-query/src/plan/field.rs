@@ -71,10 +71,11 @@ pub(crate) struct ValueField {
 impl ValueField {
     /// The kind of the field's values, without an undeclared field's options. Stored values are read through `parts`.
     pub fn get_conversion(&self) -> &Conversion {
-        match &self.parts[0].1 {
-            Conversion::Adjusted(inner, _) => inner,
-            conversion => conversion,
+        let mut conversion = &self.parts[0].1;
+        while let Conversion::Adjusted(inner, _) | Conversion::Formatted(inner, _) = conversion {
+            conversion = inner;
         }
+        conversion
     }
 
     pub fn is_timestamp(&self) -> bool {
@@ -161,6 +162,24 @@ impl<'a> FieldResolver<'a> {
         Ok((Source::Columns(path.to_owned()), FieldClass::Typed(conversion)))
     }
 
+    /// The conversion of a field that is declared as the template `options.date_template` declares it.
+    pub fn resolve_date_template(&mut self, options: &ValueOptions) -> Result<Option<Conversion>> {
+        let template =
+            options.date_template.and_then(|position| self.mapping.list_date_templates().nth(position));
+        let Some((_, field)) = template else { return Ok(None) };
+        field.hash(&mut self.hasher);
+        let format = field.date_format.as_deref().map(DateFormat::parse).transpose()?;
+        Ok(Some(Conversion::Date { format, has_nanoseconds: field.field_type == FieldType::DateNanos }))
+    }
+
+    /// The `format` of the dynamic template for the dates at the undeclared `path`.
+    pub fn resolve_template_format(&mut self, path: &str) -> Result<Option<DateFormat>> {
+        Ok(match self.resolve_date_template(&self.mapping.find_value_options(path))? {
+            Some(Conversion::Date { format, .. }) => format,
+            _ => None,
+        })
+    }
+
     fn resolve_supported(&mut self, name: &str, field: &FieldMapping) -> Result<(Source, FieldClass)> {
         if let Some(value) = field.get_constant_value() {
             (name, field).hash(&mut self.hasher);
@@ -195,11 +214,12 @@ impl<'a> FieldResolver<'a> {
             (!mapping.fields.contains_key(path)).then_some((path, field))
         });
         let multi_field = multi_field.map(|(path, field)| self.resolve_supported(path, field)).transpose()?;
+        let has_nanoseconds = mapping.has_nanosecond_dates(name);
+        has_nanoseconds.hash(&mut self.hasher);
         let part = match name {
-            TIMESTAMP_FIELD => (
-                Source::Timestamp,
-                FieldClass::Typed(Conversion::Date { format: None, has_nanoseconds: false }),
-            ),
+            TIMESTAMP_FIELD => {
+                (Source::Timestamp, FieldClass::Typed(Conversion::Date { format: None, has_nanoseconds }))
+            }
             "_index" => (Source::IndexName, FieldClass::Typed(KEYWORD)),
             _ if UNSUPPORTED_METADATA_FIELDS.contains(&name) => {
                 return Err(format_error!(
@@ -227,6 +247,7 @@ impl<'a> FieldResolver<'a> {
     }
 
     pub fn resolve_values(&mut self, name: &str, usage: Usage) -> Result<ValueField> {
+        let has_nanoseconds = self.mapping.has_nanosecond_dates(name);
         let convert_part = |(source, class)| {
             let conversion = match (&source, class, usage) {
                 (Source::Timestamp, FieldClass::Typed(Conversion::Date { has_nanoseconds, .. }), _) => {
@@ -237,7 +258,7 @@ impl<'a> FieldResolver<'a> {
                     Conversion::Raw
                 }
                 (_, FieldClass::Undeclared { .. }, Usage::Sort { .. }) => {
-                    Conversion::RawWithDates { has_nanoseconds: false }
+                    Conversion::RawWithDates { has_nanoseconds }
                 }
                 (_, FieldClass::Undeclared { .. }, Usage::Numbers) => Conversion::Metric,
                 (_, FieldClass::Undeclared { .. }, Usage::Dates) => {

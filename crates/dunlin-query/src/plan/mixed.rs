@@ -15,7 +15,7 @@ use super::field::{FieldClass, KEYWORD, Source, Usage, ValueField};
 use super::node::{BoolNode, Leaf, Node, PatternFields};
 use super::predicate::{
     analyze_text, compares_numbers_as_text, compile_mixed_range, count_required_tokens,
-    create_phrase_values_node, create_values_node, list_equal_values,
+    create_phrase_values_node, create_values_node, list_equal_dates, list_equal_values,
 };
 use crate::conversion::{Conversion, round_number};
 use crate::{
@@ -68,10 +68,24 @@ fn find_scalar_words(predicate: &Predicate) -> Result<Option<(&MatchOptions, Vec
     Ok(tokens.iter().any(|token| Value::parse_scalar(token).is_some()).then_some((options, tokens)))
 }
 
+/// If `predicate` compares the keywords of a field of `class` as dates, the class that compares them as text.
+fn find_text_date_class(predicate: &Predicate, class: &FieldClass) -> Option<FieldClass> {
+    let FieldClass::Undeclared { has_keyword_strings: true, is_named, options } = *class else { return None };
+    (!options.has_text_dates && list_equal_dates(predicate, is_named).next().is_some()).then_some(
+        FieldClass::Undeclared {
+            has_keyword_strings: true,
+            is_named,
+            options: ValueOptions { has_text_dates: true, ..options },
+        },
+    )
+}
+
 /// What a predicate matches in a mixed field and not in another.
 enum MixedReading<'a> {
     /// See [`find_scalar_words`].
     Words(&'a MatchOptions, Vec<String>),
+    /// A phrase such as `"(404)"`, whose only token spells a number or a boolean.
+    PunctuatedScalar,
     /// A pattern also matches the text of plain numbers.
     NumberText,
     /// See [`compile_mixed_range`].
@@ -104,6 +118,12 @@ impl<'a> MixedReading<'a> {
             Predicate::Prefix { prefix: pattern, .. } | Predicate::Wildcard { pattern, .. } => {
                 let may_match = pattern.chars().all(|character| "0123456789+-.eE*?\\".contains(character));
                 (may_match && has_digit(pattern)).then_some(Self::NumberText)
+            }
+            Predicate::Phrase { value, is_prefix: false, fragment: None, .. }
+                if !has_keyword_strings && !is_scalar(value) =>
+            {
+                matches!(&analyze_text(&value.text)?[..], [token] if Value::parse_scalar(token).is_some())
+                    .then_some(Self::PunctuatedScalar)
             }
             Predicate::Regexp { pattern, .. } => has_digit(pattern).then_some(Self::NumberText),
             _ => list_equal_values(predicate)
@@ -157,8 +177,10 @@ impl Compiler<'_> {
                     Some((false, _)) if usage.affects_scalars => {
                         self.inspect_path(path).affects_scalars = true
                     }
-                    Some((true, _)) if usage.affects_strings => {
-                        self.inspect_path(path).affects_strings = true
+                    Some((true, _)) if usage.affects_strings || usage.affects_dates => {
+                        let entry = self.inspect_path(path);
+                        entry.affects_strings |= usage.affects_strings;
+                        entry.affects_dates |= usage.affects_dates;
                     }
                     _ => {}
                 }
@@ -212,28 +234,40 @@ impl Compiler<'_> {
             )
         };
         let affects_text = is_affected(false)?;
-        let affects_keywords =
-            fields.rules.rules.iter().any(|rule| rule.has_keyword_strings()) && is_affected(true)?;
-        if !affects_text && !affects_keywords {
+        let has_keywords = fields.rules.rules.iter().any(|rule| rule.has_keyword_strings());
+        let affects_keywords = has_keywords && is_affected(true)?;
+        let affects_dates = has_keywords
+            && !fields.rules.has_text_dates()
+            && find_text_date_class(predicate, &create_class(true, ValueOptions::default())).is_some();
+        if !affects_text && !affects_keywords && !affects_dates {
             return Ok(());
         }
         let usage = self.inspect_path(&fields.pattern);
         usage.is_pattern = true;
         usage.affects_scalars |= affects_text;
         usage.affects_strings |= affects_keywords;
+        usage.affects_dates |= affects_dates;
         let mut nodes = HashMap::<_, Arc<Node>>::default();
-        for path in self.mixed_paths {
+        let keyword_paths = self.keyword_paths.iter().filter(|_| affects_dates).map(|path| (path, false));
+        for (path, is_mixed) in keyword_paths.chain(self.mixed_paths.iter().map(|path| (path, true))) {
             let key = self.find_selected_options(&fields.pattern, path);
-            let Some(key) = key.filter(|key| if key.0 { affects_keywords } else { affects_text }) else {
+            let Some(key) =
+                key.filter(|key| !is_mixed || if key.0 { affects_keywords } else { affects_text })
+            else {
                 continue;
             };
-            let node = match nodes.entry(key) {
+            let memberships =
+                [self.scalar_paths, self.keyword_paths].map(|paths| paths.binary_search(path).is_ok());
+            let node = match nodes.entry((key, is_mixed, memberships)) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     let class = create_class(key.0, key.1);
-                    let Some(reading) = MixedReading::from_predicate(predicate, &class)? else { continue };
-                    let node = self.compile_counted(predicate, &class, true)?;
-                    let node = Arc::new(self.compile_mixed_reading(reading, path, predicate, &class, node)?);
+                    let mut node = self.compile_counted(predicate, &class, true)?;
+                    node = self.adapt_to_keyword_field(path, predicate, &class, node)?;
+                    if is_mixed && let Some(reading) = MixedReading::from_predicate(predicate, &class)? {
+                        node = self.compile_mixed_reading(reading, path, predicate, &class, node, true)?;
+                    }
+                    let node = Arc::new(node);
                     fields.declared_nodes.push(node.clone());
                     entry.insert(node)
                 }
@@ -251,6 +285,17 @@ impl Compiler<'_> {
             && matches!(field.get_conversion(), Conversion::Raw | Conversion::RawWithDates { .. })
         {
             usage.has_quoted_literal |= literal.is_string && Value::parse_scalar(&literal.text).is_some();
+        }
+    }
+
+    /// `literal` is the `missing` of bucket keys. If it is quoted and `field` is a declared number or boolean, its values
+    /// make the field mixed in the indexes that do not declare it, so that all give `literal` the same key.
+    pub fn inspect_missing_key(&mut self, field: &ValueField, literal: &Literal) {
+        use Conversion::{Boolean, Double, Float, Long, Rounded};
+        if let [(Source::Columns(path), Long | Double | Float | Rounded(_) | Boolean)] = &field.parts[..]
+            && literal.is_string
+        {
+            self.inspect_path(path).is_declared_scalar = true;
         }
     }
 
@@ -276,25 +321,55 @@ impl Compiler<'_> {
             options.ignore_above.take_if(|_| usage == Usage::Numbers);
             *conversion = conversion.clone().apply_options(options);
         }
+        if let [(Source::Columns(path), conversion)] = &mut field.parts[..]
+            && usage != Usage::Keys
+            && mapping.find_field(name).is_none()
+            && let Some(format) = self.resolver.resolve_template_format(path)?
+        {
+            *conversion = Conversion::Formatted(Box::new(conversion.clone()), format);
+        }
         Ok(field)
     }
 
-    /// `node` is `predicate`, compiled for the undeclared field at `path`. It is returned as it is unless the field is mixed.
-    pub fn adapt_to_mixed_field(
+    /// Replaces `node`, which is `predicate` compiled for `class`, if the dates at `path` are keywords.
+    fn adapt_to_keyword_field(
         &mut self,
         path: &String,
         predicate: &Predicate,
         class: &FieldClass,
         node: Node,
     ) -> Result<Node> {
+        match find_text_date_class(predicate, class) {
+            Some(class) if self.keyword_paths.binary_search(path).is_ok() => {
+                self.compile_counted(predicate, &class, true)
+            }
+            _ => Ok(node),
+        }
+    }
+
+    /// Adapts `node`, which is `predicate` compiled for the undeclared field at `path`, to the kinds of that field's values.
+    pub fn adapt_to_mixed_field(
+        &mut self,
+        path: &String,
+        predicate: &Predicate,
+        class: &FieldClass,
+        node: Node,
+        is_lenient: bool,
+    ) -> Result<Node> {
+        if find_text_date_class(predicate, class).is_some() {
+            self.inspect_path(path).affects_dates = true;
+        }
+        let node = self.adapt_to_keyword_field(path, predicate, class, node)?;
         if let Predicate::Phrase { fragment: Some(FragmentScope::TextOrClause(_)), .. } = predicate {
             self.inspect_path(path).is_ambiguous = true;
         }
         let Some(reading) = MixedReading::from_predicate(predicate, class)? else { return Ok(node) };
-        self.inspect_path(path).affects_scalars |=
-            matches!(reading, MixedReading::Words(..) | MixedReading::NumberText);
+        self.inspect_path(path).affects_scalars |= matches!(
+            reading,
+            MixedReading::Words(..) | MixedReading::PunctuatedScalar | MixedReading::NumberText
+        );
         if self.inspect_strings(path) {
-            self.compile_mixed_reading(reading, path, predicate, class, node)
+            self.compile_mixed_reading(reading, path, predicate, class, node, is_lenient)
         } else {
             Ok(node)
         }
@@ -304,12 +379,20 @@ impl Compiler<'_> {
     fn compile_mixed_reading(
         &mut self,
         reading: MixedReading,
-        path: &str,
+        path: &String,
         predicate: &Predicate,
         class: &FieldClass,
         node: Node,
+        is_lenient: bool,
     ) -> Result<Node> {
         Ok(match reading {
+            MixedReading::Words(..) | MixedReading::PunctuatedScalar
+                if is_lenient && self.scalar_paths.binary_search(path).is_ok() =>
+            {
+                let other_strings = create_phrase_values_node(&node, &create_mixed_conversion());
+                node.subtract_node(Node::All(1.0).subtract_node(other_strings))
+            }
+            MixedReading::PunctuatedScalar => node,
             MixedReading::Words(options, tokens) => self.compile_scalar_words(options, &tokens, class)?,
             MixedReading::Range => compile_mixed_range(predicate, class)?,
             MixedReading::Exists => {

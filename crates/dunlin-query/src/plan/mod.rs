@@ -23,7 +23,7 @@ use dunlin_core::{
 };
 use dunlin_segment::FilterProbe;
 use field::FieldResolver;
-use node::{BoundField, Node};
+use node::{BoolNode, BoundField, Node};
 use query::extract_time_range;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -57,6 +57,8 @@ pub struct SearchPlan {
     pub(crate) inspected_paths: BTreeMap<String, InspectedPath>,
     /// For [`RequestKind::InspectFields`]: the mapping's rules, and the declared fields that those would type.
     pub(crate) inspected_mapping: Mapping,
+    /// For [`RequestKind::InspectRows`]: the formats that dynamic templates give to the dates at `inspected_paths`.
+    pub(crate) inspected_formats: BTreeMap<String, dunlin_date::DateFormat>,
     /// Of everything but `time_range` that a partial result depends on.
     hash: u128,
     /// If no column is a costly one.
@@ -76,6 +78,8 @@ pub(crate) struct Compiler<'a> {
     limits: Option<(&'a RequestLimits, ReservationPart<'a>)>,
     id_lists: Vec<Vec<String>>,
     mixed_paths: &'a [String],
+    scalar_paths: &'a [String],
+    keyword_paths: &'a [String],
     absent_paths: &'a [String],
     type_conflicts: &'a [(String, TypeConflict)],
     stringless_fields: &'a [StringlessField],
@@ -157,6 +161,8 @@ impl SearchPlan {
             limits: limits.map(|limits| (limits, limits.memory.create_part())),
             id_lists: Vec::new(),
             mixed_paths: &request.mixed_paths,
+            scalar_paths: &request.scalar_paths,
+            keyword_paths: &request.keyword_paths,
             absent_paths: &request.absent_paths,
             type_conflicts: &request.type_conflicts,
             stringless_fields: &request.stringless_fields,
@@ -187,6 +193,12 @@ impl SearchPlan {
             compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, usage)));
         }
         let mut root = compiler.compile_query(&request.query)?;
+        if request.is_deletion && !(request.scalar_paths.is_empty() && request.keyword_paths.is_empty()) {
+            // Other rows decide these lists, which widen a negated clause. A deleted row must also match without them.
+            (compiler.scalar_paths, compiler.keyword_paths, compiler.leaf_count) = (&[], &[], 0);
+            let filter = vec![root, compiler.compile_query(&request.query)?];
+            root = BoolNode { filter, ..BoolNode::default() }.simplify();
+        }
         let uses_bm25 = request.uses_scores() && request.query.uses_bm25();
         compiler.constant_score =
             if request.uses_scores() { root.find_constant_score(uses_bm25) } else { Some(0.0) };
@@ -206,8 +218,14 @@ impl SearchPlan {
         let term_lists: Vec<_> =
             request.collect_zero_count_terms().into_iter().map(compile_term_list).collect::<Result<_>>()?;
 
+        let mut inspected_formats = BTreeMap::new();
         if request.kind == RequestKind::InspectRows {
             compiler.retain_candidate_paths(&request.candidate_paths);
+            for path in compiler.inspected_paths.keys() {
+                if let Some(format) = compiler.resolver.resolve_template_format(path)? {
+                    inspected_formats.insert(path.clone(), format);
+                }
+            }
         }
 
         if request.kind == RequestKind::ListFields {
@@ -251,6 +269,7 @@ impl SearchPlan {
             term_lists,
             inspected_paths: compiler.inspected_paths,
             inspected_mapping,
+            inspected_formats,
             hash: compiler.resolver.hasher.digest128(),
         };
         Ok(Self { row_cost: plan.estimate_row_cost(&|_, _| false), ..plan })

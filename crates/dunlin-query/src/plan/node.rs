@@ -82,6 +82,8 @@ pub(crate) struct PatternFields {
     pub undeclared: Node,
     /// For an undeclared path whose `.keyword` name matches the pattern.
     pub keyword: Node,
+    /// Replaces `keyword` if the pattern ends with `*` and does not match the path itself.
+    pub scalar_keyword: Option<Arc<Node>>,
     /// `keyword` matches nothing that `undeclared` does not.
     pub is_keyword_redundant: bool,
     /// The selected declared fields by the path that they read, each with its name.
@@ -145,12 +147,23 @@ impl PatternFields {
                 .filter(|nodes| !nodes.is_empty() && self.rules.find_field(path).is_none())?;
             nodes.get(&(self.rules.has_keyword_strings(path), self.rules.find_value_options(path)))
         };
+        let scalar_keyword = self
+            .scalar_keyword
+            .as_ref()
+            .filter(|_| super::pattern::selects_scalar_texts(&self.pattern, path));
         let path_node = self.mixed_nodes.get(path).or_else(find_option_node);
         if let Some(index) = self.rules.find_template_index(path) {
             for (suffix, node) in &self.template_nodes[index] {
                 let name = [path, suffix].concat();
                 if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
-                    let node = path_node.filter(|_| suffix.is_empty()).unwrap_or(node);
+                    let has_default_keyword =
+                        self.rules.rules[index].effect == dunlin_core::RuleEffect::TextStrings;
+                    let node = if suffix.is_empty() {
+                        path_node
+                    } else {
+                        scalar_keyword.filter(|_| has_default_keyword)
+                    }
+                    .unwrap_or(node);
                     output.push((BoundField { name: (path, suffix), source }, node));
                 }
             }
@@ -166,7 +179,10 @@ impl PatternFields {
         if !(is_selected && self.is_keyword_redundant) {
             let name = [path, KEYWORD_SUFFIX].concat();
             if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
-                output.push((BoundField { name: (path, KEYWORD_SUFFIX), source }, &self.keyword));
+                output.push((
+                    BoundField { name: (path, KEYWORD_SUFFIX), source },
+                    scalar_keyword.map_or(&self.keyword, Arc::as_ref),
+                ));
             }
         }
     }

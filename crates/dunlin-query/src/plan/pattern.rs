@@ -13,6 +13,9 @@ use super::node::{Node, PatternFields, SelectedFields};
 use crate::conversion::Conversion;
 use crate::*;
 
+/// A pattern is compiled for each pair of a template for dates and another template.
+const MAX_DATE_TEMPLATE_COUNT: usize = 64;
+
 /// One predicate, compiled once for each class of field.
 type ClassNodes = Vec<(FieldClass, Arc<Node>)>;
 
@@ -154,11 +157,20 @@ impl Compiler<'_> {
                     .push((name.clone(), self.compile_shared(predicate, class, &mut nodes)?));
             }
         }
-        let is_relevant =
-            |rule: &&PathRule| rule.effect != RuleEffect::DefaultFields && may_overlap(pattern, rule);
+        // `ValueOptions::date_template` counts all templates for dates.
+        let is_relevant = |rule: &&PathRule| {
+            matches!(rule.effect, RuleEffect::Dates(_))
+                || rule.effect != RuleEffect::DefaultFields && may_overlap(pattern, rule)
+        };
         let rules: Vec<_> = mapping.rules.iter().filter(is_relevant).cloned().collect();
         rules.hash(&mut self.resolver.hasher);
         let rules = Mapping { rules, ..Mapping::default() };
+        if rules.list_date_templates().count() > MAX_DATE_TEMPLATE_COUNT {
+            return Err(dunlin_core::format_error!(
+                LimitExceeded,
+                "a field pattern supports at most {MAX_DATE_TEMPLATE_COUNT} dynamic templates for dates"
+            ));
+        }
         let mut template_nodes: Vec<Vec<(String, Arc<Node>)>> = Vec::new();
         let mut option_nodes = HashMap::default();
         let (options, other_options) = rules.list_template_options(None);
@@ -188,6 +200,9 @@ impl Compiler<'_> {
                 false,
             )?,
             keyword: self.compile_counted(predicate, &select_keyword_class(pattern), false)?,
+            scalar_keyword: may_end_in_keyword_suffix(pattern)
+                .then(|| self.compile_shared(predicate, FieldClass::Typed(KEYWORD), &mut nodes))
+                .transpose()?,
             is_keyword_redundant: super::predicate::is_implied_by_tokens(predicate)?,
             declared,
             rules,
@@ -200,12 +215,19 @@ impl Compiler<'_> {
     }
 }
 
-/// Whether a `.keyword` that `pattern` selects holds the text of values that are no strings. A pattern that ends with `*`
-/// selects those values under the path's own name.
-pub fn selects_scalar_texts(pattern: &str) -> bool {
-    !pattern.ends_with('*')
+/// Whether the `.keyword` of `path`, which `pattern` selects, holds the text of values that are no strings. A pattern that
+/// ends with `*` and matches `path` selects those values under the path's own name.
+pub fn selects_scalar_texts(pattern: &str, path: &str) -> bool {
+    !pattern.ends_with('*') || !matches_wildcard(pattern, path)
+}
+
+/// Whether `pattern` ends with `*`, and may match the `.keyword` of a path that it does not match.
+fn may_end_in_keyword_suffix(pattern: &str) -> bool {
+    let literal = pattern.trim_end_matches('*').rsplit('*').next().unwrap_or_default();
+    let last_part = &literal[literal.rfind('.').unwrap_or(0)..];
+    pattern.ends_with('*') && !last_part.is_empty() && KEYWORD_SUFFIX.contains(last_part)
 }
 
 fn select_keyword_class(pattern: &str) -> FieldClass {
-    FieldClass::Typed(if selects_scalar_texts(pattern) { KEYWORD } else { Conversion::Strings })
+    FieldClass::Typed(if pattern.ends_with('*') { Conversion::Strings } else { KEYWORD })
 }

@@ -550,6 +550,53 @@ pub(super) fn compile_mixed_range(predicate: &Predicate, class: &FieldClass) -> 
     }
 }
 
+/// `node` is `predicate`, compiled for an undeclared field. The result compares that field's dates as `template` does.
+pub(super) fn apply_date_template(node: Node, predicate: &Predicate, template: Conversion) -> Node {
+    let is_date = |literal: &Literal| !is_plain_number(literal) && template.read_time_range(literal).is_ok();
+    let ranges = match predicate {
+        Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, .. }) => return node,
+        Predicate::Match(MatchOptions { comparison: Some(range), .. }) => {
+            return apply_date_template(node, range, template);
+        }
+        Predicate::Range { lower, upper } if lower.iter().chain(upper).any(|bound| is_date(&bound.value)) => {
+            Vec::from_iter(read_range(&template, lower, upper).ok())
+        }
+        _ => {
+            let literals =
+                list_equal_values(predicate).unwrap_or_default().iter().filter(|literal| is_date(literal));
+            literals.filter_map(|literal| read_equal_range(&template, literal).ok()).collect()
+        }
+    };
+    if ranges.is_empty() {
+        return node;
+    }
+    let [dates, strings] =
+        [Conversion::IsoDates, Conversion::NonDateStrings].map(|conversion| match &template {
+            Conversion::Date { format: Some(format), .. } => {
+                Conversion::Formatted(Box::new(conversion), format.clone())
+            }
+            _ => conversion,
+        });
+    let other_values = Node::create_union(vec![
+        Leaf::Pattern(strings, TermMatcher::from_prefix("")).into(),
+        Leaf::Exists(Conversion::Scalars).into(),
+    ]);
+    let only_dates = Node::from(Leaf::Exists(dates.clone())).subtract_node(other_values);
+    Node::create_union(vec![node.subtract_node(only_dates), create_values_node(&dates, ranges)])
+}
+
+/// Those of [`list_equal_values`] that an undeclared field compares as dates.
+pub(super) fn list_equal_dates(predicate: &Predicate, is_named: bool) -> impl Iterator<Item = &Literal> {
+    // Testing dates reads whole string columns, which a search of every field for a numeric identifier must not do.
+    let is_epoch_term = move |number: Value| {
+        (is_named || matches!(predicate, Predicate::Term { .. } | Predicate::Terms(_)))
+            && number.to_f64().is_some_and(|number| EPOCH_TERM_MAGNITUDES.contains(&number.abs()))
+    };
+    list_equal_values(predicate).unwrap_or_default().iter().filter(move |literal| {
+        literal.time_range.is_some() && Value::parse_number(&literal.text).is_none_or(is_epoch_term)
+    })
+}
+
 fn compile_undeclared(
     predicate: &Predicate,
     has_keyword_strings: bool,
@@ -622,19 +669,8 @@ fn compile_undeclared(
             },
         };
     }
-    let literals = list_equal_values(predicate).unwrap_or_default();
-    // Testing dates reads whole string columns, which a search of every field for a numeric identifier must not do.
-    let is_epoch_term = |number: Value| {
-        (is_named || matches!(predicate, Predicate::Term { .. } | Predicate::Terms(_)))
-            && number.to_f64().is_some_and(|number| EPOCH_TERM_MAGNITUDES.contains(&number.abs()))
-    };
-    let date_ranges: Vec<ValueRange> = literals
-        .iter()
-        .filter(|literal| {
-            !has_text_dates
-                && literal.time_range.is_some()
-                && Value::parse_number(&literal.text).is_none_or(is_epoch_term)
-        })
+    let date_ranges: Vec<ValueRange> = list_equal_dates(predicate, is_named)
+        .filter(|_| !has_text_dates)
         .map(|literal| read_equal_range(&Conversion::IsoDates, literal))
         .collect::<Result<_>>()?;
     let mut text = compile_strings()?;

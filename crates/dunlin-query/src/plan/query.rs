@@ -101,10 +101,16 @@ impl Compiler<'_> {
         class: &FieldClass,
         is_lenient: bool,
     ) -> Result<Node> {
-        let node = match compile_predicate(predicate, class) {
+        let mut node = match compile_predicate(predicate, class) {
             Err(error) if is_lenient && error.kind == ErrorKind::InvalidArgument => Node::None,
             result => result?,
         };
+        if let FieldClass::Undeclared { options, .. } = class
+            && !options.has_text_dates
+            && let Some(template) = self.resolver.resolve_date_template(options)?
+        {
+            node = super::predicate::apply_date_template(node, predicate, template);
+        }
         // Several leaves of one clause test the different types of an undeclared field.
         let mut automaton_bytes = 0;
         node.visit_positive_leaves(&mut |leaf| {
@@ -223,7 +229,7 @@ impl Compiler<'_> {
                 let node = self.compile_counted(predicate, &class, is_lenient)?;
                 let node = match (&source, &class) {
                     (Source::Columns(path), FieldClass::Undeclared { .. }) => {
-                        self.adapt_to_mixed_field(path, predicate, &class, node)?
+                        self.adapt_to_mixed_field(path, predicate, &class, node, is_lenient)?
                     }
                     (Source::IndexName, _) => self.add_index_patterns(predicate, &class, node)?,
                     _ => node,
@@ -241,7 +247,7 @@ impl Compiler<'_> {
             let mut children = self.select_pattern(&format!("{pattern}.*"), predicate)?;
             // The field's own `.keyword` and multi-fields would add values that the field ignores.
             if let SelectedFields::Pattern(fields) = &mut children {
-                fields.keyword = Node::None;
+                (fields.keyword, fields.scalar_keyword) = (Node::None, None);
                 fields.declared.remove(pattern);
                 fields.declared_names.insert(pattern.to_owned());
             }

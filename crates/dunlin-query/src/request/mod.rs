@@ -47,6 +47,10 @@ pub struct SearchRequest {
     pub statistics: Option<ScoringStatistics>,
     /// The undeclared fields in which quoted numbers and booleans equal plain ones. See [`crate::FieldInspection`].
     pub mixed_paths: Vec<String>,
+    /// Those of `mixed_paths` that have no words, ascending. A lenient query does not match their values in a longer text.
+    pub scalar_paths: Vec<String>,
+    /// The undeclared keyword fields that have words, ascending. A test of equality compares their dates as text.
+    pub keyword_paths: Vec<String>,
     /// The undeclared names in [`FragmentScope::TextOrClause`] clauses that no live row in the time range has.
     pub absent_paths: Vec<String>,
     /// The paths that [`RequestKind::InspectRows`] or [`RequestKind::ListFields`] reads.
@@ -191,6 +195,8 @@ impl Default for SearchRequest {
             aggregations: Vec::new(),
             statistics: None,
             mixed_paths: Vec::new(),
+            scalar_paths: Vec::new(),
+            keyword_paths: Vec::new(),
             absent_paths: Vec::new(),
             candidate_paths: Vec::new(),
             stringless_fields: Vec::new(),

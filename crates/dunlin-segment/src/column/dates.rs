@@ -39,6 +39,22 @@ impl<'a> StringColumn<'a> {
 }
 
 impl OrderedDates<'_> {
+    /// Whether a hyphen follows the day of any entry, as in `2026-01-02-13`. It takes one binary search for each day.
+    pub fn has_hyphen_after_day(&self) -> bool {
+        let get_prefix = |ordinal| self.0.get(ordinal).first_chunk::<11>();
+        let mut start = 0;
+        while start < self.0.len() {
+            start = match get_prefix(start) {
+                Some([.., b'-']) => return true,
+                None => start + 1,
+                prefix => {
+                    find_partition_point(start + 1..self.0.len(), |ordinal| get_prefix(ordinal) == prefix)
+                }
+            };
+        }
+        false
+    }
+
     /// The start of the second of an entry.
     pub fn get_second_start(&self, ordinal: u32) -> Option<Timestamp> {
         parse_second(self.0.get(ordinal))?.checked_mul(NANOS_PER_SECOND)
