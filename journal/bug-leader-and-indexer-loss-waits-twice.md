@@ -14,3 +14,5 @@
 - **Cost.** Coordinators send five heartbeats a second instead of two.
 - **Tests.** `tests/reproductions/leader_and_indexer_pause_exceeds_4_seconds.py`, `indexer_that_is_silent_for_less_than_its_timeout_during_an_election_keeps_its_shards`,
   `tests/reproductions/leader_and_indexer_loss_waits_twice.py`, `indexer_that_fails_with_the_leader_is_replaced_without_both_timeouts`, and the `owner-and-leader-*` scenarios.
+- **Open.** If that machine loses its peers but keeps the store, searches wait about 6 s: `leader_and_indexer_partition_exceeds_4_seconds.py`. The leader keeps renewing, and reports its isolation after 3 s.
+  Replacing it sooner is the first failed attempt above.

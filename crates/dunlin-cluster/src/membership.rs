@@ -105,6 +105,7 @@ struct LocalState {
     leader: Option<LeaderLocation>,
     /// When the last answered heartbeat was sent, so that a response that waited through a pause counts as old.
     contact_time: Option<MonotonicTime>,
+    contact_start_time: MonotonicTime,
     /// `ASSIGNMENT_LIFETIME` after the last heartbeat that was answered with `is_assignment_current`.
     assignment_deadline: Option<MonotonicTime>,
     expected_shards: Vec<ShardId>,
@@ -194,6 +195,7 @@ impl Membership {
                 has_heartbeat_failed: false,
                 leader: None,
                 contact_time: None,
+                contact_start_time: MonotonicTime::default(),
                 assignment_deadline: None,
                 expected_shards: Vec::new(),
                 departing_shards: Vec::new(),
@@ -276,6 +278,11 @@ impl Membership {
     /// assignment may be stale, and an indexer should keep what it serves but fence nobody.
     pub fn has_leader_contact(&self) -> bool {
         self.link.has_leader_contact()
+    }
+
+    /// Since when [`Self::has_leader_contact`] has held without interruption. `None` if it does not hold.
+    pub fn get_contact_start_time(&self) -> Option<MonotonicTime> {
+        self.has_leader_contact().then(|| self.link.local.lock().contact_start_time)
     }
 
     /// The number of shards that are loaded and served by an indexer that reaches the store, as last reported by
@@ -661,6 +668,9 @@ impl Link {
         };
         record_version.into_iter().for_each(|version| self.lineage.advance_version(version));
         self.apply_updates(known_stamp, updates)?;
+        if !self.has_leader_contact() {
+            self.local.lock().contact_start_time = self.environment.get_monotonic_time();
+        }
         {
             let mut local = self.local.lock();
             (local.response_time, local.has_heartbeat_failed) =

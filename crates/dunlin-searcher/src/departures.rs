@@ -108,8 +108,9 @@ impl DepartureTracker {
         let start_time = (!self.peers.membership.get_state().is_search_tier_complete).then_some(start_time);
         let departure_times = departures.absent_searchers.values().map(|(_, time)| *time);
         // Without a leader no searcher can rejoin, or this node does not learn of it.
-        let is_lost = self.peers.membership.has_leader_contact()
-            && departure_times.chain(start_time).all(|time| now - time >= ABSENCE_TIMEOUT);
+        let Some(contact_time) = self.peers.membership.get_contact_start_time() else { return false };
+        let is_lost =
+            departure_times.chain(start_time).all(|time| now - time.max(contact_time) >= ABSENCE_TIMEOUT);
         if is_lost {
             departures.record_loss(number);
         }

@@ -295,11 +295,23 @@ impl SearchContext {
     }
 
     pub async fn list_open_of_kind(request: &Request<'_>, kind: ContextKind) -> Result<Vec<Self>> {
+        Self::list_of_kind(request, kind, !request.api.membership.get_state().is_search_tier_complete).await
+    }
+
+    /// Includes those whose holders count as lost, since they would work again if one rejoined.
+    pub async fn list_unclosed_of_kind(request: &Request<'_>, kind: ContextKind) -> Result<Vec<Self>> {
+        Self::list_of_kind(request, kind, true).await
+    }
+
+    async fn list_of_kind(
+        request: &Request<'_>,
+        kind: ContextKind,
+        includes_unreachable: bool,
+    ) -> Result<Vec<Self>> {
         let records = list_records(request.api.get_clients()?, &format_namespace(request)).await?;
-        let may_holder_rejoin = !request.api.membership.get_state().is_search_tier_complete;
         let open_records = records.into_iter().filter(|(_, status)| {
             *status == PointInTimeStatus::Open
-                || *status == PointInTimeStatus::Unreachable && may_holder_rejoin
+                || *status == PointInTimeStatus::Unreachable && includes_unreachable
         });
         Ok(open_records.map(|(context, _)| context).filter(|context| context.kind == kind).collect())
     }

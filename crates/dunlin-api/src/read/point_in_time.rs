@@ -73,7 +73,7 @@ pub(crate) async fn serve_closing_of_list(request: &Request<'_>) -> Result<Reply
 }
 
 pub(crate) async fn serve_closing_of_all(request: &Request<'_>) -> Result<Reply> {
-    let contexts = SearchContext::list_open_of_kind(request, ContextKind::PointInTime).await?;
+    let contexts = SearchContext::list_unclosed_of_kind(request, ContextKind::PointInTime).await?;
     close_points_in_time(request, contexts.into_iter().map(|context| context.point_in_time_id).collect())
         .await
 }

@@ -186,7 +186,7 @@ pub(crate) async fn serve_clearing(request: &Request<'_>) -> Result<Reply> {
     let ids = match texts.as_slice() {
         [] => return Err(create_validation_error("no scroll ids specified")),
         _ if is_all => {
-            let contexts = SearchContext::list_open_of_kind(request, ContextKind::Scroll).await?;
+            let contexts = SearchContext::list_unclosed_of_kind(request, ContextKind::Scroll).await?;
             contexts.into_iter().map(|context| context.point_in_time_id).collect()
         }
         _ => texts
