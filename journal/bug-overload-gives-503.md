@@ -13,5 +13,5 @@ Known from the benchmarks and the manual. Each case was reproduced on real proce
   85 other bulks outlasted their client's timeout.
 - **Cost:** those bulks took up to 44 s. A bulk of 128 or more deletes for several shards asks them first. Receiving refused bodies took a quarter of a core in
   [an earlier flood](write-admission.md#overload-of-the-cpu), which was not repeated.
-- **Limits:** a client with a shorter timeout still retries a stored bulk. Past `--max-connections`, a connection can be evicted before its 429.
+- **Limits:** a client with a shorter timeout still retries a stored bulk. Eviction before a 429 has [its own record](bug-evicted-refusal-gets-no-response.md).
 - **Test:** tests/reproductions/overload_gives_503.py and overload_resets_refused_bulk.py, and `partly_applied_write_outlasts_overload_but_not_an_outage`.

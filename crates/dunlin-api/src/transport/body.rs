@@ -17,6 +17,7 @@ use hyper::body::{Body, Incoming};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::body_gate::{BodyGate, GatePermit};
+use super::connections::ConnectionPermit;
 use super::discard::RefusalLimiter;
 
 /// Between these, the bodies get as much as the node's memory budget. The minimum holds the largest body and some others.
@@ -87,12 +88,13 @@ impl BodyReader {
     }
 
     /// `key_budget` keeps one API key from taking the node's whole budget or CPU pool.
-    pub async fn read_body<'a>(
+    pub(super) async fn read_body<'a>(
         &'a self,
         headers: &HeaderMap,
         incoming: &mut Incoming,
         max_length: usize,
         key_budget: Option<&'a KeyBodyBudget>,
+        connection_permit: &ConnectionPermit,
     ) -> Result<RequestBody<'a>> {
         let create_size_error =
             |subject| format_error!(BodyTooLarge, "{subject} exceeds the limit of {max_length} bytes");
@@ -111,7 +113,8 @@ impl BodyReader {
         };
         let mut body = RequestBody::default();
         if max_length == MAX_BODY_BYTES && expected_length > UNBUDGETED_BYTES {
-            body.gate_permit = Some(self.acquire_gate_permit(expected_length, key_budget).await?);
+            body.gate_permit =
+                Some(self.acquire_gate_permit(expected_length, key_budget, connection_permit).await?);
         }
         let start_time = self.environment.get_monotonic_time();
         let budgets = [key_budget.map(|budget| &budget.bytes), Some(&self.budget)];
@@ -169,6 +172,7 @@ impl BodyReader {
         &'a self,
         byte_count: usize,
         key_budget: Option<&'a KeyBodyBudget>,
+        connection_permit: &ConnectionPermit,
     ) -> Result<GatePermit<'a>> {
         let (gate, max_limit, owner) = match key_budget {
             Some(budget) => (&budget.gate, MAX_BODY_BYTES, "API key"),
@@ -181,7 +185,7 @@ impl BodyReader {
         if let Some(permit) = permit.await {
             return Ok(permit);
         }
-        self.refusal_limiter.delay_refusal().await;
+        connection_permit.run_until_evicted(self.refusal_limiter.delay_refusal()).await;
         Err(create_budget_error(owner))
     }
 

@@ -3,16 +3,17 @@
 //! A connection is anonymous until its first authenticated request, since only a request shows whether it is a probe
 //! or which tenant it belongs to. Anonymous connections use only what tenants leave, plus a small reserve.
 //!
-//! Invariants: tenants have at most `max_count` connections, and at most `reserve_size` more are open in all. An
-//! evicted connection is in no group, and its task ends.
+//! Invariants: tenants have at most `max_count` connections, and all groups at most `reserve_size` more. An evicted
+//! connection is in no group. Up to `reserve_size` evicted connections of tenants stay open for their last response.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use dunlin_core::{HashMap, Result, format_error};
 use futures::future::{AbortHandle, AbortRegistration};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 const MAX_RESERVE_SIZE: usize = 1_024;
 /// The oldest connections of a group, among which an idle one is evicted if there is one.
@@ -37,6 +38,7 @@ impl Group {
 struct ConnectionState {
     abort_handle: AbortHandle,
     is_busy: AtomicBool,
+    eviction: SetOnce<()>,
 }
 
 #[derive(Default)]
@@ -45,6 +47,8 @@ struct Groups {
     members: HashMap<Group, BTreeMap<u64, Arc<ConnectionState>>>,
     /// The connections of all tenants.
     admitted_count: usize,
+    /// Tenants' evicted connections that are still open, in the order of eviction.
+    closing_connections: VecDeque<Arc<ConnectionState>>,
     next_number: u64,
 }
 
@@ -72,18 +76,26 @@ impl Groups {
         Some(state)
     }
 
-    fn evict_member(&mut self, group: Group) -> Option<()> {
+    fn evict_member(&mut self, group: Group) -> Option<Arc<ConnectionState>> {
         let candidates = self.members.get(&group)?.iter().take(EVICTION_CANDIDATE_COUNT);
         let (&number, _) = candidates.min_by_key(|(_, state)| state.is_busy.load(Ordering::Relaxed))?;
-        self.remove_member(group, number).map(|state| state.abort_handle.abort())
+        let state = self.remove_member(group, number)?;
+        let _ = state.eviction.set(());
+        Some(state)
     }
 
     /// Evicts a connection of the largest group, if that has over twice as many as `group` will. The margin keeps
     /// tenants of similar size from evicting each other's connections in turn.
-    fn evict_for_group(&mut self, group: Group) -> Option<()> {
+    fn evict_for_group(&mut self, group: Group, max_closing_count: usize) -> Option<()> {
         let admitted_groups = self.members.iter().filter(|(group, _)| group.is_admitted());
         let (&largest_group, members) = admitted_groups.max_by_key(|(_, members)| members.len())?;
-        (members.len() > 2 * (self.count_members(group) + 1)).then(|| self.evict_member(largest_group))?
+        let state = (members.len() > 2 * (self.count_members(group) + 1))
+            .then(|| self.evict_member(largest_group))??;
+        self.closing_connections.push_back(state);
+        if self.closing_connections.len() > max_closing_count {
+            self.closing_connections.pop_front()?.abort_handle.abort();
+        }
+        Some(())
     }
 }
 
@@ -112,16 +124,24 @@ impl ConnectionTable {
         self.groups.lock().count_connections() >= self.max_count + self.reserve_size
     }
 
-    /// The registration is aborted when the connection is evicted.
+    /// The registration is aborted when the connection must close at once.
     pub fn add_connection(self: &Arc<Self>) -> (ConnectionPermit, AbortRegistration) {
         let (abort_handle, registration) = AbortHandle::new_pair();
-        let state = Arc::new(ConnectionState { abort_handle, is_busy: AtomicBool::new(false) });
+        let state = Arc::new(ConnectionState {
+            abort_handle,
+            is_busy: AtomicBool::new(false),
+            eviction: SetOnce::new(),
+        });
         let mut groups = self.groups.lock();
         let group = Group::Anonymous;
         if groups.count_connections() >= self.max_count + self.reserve_size {
             // Thus silent connections evict no request with a valid key, and invented keys evict no probe.
             let has_more_unverified = groups.count_members(Group::Unverified) > groups.count_members(group);
-            groups.evict_member(if has_more_unverified { Group::Unverified } else { group });
+            if let Some(evicted) =
+                groups.evict_member(if has_more_unverified { Group::Unverified } else { group })
+            {
+                evicted.abort_handle.abort();
+            }
         }
         groups.next_number += 1;
         let number = groups.next_number;
@@ -135,6 +155,19 @@ impl ConnectionPermit {
     pub fn is_in_reserve(&self) -> bool {
         !self.group.lock().is_admitted()
             && self.table.groups.lock().count_connections() > self.table.max_count
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.state.eviction.initialized()
+    }
+
+    /// Returns when `future` completes or the connection is evicted.
+    pub async fn run_until_evicted(&self, future: impl Future) {
+        tokio::select! {
+            biased;
+            _ = self.state.eviction.wait() => {}
+            _ = future => {}
+        }
     }
 
     pub fn set_busy(&self, is_busy: bool) {
@@ -174,7 +207,7 @@ impl ConnectionPermit {
         let mut groups = self.table.groups.lock();
         let is_admitted = group.is_admitted()
             || groups.admitted_count < max_count
-            || groups.evict_for_group(new_group).is_some();
+            || groups.evict_for_group(new_group, self.table.reserve_size).is_some();
         let Some(state) = is_admitted.then(|| groups.remove_member(*group, self.number)).flatten() else {
             let tenant_count = groups.count_members(new_group);
             return Err(format_error!(
@@ -190,7 +223,10 @@ impl ConnectionPermit {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        self.table.groups.lock().remove_member(*self.group.get_mut(), self.number);
+        let mut groups = self.table.groups.lock();
+        if groups.remove_member(*self.group.get_mut(), self.number).is_none() {
+            groups.closing_connections.retain(|state| !Arc::ptr_eq(state, &self.state));
+        }
     }
 }
 
@@ -199,7 +235,7 @@ mod tests {
     use super::*;
 
     fn list_evicted_indexes(permits: &[ConnectionPermit]) -> Vec<usize> {
-        (0..permits.len()).filter(|&index| permits[index].state.abort_handle.is_aborted()).collect()
+        (0..permits.len()).filter(|&index| permits[index].is_evicted()).collect()
     }
 
     #[test]
@@ -213,10 +249,17 @@ mod tests {
         let add_second = || Some(table.add_connection().0).filter(|permit| permit.assign_tenant(2).is_ok());
         let second_permits: Vec<_> = std::iter::from_fn(add_second).collect();
         assert_eq!((second_permits.len(), list_evicted_indexes(&first_permits)), (4, vec![1, 2, 3, 4]));
-        assert_eq!(list_evicted_indexes(&add_connections(5)), [0, 1]);
+        let list_aborted_indexes = |permits: &[ConnectionPermit]| {
+            Vec::from_iter((0..permits.len()).filter(|&index| permits[index].state.abort_handle.is_aborted()))
+        };
+        assert_eq!(list_aborted_indexes(&first_permits), [1]);
+        assert_eq!(list_aborted_indexes(&add_connections(5)), [0, 1]);
         drop((first_permits, second_permits));
         let groups = table.groups.lock();
-        assert_eq!((groups.admitted_count, groups.members.len()), (0, 0));
+        assert_eq!(
+            (groups.admitted_count, groups.members.len(), groups.closing_connections.len()),
+            (0, 0, 0)
+        );
     }
 
     #[test]

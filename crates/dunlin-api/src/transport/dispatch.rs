@@ -86,6 +86,7 @@ impl Api {
             || self.membership.is_slow()
             || self.membership.is_cut_off()
             || connection.permit.is_in_reserve()
+            || connection.permit.is_evicted()
             || Instant::now() >= connection.expiry_time;
         reply.into_response(closes_connection)
     }
@@ -155,7 +156,7 @@ impl Api {
         let delay_refusal = async |error: &Error| {
             if principal.key_id.is_some() {
                 let end_time = start_time + compute_refusal_delay(error, announced_length);
-                tokio::time::sleep_until(end_time.into()).await;
+                connection.permit.run_until_evicted(tokio::time::sleep_until(end_time.into())).await;
             }
         };
         let read_body = async {
@@ -164,7 +165,10 @@ impl Api {
                 principal.admit_query_body(length).await?;
             }
             let budget = principal.get_body_budget();
-            let body = self.body_reader.read_body(&head.headers, incoming, max_body_bytes, budget).await?;
+            let body = self
+                .body_reader
+                .read_body(&head.headers, incoming, max_body_bytes, budget, &connection.permit)
+                .await?;
             if is_query && length.is_none() {
                 principal.admit_query_body(Some(body.bytes.len() as u64)).await?;
             }
@@ -238,10 +242,9 @@ impl Api {
                     // The read has ended, so its connection is evicted before one with a request in progress.
                     connection.permit.set_busy(false);
                     let min_delay = compute_refusal_delay(&error, announced_length);
-                    principal
-                        .get_refusal_pacer()
-                        .delay_refusal(&self.environment, min_delay, start_time.elapsed())
-                        .await;
+                    let pacer = principal.get_refusal_pacer();
+                    let delay = pacer.delay_refusal(&self.environment, min_delay, start_time.elapsed());
+                    connection.permit.run_until_evicted(delay).await;
                 } else {
                     Box::pin(delay_refusal(&error)).await;
                 }

@@ -195,7 +195,7 @@ async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_recei
     stop_sender.closed().await;
 }
 
-/// Once `stop_receiver` is true, returns once the request in progress has been answered.
+/// Once `stop_receiver` is true or `permit` is evicted, returns once the request in progress has been answered.
 async fn serve_connection(
     api: Arc<Api>,
     mut stream: TcpStream,
@@ -260,8 +260,9 @@ async fn serve_requests(
     let stream = TokioIo::new(EscapingStream::new(&stream));
     let mut server = std::pin::pin!(builder.serve_connection(stream, service));
     tokio::select! {
+        biased;
         _ = &mut server => return Some(connection.clone()),
-        _ = stop_receiver.wait_for(|&is_stopping| is_stopping) => {}
+        () = connection.permit.run_until_evicted(stop_receiver.wait_for(|&is_stopping| is_stopping)) => {}
     }
     server.as_mut().graceful_shutdown();
     let _ = server.await;
