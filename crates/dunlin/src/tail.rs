@@ -15,7 +15,9 @@ use clap::Args;
 use serde_json::{Value, json};
 
 use crate::client::{ClusterArguments, ClusterClient};
-use crate::search::{Hit, QueryArguments, format_cursor, parse_time_bound};
+use crate::search::{
+    Hit, HitWriter, MAX_PAGE_BYTES, QueryArguments, compute_next_page_size, format_cursor, parse_time_bound,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PAGE_SIZE: usize = 5_000;
@@ -47,6 +49,8 @@ pub struct TailArguments {
 struct BucketProgress {
     /// 0 forces a read, since the histogram has no empty bucket.
     line_count: u64,
+    /// `None` before the first page.
+    next_page_size: Option<usize>,
     /// By index and shard.
     highest_doc_values: HashMap<(String, i128), i128>,
 }
@@ -68,39 +72,50 @@ impl BucketProgress {
         self.highest_doc_values.get(&(hit.index.clone(), get_shard(hit))) >= Some(&hit.sort.0)
     }
 
-    /// Reads the bucket that starts at `bucket_key`, and returns its new lines, oldest first.
-    async fn fetch_new_hits(
+    /// Reads the bucket that starts at `bucket_key`, and writes its new lines in sorted batches of `MAX_PAGE_BYTES`.
+    async fn write_new_hits(
         &mut self,
         client: &ClusterClient,
         selection: &QueryArguments,
         poll_start_milliseconds: i64,
         bucket_key: i64,
-    ) -> Result<Vec<Hit>> {
+        writer: &mut HitWriter,
+    ) -> Result<()> {
         // The query's time range decides which fields are mixed, so it is that of the poll.
         let mut request = create_doc_order_request(selection, json!({"gte": poll_start_milliseconds}));
         let bounds =
             json!({"gte": bucket_key, "lt": bucket_key + BUCKET_MILLISECONDS, "format": "epoch_millis"});
         request["post_filter"] = json!({"range": {"@timestamp": bounds}});
-        request["size"] = PAGE_SIZE.into();
-        let mut new_hits = Vec::new();
+        let (mut new_hits, mut new_hit_bytes) = (Vec::new(), 0);
+        let mut write_batch = |mut hits: Vec<Hit>| {
+            hits.sort_unstable_by_key(|hit| hit.sort);
+            writer.write_hits(&hits)
+        };
         self.line_count = 0;
         loop {
-            let hits = selection.send_search(client, SEARCH_PARAMETERS, &request).await?.hits.hits;
-            let cursor = hits.last().filter(|_| hits.len() == PAGE_SIZE).map(|hit| format_cursor(hit.sort));
+            request["size"] = self.next_page_size.unwrap_or(PAGE_SIZE).into();
+            let hits = selection.fetch_page(client, SEARCH_PARAMETERS, &mut request).await?.hits.hits;
+            let cursor =
+                hits.last().filter(|_| request["size"] == hits.len()).map(|hit| format_cursor(hit.sort));
+            self.next_page_size = Some(compute_next_page_size(&hits, PAGE_SIZE));
             self.line_count += hits.len() as u64;
             for mut hit in hits {
                 if !self.is_printed(&hit) {
                     self.highest_doc_values.insert((hit.index.clone(), get_shard(&hit)), hit.sort.0);
                     // The sort values in the order that `print_hits` expects.
                     hit.sort = (hit.sort.1, hit.sort.0);
+                    new_hit_bytes += hit.count_bytes();
                     new_hits.push(hit);
+                    if new_hit_bytes >= MAX_PAGE_BYTES {
+                        write_batch(std::mem::take(&mut new_hits))?;
+                        new_hit_bytes = 0;
+                    }
                 }
             }
             let Some(cursor) = cursor else { break };
             request["search_after"] = cursor;
         }
-        new_hits.sort_unstable_by_key(|hit| hit.sort);
-        Ok(new_hits)
+        Ok(write_batch(new_hits)?)
     }
 }
 
@@ -183,8 +198,7 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
             if progress.line_count == line_count {
                 continue;
             }
-            writer
-                .write_hits(&progress.fetch_new_hits(&client, selection, start_milliseconds, key).await?)?;
+            progress.write_new_hits(&client, selection, start_milliseconds, key, &mut writer).await?;
         }
         if buckets.len() > MAX_BUCKET_COUNT && start_milliseconds == arguments.since {
             eprintln!(

@@ -14,13 +14,13 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use self::csv::CsvWriter;
-pub use self::output::ignore_broken_pipe;
-use self::output::{HitWriter, OutputFormat};
+use self::output::OutputFormat;
+pub use self::output::{HitWriter, ignore_broken_pipe};
 use self::point_in_time::PointInTime;
 use crate::client::{ClusterArguments, ClusterClient, OversizedResponse, parse_index_expression};
 
 const PAGE_SIZE: usize = 2_000;
-const MAX_PAGE_BYTES: usize = 64 << 20;
+pub const MAX_PAGE_BYTES: usize = 64 << 20;
 
 #[derive(Args, Debug)]
 pub struct QueryArguments {
@@ -139,6 +139,16 @@ impl QueryArguments {
         client.post_json(&[self.index.as_str(), "_search"], parameters, request.to_string()).await
     }
 
+    /// May lower the `size` of `request`.
+    pub async fn fetch_page(
+        &self,
+        client: &ClusterClient,
+        parameters: &str,
+        request: &mut Value,
+    ) -> Result<SearchResponse> {
+        fetch_page(client, &[&self.index, "_search"], parameters, request).await
+    }
+
     pub fn create_writer(&self) -> HitWriter {
         HitWriter::new(if self.json { OutputFormat::Json } else { OutputFormat::Text })
     }
@@ -157,6 +167,18 @@ impl SearchArguments {
     fn has_next_page(&self, request: &Value, page_length: usize, hit_count: usize) -> bool {
         request["size"] == page_length && hit_count < self.get_limit()
     }
+}
+
+impl Hit {
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.index.len() + self.source.get().len()
+    }
+}
+
+/// The number of hits like those of `page` that take half of `MAX_PAGE_BYTES`.
+pub fn compute_next_page_size(page: &[Hit], max_page_size: usize) -> usize {
+    let page_size = (MAX_PAGE_BYTES / 2 * page.len()).checked_div(page.iter().map(Hit::count_bytes).sum());
+    page_size.unwrap_or(max_page_size).clamp(1, max_page_size)
 }
 
 /// Lowers the `size` of `request` until the response has at most `MAX_PAGE_BYTES`, or one hit.
@@ -194,7 +216,7 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
 
     // Opening a point in time is slower than a search, and a result of one request needs none.
     let SearchResponse { hits: Hits { mut total, mut hits }, shards, .. } =
-        fetch_page(&client, &[&selection.index, "_search"], "wait_for_writes=true", &mut request).await?;
+        selection.fetch_page(&client, "wait_for_writes=true", &mut request).await?;
     if shards["total"] == 0 {
         eprintln!("note: no index matches --index [{}]", selection.index);
     }
@@ -224,8 +246,7 @@ async fn write_pages(
     let (mut hits, mut hit_count) = (Vec::new(), 0);
     loop {
         hit_count += page.len();
-        let source_bytes: usize = page.iter().map(|hit| hit.source.get().len()).sum();
-        let next_page_size = (MAX_PAGE_BYTES / 2 * page.len() / source_bytes.max(1)).clamp(1, PAGE_SIZE);
+        let next_page_size = compute_next_page_size(&page, PAGE_SIZE);
         let cursor = page
             .last()
             .filter(|_| arguments.has_next_page(&request, page.len(), hit_count))
