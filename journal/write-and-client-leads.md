@@ -26,9 +26,12 @@ Independent models' tests left these without a script.
 | An indented JSON line | [bug-ingest-splits-event-at-indented-json.md](bug-ingest-splits-event-at-indented-json.md) |
 | `--year` with a late December line | [bug-ingest-year-advances-after-late-line.md](bug-ingest-year-advances-after-late-line.md) |
 | A get with `version=0` | [bug-get-accepts-version-zero.md](bug-get-accepts-version-zero.md) |
+| An overwrite that 0.1.0 stored outside the id window | [bug-upgrade-reverses-overwrite.md](bug-upgrade-reverses-overwrite.md) |
+| The memory of `dunlin tail` | [bug-tail-holds-large-pages.md](bug-tail-holds-large-pages.md) |
 
 ## Tried, and did not occur
 
+- 0.2.0 and 0.3.0 stored an overwrite outside the id window as one row, which a get and an update read after the upgrade.
 - `--year` on a chronological file from December to February gave the right years.
 - An indexer with 512 MiB under 80 MiB bulks from 8 peers peaked at 287 to 450 MiB in nine runs. One of their 312 bulks got a 503, whose reason was not recorded.
 - No bulk with a 429 had updated a document in three runs of `random_updates_time_out.py`.
@@ -36,4 +39,3 @@ Independent models' tests left these without a script.
 ## Not tried
 
 - Filebeat, Fluent Bit, Vector, the Collector and the Java, Go and Ruby clients.
-- The memory of `dunlin tail` with documents of 1 MiB.

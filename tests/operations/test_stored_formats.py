@@ -55,6 +55,24 @@ def test_opens_and_extends_the_stored_bucket(path: Path, tmp_path: Path) -> None
             assert cluster.stop_nodes(nodes) == [0, 0]
 
 
+def test_overwrite_outside_the_id_window_survives_the_upgrade(tmp_path: Path) -> None:
+    """0.1.0 stored `{"n": 0}` and then `{"n": 1}` for each id, as two rows. See journal/bug-upgrade-reverses-overwrite.md."""
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/overwritten-ids-v1.zip")
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        cluster.start_nodes("coordinator")
+        # Each pass reads the head that the previous one committed.
+        for document_id in ["logged", "committed", "versioned"]:
+            nodes = cluster.start_nodes("indexer", "searcher")
+            client = cluster.create_client(nodes[1])
+            client.wait_for_success("GET /logs/_count")
+            assert client.fetch_json(f"GET /logs/_count?q=_id:{document_id}")["count"] == 2
+            assert client.fetch_json(f"GET /logs/_source/{document_id}") == {"n": 1}
+            client.fetch_json(f"POST /logs/_update/{document_id}", {"doc": {"m": 1}})
+            assert client.fetch_json(f"GET /logs/_source/{document_id}") == {"n": 1, "m": 1}
+            assert cluster.stop_nodes(nodes) == [0, 0]
+
+
 def raise_version(content: bytes, magic: bytes) -> bytes:
     """Changes the first record of an object, which may follow its length, if it has `magic`."""
     start = content[:8].find(magic)

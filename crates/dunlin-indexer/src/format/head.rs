@@ -19,8 +19,9 @@ use super::entry::Change;
 use super::redundancy::{add_redundancy, select_record};
 
 /// Raise the version with that of any object that a head can reference, so that earlier releases refuse the shard.
-const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 4 };
-/// Version 1 lacks `ownership_lease`, which version 2 appends. Version 4 appends `arrival_history`.
+const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 5 };
+/// Version 1 lacks `ownership_lease`, which version 2 appends. Version 4 appends `arrival_history`, and version 5
+/// `pre_upgrade_epoch`.
 const VERSION_1_OWNERSHIP_LEASE: Duration = Duration::from_secs(1);
 const CONCURRENT_READ_COUNT: usize = 64;
 
@@ -58,11 +59,19 @@ pub(crate) struct Head {
     pub ownership_lease: Duration,
     #[serde(skip)]
     pub arrival_history: ArrivalHistory,
+    /// The last epoch with a head before version 4, or 0. Its owners returned the newest of an id's rows.
+    #[serde(skip)]
+    pub pre_upgrade_epoch: Epoch,
 }
 
 impl Head {
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        let record = HEAD_FORMAT.encode_record(&(self, self.ownership_lease, &self.arrival_history))?;
+        let record = HEAD_FORMAT.encode_record(&(
+            self,
+            self.ownership_lease,
+            &self.arrival_history,
+            self.pre_upgrade_epoch,
+        ))?;
         Ok(add_redundancy(self.shard, record).into())
     }
 
@@ -71,19 +80,27 @@ impl Head {
         let Some(bytes) = bytes else { return Ok(Self { shard, ..Self::default() }) };
         let (key, (bytes, _)) = (layout::format_head_key(shard), select_record(shard, bytes));
         let decoded = HEAD_FORMAT.decode_record(bytes).or_else(|error| {
+            if let Ok((head, ownership_lease, arrival_history)) =
+                (RecordFormat { version: 4, ..HEAD_FORMAT }).decode_record(bytes)
+            {
+                return Ok((head, ownership_lease, arrival_history, Epoch(0)));
+            }
             let decode_version_1 = |_| {
                 let head = RecordFormat { version: 1, ..HEAD_FORMAT }.decode_record(bytes);
                 head.map(|head| (head, VERSION_1_OWNERSHIP_LEASE))
             };
             let decoded = RecordFormat { version: 3, ..HEAD_FORMAT }.decode_compatible_record(2, bytes);
             let decoded = decoded.or_else(decode_version_1).map_err(|_| error.add_context(&key));
-            decoded.map(|(head, ownership_lease)| (head, ownership_lease, ArrivalHistory::default()))
+            decoded.map(|(head, ownership_lease): (Self, _)| {
+                let pre_upgrade_epoch = head.epoch;
+                (head, ownership_lease, ArrivalHistory::default(), pre_upgrade_epoch)
+            })
         });
-        let (head, ownership_lease, arrival_history): (Self, _, _) = decoded?;
+        let (head, ownership_lease, arrival_history, pre_upgrade_epoch): (Self, _, _, _) = decoded?;
         if head.shard != shard {
             return Err(format_error!(Corrupt, "{key} holds the head of shard {}", head.shard));
         }
-        Ok(Self { ownership_lease, arrival_history, ..head })
+        Ok(Self { ownership_lease, arrival_history, pre_upgrade_epoch, ..head })
     }
 }
 

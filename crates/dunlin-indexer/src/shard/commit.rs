@@ -359,11 +359,13 @@ impl Shard {
         let stream =
             StreamReference { stream: self.log.get_stream_id(), epoch: self.epoch, start: replay_start };
         let arrival_history = self.state.lock().arrival_history.clone();
+        let pre_upgrade_epoch = self.state.lock().pre_upgrade_epoch;
         let head = Head {
             shard: self.id,
             swap_count: committer.swap_count + 1,
             ownership_lease: dunlin_core::limits::OWNERSHIP_LEASE,
             arrival_history,
+            pre_upgrade_epoch,
             writer: node.membership.get_node_id(),
             epoch: self.epoch,
             streams: vec![stream],

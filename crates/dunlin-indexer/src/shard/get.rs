@@ -29,7 +29,7 @@ fn find_documents(
             return Ok(Err(create_deleted_index_error(uuid)));
         }
         let Some(index) = state.indexes.get(&uuid) else { return Ok(Ok(None)) };
-        let row = lookups.find_document(index, id)?;
+        let row = lookups.find_document(index, id, state.pre_upgrade_epoch)?;
         if let Some(row) = row.as_ref().filter(|_| lookups.needs_sources) {
             source_bytes += row.source.len();
             memory.check_source_bytes(source_bytes)?;

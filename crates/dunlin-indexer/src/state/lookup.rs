@@ -38,10 +38,12 @@ pub(crate) struct FoundRow {
 }
 
 /// Of the live `rows` of one id, returns the one that a get reads, with the others in `older_rows`.
-pub(crate) fn select_current_row(mut rows: Vec<FoundRow>) -> Option<FoundRow> {
+pub(crate) fn select_current_row(mut rows: Vec<FoundRow>, pre_upgrade_epoch: Epoch) -> Option<FoundRow> {
     rows.sort_unstable_by_key(|row| row.address.sequence);
-    // A `create` outside an id window adds a row of version 1, which must not hide a stored one.
-    let position = rows.iter().rposition(|row| row.version > 1).unwrap_or(0);
+    // A `create` outside an id window adds a row of version 1, which must not hide a stored one. Up to
+    // `pre_upgrade_epoch` it did, and in 0.1.0 such a row could be an overwrite.
+    let position =
+        rows.iter().rposition(|row| row.version > 1 || row.epoch <= pre_upgrade_epoch).unwrap_or(0);
     let current_row = (!rows.is_empty()).then(|| rows.remove(position))?;
     Some(FoundRow { older_rows: rows, ..current_row })
 }
@@ -170,7 +172,12 @@ impl Lookups {
         id_hashes.or_else(|| scan().cloned().map(IdCheck::Scan)).unwrap_or(IdCheck::None)
     }
 
-    pub(crate) fn find_document(&mut self, index: &Index, id: &str) -> Result<Option<FoundRow>> {
+    pub(crate) fn find_document(
+        &mut self,
+        index: &Index,
+        id: &str,
+        pre_upgrade_epoch: Epoch,
+    ) -> Result<Option<FoundRow>> {
         let generated_id = GeneratedId::decode(id, index.uuid);
         let buffered_row = self.find_buffered_row(index, id, generated_id);
         // A version above 1 follows an exact write, which superseded every row. In an index with its own window,
@@ -185,7 +192,7 @@ impl Lookups {
                 rows.extend(self.find_live_rows(index, live, id)?);
             }
         }
-        Ok(select_current_row(rows))
+        Ok(select_current_row(rows, pre_upgrade_epoch))
     }
 
     /// The segments that may hold `id`, newest first. There are none while a scan of the index is missing.

@@ -96,6 +96,8 @@ impl IndexQueue {
 
 pub(crate) struct ShardState {
     pub epoch: Epoch,
+    /// See [`Head::pre_upgrade_epoch`].
+    pub pre_upgrade_epoch: Epoch,
     pub applied_sequence: SequenceNumber,
     pub committed_sequence: SequenceNumber,
     pub uncommitted_records: VecDeque<UncommittedRecord>,
@@ -143,6 +145,7 @@ impl ShardState {
     pub(crate) fn load(head: &Head, manifest: &Manifest, epoch: Epoch, now: MonotonicTime) -> Self {
         let mut state = Self {
             epoch,
+            pre_upgrade_epoch: head.pre_upgrade_epoch,
             applied_sequence: head.sequence,
             committed_sequence: head.sequence,
             uncommitted_records: VecDeque::new(),

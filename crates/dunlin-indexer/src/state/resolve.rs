@@ -311,7 +311,9 @@ impl<'a> Resolver<'a> {
             return Ok(Document::Absent(Some(version)));
         }
         let Some(index) = self.state.indexes.get(&uuid) else { return Ok(Document::Absent(None)) };
-        let Some(mut row) = self.lookups.find_document(index, id)? else { return Ok(Document::Absent(None)) };
+        let Some(mut row) = self.lookups.find_document(index, id, self.state.pre_upgrade_epoch)? else {
+            return Ok(Document::Absent(None));
+        };
         if self.lookups.needs_sources {
             self.merger.intern_source(row.address.sequence, &mut row.source);
         }
@@ -415,7 +417,7 @@ impl<'a> Resolver<'a> {
         rows.push(FoundRow { older_rows: Vec::new(), ..current_row.clone() });
         let deleted_row =
             rows.remove(rows.iter().position(|row| (row.address.sequence, row.epoch) == (sequence, epoch))?);
-        let mut remaining_row = select_current_row(rows)?;
+        let mut remaining_row = select_current_row(rows, self.state.pre_upgrade_epoch)?;
         if self.lookups.needs_sources {
             self.merger.intern_source(remaining_row.address.sequence, &mut remaining_row.source);
         }
