@@ -69,6 +69,17 @@ function mergeTail(newestLines, shownLines) {
 }
 
 /**
+ * @param {Line} left
+ * @param {Line} right
+ */
+function compareNewestFirst(left, right) {
+  // The `_doc` value follows the nanoseconds within the millisecond and a colon, if there are any.
+  const parseTiebreaker = (/** @type {Line} */ line) => `0:${line.sort[1]}`.split(":").slice(-2).map(BigInt);
+  const [[leftNanoseconds, leftDoc], [rightNanoseconds, rightDoc]] = [left, right].map(parseTiebreaker);
+  return right.sort[0] - left.sort[0] || Number(rightNanoseconds - leftNanoseconds || rightDoc - leftDoc);
+}
+
+/**
  * A partial result does not show that a listed line is gone, so it only adds lines.
  * @param {Line[]} newLines
  * @param {Line[]} shownLines Newest first.
@@ -76,24 +87,21 @@ function mergeTail(newestLines, shownLines) {
 function mergePartialTail(newLines, shownLines) {
   if (shownLines.length === 0) return newLines;
   const linesByKey = new Map([...newLines, ...shownLines].map((line) => [getLineKey(line), line]));
-  return [...linesByKey.values()]
-    .sort((left, right) => right.sort[0] - left.sort[0] || Number(right.sort[1]) - Number(left.sort[1]))
-    .slice(0, MAX_TAIL_LINE_COUNT);
+  return [...linesByKey.values()].sort(compareNewestFirst).slice(0, MAX_TAIL_LINE_COUNT);
 }
 
 /**
- * Returns the time ranges between the gaps of a live tail, in which it must list every match.
- * A range omits its oldest millisecond, which a gap or the end of the list can split.
+ * Returns the ranges between the gaps of a live tail, in which it must list every match.
  * @param {Line[]} lines Newest first.
- * @param {boolean} isComplete Whether `lines` has every match. Its range then has no start.
- * @returns {{gte?: number, lt: number}[]}
+ * @param {boolean} isComplete Whether no older line may exist. The last range then has no `oldest`.
+ * @returns {{newest: Line, oldest?: Line}[]}
  */
 function listTailRanges(lines, isComplete) {
   const ranges = [];
   let firstIndex = 0;
   for (const [index, line] of lines.entries()) {
     if (!line.precedesGap && index < lines.length - 1) continue;
-    ranges.push({ gte: isComplete ? undefined : line.sort[0] + 1, lt: lines[firstIndex].sort[0] + 1 });
+    ranges.push({ newest: lines[firstIndex], oldest: isComplete && !line.precedesGap ? undefined : line });
     firstIndex = index + 1;
   }
   return ranges;
@@ -170,37 +178,54 @@ class Results {
   }
 
   /**
-   * Returns the search's response, and the lines to list. A live tail also counts the matches in the time ranges
-   * that it lists. If a count differs, a line was late or is gone, so it fetches the whole list.
+   * Whether those of `lines` below the first page are still exactly the matches of their ranges.
+   * @param {Line[]} lines
+   */
+  async checkOlderLines(lines) {
+    const isComplete = this.lines.length === this.matchCount && lines.length < MAX_TAIL_LINE_COUNT;
+    const ranges = listTailRanges(lines, isComplete);
+    const should = ranges.map(({ newest, oldest }) => ({
+      range: { "@timestamp": { gte: oldest?.sort[0], lt: newest.sort[0] + 1, format: "epoch_millis" } },
+    }));
+    const options = {
+      size: MAX_TAIL_LINE_COUNT,
+      sort: createSort(this.state.order),
+      search_after: lines[FIRST_PAGE_SIZE - 1].sort,
+      post_filter: { bool: { should } },
+      version: true,
+      _source: false,
+      track_total_hits: false,
+    };
+    /** @type {{hits: {hits: Line[]}, isPartial: boolean}} */
+    const { hits, isPartial } = await runSearch(this.state, options, this.signal);
+    const matches = hits.hits.filter((hit) =>
+      ranges.some(
+        ({ newest, oldest = hit }) =>
+          compareNewestFirst(newest, hit) <= 0 && compareNewestFirst(hit, oldest) <= 0,
+      ),
+    );
+    return (
+      isPartial || matches.map(getLineKey).join() === lines.slice(FIRST_PAGE_SIZE).map(getLineKey).join()
+    );
+  }
+
+  /**
+   * Returns the search's response, and the lines to list. If an older line of a live tail was late, changed or
+   * deleted, it fetches the whole list.
    * @param {object} volume The histogram's aggregation.
    * @returns {Promise<{response: any, lines: Line[]}>}
    */
   async searchNewestLines(volume) {
     const { state, lines: shownLines } = this;
-    const ranges = listTailRanges(shownLines, shownLines.length === this.matchCount);
-    const counts = ranges.map((range, index) => [
-      `range_${index}`,
-      { filter: { range: { "@timestamp": { ...range, format: "epoch_millis" } } } },
-    ]);
-    const aggregations = { volume, ...createBoundsAggregation(state), ...Object.fromEntries(counts) };
+    const aggregations = { volume, ...createBoundsAggregation(state) };
     /** @param {number} size */
     const searchLines = (size) =>
       this.searchWithBreakdowns(state, { size, sort: createSort(state.order), version: true }, aggregations);
     let response = await searchLines(FIRST_PAGE_SIZE);
     if (!response.isPartial) {
       const lines = mergeTail(response.hits.hits, shownLines);
-      // The lines that exceed the list's limit are counted, but no longer listed.
-      const droppedLines =
-        lines.length < MAX_TAIL_LINE_COUNT
-          ? []
-          : shownLines.slice(shownLines.indexOf(lines[lines.length - 1]) + 1);
-      const times = [...lines, ...droppedLines].map((line) => line.sort[0]);
-      const isCurrent = ranges.every(
-        ({ gte = Number.NEGATIVE_INFINITY, lt }, index) =>
-          times.filter((time) => time >= gte && time < lt).length ===
-          response.aggregations?.[`range_${index}`].doc_count,
-      );
-      if (isCurrent || response.hits.hits.length < FIRST_PAGE_SIZE) return { response, lines };
+      const hasOlderLines = shownLines.length > 0 && lines.length >= FIRST_PAGE_SIZE;
+      if (!hasOlderLines || (await this.checkOlderLines(lines))) return { response, lines };
       response = await searchLines(MAX_TAIL_LINE_COUNT);
     }
     const { hits } = response.hits;
