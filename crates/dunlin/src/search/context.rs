@@ -6,12 +6,15 @@ use anyhow::Result;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 
-use super::origin::{has_origin_values, list_origin_values};
+use super::origin::{has_origin_values, is_ambiguous_path, list_origin_values};
 use super::output::HitWriter;
 use super::point_in_time::PointInTime;
 use super::{Hit, PAGE_SIZE, create_time_sort, format_cursor};
+use crate::json_members::flatten_members;
 
 const CONCURRENT_HIT_COUNT: usize = 4;
+/// On each side of a hit.
+const SAMPLE_LINE_COUNT: usize = 10;
 
 /// A filter that matches `value` at `path` in `hit`, or `None` if the mapping does not index it. On a text field, the
 /// filter also matches other values.
@@ -43,10 +46,10 @@ async fn fetch_neighbors(
     point_in_time: &PointInTime,
     hit: &Hit,
     filters: &[Value],
+    origin_values: &[(String, String)],
     order: &str,
     line_count: usize,
 ) -> Result<Vec<Hit>> {
-    let origin_values = list_origin_values(hit.source.get());
     let (mut neighbors, mut cursor, mut page_size) = (Vec::new(), Some(hit.sort), line_count);
     while let Some(key) = cursor.filter(|_| neighbors.len() < line_count) {
         let request = json!({
@@ -58,12 +61,26 @@ async fn fetch_neighbors(
         });
         let page = point_in_time.send_search(request).await?.hits.hits;
         cursor = page.last().filter(|_| page.len() == page_size).map(|line| line.sort);
-        neighbors
-            .extend(page.into_iter().filter(|line| has_origin_values(line.source.get(), &origin_values)));
+        neighbors.extend(page.into_iter().filter(|line| has_origin_values(line.source.get(), origin_values)));
         page_size = PAGE_SIZE.min(page_size * 4);
     }
     neighbors.truncate(line_count);
     Ok(neighbors)
+}
+
+/// The lines with `origin_values` before and after `hit`, nearest first.
+async fn fetch_context(
+    point_in_time: &PointInTime,
+    hit: &Hit,
+    origin_values: &[(String, String)],
+    line_count: usize,
+) -> Result<(Vec<Hit>, Vec<Hit>)> {
+    let mut filters = vec![json!({"term": {"_index": hit.index}})];
+    for (path, value) in origin_values {
+        filters.extend(find_origin_filter(point_in_time, hit, path, value).await);
+    }
+    let fetch_side = |order| fetch_neighbors(point_in_time, hit, &filters, origin_values, order, line_count);
+    futures::try_join!(fetch_side("desc"), fetch_side("asc"))
 }
 
 /// `hits` are oldest first. A line in the context of several hits is written once.
@@ -74,12 +91,17 @@ pub async fn write_contexts(
     writer: &mut HitWriter,
 ) -> Result<()> {
     let contexts = stream::iter(hits).map(|hit| async move {
-        let mut filters = vec![json!({"term": {"_index": hit.index}})];
-        for (path, value) in list_origin_values(hit.source.get()) {
-            filters.extend(find_origin_filter(point_in_time, hit, &path, &value).await);
+        let mut origin_values = list_origin_values(hit.source.get());
+        // A field of the writer is on most lines, and one of a peer only on those about it.
+        if origin_values.iter().any(|(path, _)| is_ambiguous_path(path)) {
+            let (earlier, later) = fetch_context(point_in_time, hit, &[], SAMPLE_LINE_COUNT).await?;
+            origin_values.retain(|(path, _)| {
+                let has_path =
+                    |line: &&Hit| flatten_members(line.source.get()).iter().any(|(other, _)| other == path);
+                2 * earlier.iter().chain(&later).filter(has_path).count() >= earlier.len() + later.len()
+            });
         }
-        let fetch_side = |order| fetch_neighbors(point_in_time, hit, &filters, order, line_count.into());
-        let (earlier, later) = futures::try_join!(fetch_side("desc"), fetch_side("asc"))?;
+        let (earlier, later) = fetch_context(point_in_time, hit, &origin_values, line_count.into()).await?;
         anyhow::Ok((earlier, hit, later))
     });
     let mut contexts = contexts.buffered(CONCURRENT_HIT_COUNT);

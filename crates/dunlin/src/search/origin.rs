@@ -68,6 +68,11 @@ pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
     selected_values.map(|(_, path, value)| (path, value)).collect()
 }
 
+/// Whether `path` could name either the writer or a peer.
+pub fn is_ambiguous_path(path: &str) -> bool {
+    matches!(rank_field(path), Some((FieldRank::NestedName, _)))
+}
+
 /// Whether `source` has all of `origin_values`, which are from [`list_origin_values`].
 pub fn has_origin_values(source: &str, origin_values: &[(String, String)]) -> bool {
     let values: Vec<_> =

@@ -1,0 +1,8 @@
+# `dunlin search --context` took an unknown peer for the writer
+
+- **Found by** a model's review of the fix for remote hosts.
+- **Symptom.** A match whose only host was `smtp.host` had no surrounding lines.
+- **Cause.** By its name, such a field cannot be told from `meta.host`.
+- **Fix.** It counts only if at least half of the 20 nearest lines have it.
+- **Cost**, from the design: two more searches for each such match. A peer that most lines name still counts as their writer.
+- **Test.** `context_takes_unknown_peer_for_writer.py`.
