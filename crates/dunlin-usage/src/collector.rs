@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::{ClusterState, Member, RpcServer};
-use dunlin_core::{Error, HashMap, HashSet, IndexUuid, NodeId, Result, TaskGuard, format_error};
+use dunlin_core::{
+    Error, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, TaskGuard, format_error,
+};
 use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, LEDGER_MARKER_KEY, ParsedKey, USAGE_LEDGER_KEY};
 use dunlin_store::{ETag, Store, StoredObject, SwapOutcome};
 use futures::future::{join, try_join_all};
@@ -26,6 +28,8 @@ use crate::tree::{ENCODED_BYTES_PER_ENTRY, TreeNode};
 pub const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the delay that an outage of the catalog adds to a round.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// The ledger marker is rewritten after a swap at most this often, since it may have been deleted.
+const MARKER_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_FINAL_OBJECTS_PER_ROUND: usize = 256;
 const MAX_QUEUED_FLUSH_COUNT: usize = 64;
 const MAX_CONCURRENT_READS: usize = 32;
@@ -54,6 +58,7 @@ pub(crate) struct Collector {
     _deletion_task: Option<TaskGuard>,
     /// Writes the ledger marker. It starts once a ledger is known to be stored.
     marker_task: Option<TaskGuard>,
+    next_marker_time: MonotonicTime,
     size_meter: SizeMeter,
     preview_state: Arc<Mutex<PreviewState>>,
     rotation: usize,
@@ -127,6 +132,7 @@ impl Collector {
             stopped_nodes: HashMap::default(),
             _deletion_task: None,
             marker_task: None,
+            next_marker_time: MonotonicTime::default(),
             size_meter: SizeMeter::new(node.clone(), catalog.clone()),
             preview_state: preview_state.clone(),
             rotation: 0,
@@ -252,6 +258,9 @@ impl Collector {
             || !sizes.is_empty()
             || round.summary.ledger_version > ledger.version
         {
+            if etag.is_none() || self.node.environment.get_monotonic_time() >= self.next_marker_time {
+                self.marker_task = None;
+            }
             (ledger, etag) = self.swap_ledger(ledger, etag, round, sizes).await?;
             *self.served_ledger.lock() = Ok(ledger.clone());
             self.has_swapped.store(true, Ordering::Release);
@@ -262,6 +271,7 @@ impl Collector {
         }
         if etag.is_some() && self.marker_task.is_none() {
             let (store, environment) = (self.store.clone(), self.node.environment.clone());
+            self.next_marker_time = environment.get_monotonic_time() + MARKER_INTERVAL;
             self.marker_task = Some(self.node.environment.spawn_guarded_task(async move {
                 while store.put_object(LEDGER_MARKER_KEY, vec!["created".into()]).await.is_err() {
                     environment.sleep(COLLECTION_INTERVAL).await;

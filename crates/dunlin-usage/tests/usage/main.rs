@@ -129,6 +129,21 @@ async fn daily_quota_sums_all_nodes_while_the_ledger_cannot_be_written() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn running_collector_rewrites_a_deleted_ledger_marker() {
+    let keys = [LEDGER_MARKER_KEY, USAGE_LEDGER_KEY].map(str::to_owned);
+    for (deleted_keys, idle_round_count) in [(&keys[..], 0), (&keys[..1], 60)] {
+        let (cluster, _, backend) = start_cluster(1, 3).await;
+        cluster.nodes[2].record_lines(0..3);
+        wait_for_rounds(&cluster, 3).await;
+        backend.delete_objects(deleted_keys).await.unwrap();
+        wait_for_rounds(&cluster, idle_round_count).await;
+        cluster.nodes[2].record_lines(0..2);
+        wait_for_rounds(&cluster, 6).await;
+        assert_eq!(backend.list_keys(), keys);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_ledger_is_an_error_until_it_is_restored_or_given_up() {
     for (is_restored, expected_count) in [(true, 5), (false, 2)] {
         let (cluster, _, backend) = start_cluster(1, 3).await;
