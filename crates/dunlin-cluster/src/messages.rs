@@ -50,6 +50,7 @@ pub(crate) struct StateUpdate {
     pub shard_count: u16,
     pub shard_owners: Vec<(ShardId, Option<NodeId>)>,
     pub shard_epochs: Vec<(ShardId, Epoch)>,
+    pub first_added_shard: Option<ShardId>,
     pub assignment: AssignmentDelta,
     pub desired_counts: Option<(u32, u32)>,
     pub is_search_tier_complete: bool,
@@ -65,6 +66,7 @@ impl StateUpdate {
             Self { stamp, leader: new.leader, shard_count: new.shard_owners.len() as u16, ..Self::default() };
         update.assignment = AssignmentDelta::compute_delta(&old.assignment, &new.assignment);
         update.desired_counts = new.desired_counts;
+        update.first_added_shard = new.first_added_shard;
         update.is_search_tier_complete = new.is_search_tier_complete;
         let mut old_members = old.members.iter().peekable();
         for (id, member) in &new.members {
@@ -114,6 +116,7 @@ impl StateUpdate {
         (state.leader, state.desired_counts) = (self.leader, self.desired_counts);
         state.is_search_tier_complete = self.is_search_tier_complete;
         state.shard_epochs.extend(self.shard_epochs);
+        state.first_added_shard = self.first_added_shard;
         self.assignment.apply_to_table(&mut state.assignment);
         self.removed_members.into_iter().for_each(|id| drop(state.members.remove(&id)));
         self.upserted_members.into_iter().for_each(|member| drop(state.members.insert(member.id, member)));

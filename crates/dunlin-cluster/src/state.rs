@@ -115,6 +115,8 @@ pub struct ClusterState {
     pub shard_owners: Vec<Option<NodeId>>,
     /// The highest epoch that each shard has been served in. A head with a lower one was restored from an older version.
     pub shard_epochs: BTreeMap<ShardId, Epoch>,
+    /// This shard and all higher ones did not exist at the start of the leader's term.
+    pub first_added_shard: Option<ShardId>,
     pub assignment: Arc<AssignmentTable>,
     /// The autoscaling signal for searchers and for indexers, from which the next leader continues. `None` while the
     /// first members join.
@@ -151,6 +153,11 @@ impl ClusterState {
 
     pub fn get_shard_count(&self) -> usize {
         self.shard_owners.len()
+    }
+
+    /// Whether the leader has added `shard` in its term, and no node has reported serving it.
+    pub fn is_new_shard(&self, shard: ShardId) -> bool {
+        self.first_added_shard.is_some_and(|first| shard >= first) && !self.shard_epochs.contains_key(&shard)
     }
 
     pub fn get_shard_owner(&self, shard: ShardId) -> Option<&Arc<Member>> {

@@ -7,8 +7,10 @@
 //! A bucket of 0.3.0, or a copy without `meta/`, has no markers. The log is therefore searched too until the catalog's
 //! shard has its marker, which is written only after those of all shards in the log. Afterwards a node searches it once,
 //! for shards that have lost their marker too. The cluster state shows any ownership that starts later.
+//! Only a shard that the leader has just added is claimed if that search fails, so that it needs no particular log prefix.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use dunlin_core::{Error, Result, ShardId, format_error};
 use dunlin_log::list_logged_shards;
@@ -24,6 +26,7 @@ const CLAIM_MARKER: &str = "claimed";
 /// An operator overwrites a claim marker with this to give up the shard's log records.
 const DISCARD_MARKER: &str = "discard";
 const CONCURRENT_PUT_COUNT: usize = 64;
+const NEW_SHARD_SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The shards that the log had when this node first found a shard without a head.
 pub(crate) type LoggedShardCache = OnceCell<BTreeSet<ShardId>>;
@@ -87,9 +90,7 @@ async fn find_trace(node: &Node, shard: ShardId) -> Result<Option<String>> {
         if let Some(marker) = store.get_object(&key).await? {
             return Ok((marker.bytes.trim_ascii() != DISCARD_MARKER.as_bytes()).then_some(key));
         }
-        if are_markers_complete
-            && !node.logged_shards.get_or_try_init(|| list_logged_shards(store)).await?.contains(&shard)
-        {
+        if are_markers_complete && !was_shard_logged(node, shard).await? {
             return Ok(None);
         }
         let mut logged_shards = list_logged_shards(store).await?.into_iter();
@@ -98,6 +99,16 @@ async fn find_trace(node: &Node, shard: ShardId) -> Result<Option<String>> {
     let (trace, pages) = try_join(find_marker_or_record, listings).await?;
     let mut keys = pages.into_iter().flat_map(|page| page.objects).map(|object| object.key);
     Ok(trace.or_else(|| keys.find(|key| matches!(layout::parse_key(key), Some(ParsedKey::Data { .. })))))
+}
+
+/// An added shard is searched for too, since a leader without a record can underestimate the number of shards.
+async fn was_shard_logged(node: &Node, shard: ShardId) -> Result<bool> {
+    let search = node.logged_shards.get_or_try_init(|| list_logged_shards(&node.store));
+    if !node.membership.get_state().is_new_shard(shard) {
+        return Ok(search.await?.contains(&shard));
+    }
+    let result = node.environment.run_with_timeout(NEW_SHARD_SEARCH_TIMEOUT, search).await;
+    Ok(matches!(result, Some(Ok(shards)) if shards.contains(&shard)))
 }
 
 pub(crate) fn describe_log_trace(shard: ShardId) -> String {

@@ -221,6 +221,8 @@ pub(super) struct Leader {
     searcher_scaler: TierScaler,
     indexer_scaler: TierScaler,
     persisted_shard_count: u16,
+    /// At the start of the term.
+    initial_shard_count: u16,
     shard_count_policy: ShardCountPolicy,
     /// `None` until every shard is active or `RECONNECTION_GRACE` has passed since `election_time`.
     active_shard_count: Option<usize>,
@@ -296,6 +298,7 @@ impl Leader {
             searcher_scaler: TierScaler::new(config.scale_in_delay),
             indexer_scaler: TierScaler::new(5 * config.scale_in_delay),
             persisted_shard_count: record.shard_count,
+            initial_shard_count: record.shard_count,
             shard_count_policy: ShardCountPolicy::new(record.shard_count),
             active_shard_count: None,
             added_shard_deadlines: BTreeMap::new(),
@@ -994,6 +997,7 @@ impl Leader {
 
     /// Returns whether the planned moves have changed.
     fn place_shards(&mut self, now: MonotonicTime, is_sample_due: bool, needs_shards: bool) -> bool {
+        self.state.first_added_shard = Some(ShardId(self.initial_shard_count));
         let owners = &mut self.state.shard_owners;
         if !owners.is_empty() && self.active_shard_count == Some(owners.len()) {
             let added_shards = (owners.len() as u16..self.persisted_shard_count).map(ShardId);

@@ -57,6 +57,26 @@ async fn log_shows_a_shard_without_head_and_claim_marker_unless_it_is_discarded(
 }
 
 #[tokio::test(start_paused = true)]
+async fn stalled_log_prefix_blocks_a_shard_without_head_unless_the_leader_has_added_it() {
+    for is_added in [false, true] {
+        let (cluster, shard) = (Cluster::start(1, 2, create_short_config()).await, ShardId(1));
+        cluster.sleep_seconds(3.0).await;
+        cluster.kill_node(0);
+        let keys = [layout::format_head_key(shard), layout::format_claim_key(shard)];
+        cluster.store.delete_objects(&keys).await.unwrap();
+        let delay = std::time::Duration::from_secs(600);
+        cluster
+            .get_node(1)
+            .backend
+            .set_rule(move |_, key| key.starts_with("log-0").then_some(Fault::Delay(delay)));
+        cluster.change_state(|state| state.first_added_shard = Some(ShardId(if is_added { 1 } else { 2 })));
+        cluster.assign_shard(shard, 1);
+        cluster.sleep_seconds(30.0).await;
+        assert_eq!(cluster.store.get_object(&keys[0]).await.unwrap().is_some(), is_added);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_head_is_detected_in_a_bucket_without_claim_markers() {
     for (shard, is_committed, claim_delay_seconds) in [
         (ShardId(1), true, 0.0),

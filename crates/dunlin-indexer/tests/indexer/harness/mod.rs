@@ -134,7 +134,7 @@ impl Cluster {
         self.nodes.lock()[number].clone()
     }
 
-    fn change_state(&self, change: impl FnOnce(&mut ClusterState)) {
+    pub fn change_state(&self, change: impl FnOnce(&mut ClusterState)) {
         let mut state = self.state.lock();
         change(&mut state);
         for node in self.nodes.lock().iter().filter(|node| !node.has_frozen_state.load(Ordering::Relaxed)) {
