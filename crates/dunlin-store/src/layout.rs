@@ -7,8 +7,8 @@
 //! meta/clock                            rewritten to read the store's time; constant content
 //! meta/store-id                         in each store of `--store`: its random id; put-if-absent
 //! meta/store-list                       in each store: the ids of all, in order; put-if-absent
-//! meta/generations/{store id}           in each store but the leader record's; compare-and-swap
-//! meta/generations/{store id}-confirmed in the leader record's store; compare-and-swap
+//! meta/generations/{id}-{count}         in each store but the leader record's; compare-and-swap
+//! meta/generations/{id}-{count}-confirmed in the leader record's store; compare-and-swap
 //! meta/checks/{seconds}-{random}        temporary object of a start-up check
 //! meta/ledger-marker                    the usage ledger has existed; constant content
 //! usage/ledger                          usage of every index and API key; compare-and-swap
@@ -71,9 +71,10 @@ pub fn format_final_usage_key(node: NodeId) -> String {
     format!("{FINAL_USAGE_PREFIX}{node}")
 }
 
-/// The keys of the confirmation and of the generation of one store.
-pub fn format_generation_keys(store_id: u64) -> [String; 2] {
-    ["-confirmed", ""].map(|suffix| format!("meta/generations/{store_id:016x}{suffix}"))
+/// The keys of the confirmation and of the generation of one store. They depend on `store_count`, since a move to
+/// another number of stores need not keep the two in place.
+pub fn format_generation_keys(store_id: u64, store_count: usize) -> [String; 2] {
+    ["-confirmed", ""].map(|suffix| format!("meta/generations/{store_id:016x}-{store_count}{suffix}"))
 }
 
 pub fn format_check_key(unix_seconds: u64, random: u64) -> String {

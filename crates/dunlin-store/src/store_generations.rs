@@ -1,8 +1,8 @@
 //! Tells each store of `--store` from an outdated copy of it, which has the same id.
 //!
 //! Every store but the leader record's holds a generation, and the record's store holds a confirmation of it. Indexers
-//! advance the generation and then the confirmation, both by compare-and-swap. Invariant: a generation advances only
-//! from the confirmed one. So of a store and its copy, only the first to have a new generation confirmed stays valid.
+//! write the two alternately by compare-and-swap, each as the successor of the other. Invariant: one of the two is the
+//! other's successor. So of either store and its copy, only the first whose write gets a successor stays valid.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tokio::sync::{Notify, OnceCell};
 
 use crate::layout::{self, COORDINATOR_KEY};
 use crate::store_list::{create_access_error, read_store_id};
-use crate::{BackendError, KeySelection, PutCondition, StoreBackend};
+use crate::{BackendError, ETag, KeySelection, PutCondition, StoreBackend};
 
 const GENERATION_FORMAT: RecordFormat =
     RecordFormat { name: "store generation", magic: *b"DLGN", version: 1 };
@@ -23,12 +23,23 @@ const GENERATION_FORMAT: RecordFormat =
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The writes of one advance. After them, each of the two stores has had a new write with a successor in the other.
+const ADVANCE_WRITE_COUNT: u64 = 3;
+/// How long the record's store waits for a check after an interruption. It must outlast an outage of the other stores.
+const RECORD_STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Generation {
     number: u64,
     /// Differs between a store and its copy if both have advanced to `number`.
     nonce: u64,
+    predecessor_nonce: u64,
+}
+
+impl Generation {
+    fn is_successor_of(self, other: Self) -> bool {
+        (self.number, self.predecessor_nonce) == (other.number + 1, other.nonce)
+    }
 }
 
 /// A generation, and the condition with which to replace it.
@@ -71,6 +82,8 @@ pub struct StoreGenerations {
     endpoints: Vec<Endpoint>,
     record_index: usize,
     response_time: Mutex<MonotonicTime>,
+    /// When the record's store was last interrupted, until a check that started no earlier has passed.
+    record_interruption_time: Mutex<Option<MonotonicTime>>,
 }
 
 impl StoreGenerations {
@@ -80,6 +93,7 @@ impl StoreGenerations {
             endpoints: backend.list_endpoints().into_iter().map(Endpoint::new).collect(),
             record_index: backend.locate_endpoints(KeySelection::Key(COORDINATOR_KEY))[0],
             response_time: Mutex::default(),
+            record_interruption_time: Mutex::default(),
         }
     }
 
@@ -95,14 +109,26 @@ impl StoreGenerations {
 
     /// The access to the store at `index`, and the error that keeps it from being raised, if any.
     pub fn get_access(&self, index: usize) -> (StoreAccess, Option<Error>) {
+        let is_recent =
+            |time: MonotonicTime| self.environment.get_monotonic_time() < time + RECORD_STORE_CHECK_TIMEOUT;
+        if index == self.record_index && self.record_interruption_time.lock().is_some_and(is_recent) {
+            return (StoreAccess::None, None);
+        }
         let state = self.endpoints.get(index).map(|endpoint| endpoint.state.lock());
         state.map(|state| (state.access, state.error.clone())).unwrap_or_default()
     }
 
     /// Revokes the access to the store at `index`, which may have been moved. [`Self::run_advances`] restores
-    /// `Read` after a check and `Write` after an advance.
+    /// `Read` after a check and `Write` after an advance. The record's store needs only a check of any other.
     pub fn record_interruption(&self, index: usize) {
         let Some(endpoint) = self.endpoints.get(index) else { return };
+        if index == self.record_index {
+            for other in self.endpoints.iter().filter(|other| other.state.lock().interruption_count.is_some())
+            {
+                *self.record_interruption_time.lock() = Some(self.environment.get_monotonic_time());
+                other.interrupted.notify_one();
+            }
+        }
         let mut state = endpoint.state.lock();
         if let Some(count) = state.interruption_count {
             (state.access, state.interruption_count) = (StoreAccess::None, Some(count + 1));
@@ -110,7 +136,11 @@ impl StoreGenerations {
         }
     }
 
-    /// Fails with `InvalidArgument` if the store at `index` is an outdated copy. It writes nothing.
+    pub fn record_interruption_of_all_stores(&self) {
+        (0..self.endpoints.len()).for_each(|index| self.record_interruption(index));
+    }
+
+    /// Fails with `InvalidArgument` if the store at `index` or the record's is an outdated copy. It writes nothing.
     pub async fn check_generation(&self, index: usize) -> Result<()> {
         self.read_generations(index).await.map(drop)
     }
@@ -150,31 +180,29 @@ impl StoreGenerations {
                 state.access = state.access.max(access);
             }
         };
-        let [mut confirmed, mut current] = self.read_generations(index).await?;
+        let mut pair = self.read_generations(index).await?;
         grant_access(StoreAccess::Read);
-        let (initial_number, [confirmation_key, key]) = (current.0.number, self.get_keys(index).await?);
+        let get_number = |pair: &[StoredGeneration; 2]| pair[0].0.number.max(pair[1].0.number);
+        let (initial_number, keys) = (get_number(&pair), self.get_keys(index).await?);
         if initial_access == StoreAccess::Write && initial_number > known_number {
             return Ok(initial_number);
         }
-        while confirmed.0.number <= initial_number {
-            let mut next = Some(current.0);
-            if current.0 == confirmed.0 {
-                let generation = Generation {
-                    number: current.0.number + 1,
-                    nonce: self.environment.generate_random_u64(),
-                };
-                next = self.write_generation(index, &key, generation, current.1).await?.then_some(generation);
+        while get_number(&pair) < initial_number + ADVANCE_WRITE_COUNT {
+            let older = usize::from(pair[1].0.number <= pair[0].0.number);
+            let predecessor = pair[1 - older].0;
+            let next = Generation {
+                number: predecessor.number + 1,
+                nonce: self.environment.generate_random_u64(),
+                predecessor_nonce: predecessor.nonce,
+            };
+            let store_index = [self.record_index, index][older];
+            match self.write_generation(store_index, &keys[older], next, pair[older].1.clone()).await? {
+                Some(etag) => pair[older] = (next, PutCondition::IfMatch(etag)),
+                None => pair = self.read_generations(index).await?,
             }
-            if let Some(next) = next
-                && self.write_generation(self.record_index, &confirmation_key, next, confirmed.1).await?
-                && next.number > initial_number
-            {
-                break;
-            }
-            [confirmed, current] = self.read_generations(index).await?;
         }
         grant_access(StoreAccess::Write);
-        Ok(initial_number + 1)
+        Ok(get_number(&pair))
     }
 
     /// Those of the confirmation and of the generation. A store of an earlier release has no id, and neither object.
@@ -183,36 +211,55 @@ impl StoreGenerations {
         let read_id = || {
             self.run_request(layout::STORE_ID_KEY, async { Ok(read_store_id(backend).await?.unwrap_or(0)) })
         };
-        id.get_or_try_init(read_id).await.map(|&id| layout::format_generation_keys(id))
+        id.get_or_try_init(read_id).await.map(|&id| layout::format_generation_keys(id, self.endpoints.len()))
     }
 
-    /// The confirmation and the generation. They are read in that order, so a concurrent advance causes no error.
+    /// The confirmation and the generation. Both are missing before the first advance.
     async fn read_generations(&self, index: usize) -> Result<[StoredGeneration; 2]> {
         let [confirmation_key, key] = self.get_keys(index).await?;
-        let confirmed = self.read_generation(self.record_index, &confirmation_key).await?;
-        let current = self.read_generation(index, &key).await?;
-        if current.0 == confirmed.0 || current.0.number > confirmed.0.number {
-            return Ok([confirmed, current]);
+        let start_time = self.environment.get_monotonic_time();
+        let remedy = format!(
+            "stop every node, and delete [{confirmation_key}] from URL {} and [{key}] from URL {}",
+            self.record_index + 1,
+            index + 1
+        );
+        let read_confirmation = || self.read_generation(self.record_index, &confirmation_key, &remedy);
+        let mut confirmed = read_confirmation().await?;
+        loop {
+            let current = self.read_generation(index, &key, &remedy).await?;
+            if current.0 == confirmed.0
+                || current.0.is_successor_of(confirmed.0)
+                || confirmed.0.is_successor_of(current.0)
+            {
+                self.record_interruption_time.lock().take_if(|time| *time <= start_time);
+                return Ok([confirmed, current]);
+            }
+            // Another node may have advanced both between the two reads.
+            let previous = std::mem::replace(&mut confirmed, read_confirmation().await?);
+            if previous.0 == confirmed.0 {
+                let outdated_index =
+                    if current.0.number > confirmed.0.number { self.record_index } else { index };
+                return Err(format_error!(
+                    InvalidArgument,
+                    "URL {} of --store is an outdated copy: the cluster has since written to that store at another \
+                     location. To use it without those writes, {remedy}",
+                    outdated_index + 1
+                ));
+            }
         }
-        Err(format_error!(
-            InvalidArgument,
-            "URL {} of --store is an outdated copy: the cluster has since written to that store at another location. \
-             To use it without those writes, stop every node and delete [{confirmation_key}] from URL {}",
-            index + 1,
-            self.record_index + 1
-        ))
     }
 
-    async fn read_generation(&self, index: usize, key: &str) -> Result<StoredGeneration> {
+    /// `remedy` is appended to the error for a damaged object.
+    async fn read_generation(&self, index: usize, key: &str, remedy: &str) -> Result<StoredGeneration> {
         self.run_request(key, async {
             match self.endpoints[index].backend.get_object(key, None).await {
-                Ok(object) => {
-                    let generation = GENERATION_FORMAT.decode_record(&object.bytes);
-                    Ok((
-                        generation.map_err(|error| error.add_context(key))?,
-                        PutCondition::IfMatch(object.etag),
-                    ))
-                }
+                Ok(object) => match GENERATION_FORMAT.decode_record(&object.bytes) {
+                    Ok(generation) => Ok((generation, PutCondition::IfMatch(object.etag))),
+                    Err(error) => Err(Error::new(
+                        error.kind,
+                        format!("{key}: {}. To recreate it, {remedy}", error.message),
+                    )),
+                },
                 Err(BackendError::NotFound) => Ok((Generation::default(), PutCondition::IfAbsent)),
                 Err(error) => Err(create_access_error(key, error)),
             }
@@ -220,19 +267,19 @@ impl StoreGenerations {
         .await
     }
 
-    /// Returns false if another node's write has taken precedence.
+    /// Returns `None` if another node's write has taken precedence.
     async fn write_generation(
         &self,
         index: usize,
         key: &str,
         generation: Generation,
         condition: PutCondition,
-    ) -> Result<bool> {
+    ) -> Result<Option<ETag>> {
         let body = vec![GENERATION_FORMAT.encode_record(&generation)?.into()];
         self.run_request(key, async {
             match self.endpoints[index].backend.put_object(key, body, condition).await {
-                Ok(_) => Ok(true),
-                Err(BackendError::PreconditionFailed | BackendError::Race) => Ok(false),
+                Ok(etag) => Ok(Some(etag)),
+                Err(BackendError::PreconditionFailed | BackendError::Race) => Ok(None),
                 Err(error) => Err(create_access_error(key, error)),
             }
         })
@@ -252,15 +299,93 @@ mod tests {
     use super::*;
     use crate::{LatencyProfile, MemoryBackend};
 
+    fn create_node(environment: &Environment, stores: [&MemoryBackend; 2]) -> StoreGenerations {
+        StoreGenerations {
+            endpoints: stores.map(|store| Endpoint::new(Arc::new(store.clone()))).into(),
+            ..StoreGenerations::new(environment, stores[0])
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn original_of_either_moved_store_is_refused_until_both_objects_are_deleted() {
+        for moved_index in 0..2 {
+            let (environment, stores) =
+                (Environment::create_seeded(1), [(); 3].map(|()| MemoryBackend::new()));
+            let mut list = [&stores[0], &stores[1]];
+            let old_node = create_node(&environment, list);
+            old_node.advance_generation(1).await.unwrap();
+            for key in stores[moved_index].list_keys() {
+                let bytes = stores[moved_index].get_object(&key, None).await.unwrap().bytes;
+                stores[2].put_object(&key, vec![bytes], PutCondition::IfAbsent).await.unwrap();
+            }
+            list[moved_index] = &stores[2];
+            create_node(&environment, list).advance_generation(1).await.unwrap();
+            let error = old_node.check_generation(1).await.unwrap_err();
+            assert!(error.message.starts_with(&format!("URL {} ", moved_index + 1)), "{error}");
+            for (store, key) in stores.iter().zip(layout::format_generation_keys(0, 2)) {
+                old_node.check_generation(1).await.unwrap_err();
+                store.delete_objects(&[key]).await.unwrap();
+            }
+            old_node.advance_generation(1).await.unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn generations_restart_with_another_number_of_stores() {
+        let stores = [(); 3].map(|()| MemoryBackend::new());
+        let mut node = create_node(&Environment::create_seeded(1), [&stores[0], &stores[1]]);
+        node.advance_generation(1).await.unwrap();
+        node.endpoints.push(Endpoint::new(Arc::new(stores[2].clone())));
+        node.record_index = 2;
+        node.advance_generation(1).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn interrupted_record_store_waits_for_a_check_or_the_timeout() {
+        let environment = Environment::create_seeded(1);
+        let node = create_node(&environment, [&MemoryBackend::new(), &MemoryBackend::new()]);
+        node.advance_generation(1).await.unwrap();
+        for is_checked in [true, false] {
+            node.record_interruption(0);
+            assert_eq!(node.get_access(0).0, StoreAccess::None);
+            match is_checked {
+                true => node.check_generation(1).await.unwrap(),
+                false => environment.sleep(RECORD_STORE_CHECK_TIMEOUT).await,
+            }
+            assert_eq!(node.get_access(0).0, StoreAccess::Write);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn error_for_a_damaged_object_names_the_keys_to_delete() {
+        for damaged_index in 0..2 {
+            let (stores, keys) =
+                ([(); 2].map(|()| MemoryBackend::new()), layout::format_generation_keys(0, 2));
+            let node = create_node(&Environment::create_seeded(1), stores.each_ref());
+            node.advance_generation(1).await.unwrap();
+            let (store, key) = (&stores[damaged_index], &keys[damaged_index]);
+            let condition = PutCondition::IfMatch(store.get_object(key, None).await.unwrap().etag);
+            store.put_object(key, vec!["damaged".into()], condition).await.unwrap();
+            let error = node.check_generation(1).await.unwrap_err();
+            for (store, key) in stores.iter().zip(keys) {
+                if error.message.contains(&format!("[{key}]")) {
+                    store.delete_objects(&[key]).await.unwrap();
+                }
+            }
+            node.advance_generation(1).await.unwrap();
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn racing_advances_succeed_on_exactly_one_of_a_store_and_its_copy() {
-        for seed in 0..200 {
+        for seed in 0..400 {
             let environment = Environment::create_seeded(seed);
             let stores = [(); 3]
                 .map(|()| MemoryBackend::new().with_latency(environment.clone(), LatencyProfile::CLOUD));
-            let nodes = [1, 1, 2, 2].map(|index| StoreGenerations {
-                endpoints: [0, index].map(|index| Endpoint::new(Arc::new(stores[index].clone()))).into(),
-                ..StoreGenerations::new(&environment, &stores[0])
+            let is_record_store_copied = seed >= 200;
+            let nodes = [1, 1, 2, 2].map(|index| {
+                let indexes = if is_record_store_copied { [index, 0] } else { [0, index] };
+                create_node(&environment, indexes.map(|index| &stores[index]))
             });
             let results =
                 futures::future::join_all(nodes.iter().map(|node| node.advance_generation(1))).await;

@@ -4,7 +4,7 @@
 //! Invariant: after such an interruption no request is sent, and no response is delivered, until a later read of the
 //! leader record has confirmed the [`Lineage`]. Without an interruption it adds no request. If only one of several stores
 //! was down, that holds for the requests to that store, so the log outlasts an outage of the record's store.
-//! Any other store may have been moved meanwhile, so its requests also wait for [`StoreGenerations`].
+//! Any of several stores may have been moved meanwhile, so its requests also wait for [`StoreGenerations`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -92,7 +92,7 @@ impl GuardState {
     /// Ends the interruptions that were detected no later than `end_time`.
     fn end_interruptions(&mut self, end_time: MonotonicTime, generations: &StoreGenerations) {
         if self.interruption_time.take_if(|time| *time <= end_time).is_some() {
-            generations.list_indexes().into_iter().for_each(|index| generations.record_interruption(index));
+            generations.record_interruption_of_all_stores();
         }
         for (&index, store) in &mut self.stores {
             if store.interruption_time.take_if(|time| *time <= end_time).is_some() {
