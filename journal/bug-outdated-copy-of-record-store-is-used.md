@@ -8,7 +8,7 @@
   which a copy of either store does not match. After an interruption, the record's store waits for a check too. Every error names both objects to delete.
   Their keys include the number of stores, so a move to another number starts a new chain.
 - **Failed attempt.** A missing confirmation at first still matched any generation. The race test then showed a store and its copy both advancing.
-- **Limit.** The record's store waits at most 1 s, or a pause during an outage of the other stores would block the whole indexer. An indexer that
-  is not stopped for a move, and gets no answer from any other store, can therefore acknowledge writes into the old copy until one answers.
+- **Failed attempt.** The record's store at first waited at most 1 s. With the other store slow, the resumed indexer then lost writes in 4 of 4 runs.
 - **Cost,** by design, and only with several stores: three PUTs per advance instead of two, and two round trips before the record's store is used after an interruption.
-- **Tests.** `outdated_copy_of_leader_record_store_is_accepted.py`, `paused_indexer_overwrites_bundles_after_store_move.py`, and those in `store_generations.rs`.
+  An indexer that is interrupted while all other stores are down serves nothing until one answers.
+- **Tests.** `outdated_copy_of_leader_record_store_is_accepted.py`, `paused_indexer_overwrites_bundles_after_store_move.py`, `paused_indexer_uses_old_copy_beside_slow_store.py`, and those in `store_generations.rs`.

@@ -1,7 +1,8 @@
 # Cost of the correctness fixes
 
-After the fixes, the slowest start of a new searcher takes 2.8 times as long, the preload takes 10% longer, and the store gets 3.5% more requests.
+At 4e25e03, the slowest start of a new searcher takes 2.8 times as long, the preload takes 10% longer, and the store gets 3.5% more requests.
 The medians of search latency up to 1 h, acknowledgement latency, time until searchable and plateau CPU stay inside their earlier ranges.
+The last section measures the later f210973, at which plateau CPU and the search p50 are higher too.
 
 ## Method
 
@@ -72,3 +73,88 @@ and store bytes read more than twice. Their values were not recorded. No run sat
   That widens the earlier range, so a small change in search latency or plateau CPU would not show.
 - Single runs were worse than any earlier run in figures whose median is inside the range, such as the worst window (463 ms, target 500 ms) and a searcher's memory (885 MB).
 - Only the two commits were measured. No difference was profiled or traced to a particular fix.
+
+## Second comparison: `fc6d7ea` against `f210973`
+
+No run had a wrong answer or a failed request. At `f210973`, the slowest start of a new searcher takes 2.9 times as long, plateau CPU is 20% higher on indexers
+and 14% higher on searchers, the p50 of searches up to 1 h is 0.35 ms (17.5%) higher, and the preload takes 7% longer.
+The medians of those searches' p99 and of the store request rate stay inside their earlier ranges.
+
+### Method
+
+The commits are `fc6d7ea` (before) and `f210973` (after); the source of `dunlin-bench` differs only in its `faults` module. Each ran three times, alternately and without
+a warm-up, in a network namespace with only loopback. The machine was an otherwise idle virtual machine with 32 AMD EPYC cores and 125 GiB, on a shared host.
+
+```sh
+cargo build --release --locked -p dunlin -p dunlin-bench
+target/release/dunlin-bench surge --profile local --time-scale 0.25
+```
+
+### Results
+
+The earlier range is that of these three new runs of `fc6d7ea`. A percentage is the change of the median. Store rates cover the ramp, the plateau and the scale-in.
+
+| Figure | Before 1 | Before 2 | Before 3 | After 1 | After 2 | After 3 | Median after |
+|---|---|---|---|---|---|---|---|
+| Exit status | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Answers checked | 32155 | 30571 | 32328 | 31407 | 31179 | 31064 | inside |
+| Wrong or stale answers, lost lines | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Failed or partial searches | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Failed or refused bulks | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Searches up to 1 h: p50, ms | 1.96 | 2.17 | 2.00 | 2.35 | 2.28 | 2.40 | **above**, +17.5% |
+| Searches up to 1 h: p99, ms | 21.4 | 17.3 | 15.7 | 19.2 | 17.7 | 18.6 | inside |
+| Worst 10 s window: p99, ms | 317 | 231 | 215 | 308 | 240 | 224 | inside |
+| Id look-ups: p99, ms | 268 | 260 | 211 | 279 | 222 | 224 | inside |
+| Bystander services: p99, ms | 126 | 65.8 | 66.5 | 38.8 | 39.2 | 33.8 | **below**, -41.7% |
+| Multi-day searches: p99, ms | 486 | 501 | 521 | 521 | 521 | 477 | inside |
+| Acknowledgement: p50, ms | 219.4 | 219.4 | 219.4 | 221.6 | 219.4 | 223.8 | **above**, +1.0% |
+| Acknowledgement, one service: p50, ms | 199 | 199 | 199 | 201 | 197 | 203 | **above**, +1.0% |
+| Acknowledgement: p99, ms | 343 | 343 | 340 | 347 | 347 | 347 | **above**, +1.2% |
+| Acknowledged to searchable: p99, ms | 1239 | 1239 | 1156 | 1239 | 1239 | 1239 | inside |
+| Acknowledged to searchable: maximum, ms | 1239 | 1239 | 1239 | 1252 | 1239 | 1252 | **above**, +1.0% |
+| Plateau indexer CPU, cores | 0.856 | 0.962 | 0.884 | 1.06 | 1.04 | 1.10 | **above**, +19.9% |
+| Plateau searcher CPU, cores | 0.971 | 1.00 | 0.930 | 1.11 | 1.07 | 1.15 | **above**, +14.3% |
+| New searchers' share of the search CPU, % | 64.0 | 61.2 | 61.7 | 63.9 | 60.9 | 62.1 | inside |
+| Store requests/s | 86.68 | 82.60 | 83.85 | 89.71 | 83.16 | 84.59 | inside |
+| Store GETs/s | 47.67 | 43.66 | 44.74 | 50.51 | 44.02 | 45.62 | inside |
+| Store PUTs/s | 38.26 | 38.19 | 38.35 | 38.41 | 38.33 | 38.19 | inside |
+| Throttled store requests, % | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Store bytes read more than twice, MB | 41.9 | 29.5 | 36.8 | 29.9 | 33.4 | 35.2 | inside |
+| New searcher: slowest start, ms | 655 | 387 | 357 | 761 | 1264 | 1133 | **above**, +192.8% |
+| Fill bytes per ingested line | 437 | 389 | 393 | 430 | 479 | 470 | **above**, +19.6% |
+| Bytes sent by indexers per line | 872 | 880 | 883 | 871 | 889 | 877 | inside |
+| Indexer: peak resident memory, MB | 1216 | 1237 | 1242 | 1220 | 1224 | 1221 | inside |
+| Searcher: peak resident memory, MB | 780 | 875 | 838 | 854 | 827 | 826 | inside |
+| Idle searcher: resident memory, MB | 19.7 | 20.0 | 19.8 | 22.0 | 22.5 | 22.6 | **above**, +13.6% |
+| Preload duration, s | 72.3 | 71.1 | 72.3 | 78.6 | 77.5 | 76.4 | **above**, +7.2% |
+| Whole run: wall time, s | 188.9 | 187.9 | 189.4 | 196.7 | 196.8 | 195.4 | **above**, +4.1% |
+| Whole run: CPU time of the machine, s | 631.7 | 612.5 | 610.0 | 662.0 | 664.3 | 659.0 | **above**, +8.1% |
+| Generator: mean CPU, cores | 0.934 | 0.936 | 0.918 | 0.952 | 0.947 | 0.969 | **above**, +1.9% |
+| Generator: search send lag p99, ms | 2.44 | 1.40 | 1.36 | 1.47 | 1.55 | 1.40 | inside |
+| Generator: bulk send lag p99, ms | 4.22 | 4.06 | 3.71 | 4.02 | 4.02 | 4.10 | inside |
+| Virtual CPUs' wait for the host, s | 0.24 | 0.46 | 0.33 | 0.32 | 0.39 | 0.55 | inside |
+
+Every run met 28 targets, missed 3 and left 8 unmeasured. The same three were missed each time: the p99 of id look-ups (at most 200 ms), the new searchers' share
+of the search CPU (at least 70%), and store bytes read more than twice (0 MB). No run saturated the generator, and no process exited unexpectedly.
+
+### Outside the earlier range
+
+All three runs of `f210973` lie outside the range unless stated otherwise. The values are medians.
+
+- New searcher's slowest start: 387 to 1,133 ms. The worst run took 1,264 ms; the target is 1,500 ms.
+- Plateau CPU: 0.884 to 1.06 cores on indexers, and 0.971 to 1.11 cores on searchers.
+- Searches up to 1 h, p50: 2.00 to 2.35 ms.
+- Fill bytes per ingested line: 393 to 470. One run is inside the range.
+- Idle searcher's resident memory: 19.8 to 22.5 MB. The target is 30 MB.
+- Preload: 72.3 to 77.5 s. Whole run: 188.9 to 196.7 s of wall time, and 612.5 to 662.0 s of CPU time, with the generator and the store.
+- Generator's mean CPU: 0.934 to 0.952 cores.
+- The three acknowledgement latencies and the maximum time until searchable are each one histogram bucket (1%) higher. Only the acknowledgement p99 is above in all runs.
+- Bystander services' p99 improved: 66.5 to 38.8 ms.
+
+### Limits
+
+- Three runs per commit give only a rough range. The first comparison's runs of `fc6d7ea`, one of them on a contended host, had a search p50 of 1.92 to 3.16 ms
+  and a plateau searcher CPU of 0.889 to 1.14 cores. Both ranges contain the medians of `f210973`.
+- The first comparison's 3.5% rise in store requests is neither confirmed nor excluded: here the runs of `fc6d7ea` alone differ by 4.9%.
+- The phases have a quarter of their normal length, so these figures do not compare with those of a full run. The table is a selection of the benchmark's figures.
+- `f210973` is 199 commits after `fc6d7ea`, and the differences are those of all of them together. None was profiled or traced to a particular fix, and `4e25e03` was not run again.

@@ -26,7 +26,7 @@ INDEXES = [f"logs-{number}" for number in range(12)]
 ARGUMENTS = ["--shards-per-indexer=4"]
 
 
-def check_behaviour(is_control: bool) -> tuple[dict[str, int], dict[str, int]]:
+def check_behaviour(is_control: bool, other_store_delay_ms: int = 0) -> tuple[dict[str, int], dict[str, int]]:
     with ManualCluster() as cluster:
         first, second, copy = (Bucket(cluster.store.port, prefix) for prefix in ("a", "b", "copy"))
         store_url = f"{first.url},{second.url}"
@@ -35,13 +35,21 @@ def check_behaviour(is_control: bool) -> tuple[dict[str, int], dict[str, int]]:
         paused_indexer.process.send_signal(signal.SIGSTOP)
         coordinator.stop_process()
         searcher.stop_process()
+        original, other_prefix = (first, "b") if first.get_object("meta/coordinator") else (second, "a")
         if not is_control:
-            original = first if first.get_object("meta/coordinator") else second
             original.copy_to(copy)
             store_url = store_url.replace(original.url, copy.url)
         _, searcher, indexer = cluster.start_cluster(store_url, arguments=ARGUMENTS)
+        if other_store_delay_ms:
+            cluster.set_store_faults({"slow_prefixes": {other_prefix: other_store_delay_ms}})
         paused_indexer.process.send_signal(signal.SIGCONT)
         time.sleep(2)
+        if other_store_delay_ms:
+            for number in range(3):
+                acknowledged |= write_documents(
+                    paused_indexer.port, [(index, f"slow-{number}") for index in INDEXES], send_request
+                )
+            cluster.set_store_faults({"slow_prefixes": {}})
         stop_gracefully([indexer])
         deadline, round_number = time.monotonic() + 5, 0
         while time.monotonic() < deadline:

@@ -25,8 +25,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The writes of one advance. After them, each of the two stores has had a new write with a successor in the other.
 const ADVANCE_WRITE_COUNT: u64 = 3;
-/// How long the record's store waits for a check after an interruption. It must outlast an outage of the other stores.
-const RECORD_STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Generation {
@@ -109,9 +107,7 @@ impl StoreGenerations {
 
     /// The access to the store at `index`, and the error that keeps it from being raised, if any.
     pub fn get_access(&self, index: usize) -> (StoreAccess, Option<Error>) {
-        let is_recent =
-            |time: MonotonicTime| self.environment.get_monotonic_time() < time + RECORD_STORE_CHECK_TIMEOUT;
-        if index == self.record_index && self.record_interruption_time.lock().is_some_and(is_recent) {
+        if index == self.record_index && self.record_interruption_time.lock().is_some() {
             return (StoreAccess::None, None);
         }
         let state = self.endpoints.get(index).map(|endpoint| endpoint.state.lock());
@@ -341,19 +337,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn interrupted_record_store_waits_for_a_check_or_the_timeout() {
+    async fn interrupted_record_store_waits_for_a_check() {
         let environment = Environment::create_seeded(1);
         let node = create_node(&environment, [&MemoryBackend::new(), &MemoryBackend::new()]);
         node.advance_generation(1).await.unwrap();
-        for is_checked in [true, false] {
-            node.record_interruption(0);
-            assert_eq!(node.get_access(0).0, StoreAccess::None);
-            match is_checked {
-                true => node.check_generation(1).await.unwrap(),
-                false => environment.sleep(RECORD_STORE_CHECK_TIMEOUT).await,
-            }
-            assert_eq!(node.get_access(0).0, StoreAccess::Write);
-        }
+        node.record_interruption(0);
+        environment.sleep(Duration::from_secs(600)).await;
+        assert_eq!(node.get_access(0).0, StoreAccess::None);
+        node.check_generation(1).await.unwrap();
+        assert_eq!(node.get_access(0).0, StoreAccess::Write);
     }
 
     #[tokio::test(start_paused = true)]
