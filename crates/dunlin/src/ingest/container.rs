@@ -59,7 +59,10 @@ pub fn is_partial_log(members: &[(String, &str)], message: &str) -> bool {
 pub fn format_source_key(members: &[(String, &str)], time_key: &str) -> String {
     let identifies_source =
         |key: &str| ![time_key, "@timestamp", "log", "date"].contains(&key) && !PART_TAG_KEYS.contains(&key);
-    let members = members.iter().filter(|(key, _)| identifies_source(key));
+    let is_runtime_time =
+        |key: &str, value: &str| key == "time" && value.trim_matches('"').parse::<jiff::Timestamp>().is_ok();
+    let members =
+        members.iter().filter(|(key, value)| identifies_source(key) && !is_runtime_time(key, value));
     members.flat_map(|(key, value)| [key, "\n", value, "\n"]).collect()
 }
 

@@ -95,10 +95,14 @@ pub async fn write_contexts(
         // A field of the writer is on most lines, and one of a peer only on those about it.
         if origin_values.iter().any(|(path, _)| is_ambiguous_path(path)) {
             let (earlier, later) = fetch_context(point_in_time, hit, &[], SAMPLE_LINE_COUNT).await?;
+            let mut sample = Vec::from_iter(earlier.into_iter().chain(later));
+            sample.retain(|line| {
+                list_origin_values(line.source.get()).iter().all(|(path, _)| is_ambiguous_path(path))
+            });
             origin_values.retain(|(path, _)| {
                 let has_path =
                     |line: &&Hit| flatten_members(line.source.get()).iter().any(|(other, _)| other == path);
-                2 * earlier.iter().chain(&later).filter(has_path).count() >= earlier.len() + later.len()
+                2 * sample.iter().filter(has_path).count() >= sample.len()
             });
         }
         let (earlier, later) = fetch_context(point_in_time, hit, &origin_values, line_count.into()).await?;
