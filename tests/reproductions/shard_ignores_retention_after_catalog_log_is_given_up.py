@@ -2,13 +2,9 @@
 
 Trigger: an index's mapping is updated. The log of the catalog's indexer is lost before its next commit, and the operator
 gives it up. At green health, the retention is then raised from 60 s to 400 days.
-Cause: the catalog has gone back one version of the index, and gives the new retention the number of the lost mapping
-update. `change_index` (dunlin-indexer/src/state/mod.rs) ignores a version that it already has, and `redeliver_changes`
-only repairs a shard that is behind the catalog. So `_settings` reports 400 days, and the shard deletes lines after 60 s.
 Control: the catalog commits before its log is lost.
 """
 
-# Expected failure: depends on timing
 # Duration: 110 s
 
 import re

@@ -229,11 +229,11 @@ impl IndexRecord {
     }
 
     /// Makes the result of `change` the pending version, unless it changes nothing.
-    pub fn change_version(&mut self, change: impl FnOnce(&mut IndexVersion)) {
+    pub fn change_version(&mut self, min_number: u64, change: impl FnOnce(&mut IndexVersion)) {
         let mut version = self.get_latest_version().clone();
         change(&mut version);
         if version != *self.get_latest_version() {
-            version.number += 1;
+            version.number = min_number.max(version.number + 1);
             self.pending = Some(Box::new(version));
         }
     }

@@ -10,6 +10,10 @@ use crate::shard::Shard;
 
 #[async_trait]
 impl CatalogShard for Shard {
+    fn get_epoch(&self) -> u64 {
+        self.epoch.0.into()
+    }
+
     async fn load_entries(&self) -> Result<Vec<(String, Bytes)>> {
         let (entries, last_position) = {
             let state = self.lock_served_state()?;

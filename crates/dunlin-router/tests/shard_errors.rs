@@ -21,6 +21,10 @@ struct EmptyCatalogShard;
 
 #[async_trait]
 impl CatalogShard for EmptyCatalogShard {
+    fn get_epoch(&self) -> u64 {
+        1
+    }
+
     async fn load_entries(&self) -> Result<Vec<(String, Bytes)>> {
         Ok(Vec::new())
     }

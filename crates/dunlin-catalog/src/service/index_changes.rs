@@ -184,7 +184,9 @@ impl Transaction<'_> {
         };
         if shard_count <= known_shard_count {
             self.working.growth_times.insert(uuid, (now, shard_count));
-            record.change_version(|version| self.place_index(&mut version.shards, shard_count + added_count));
+            record.change_version(self.working.min_version_number, |version| {
+                self.place_index(&mut version.shards, shard_count + added_count)
+            });
             self.put_record(record);
         }
         Ok(())
@@ -235,7 +237,7 @@ impl Transaction<'_> {
                     *new_keys.entry(old_key).or_insert(new_key)
                 }
             };
-            record.change_version(|version| version.schema = new_key);
+            record.change_version(self.working.min_version_number, |version| version.schema = new_key);
             self.put_record_within_limits(record, quota)?;
         }
         Ok(())
@@ -276,7 +278,7 @@ impl Transaction<'_> {
                 record.identity.name
             ));
         }
-        record.change_version(|version| {
+        record.change_version(self.working.min_version_number, |version| {
             (version.retention_seconds, version.id_window_seconds) = (retention_seconds, id_window_seconds)
         });
         self.put_record_within_limits(record, quota)

@@ -38,6 +38,9 @@ const MAX_DELETION_COUNT: usize = 50_000;
 /// One ownership of shard 0, as a durable map. Once the ownership ends, every call fails.
 #[async_trait]
 pub trait CatalogShard: Send + Sync + 'static {
+    /// 1 for the first ownership, and higher for each later one.
+    fn get_epoch(&self) -> u64;
+
     /// Every entry that any owner has made durable. Only one call succeeds.
     async fn load_entries(&self) -> Result<Vec<(String, Bytes)>>;
 

@@ -64,7 +64,8 @@ impl Ownership {
         mut state: CatalogState,
     ) -> Self {
         let upgraded_entries = state.upgrade_schemas();
-        let (mut working, changes_queued) = (WorkingState::new(state.clone()), Notify::new());
+        let (mut working, changes_queued) =
+            (WorkingState::new(state.clone(), shard.get_epoch()), Notify::new());
         working.queued_changes.extend(upgraded_entries.into_iter().map(|(key, entry)| (key, Some(entry))));
         let _ = working.run_transaction(&environment, &membership.get_state(), |transaction| {
             transaction.lengthen_retentions();
@@ -414,6 +415,10 @@ mod tests {
 
     #[async_trait::async_trait]
     impl CatalogShard for DiscardingShard {
+        fn get_epoch(&self) -> u64 {
+            1
+        }
+
         async fn load_entries(&self) -> Result<Vec<(String, Bytes)>> {
             Ok(Vec::new())
         }

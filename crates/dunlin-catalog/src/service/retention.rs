@@ -113,7 +113,9 @@ impl Transaction<'_> {
             let seconds = state.compute_retention_seconds(&record.settings);
             (get_length(seconds) > get_length(record.get_latest_version().retention_seconds)).then(|| {
                 let mut record = IndexRecord::clone(record);
-                record.change_version(|version| version.retention_seconds = seconds);
+                record.change_version(self.working.min_version_number, |version| {
+                    version.retention_seconds = seconds
+                });
                 record
             })
         };

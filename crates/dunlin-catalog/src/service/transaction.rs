@@ -16,6 +16,7 @@ use crate::messages::Mutation;
 use crate::records::*;
 use crate::{IndexQuota, TemplateKind};
 
+const VERSION_COUNT_PER_EPOCH: u64 = 1 << 24;
 /// The number of completed requests whose repeats are recognized.
 const REQUEST_RING_LENGTH: u64 = 8_192;
 
@@ -32,6 +33,8 @@ pub(super) struct WorkingState {
     pub quota_checker: QuotaChecker,
     /// With the shard count before that growth.
     pub growth_times: HashMap<IndexUuid, (MonotonicTime, usize)>,
+    /// Of a changed index. Shards may know versions of earlier epochs that the catalog lost with its log.
+    pub min_version_number: u64,
 }
 
 pub(super) struct Transaction<'a> {
@@ -44,8 +47,12 @@ pub(super) struct Transaction<'a> {
 }
 
 impl WorkingState {
-    pub fn new(state: CatalogState) -> Self {
-        Self { state, ..Self::default() }
+    pub fn new(state: CatalogState, epoch: u64) -> Self {
+        Self {
+            state,
+            min_version_number: epoch.saturating_sub(1) * VERSION_COUNT_PER_EPOCH,
+            ..Self::default()
+        }
     }
 
     pub fn run_transaction<T>(

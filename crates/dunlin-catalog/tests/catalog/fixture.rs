@@ -47,6 +47,10 @@ impl TestShard {
 
 #[async_trait]
 impl CatalogShard for TestShard {
+    fn get_epoch(&self) -> u64 {
+        1
+    }
+
     async fn load_entries(&self) -> Result<Vec<(String, Bytes)>> {
         Ok(self.storage.lock().entries.clone().into_iter().collect())
     }
