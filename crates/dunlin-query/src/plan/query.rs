@@ -5,9 +5,12 @@ use dunlin_core::{ErrorKind, Result, TimeRange, format_error, matches_wildcard};
 
 use super::Compiler;
 use super::field::{FieldClass, FieldResolver, Source};
-use super::node::{BoolNode, FieldSelector, Node, SelectedFields, ValueRanges};
-use super::predicate::{analyze_text, compile_predicate, read_range};
+use super::node::{BoolNode, FieldSelector, Leaf, Node, SelectedFields, ValueRanges};
+use super::predicate::{
+    analyze_text, compile_predicate, create_phrase_values_node, list_equal_dates, read_range,
+};
 use super::tokenless::resolve_clauses;
+use crate::conversion::Conversion;
 use crate::*;
 
 /// Replaces the required ranges on `@timestamp` with `MatchAll`, and returns their intersection.
@@ -111,6 +114,16 @@ impl Compiler<'_> {
         {
             node = super::predicate::apply_date_template(node, predicate, template);
         }
+        // One token of a date, such as its year, must not match other dates.
+        if let FieldClass::Undeclared { options, .. } = class
+            && !options.has_text_dates
+            && let Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, value, .. }) =
+                predicate
+            && value.time_range.is_some()
+        {
+            let values = create_phrase_values_node(&node, &Conversion::NonDateStrings);
+            node = node.subtract_node(Node::from(Leaf::Exists(Conversion::IsoDates)).subtract_node(values));
+        }
         // Several leaves of one clause test the different types of an undeclared field.
         let mut automaton_bytes = 0;
         node.visit_positive_leaves(&mut |leaf| {
@@ -148,8 +161,11 @@ impl Compiler<'_> {
         if let Predicate::Match(options @ MatchOptions { operator: Operator::AndAcrossFields, .. }) =
             &query.predicate
         {
+            // Each token of a date has the date's `time_range`, which `compile_counted` tests.
+            let time_range = list_equal_dates(&query.predicate, false).find_map(|date| date.time_range);
             let compile_token = |token: &String| {
-                let options = MatchOptions::new(Literal::from_text(token), Operator::AndAcrossFields);
+                let literal = Literal { time_range, ..Literal::from_text(token) };
+                let options = MatchOptions::new(literal, Operator::AndAcrossFields);
                 let fields = query.fields.clone();
                 self.compile_selectors(&FieldQuery {
                     fields,
