@@ -73,6 +73,19 @@ def test_overwrite_outside_the_id_window_survives_the_upgrade(tmp_path: Path) ->
             assert cluster.stop_nodes(nodes) == [0, 0]
 
 
+def test_deletion_by_query_keeps_unmatched_rows_of_an_earlier_release(tmp_path: Path) -> None:
+    """The two rows of an id may also be the documents of two `create` operations."""
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/overwritten-ids-v1.zip")
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        client = cluster.create_client(cluster.start_nodes("coordinator", "indexer", "searcher")[2])
+        client.wait_for_success("GET /logs/_count")
+        body = {"query": {"term": {"n": 1}}}
+        assert client.fetch_json("POST /logs/_delete_by_query?refresh=true", body)["deleted"] == 3
+        for document_id in ["logged", "committed", "versioned"]:
+            assert client.fetch_json(f"GET /logs/_count?q=_id:{document_id}")["count"] == 1
+
+
 def raise_version(content: bytes, magic: bytes) -> bytes:
     """Changes the first record of an object, which may follow its length, if it has `magic`."""
     start = content[:8].find(magic)

@@ -108,6 +108,8 @@ pub enum WriteCondition {
     ExternalVersion(u64),
     /// `version_type=external_gte`: at or above the stored version.
     ExternalVersionOrEqual(u64),
+    /// As `LastWrite`, for `_delete_by_query`: no other row of the id is deleted, since it may not match the query.
+    SearchHit { sequence: SequenceNumber, epoch: Epoch },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -276,7 +276,7 @@ fn create_deletions(response: &SearchResponse, rows: &[HitRow], request: &Reques
         Ok(WriteItem {
             target: row.index as usize,
             action: ItemAction::Delete,
-            condition: WriteCondition::LastWrite {
+            condition: WriteCondition::SearchHit {
                 sequence: row.metadata.sequence,
                 epoch: row.metadata.epoch,
             },

@@ -402,14 +402,18 @@ impl<'a> Resolver<'a> {
     }
 
     /// If an id has several live rows, a conditional delete removes only the one that it names. A tombstone would hide the others.
+    /// A `LastWrite` that names a current row up to `pre_upgrade_epoch` also removes the rows that it overwrote.
     fn delete_duplicate_row(
         &mut self,
         operation: &Operation,
         id: &'a str,
         document: &Document,
     ) -> Option<WriteReceipt> {
-        let (Action::Delete, WriteCondition::LastWrite { sequence, epoch }, Document::Live(current_row)) =
-            (&operation.action, operation.condition, document)
+        let (
+            Action::Delete,
+            WriteCondition::LastWrite { sequence, epoch } | WriteCondition::SearchHit { sequence, epoch },
+            Document::Live(current_row),
+        ) = (&operation.action, operation.condition, document)
         else {
             return None;
         };
@@ -417,13 +421,20 @@ impl<'a> Resolver<'a> {
         rows.push(FoundRow { older_rows: Vec::new(), ..current_row.clone() });
         let deleted_row =
             rows.remove(rows.iter().position(|row| (row.address.sequence, row.epoch) == (sequence, epoch))?);
+        let deletes_overwrite = matches!(operation.condition, WriteCondition::LastWrite { .. })
+            && sequence == current_row.address.sequence
+            && epoch <= self.state.pre_upgrade_epoch;
+        let overwritten_rows: Vec<_> =
+            rows.extract_if(.., |row| deletes_overwrite && row.address.sequence < sequence).collect();
         let mut remaining_row = select_current_row(rows, self.state.pre_upgrade_epoch)?;
         if self.lookups.needs_sources {
             self.merger.intern_source(remaining_row.address.sequence, &mut remaining_row.source);
         }
         self.written_documents
             .insert((operation.index, id), (Document::Live(remaining_row), operation.id.clone()));
-        self.writes[operation.index as usize].superseded_rows.push(deleted_row.address);
+        self.writes[operation.index as usize]
+            .superseded_rows
+            .extend(overwritten_rows.iter().chain([&deleted_row]).map(|row| row.address));
         let (version, sequence) = (deleted_row.version.saturating_add(1), SequenceNumber(self.next_sequence));
         self.next_sequence += 1;
         Some(WriteReceipt { effect: WriteEffect::Deleted, version, sequence, epoch: self.state.epoch })
@@ -513,7 +524,10 @@ fn decide_version(
         (WriteCondition::ExternalVersion(version) | WriteCondition::ExternalVersionOrEqual(version), _) => {
             return Ok(version);
         }
-        (WriteCondition::LastWrite { sequence, epoch }, _) => {
+        (
+            WriteCondition::LastWrite { sequence, epoch } | WriteCondition::SearchHit { sequence, epoch },
+            _,
+        ) => {
             let required = format!("required seqNo [{sequence}], primary term [{epoch}].");
             let row = stored_row.ok_or_else(|| format!("{required} but no document was found"))?;
             if (row.address.sequence, row.epoch) != (sequence, epoch) {
