@@ -66,6 +66,7 @@ pub struct ValueOptions {
     /// The type to whose precision other numbers are rounded.
     pub float_type: Option<FieldType>,
     /// The position in [`Mapping::list_date_templates`] of the template for dates, if it has a `format` or is `date_nanos`.
+    /// Templates with equal mappings share the position of the first.
     pub date_template: Option<usize>,
 }
 
@@ -208,11 +209,11 @@ impl Mapping {
         };
         let date_template = self
             .list_date_templates()
-            .enumerate()
-            .find(|(_, (index, _))| is_selected(&self.rules[*index]))
-            .filter(|(_, (_, field))| changes_dates(field));
+            .find(|(index, _)| is_selected(&self.rules[*index]))
+            .filter(|(_, field)| changes_dates(field) && !self.has_text_dates())
+            .and_then(|(_, field)| self.list_date_templates().position(|(_, other)| other == field));
         Some(ValueOptions {
-            date_template: date_template.filter(|_| !self.has_text_dates()).map(|(position, _)| position),
+            date_template,
             has_text_dates: self.has_text_dates(),
             has_text_scalars,
             ignore_above: template_index.and_then(|index| self.rules[index].get_ignore_above()),
@@ -258,8 +259,11 @@ impl Mapping {
                 ..base
             }));
         }
-        let date_templates =
-            self.list_date_templates().enumerate().filter(|(_, (_, field))| changes_dates(field));
+        let mut distinct_fields = crate::HashSet::default();
+        let date_templates = self
+            .list_date_templates()
+            .enumerate()
+            .filter(|(_, (_, field))| changes_dates(field) && distinct_fields.insert(*field));
         let positions = Vec::from_iter(date_templates.map(|(position, _)| Some(position)).chain([None]));
         let mut others = Vec::from_iter(others.into_iter().flat_map(|options| {
             positions.iter().map(move |&date_template| ValueOptions { date_template, ..options })

@@ -114,7 +114,11 @@ impl<'a> SegmentInspector<'a, '_> {
             let mut kinds = self.find_live_kinds(columns.iter().copied())?;
             for column in columns {
                 if usage.needs_dates && !kinds.has_dates && column.value_type == ValueType::String {
-                    kinds.has_dates = self.has_live_value(column, Conversion::IsoDates)?;
+                    let dates = match self.plan.inspected_formats.get(column.path) {
+                        Some(format) => Conversion::Formatted(Box::new(Conversion::IsoDates), format.clone()),
+                        None => Conversion::IsoDates,
+                    };
+                    kinds.has_dates = self.has_live_value(column, dates)?;
                 }
             }
             result.fields.insert(format_field_key(self.reader.context.index_name, pattern), kinds);

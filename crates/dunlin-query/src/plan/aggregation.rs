@@ -299,7 +299,7 @@ impl Compiler<'_> {
             let missing = match &key.missing {
                 SortMissing::Value(literal) => {
                     self.inspect_literal(&field, Some(literal));
-                    let mut value = field.get_conversion().convert_literal(literal)?;
+                    let mut value = field.read_missing_value(literal)?;
                     convert_to_sort_value(&mut value);
                     value
                 }
@@ -344,6 +344,9 @@ impl Compiler<'_> {
         let conflict = conflict.map_or(TypeConflict::None, |(_, conflict)| *conflict);
         if conflict != TypeConflict::WithKeywords {
             self.inspect_literal(field, Some(literal));
+            if let Some(date) = field.read_template_date(literal) {
+                return Ok(date);
+            }
         }
         read_cursor_value(conversion, conflict, literal)
     }
@@ -405,11 +408,7 @@ impl Compiler<'_> {
 
     fn compile_source(&mut self, source: &ValueSource, usage: Usage) -> Result<(ValueField, Option<Value>)> {
         let field = self.resolve_values(&source.field, usage)?;
-        let missing = source
-            .missing
-            .as_ref()
-            .map(|literal| field.get_conversion().convert_literal(literal))
-            .transpose()?;
+        let missing = source.missing.as_ref().map(|literal| field.read_missing_value(literal)).transpose()?;
         self.inspect_literal(&field, source.missing.as_ref());
         if let (Usage::Keys, Some(literal)) = (usage, &source.missing) {
             self.inspect_missing_key(&field, literal);
@@ -607,10 +606,23 @@ impl Compiler<'_> {
         lower: &Option<RangeBound>,
         upper: &Option<RangeBound>,
     ) -> Result<Node> {
-        let predicate = Predicate::Range { lower: lower.clone(), upper: upper.clone() };
         // Refuses a field that is only in `_source`.
         self.resolver.resolve_values(name, Usage::Keys)?;
         let mut parts = self.resolver.resolve_name(name)?;
+        let has_date_format = match parts.first().map(|(_, class)| class) {
+            Some(FieldClass::Undeclared { .. }) => self.resolver.resolve_template_format(name)?.is_some(),
+            class => matches!(class, Some(FieldClass::Typed(Conversion::Date { format: Some(_), .. }))),
+        };
+        let predicate = {
+            let [mut lower, mut upper] = [lower.clone(), upper.clone()];
+            // Except in `date_range`, a number is in milliseconds, whatever the field's format.
+            for bound in lower.iter_mut().chain(&mut upper) {
+                if range_type != RangeType::Date && !bound.value.is_string && has_date_format {
+                    bound.value.default_format_zone = None;
+                }
+            }
+            Predicate::Range { lower, upper }
+        };
         let class = match (parts.first().map(|(_, class)| class), range_type) {
             (Some(FieldClass::Undeclared { .. } | FieldClass::Typed(Conversion::Ip)), RangeType::Ip) => {
                 FieldClass::Typed(Conversion::Ip)
@@ -631,17 +643,6 @@ impl Compiler<'_> {
                 FieldClass::Undeclared { has_keyword_strings: false, is_named: true, options }
             }
             (Some(class @ FieldClass::Typed(Conversion::Boolean)), _) => class.clone(),
-            // A number is in milliseconds, whatever the declared format.
-            (Some(FieldClass::Typed(Conversion::Date { format: Some(_), .. })), _)
-                if range_type != RangeType::Date =>
-            {
-                let [mut lower, mut upper] = [lower.clone(), upper.clone()];
-                for bound in lower.iter_mut().chain(&mut upper).filter(|bound| !bound.value.is_string) {
-                    bound.value.default_format_zone = None;
-                }
-                let predicate = Predicate::Range { lower, upper };
-                return self.compile_query(&Query::from_field(FieldPattern::from_name(name), predicate));
-            }
             _ => {
                 // Refuses keyword, text and ip fields.
                 self.resolver.resolve_values(name, Usage::Numbers)?;

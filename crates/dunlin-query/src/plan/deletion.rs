@@ -10,7 +10,7 @@ use dunlin_core::{Error, Mapping, Result, ValueOptions, format_error, matches_wi
 
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
 use super::pattern::split_boost;
-use super::predicate::{compile_predicate, list_equal_values, resembles_date};
+use super::predicate::{compile_predicate, list_equal_values, resembles_date, resolve_template_bounds};
 use super::tokenless::{format_field_key, resolve_clauses};
 use crate::conversion::Conversion;
 use crate::*;
@@ -201,9 +201,9 @@ fn check_range(
 }
 
 /// Fails unless `predicate` fits the dates, numbers or booleans among `kinds`, if it has any.
-fn check_kinds(predicate: &Predicate, kinds: ValueKinds) -> Result<()> {
+fn check_kinds(predicate: &Predicate, kinds: ValueKinds, date_conversion: Conversion) -> Result<()> {
     let conversions = [
-        (kinds.has_dates, DATE),
+        (kinds.has_dates, date_conversion),
         (kinds.has_integers || kinds.has_floats, Conversion::Double),
         (kinds.has_booleans, Conversion::Boolean),
     ];
@@ -325,7 +325,14 @@ impl SearchRequest {
         paths
     }
 
-    fn check_field(&self, field: &CheckedField, predicate: &Predicate) -> Result<Fit> {
+    fn check_field(
+        &self,
+        field: &CheckedField,
+        predicate: &Predicate,
+        resolver: &mut FieldResolver,
+    ) -> Result<Fit> {
+        let template = resolver.resolve_class_template(&field.class)?;
+        let predicate = &*resolve_template_bounds(predicate, template.as_ref());
         compile_predicate(predicate, &field.class)?;
         let Some(path) = &field.inspected_path else { return Ok(Fit::Whole) };
         let inspected = self.stringless_fields.iter().find(|field| field.pattern == *path);
@@ -346,6 +353,7 @@ impl SearchRequest {
             && let Err(error) = check_kinds(
                 predicate,
                 ValueKinds { has_dates: kinds.has_dates && !options.has_text_dates, ..kinds },
+                template.unwrap_or(DATE),
             )
         {
             let has_text = kinds.has_strings || kinds.has_dates && options.has_text_dates;
@@ -365,7 +373,7 @@ impl SearchRequest {
     ) -> Result<Option<Error>> {
         let (mut first_error, mut strings_error) = (None, None);
         for field in list_checked_fields(fields, predicate, &self.stringless_fields, resolver) {
-            let (slot, error) = match self.check_field(&field, predicate) {
+            let (slot, error) = match self.check_field(&field, predicate, resolver) {
                 Ok(Fit::OnlyStrings(error)) if !selects_all_fields(fields) => (&mut strings_error, error),
                 Ok(Fit::Whole | Fit::OnlyStrings(_)) if !is_range(predicate) => return Ok(None),
                 Ok(_) => continue,

@@ -6,8 +6,8 @@ use dunlin_core::{FieldMapping, FieldType, Mapping, Result, ValueOptions, format
 use dunlin_date::DateFormat;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::TIMESTAMP_FIELD;
-use crate::conversion::Conversion;
+use crate::conversion::{Conversion, parse_template_date};
+use crate::{Literal, TIMESTAMP_FIELD, Value};
 
 pub(crate) const KEYWORD_SUFFIX: &str = ".keyword";
 pub(crate) const KEYWORD: Conversion = Conversion::Keyword { ignore_above: None };
@@ -76,6 +76,20 @@ impl ValueField {
             conversion = inner;
         }
         conversion
+    }
+
+    /// The date that `literal` is in the `format` of the field's dynamic template, unless the request has its own format.
+    pub fn read_template_date(&self, literal: &Literal) -> Option<Value> {
+        let Conversion::Formatted(inner, format) = &self.parts[0].1 else { return None };
+        parse_template_date(format, &literal.text)?;
+        let template = Conversion::Date { format: Some(format.clone()), has_nanoseconds: true };
+        let time = template.read_time_range(literal).ok()?.start;
+        Some(Value::from_timestamp(time, inner.has_nanoseconds()))
+    }
+
+    /// Reads the `missing` of a sort or an aggregation.
+    pub fn read_missing_value(&self, literal: &Literal) -> Result<Value> {
+        self.read_template_date(literal).map_or_else(|| self.get_conversion().convert_literal(literal), Ok)
     }
 
     pub fn is_timestamp(&self) -> bool {
@@ -170,6 +184,16 @@ impl<'a> FieldResolver<'a> {
         field.hash(&mut self.hasher);
         let format = field.date_format.as_deref().map(DateFormat::parse).transpose()?;
         Ok(Some(Conversion::Date { format, has_nanoseconds: field.field_type == FieldType::DateNanos }))
+    }
+
+    /// [`Self::resolve_date_template`] for `class`, if it is undeclared and has dates.
+    pub fn resolve_class_template(&mut self, class: &FieldClass) -> Result<Option<Conversion>> {
+        match class {
+            FieldClass::Undeclared { options, .. } if !options.has_text_dates => {
+                self.resolve_date_template(options)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// The `format` of the dynamic template for the dates at the undeclared `path`.

@@ -57,7 +57,7 @@ pub struct SearchPlan {
     pub(crate) inspected_paths: BTreeMap<String, InspectedPath>,
     /// For [`RequestKind::InspectFields`]: the mapping's rules, and the declared fields that those would type.
     pub(crate) inspected_mapping: Mapping,
-    /// For [`RequestKind::InspectRows`]: the formats that dynamic templates give to the dates at `inspected_paths`.
+    /// For inspections of rows and fields: the formats that dynamic templates give to the dates at `inspected_paths`.
     pub(crate) inspected_formats: BTreeMap<String, dunlin_date::DateFormat>,
     /// Of everything but `time_range` that a partial result depends on.
     hash: u128,
@@ -221,6 +221,8 @@ impl SearchPlan {
         let mut inspected_formats = BTreeMap::new();
         if request.kind == RequestKind::InspectRows {
             compiler.retain_candidate_paths(&request.candidate_paths);
+        }
+        if matches!(request.kind, RequestKind::InspectRows | RequestKind::InspectFields) {
             for path in compiler.inspected_paths.keys() {
                 if let Some(format) = compiler.resolver.resolve_template_format(path)? {
                     inspected_formats.insert(path.clone(), format);

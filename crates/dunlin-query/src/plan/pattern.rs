@@ -187,7 +187,18 @@ impl Compiler<'_> {
             };
             template_nodes.push(classes.into_iter().map(compile_class).collect::<Result<_>>()?);
         }
-        for key @ (has_keyword_strings, options) in option_keys {
+        // The templates for dates that read no date in `predicate` share the nodes of the paths without a template.
+        let mut applied_positions = HashSet::default();
+        for position in 0..rules.list_date_templates().count() {
+            let options = ValueOptions { date_template: Some(position), ..ValueOptions::default() };
+            if let Some(template) = self.resolver.resolve_date_template(&options)?
+                && !super::predicate::list_template_ranges(predicate, &template).is_empty()
+            {
+                applied_positions.insert(position);
+            }
+        }
+        for key @ (has_keyword_strings, mut options) in option_keys {
+            options.date_template.take_if(|position| !applied_positions.contains(position));
             let class = FieldClass::Undeclared { has_keyword_strings, is_named: false, options };
             option_nodes.insert(key, self.compile_shared(predicate, class, &mut nodes)?);
         }

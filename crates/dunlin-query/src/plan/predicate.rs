@@ -3,6 +3,7 @@
 //! An undeclared field has no single type, so each stored value is tested by its own: a string by its
 //! tokens, an ISO 8601 string as a date, and a number or a boolean by its value.
 
+use std::borrow::Cow;
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Bound;
 
@@ -306,7 +307,7 @@ fn add_scalar_text(phrase: Phrase) -> Node {
 }
 
 /// Matches `phrase` only in strings that are no dates.
-fn exclude_dates(phrase: Phrase) -> Node {
+pub(super) fn exclude_dates(phrase: Phrase) -> Node {
     let text = Node::from(Leaf::Phrase(phrase));
     let values = create_phrase_values_node(&text, &Conversion::NonDateStrings);
     text.subtract_node(Node::from(Leaf::Exists(Conversion::IsoDates)).subtract_node(values))
@@ -550,23 +551,57 @@ pub(super) fn compile_mixed_range(predicate: &Predicate, class: &FieldClass) -> 
     }
 }
 
-/// `node` is `predicate`, compiled for an undeclared field. The result compares that field's dates as `template` does.
-pub(super) fn apply_date_template(node: Node, predicate: &Predicate, template: Conversion) -> Node {
-    let is_date = |literal: &Literal| !is_plain_number(literal) && template.read_time_range(literal).is_ok();
-    let ranges = match predicate {
-        Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, .. }) => return node,
+/// `predicate`, in which each range bound that `template` reads as a date has that date as its `time_range`.
+pub(super) fn resolve_template_bounds<'a>(
+    predicate: &'a Predicate,
+    template: Option<&Conversion>,
+) -> Cow<'a, Predicate> {
+    let Some(template @ Conversion::Date { format: Some(_), .. }) = template else {
+        return Cow::Borrowed(predicate);
+    };
+    let mut predicate = predicate.clone();
+    let range = match &mut predicate {
+        Predicate::Match(MatchOptions { comparison: Some(range), .. }) => &mut **range,
+        predicate => predicate,
+    };
+    if let Predicate::Range { lower, upper } = range {
+        for bound in lower.iter_mut().chain(upper) {
+            bound.value.time_range = template.read_time_range(&bound.value).ok();
+        }
+    }
+    Cow::Owned(predicate)
+}
+
+/// The ranges of dates that `predicate` selects if `template` reads its literals.
+pub(super) fn list_template_ranges(predicate: &Predicate, template: &Conversion) -> Vec<ValueRange> {
+    // A plain number counts only if the format does not read it as epoch milliseconds.
+    let is_date = |literal: &Literal| {
+        template.read_time_range(literal).is_ok_and(|range| {
+            !is_plain_number(literal)
+                || literal
+                    .time_range
+                    .is_none_or(|default| !(range.start..=range.end).contains(&default.start))
+        })
+    };
+    match predicate {
+        Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, .. }) => Vec::new(),
         Predicate::Match(MatchOptions { comparison: Some(range), .. }) => {
-            return apply_date_template(node, range, template);
+            list_template_ranges(range, template)
         }
         Predicate::Range { lower, upper } if lower.iter().chain(upper).any(|bound| is_date(&bound.value)) => {
-            Vec::from_iter(read_range(&template, lower, upper).ok())
+            Vec::from_iter(read_range(template, lower, upper).ok())
         }
         _ => {
             let literals =
                 list_equal_values(predicate).unwrap_or_default().iter().filter(|literal| is_date(literal));
-            literals.filter_map(|literal| read_equal_range(&template, literal).ok()).collect()
+            literals.filter_map(|literal| read_equal_range(template, literal).ok()).collect()
         }
-    };
+    }
+}
+
+/// `node` is `predicate`, compiled for an undeclared field. The result compares that field's dates as `template` does.
+pub(super) fn apply_date_template(node: Node, predicate: &Predicate, template: Conversion) -> Node {
+    let ranges = list_template_ranges(predicate, &template);
     if ranges.is_empty() {
         return node;
     }

@@ -104,14 +104,13 @@ impl Compiler<'_> {
         class: &FieldClass,
         is_lenient: bool,
     ) -> Result<Node> {
-        let mut node = match compile_predicate(predicate, class) {
+        let template = self.resolver.resolve_class_template(class)?;
+        let resolved_predicate = super::predicate::resolve_template_bounds(predicate, template.as_ref());
+        let mut node = match compile_predicate(&resolved_predicate, class) {
             Err(error) if is_lenient && error.kind == ErrorKind::InvalidArgument => Node::None,
             result => result?,
         };
-        if let FieldClass::Undeclared { options, .. } = class
-            && !options.has_text_dates
-            && let Some(template) = self.resolver.resolve_date_template(options)?
-        {
+        if let Some(template) = template {
             node = super::predicate::apply_date_template(node, predicate, template);
         }
         // One token of a date, such as its year, must not match other dates.
