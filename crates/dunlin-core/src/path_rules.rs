@@ -48,6 +48,7 @@ pub enum RuleEffect {
     /// A dynamic template that selects dates and no string or number, and keeps them dates.
     Dates(Box<FieldMapping>),
     /// `paths` are the fields that are declared with `ignore_malformed: false`, and `names` such dynamic templates.
+    /// `excluded_names` is the subset of `names` that checks only strings.
     StrictFields,
     /// `paths` and `excluded_paths` are `_source.includes` and `_source.excludes`, which only release 0.1.0 accepted.
     SourceFilter,
@@ -99,10 +100,17 @@ impl PathRule {
         matches!(self.effect, RuleEffect::TextStrings | RuleEffect::KeywordStrings | RuleEffect::Template(_))
     }
 
-    /// Whether this is one of `dynamic_templates`. The rule of a `flattened` field is named after its pattern.
+    /// The rule of a `flattened` field is named after its pattern, and makes every value a keyword.
+    fn is_flattened_field(&self) -> bool {
+        self.name.ends_with(".*")
+            && self.paths == std::slice::from_ref(&self.name)
+            && self.has_keyword_strings()
+            && self.get_template().is_some_and(|template| !template.is_for_strings_only)
+    }
+
+    /// Whether this is one of `dynamic_templates`.
     fn is_dynamic_template(&self) -> bool {
-        let is_flattened = self.name.ends_with(".*") && self.paths == std::slice::from_ref(&self.name);
-        (self.is_template() || self.is_scalar_template()) && !is_flattened
+        (self.is_template() || self.is_scalar_template()) && !self.is_flattened_field()
     }
 
     fn is_scalar_template(&self) -> bool {
@@ -126,7 +134,7 @@ impl PathRule {
         (if is_integer { selects_integers } else { selects_floats }).then_some(field_type)
     }
 
-    fn selects_path(&self, path: &str) -> bool {
+    pub fn selects_path(&self, path: &str) -> bool {
         let is_selected = |text, included: &[String], excluded: &[String]| {
             let matches_any =
                 |patterns: &[String]| patterns.iter().any(|pattern| matches_wildcard(pattern, text));
@@ -156,9 +164,13 @@ fn changes_dates(field: &FieldMapping) -> bool {
 }
 
 impl Mapping {
-    /// The index in `rules` of the dynamic template that applies to the undeclared `path`.
+    /// The index in `rules` of the dynamic template that applies to the undeclared `path`. The rule of a `flattened` field
+    /// takes precedence at any index.
     pub fn find_template_index(&self, path: &str) -> Option<usize> {
-        self.rules.iter().position(|rule| rule.is_template() && rule.selects_path(path))
+        let find_index = |has_kind: fn(&PathRule) -> bool| {
+            self.rules.iter().position(|rule| has_kind(rule) && rule.selects_path(path))
+        };
+        find_index(PathRule::is_flattened_field).or_else(|| find_index(PathRule::is_template))
     }
 
     pub fn find_template(&self, path: &str) -> Option<&FieldTemplate> {
@@ -338,13 +350,16 @@ impl Mapping {
             (!rule.is_template() && !rule.is_scalar_template()).then(|| std::mem::discriminant(&rule.effect))
         };
         let kept_names = self.get_strict_fields().iter().filter(|name| !other.fields.contains_key(*name));
-        let kept_templates = self
-            .get_strict_templates()
-            .iter()
-            .filter(|name| !other.rules.iter().any(|rule| rule.is_dynamic_template() && rule.name == **name));
+        let merge_names = |get_names: fn(&Self) -> &[String]| {
+            let is_kept = |name: &&String| {
+                !other.rules.iter().any(|rule| rule.is_dynamic_template() && rule.name == **name)
+            };
+            get_names(self).iter().filter(is_kept).chain(get_names(other)).cloned().collect()
+        };
         self.set_strict_rule(
             kept_names.chain(other.get_strict_fields()).cloned().collect(),
-            kept_templates.chain(other.get_strict_templates()).cloned().collect(),
+            merge_names(Self::get_strict_templates),
+            merge_names(Self::get_strict_string_templates),
         );
         for rule in other.rules.iter().filter(|rule| rule.effect != RuleEffect::StrictFields) {
             let is_replaced =
@@ -358,7 +373,7 @@ impl Mapping {
 
     pub fn remove_dynamic_templates(&mut self) {
         self.rules.retain(|rule| !rule.is_dynamic_template());
-        self.set_strict_rule(self.get_strict_fields().to_vec(), Vec::new());
+        self.set_strict_rule(self.get_strict_fields().to_vec(), Vec::new(), Vec::new());
     }
 
     /// The fields of a query that names none, each with an optional `^boost`. `None` is every field.
@@ -381,13 +396,27 @@ impl Mapping {
         self.rules.iter().find(|rule| rule.effect == RuleEffect::StrictFields).map_or(&[], |rule| &rule.names)
     }
 
-    /// Replaces the strict fields by `paths`, and the strict templates by `names`.
-    pub fn set_strict_rule(&mut self, paths: Vec<String>, names: Vec<String>) {
+    /// The subset of [`Self::get_strict_templates`] that checks only strings.
+    pub fn get_strict_string_templates(&self) -> &[String] {
+        self.rules
+            .iter()
+            .find(|rule| rule.effect == RuleEffect::StrictFields)
+            .map_or(&[], |rule| &rule.excluded_names)
+    }
+
+    /// Replaces the strict fields by `paths`, and the strict templates by `names`, which include `string_template_names`.
+    pub fn set_strict_rule(
+        &mut self,
+        paths: Vec<String>,
+        names: Vec<String>,
+        string_template_names: Vec<String>,
+    ) {
         self.rules.retain(|rule| rule.effect != RuleEffect::StrictFields);
         if !paths.is_empty() || !names.is_empty() {
             self.rules.push(PathRule {
                 paths,
                 names,
+                excluded_names: string_template_names,
                 effect: RuleEffect::StrictFields,
                 ..PathRule::default()
             });
@@ -395,7 +424,11 @@ impl Mapping {
     }
 
     pub fn copy_strict_rule(&mut self, other: &Self) {
-        self.set_strict_rule(other.get_strict_fields().to_vec(), other.get_strict_templates().to_vec());
+        self.set_strict_rule(
+            other.get_strict_fields().to_vec(),
+            other.get_strict_templates().to_vec(),
+            other.get_strict_string_templates().to_vec(),
+        );
     }
 
     /// Changes with every update after which a strict field may refuse more documents. `None` if no field is strict.
@@ -411,7 +444,7 @@ impl Mapping {
         {
             rule.hash(&mut hasher);
         }
-        self.get_strict_templates().hash(&mut hasher);
+        (self.get_strict_templates(), self.get_strict_string_templates()).hash(&mut hasher);
         Some(hasher.digest())
     }
 

@@ -5,7 +5,7 @@
 
 use dunlin_core::{FieldMapping, FieldTemplate, FieldType, PathRule, Result, RuleEffect};
 
-use super::parse::parse_field;
+use super::parse::{parse_field, take_strict_flag};
 use super::unwrap_mapping_type;
 use crate::json::{Json, JsonWriter, Node};
 
@@ -24,11 +24,22 @@ pub fn strip_dynamic_templates(source: &[u8]) -> Option<Vec<u8>> {
     Some(output)
 }
 
+/// Collects the templates of one list that have `ignore_malformed: false`.
+#[derive(Default)]
+pub(super) struct StrictTemplates {
+    pub names: Vec<String>,
+    /// The subset of `names` that checks only strings.
+    pub string_template_names: Vec<String>,
+    /// An earlier template selects booleans and has no rule, so the mapping does not record its paths.
+    has_boolean_template: bool,
+}
+
 /// `None` for a template that changes nothing.
 pub(super) fn read_dynamic_template(
     name: &str,
     definition: Node,
     is_stored: bool,
+    strict_templates: &mut StrictTemplates,
 ) -> Result<Option<PathRule>> {
     definition.read_object_with(|object| {
         if let Some(node) = object.take_node("match_pattern").filter(|node| node.read_text() != Ok("simple"))
@@ -62,6 +73,16 @@ pub(super) fn read_dynamic_template(
         let json_types: Vec<_> = SCALAR_TYPES.into_iter().filter(is_selected).collect();
         let has_path_condition = rule.names.iter().chain(&rule.paths).any(|pattern| pattern != "*");
         let effect = read_template_mapping(mapping, &json_types, has_path_condition, is_stored)?;
+        strict_templates.has_boolean_template |= json_types.contains(&"boolean") && effect.is_none();
+        if matches!(&effect, Some(RuleEffect::Template(template)) if !template.is_for_strings_only)
+            && json_types.contains(&"string")
+            && take_strict_flag(&mut mapping.read_object()?)
+        {
+            strict_templates.names.push(name.to_owned());
+            if json_types != SCALAR_TYPES || strict_templates.has_boolean_template {
+                strict_templates.string_template_names.push(name.to_owned());
+            }
+        }
         Ok(effect.map(|effect| PathRule { effect, ..rule }))
     })
 }

@@ -7,7 +7,7 @@ use dunlin_core::codec::measure_message;
 use dunlin_core::{ErrorKind, FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, Result, RuleEffect};
 use dunlin_date::DateFormat;
 
-use super::dynamic_template::read_dynamic_template;
+use super::dynamic_template::{StrictTemplates, read_dynamic_template};
 use super::options::{take_root_options, take_unsupported_option};
 use super::{join_path, unwrap_mapping_type};
 use crate::json::{Json, Node, ObjectReader};
@@ -86,16 +86,8 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
         parser.take_properties(root, "")?;
         for element in root.take_node("dynamic_templates").into_iter().flat_map(Node::iterate_elements) {
             for (name, definition) in element.read_members()? {
-                let rule = read_dynamic_template(name, definition, is_stored)?;
+                let rule = read_dynamic_template(name, definition, is_stored, &mut parser.strict_templates)?;
                 charge_expanded_bytes(&mut parser.expanded_bytes, measure_message(&rule)?, definition)?;
-                let template = rule.as_ref().and_then(PathRule::get_template);
-                if template.is_some_and(|template| !template.is_for_strings_only)
-                    && take_strict_flag(
-                        &mut definition.read_object()?.require_node("mapping")?.read_object()?,
-                    )
-                {
-                    parser.strict_templates.push(name.to_owned());
-                }
                 parser.mapping.rules.extend(rule);
             }
         }
@@ -112,7 +104,7 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
     Ok(parser)
 }
 
-fn take_strict_flag(field: &mut ObjectReader) -> bool {
+pub(super) fn take_strict_flag(field: &mut ObjectReader) -> bool {
     field.take_node("ignore_malformed").is_some_and(Node::is_disabled)
 }
 
@@ -142,7 +134,7 @@ struct MappingParser<'a> {
     aliases: Vec<(String, Node<'a>)>,
     copy_targets: Vec<String>,
     strict_fields: Vec<String>,
-    strict_templates: Vec<String>,
+    strict_templates: StrictTemplates,
     expanded_bytes: usize,
     is_stored: bool,
 }
@@ -288,7 +280,8 @@ impl<'a> MappingParser<'a> {
     }
 
     fn resolve_references(mut self) -> Result<Mapping> {
-        self.mapping.set_strict_rule(self.strict_fields, self.strict_templates);
+        let StrictTemplates { names, string_template_names, .. } = self.strict_templates;
+        self.mapping.set_strict_rule(self.strict_fields, names, string_template_names);
         for path in self.copy_targets {
             let field = self.mapping.fields.entry(path).or_insert(FieldMapping::new(FieldType::Text));
             field.unsupported_option = Some("copy_to".into());

@@ -235,6 +235,10 @@ fn is_iso_date(text: &str) -> bool {
     ) && parse_timestamp(text).is_some()
 }
 
+pub(crate) fn is_detected_date(text: &str) -> bool {
+    starts_like_date(text.as_bytes()) && parse_timestamp(text).is_some()
+}
+
 impl Selection<'_> {
     fn get_type(&self) -> Option<FieldType> {
         self.field.declared.map(|field| field.field_type)
@@ -243,8 +247,7 @@ impl Selection<'_> {
     /// Without a requested format, a date in another spelling than ISO 8601 is returned as it was sent.
     fn is_formatted_as_date(&self, text: &str) -> bool {
         let has_format = self.request.format.date_format.is_some() && !self.field.is_dynamic_keyword;
-        (is_iso_date(text) && !self.field.options.has_text_dates)
-            || (has_format && starts_like_date(text.as_bytes()) && parse_timestamp(text).is_some())
+        (is_iso_date(text) && !self.field.options.has_text_dates) || (has_format && is_detected_date(text))
     }
 
     fn convert_time(&self, time: Timestamp) -> Value {

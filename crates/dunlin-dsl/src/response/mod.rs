@@ -2,7 +2,7 @@
 
 mod aggregations;
 mod cost;
-mod fields;
+pub(crate) mod fields;
 mod highlight;
 mod hits;
 mod metrics;

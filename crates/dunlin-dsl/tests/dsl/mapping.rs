@@ -187,3 +187,35 @@ fn batch_stays_valid_until_the_strict_fields_change() {
         assert_eq!(index.is_valid_for(&mapping), is_ignored);
     }
 }
+
+#[test]
+fn strict_template_checks_only_selected_values() {
+    // The (`match_mapping_type`, field type) of each template, then the valid values and the malformed ones.
+    let cases = [
+        (vec![("double", "half_float")], json!([1.5, "ms", true]), json!([])),
+        (vec![("*", "ip")], json!(["10.0.0.1"]), json!(["host", 80, true, "2027-01-08"])),
+        (vec![("string", "ip")], json!(["10.0.0.1", 80, true, "2027-01-08"]), json!(["host", "80"])),
+        (vec![("long", "long"), ("*", "ip")], json!([80]), json!(["80", 1.5, true])),
+        (vec![("double", "{dynamic_type}"), ("*", "ip")], json!([1.5]), json!(["host", true])),
+        (vec![("date", "date"), ("*", "long")], json!(["2027-01-08", 80]), json!(["host", true])),
+        (vec![("boolean", "boolean"), ("*", "long")], json!([true, 80]), json!(["host"])),
+        (vec![("*", "ip"), ("long", "long")], json!(["10.0.0.1"]), json!([80])),
+    ];
+    for (type_pairs, valid_values, malformed_values) in cases {
+        let templates = Vec::from_iter(type_pairs.iter().map(|&(json_type, field_type)| {
+            let field = json!({"type": field_type, "ignore_malformed": false});
+            json!({field_type: {"match": "data", "match_mapping_type": json_type, "mapping": field}})
+        }));
+        let source = json!({"dynamic_templates": templates}).to_string();
+        let mut mapping = dunlin_core::Mapping::default();
+        mapping.merge_rules(&parse_mapping(source.as_bytes()).unwrap());
+        mapping.merge_rules(&dunlin_core::Mapping::default());
+        let fields = dunlin_dsl::StrictFields::new(&mapping.into()).unwrap();
+        for (values, is_valid) in [(valid_values, true), (malformed_values, false)] {
+            for value in values.as_array().unwrap() {
+                let result = fields.check_document(json!({"data": value}).to_string().as_bytes());
+                assert_eq!(result.is_ok(), is_valid, "{value} under {type_pairs:?}");
+            }
+        }
+    }
+}
