@@ -1,6 +1,6 @@
 # An aggregation ignored its timeout and blocked the I/O thread
 
-- **Found by** an independent model's test of limits. Unchecked merging and finalizing was known before (K26).
+- **Found by** an independent model's test of limits. Unchecked merging and finalizing was known before.
 - **Symptom.** Nested histograms on one document of 500,000 numbers had no answer in 30 s with `timeout=1s`, and no other search was served.
 - **Cause.** The limits were checked only at column reads. The cost estimate counts rows, so the one-row segment ran on the I/O thread.
 - **Fix.** Collectors, phrases, converted values, merges, finalization and pipelines count their work, and the step checks its limits by that count. A segment that runs on the

@@ -1,4 +1,4 @@
-# Five kinds of memory were outside every bound (K23)
+# Five kinds of memory were outside every bound
 
 - **Found by** the memory budget's own list of omissions, and reproduced by an independent model.
 - **Test.** `tests/reproductions/memory_exceeds_limit.py`, `large_request_is_refused_while_others_fill_the_budget`. The peaks are MiB, of development builds on a busy machine.
