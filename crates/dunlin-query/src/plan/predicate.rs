@@ -308,7 +308,10 @@ fn add_scalar_text(phrase: Phrase) -> Node {
 
 /// Matches `phrase` only in strings that are no dates.
 pub(super) fn exclude_dates(phrase: Phrase) -> Node {
-    let text = Node::from(Leaf::Phrase(phrase));
+    subtract_date_matches(Node::from(Leaf::Phrase(phrase)))
+}
+
+pub(super) fn subtract_date_matches(text: Node) -> Node {
     let values = create_phrase_values_node(&text, &Conversion::NonDateStrings);
     text.subtract_node(Node::from(Leaf::Exists(Conversion::IsoDates)).subtract_node(values))
 }

@@ -5,12 +5,11 @@ use dunlin_core::{ErrorKind, Result, TimeRange, format_error, matches_wildcard};
 
 use super::Compiler;
 use super::field::{FieldClass, FieldResolver, Source};
-use super::node::{BoolNode, FieldSelector, Leaf, Node, SelectedFields, ValueRanges};
+use super::node::{BoolNode, FieldSelector, Node, SelectedFields, ValueRanges};
 use super::predicate::{
-    analyze_text, compile_predicate, create_phrase_values_node, list_equal_dates, read_range,
+    analyze_text, compile_predicate, list_equal_dates, read_range, subtract_date_matches,
 };
 use super::tokenless::resolve_clauses;
-use crate::conversion::Conversion;
 use crate::*;
 
 /// Replaces the required ranges on `@timestamp` with `MatchAll`, and returns their intersection.
@@ -120,8 +119,7 @@ impl Compiler<'_> {
                 predicate
             && value.time_range.is_some()
         {
-            let values = create_phrase_values_node(&node, &Conversion::NonDateStrings);
-            node = node.subtract_node(Node::from(Leaf::Exists(Conversion::IsoDates)).subtract_node(values));
+            node = subtract_date_matches(node);
         }
         // Several leaves of one clause test the different types of an undeclared field.
         let mut automaton_bytes = 0;
