@@ -16,3 +16,4 @@
   `tests/reproductions/leader_and_indexer_loss_waits_twice.py`, `indexer_that_fails_with_the_leader_is_replaced_without_both_timeouts`, and the `owner-and-leader-*` scenarios.
 - **Open.** If that machine loses its peers but keeps the store, searches wait about 6 s: `leader_and_indexer_partition_exceeds_4_seconds.py`. The leader keeps renewing, and reports its isolation after 3 s.
   Replacing it sooner is the first failed attempt above.
+  The pause also exceeded 4 s once on real processes, by under 0.1 s, so its script is an expected failure that depends on timing.
