@@ -1,9 +1,16 @@
-# Writes are lost if heads are replaced under a running indexer (open)
+# Writes were lost if heads were replaced under a running indexer
 
 - **Found by** a review of the restore procedure.
-- **Symptom.** Older heads are put back while an indexer runs without a pause. The writes that it acknowledges until its next commit are lost.
-- **Cause.** An acknowledgement needs only a log upload, and the replaced head does not name that stream.
-- **Considered, and not built.** Replaying streams that no head names: their records continue sequence numbers and replace rows that the older head lacks.
-  Reading the heads beside each upload: it adds a GET per written shard and slot, and stops all writes in an outage of `meta/`, which
-  `meta_store_outage_blocks_log.py` forbids. It would not cover a replacement of the log objects either.
-- **Test.** `objects_replaced_under_running_indexer.py`, an expected failure.
+- **Symptom.** Older heads were put back while an indexer ran. The writes that it acknowledged until its next commit were lost.
+  An older head of a data shard also passed `verify`, or blocked its shard because its log had been truncated.
+- **Cause.** The head was the only record of a shard's state and streams. A release also took any conflict for a successor's claim, so it truncated the log under a restored or damaged head.
+- **Fix.** Every head is also stored under its swap count, a key that has no older version (`head_copy.rs`). A claim is copied before the first write, and a commit before the log is truncated.
+  A takeover replaces an older head by the newest copy, and the log sweep counts that copy's streams. A release needs a head of a later epoch.
+  `verify` reports a head that is older than its copy, or than the epoch of a data object.
+- **Rejected.** Replaying streams that no head names: their records continue a state that the older head lacks. Reading the heads beside each upload: it stops all writes
+  in an outage of `meta/`. One copy under a fixed key: a restore of the whole bucket replaces it too.
+- **Limit.** Deleting the copies, as emptying the prefix does, still takes a shard back. Without copies, `verify` passes an older head of the same epoch whose log is complete or was swept.
+- **Cost,** by design: one PUT of the head's size for each commit and release, and one listing and deletion per 15 s for a shard that commits. A claim waits for one more PUT and GET,
+  which a planned move adds to its wait. An older head no longer takes a shard back by itself.
+- **Tests.** `objects_replaced_under_running_indexer.py`, `test_backup_that_overwrites_a_running_cluster_loses_no_write`, and `older_versions_of_all_objects_lose_no_write` with the three tests after it in `dunlin-indexer`.
+  Four tests that need an older head to take effect now delete its copies too.

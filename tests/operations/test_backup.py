@@ -165,9 +165,18 @@ def test_nodes_restart_after_a_restore_during_a_pause(cluster: Cluster) -> None:
     assert_ids_survive_restart(cluster, nodes, ["after", "before"])
 
 
+def test_backup_that_overwrites_a_running_cluster_loses_no_write(cluster: Cluster) -> None:
+    nodes = start_cluster_with_backup(cluster)
+    copy_objects(cluster, "backup", "live")
+    wait_for_log(nodes, RESTART_MESSAGE)
+    write_document(cluster, nodes[1], "logs-b", "after")
+    assert_ids_survive_restart(cluster, nodes, ["after", "before", "lost"])
+
+
 def test_nodes_restart_after_heads_are_restored_from_older_versions(cluster: Cluster) -> None:
     coordinator, indexer, searcher = start_cluster_with_backup(cluster)
     cluster.stop_nodes([indexer])
+    delete_objects(cluster, "live/meta/head-copies/")
     copy_objects(cluster, "backup", "live", "meta/shards/")
     indexer = cluster.spawn_node("indexer")
     wait_for_log([coordinator, indexer, searcher], RESTART_MESSAGE)

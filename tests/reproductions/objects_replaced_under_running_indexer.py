@@ -5,8 +5,6 @@ run. A client then writes at once.
 Control: the heads are put back before the nodes start.
 """
 
-# Expected failure: depends on timing
-
 from operator_support import (
     Bucket,
     ManualCluster,

@@ -27,6 +27,7 @@ def check_behaviour(is_control: bool) -> tuple[bool, str]:
         bucket.copy_to(copy)
         if not is_control:
             # The order of the copy was: the log, the catalog's head, and then the rest.
+            copy.delete_head_copies()
             for key in copy.list_keys("log-"):
                 copy.delete_object(key)
             for key, body in early_objects.items():

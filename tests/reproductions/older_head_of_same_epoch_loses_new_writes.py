@@ -1,7 +1,7 @@
 """An older version of a head restarts every node, so later acknowledged writes are stored (storage.md; P1, P2).
 
 Trigger: the indexer stops on SIGTERM, and the catalog's head is replaced by an earlier version of the same epoch.
-The searcher has cached an index that this catalog lacks.
+Its copies are deleted. The searcher has cached an index that this catalog lacks.
 Control: the indexer also restarts between the two versions, so they differ in their epoch.
 """
 
@@ -31,6 +31,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         assert write_documents(searcher.port, [("new", "before")])
         time.sleep(12)
         indexer.stop_process(signal.SIGTERM)
+        bucket.delete_head_copies()
         bucket.put_object(CATALOG_HEAD, older_head)
         indexer.start_process()
         wait_until(lambda: "restarting with empty caches" in searcher.read_log(), 25)

@@ -58,6 +58,11 @@ class Bucket:
     def delete_object(self, key: str) -> None:
         assert self.send_request("DELETE", f"/dunlin/{self.prefix}{key}")[0] == 204
 
+    def delete_head_copies(self) -> None:
+        """Leaves nothing from which an older version of a head could be repaired."""
+        for key in self.list_keys("meta/head-copies/"):
+            self.delete_object(key)
+
     def copy_to(self, target: "Bucket") -> None:
         for key in self.list_keys():
             if (body := self.get_object(key)) is not None:

@@ -37,6 +37,7 @@ def compute_results(is_control: bool) -> tuple[tuple[int, list[str]], tuple[int,
         changes.result()
         stop_gracefully(nodes)
         if not is_control:
+            bucket.delete_head_copies()
             bucket.put_object(CATALOG_HEAD, early_head)
         status, output = run_verify(bucket.url)
         actual = (status, [difference for difference in DIFFERENCES if difference in output])

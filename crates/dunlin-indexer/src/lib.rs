@@ -20,6 +20,7 @@ mod format;
 mod generated_history;
 mod handlers;
 mod handover;
+mod head_copy;
 mod merge_policy;
 mod metrics;
 mod missing_head;

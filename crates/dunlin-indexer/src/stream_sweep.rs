@@ -2,7 +2,7 @@
 //!
 //! Invariant: a stream is swept only if no head that was read after its fencing names it. A head that comes to
 //! name it later, through a delayed claim, has no acknowledged write in it. A lost head may have named any stream,
-//! so it stops every sweep.
+//! so it stops every sweep. A head counts with its newest copy, since it may be an older version.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -11,8 +11,10 @@ use dunlin_core::{Result, ShardId, StreamId};
 use dunlin_log::{fence_stream, list_streams, sweep_stream};
 use dunlin_store::ReadOptions;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::format::head::{Head, read_all_heads};
+use crate::format::head::{CONCURRENT_READ_COUNT, Head, read_all_heads};
+use crate::head_copy::read_newer_copy;
 use crate::missing_head::read_head_object;
 use crate::node::Node;
 
@@ -22,6 +24,9 @@ async fn list_named_streams(node: &Node) -> Result<BTreeSet<StreamId>> {
     let mut heads = read_all_heads(&node.store).await?;
     // A listed head that then reads as missing is decoded as one that was never swapped.
     heads.iter().filter(|head| head.swap_count > 0).for_each(|head| _ = unread_shards.remove(&head.shard));
+    let reads = Vec::from_iter(heads.iter().map(|head| read_newer_copy(&node.store, head)));
+    let copies: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+    heads.extend(copies.into_iter().flatten());
     for shard in unread_shards {
         let stored = read_head_object(node, shard, ReadOptions::default()).await?;
         heads.push(Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?);

@@ -15,7 +15,7 @@ use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, CLOCK_DRIFT_FACTOR, OWNERSHIP_L
 use dunlin_core::{CpuPriority, Epoch, MonotonicTime, NodeId, Result, ShardId, TaskGuard, format_error};
 use dunlin_log::{LogRecord, LogWriter, ReplayTarget, StreamReplay};
 use dunlin_store::{ETag, ReadOptions, SwapOutcome, layout};
-use futures::future::{join_all, select_all, try_join, try_join_all};
+use futures::future::{join_all, select_all, try_join_all, try_join3};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::admission::{INDEX_WRITES_BYTES, OPERATION_BYTES};
@@ -23,6 +23,7 @@ use crate::format::checkpoint::{StoredCheckpoint, fetch_checkpoints};
 use crate::format::head::{Head, StreamReference};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
 use crate::handover::{HandoverOffer, request_offer};
+use crate::head_copy::{find_initial_swap_count, repair_head};
 use crate::missing_head::{read_head_object, write_claim_marker};
 use crate::node::Node;
 use crate::recovery::{decode_records, get_replay};
@@ -64,6 +65,8 @@ struct ObtainedHead {
     /// The ETag that the claim must replace.
     etag: Option<ETag>,
     committed_state: Option<CommittedState>,
+    /// Whether `head` is from its owner, and not from the store.
+    is_offered: bool,
 }
 
 struct Takeover {
@@ -172,13 +175,17 @@ async fn read_head(node: &Node, shard: ShardId, is_duplicated: bool) -> Result<O
     let options = ReadOptions { is_duplicated, ..ReadOptions::default() };
     let served_epoch = node.membership.get_state().shard_epochs.get(&shard).copied().unwrap_or_default();
     let stored = read_head_object(node, shard, options).await?;
-    let head = Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?;
+    let mut head = Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?;
+    let etag = stored.map(|stored| stored.etag);
+    if etag.is_none() {
+        head.swap_count = find_initial_swap_count(&node.store, shard).await?;
+    }
     // The nodes have cached views and catalog entries that this head's history lacks.
-    if head.epoch < served_epoch {
+    if head.epoch < served_epoch && !repair_head(node, &head, etag.as_ref()).await? {
         tracing::error!(%shard, epoch = %head.epoch, %served_epoch, "a head was restored from an older version, or given up");
         return Err(node.membership.get_lineage().restart_history(&node.store).await);
     }
-    Ok(ObtainedHead { head, etag: stored.map(|stored| stored.etag), committed_state: None })
+    Ok(ObtainedHead { head, etag, committed_state: None, is_offered: false })
 }
 
 /// The shards whose records this node reads together. The list is the same before and after their assignment,
@@ -294,7 +301,7 @@ impl Takeover {
     async fn claim_shard(&mut self) -> Result<Option<ClaimedShard>> {
         let node = self.node.clone();
         let is_prepared = self.prepared_head.is_some();
-        let ObtainedHead { head, etag, committed_state } = self.obtain_head().await?;
+        let ObtainedHead { head, etag, committed_state, is_offered } = self.obtain_head().await?;
         self.pages.retain(|object, _| head.pages.contains(object));
         if !((self.may_fence_owner(&head) || self.is_owner_sealed(&head).await)
             && node.is_assigned(self.shard))
@@ -305,10 +312,22 @@ impl Takeover {
         }
         let (start_time, shard) = (node.get_time(), self.shard);
         let (replays, shards) = (self.open_replays(&head), list_replayed_shards(&node));
-        let is_head_current = || async { Ok(read_head(&node, shard, true).await?.etag == etag) };
+        let is_head_current = || async {
+            Ok(read_head(&node, shard, true).await?.etag == etag
+                && !repair_head(&node, &head, etag.as_ref()).await?)
+        };
         let recoveries = replays
             .iter()
             .map(|(replay, target)| replay.recover_or_mark_loss(*target, &shards, is_head_current()));
+        // An owner offers only its own head. The error makes the check below find that `head` is outdated.
+        let check_copies = async {
+            match !is_offered && repair_head(&node, &head, etag.as_ref()).await? {
+                true => {
+                    Err(format_error!(Corrupt, "the head of shard {shard} is older than its newest copy"))
+                }
+                false => Ok(()),
+            }
+        };
         let load_committed_state = async {
             match committed_state {
                 Some(committed_state) => Ok(committed_state),
@@ -325,9 +344,9 @@ impl Takeover {
         let result = tokio::select! {
             biased;
             () = wait_until_outdated, if is_prepared => return Ok(None),
-            result = try_join(load_committed_state, try_join_all(recoveries)) => result,
+            result = try_join3(load_committed_state, try_join_all(recoveries), check_copies) => result,
         };
-        let ((manifest, history, checkpoints), recoveries) = match result {
+        let ((manifest, history, checkpoints), recoveries, ()) = match result {
             // An owner that commits before it is sealed deletes the log objects that only `head` needed.
             Err(error) if !error.kind.is_transient() && is_head_outdated().await => return Ok(None),
             result => result?,
@@ -423,7 +442,12 @@ impl Takeover {
             self.has_offer = true;
             node.clock.adopt_upper_bound(max_store_time, request_time);
             let head = Head::decode(self.shard, Some(&head))?;
-            return Ok(ObtainedHead { head, etag: Some(ETag(etag)), committed_state: None });
+            return Ok(ObtainedHead {
+                head,
+                etag: Some(ETag(etag)),
+                committed_state: None,
+                is_offered: true,
+            });
         }
         // Requests wait for a failover, whereas a release is polled.
         let obtained = read_head(node, self.shard, self.release_wait.is_none()).await?;

@@ -22,6 +22,7 @@ use crate::format::format_object_key;
 use crate::format::head::{Head, read_each_head};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages, list_page_errors};
 use crate::format::redundancy::select_record;
+use crate::head_copy::read_newer_copy;
 use crate::missing_head::{create_missing_head_error, describe_log_trace};
 
 const CONCURRENT_READ_COUNT: usize = 8;
@@ -68,6 +69,7 @@ pub async fn verify_store(store: &Store) -> Result<StoreReport> {
         heads.iter().flat_map(|head| &head.streams).map(|named| named.stream).collect();
     let objects = list_cluster_objects(store).await?;
     report.errors.extend(find_missing_heads(store, &heads, &objects).await?);
+    report.errors.extend(find_older_heads(store, &heads, &objects).await);
     for object in objects {
         match layout::parse_key(&object.key) {
             Some(ParsedKey::Data { .. }) if report.referenced_keys.binary_search(&object.key).is_ok() => {}
@@ -133,6 +135,39 @@ async fn find_missing_heads(store: &Store, heads: &[Head], objects: &[ObjectMeta
         }
     }
     Ok(errors)
+}
+
+/// An error for each of `heads` that is older than its newest copy, or than the epoch of one of `objects`.
+async fn find_older_heads(store: &Store, heads: &[Head], objects: &[ObjectMetadata]) -> Vec<Error> {
+    let mut newest_objects = BTreeMap::new();
+    for object in objects {
+        if let Some(ParsedKey::Data { shard, epoch, .. }) = layout::parse_key(&object.key) {
+            let newest = newest_objects.entry(shard).or_insert((epoch, &object.key));
+            *newest = (epoch, &object.key).max(*newest);
+        }
+    }
+    let check_head = async |head: &Head| {
+        let (shard, key) = (head.shard, layout::format_head_key(head.shard));
+        let copy = read_newer_copy(store, head).await?;
+        // It is read last, since a running cluster swaps a head before it writes either.
+        let head = Head::decode(shard, store.get_object(&key).await?.map(|stored| stored.bytes).as_ref())?;
+        match (copy, newest_objects.get(&shard)) {
+            _ if head.swap_count == 0 => Ok(()),
+            (Some(copy), _) if copy.swap_count > head.swap_count => Err(format_error!(
+                Corrupt,
+                "{key} is older than {}; overwrite it with that copy, as the shard's next owner will",
+                layout::format_head_copy_key(shard, copy.swap_count)
+            )),
+            (_, Some(&(epoch, object_key))) if epoch > head.epoch => Err(format_error!(
+                Corrupt,
+                "{key} is older than {object_key}; restore a later version, or give up the later writes by deleting the shard's data objects of epochs above {}",
+                head.epoch
+            )),
+            _ => Ok(()),
+        }
+    };
+    let results = stream::iter(Vec::from_iter(heads.iter().map(&check_head))).buffered(CONCURRENT_READ_COUNT);
+    results.filter_map(|result| std::future::ready(result.err())).collect().await
 }
 
 async fn verify_shard(

@@ -3,6 +3,7 @@
 //! ```text
 //! meta/coordinator                      leader record; compare-and-swap
 //! meta/shards/{shard}/head              shard head; compare-and-swap
+//! meta/head-copies/{shard}/{swap count} copy of a shard head; immutable
 //! meta/claims/{shard}                   claim marker: the shard has had a head; never deleted
 //! meta/clock                            rewritten to read the store's time; constant content
 //! meta/store-id                         in each store of `--store`: its random id; put-if-absent
@@ -50,6 +51,7 @@ pub const FINAL_USAGE_PREFIX: &str = "usage/final/";
 pub enum ParsedKey {
     Coordinator,
     Head { shard: ShardId },
+    HeadCopy { shard: ShardId, swap_count: u64 },
     Claim { shard: ShardId },
     Check { unix_seconds: u64, random: u64 },
     Slot { stream: StreamId, slot: u64 },
@@ -61,6 +63,14 @@ pub enum ParsedKey {
 
 pub fn format_head_key(shard: ShardId) -> String {
     format!("{HEADS_PREFIX}{:05}/head", shard.0)
+}
+
+pub fn format_head_copy_prefix(shard: ShardId) -> String {
+    format!("meta/head-copies/{:05}/", shard.0)
+}
+
+pub fn format_head_copy_key(shard: ShardId, swap_count: u64) -> String {
+    format!("{}{swap_count:020}", format_head_copy_prefix(shard))
 }
 
 pub fn format_claim_key(shard: ShardId) -> String {
@@ -161,6 +171,7 @@ impl ParsedKey {
             Self::UsageLedger => USAGE_LEDGER_KEY.to_owned(),
             Self::FinalUsage { node } => format_final_usage_key(node),
             Self::Head { shard } => format_head_key(shard),
+            Self::HeadCopy { shard, swap_count } => format_head_copy_key(shard, swap_count),
             Self::Claim { shard } => format_claim_key(shard),
             Self::Check { unix_seconds, random } => format_check_key(unix_seconds, random),
             Self::Slot { stream, slot } => format_slot_key(stream, slot),
@@ -186,6 +197,9 @@ fn parse_object_key(key: &str) -> Option<ParsedKey> {
     let parsed = match key.split('/').collect::<Vec<_>>()[..] {
         ["meta", "coordinator"] => ParsedKey::Coordinator,
         ["meta", "shards", shard, "head"] => ParsedKey::Head { shard: ShardId(shard.parse().ok()?) },
+        ["meta", "head-copies", shard, swap_count] => {
+            ParsedKey::HeadCopy { shard: ShardId(shard.parse().ok()?), swap_count: swap_count.parse().ok()? }
+        }
         ["meta", "claims", shard] => ParsedKey::Claim { shard: ShardId(shard.parse().ok()?) },
         ["usage", "ledger"] => ParsedKey::UsageLedger,
         ["usage", "final", node] => ParsedKey::FinalUsage { node: NodeId(parse_hexadecimal(node)?) },

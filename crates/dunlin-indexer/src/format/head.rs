@@ -23,7 +23,7 @@ const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"D
 /// Version 1 lacks `ownership_lease`, which version 2 appends. Version 4 appends `arrival_history`, and version 5
 /// `pre_upgrade_epoch`.
 const VERSION_1_OWNERSHIP_LEASE: Duration = Duration::from_secs(1);
-const CONCURRENT_READ_COUNT: usize = 64;
+pub(crate) const CONCURRENT_READ_COUNT: usize = 64;
 
 /// One ownership whose stream may hold uncommitted operations, from `start` on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,11 +1,11 @@
-//! Commits: upload bundles and manifest pages, swap the head, and only then publish locations and truncate.
+//! Commits: upload bundles and manifest pages, swap and copy the head, and only then publish locations and truncate.
 //!
 //! Invariants: a head holds only durable operations. An upload is repeated under new names until it succeeds, and
 //! a swap with the same bytes until it is decided, so an owner never abandons a commit. Losing a swap means that the
 //! shard was taken over.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber, format_error};
@@ -25,6 +25,7 @@ use crate::format::head::{Head, StreamReference};
 use crate::format::manifest::Manifest;
 use crate::format::manifest_writer::ManifestWriter;
 use crate::format::tombstone_group::TombstoneGroup;
+use crate::head_copy::write_head_copy;
 use crate::segment_storage::PendingUpload;
 use crate::state::ShardState;
 use crate::state::checkpoint::CheckpointPlan;
@@ -49,6 +50,7 @@ pub(super) struct CommitState {
     swap_time: Mutex<MonotonicTime>,
     /// Written only under the shard's lock. See [`Shard::get_overdue_bytes`].
     pub overdue_bytes: AtomicUsize,
+    pub has_older_head_copies: AtomicBool,
     pinned_uploads: Mutex<Vec<(Segment, Arc<PendingUpload>)>>,
 }
 
@@ -58,6 +60,7 @@ impl CommitState {
             signal: Notify::new(),
             swap_time: Mutex::new(swap_time),
             overdue_bytes: AtomicUsize::new(0),
+            has_older_head_copies: AtomicBool::new(false),
             pinned_uploads: Mutex::default(),
         }
     }
@@ -288,14 +291,17 @@ impl Shard {
 
     pub(super) async fn swap_commit(&self, committer: &mut Committer, commit: UploadedCommit) -> Result<()> {
         let (node, UploadedCommit { head, uploads, object_changes }) = (&self.node, commit);
-        let swap_time = node.get_time();
-        let SwapOutcome::Swapped(etag) = node.swap_head(self.id, Some(&committer.etag), head.encode()?).await
+        let (swap_time, content) = (node.get_time(), head.encode()?);
+        let SwapOutcome::Swapped(etag) =
+            node.swap_head(self.id, Some(&committer.etag), content.clone()).await
         else {
             return Err(format_error!(NotOwner, "another node has replaced the head of shard {}", self.id));
         };
         (committer.etag, committer.swap_count) = (etag, head.swap_count);
         committer.has_removed_ids = has_removed_ids(&head);
         *self.commits.swap_time.lock() = swap_time;
+        write_head_copy(node, &head, content).await;
+        self.commits.has_older_head_copies.store(true, Ordering::Relaxed);
         committer.history.objects.lock().apply_commit(
             object_changes,
             committer.manifest.list_metadata_objects(),

@@ -47,6 +47,7 @@ use self::read_leases::ReadLeases;
 use self::refresh::RefreshSignals;
 use self::release::ReleaseState;
 use crate::admission::{AdmissionQueues, STORE_OUTAGE_THRESHOLD};
+use crate::head_copy::confirm_claim;
 use crate::node::{Node, create_not_owner_error};
 use crate::state::ShardState;
 use crate::state::views::Views;
@@ -155,8 +156,10 @@ impl Shard {
         }
         self.node.segments.cache.set_shard_demotion(self.id, false);
         let is_failover = claim.head.streams.len() > 1;
+        let (head, etag, node) = (claim.head.clone(), claim.etag.clone(), &self.node);
+        let confirmation = async move { confirm_claim(node, &head, &etag).await };
         let start_service = async {
-            self.synchronize_clock().await;
+            futures::join!(confirmation, self.synchronize_clock()).0?;
             self.set_phase(Phase::Writable);
             // A release also waits for this, since the next owner of a released shard waits for no lease.
             self.wait_for_time(self.serving_time).await;

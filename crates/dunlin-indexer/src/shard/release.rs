@@ -10,13 +10,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use dunlin_core::{HashSet, Result, SequenceNumber};
+use dunlin_core::{HashSet, Result, SequenceNumber, format_error};
 use dunlin_store::SwapOutcome;
 
 use super::commit::UploadedCommit;
 use super::{Committer, Phase, Shard};
 use crate::format::head::Head;
 use crate::handover::{HandoverOffer, OFFER_TIMEOUT};
+use crate::head_copy::write_head_copy;
 
 /// How long the old owner's own swap waits for the successor's, which it would make fail.
 const SUCCESSOR_CLAIM_PERIOD: Duration = Duration::from_secs(1);
@@ -139,21 +140,36 @@ impl Shard {
             None => self.upload_final_commit(&mut committer, applied_sequence).await?.head,
         };
         head.streams.clear();
-        let head = head.encode()?;
+        let content = head.encode()?;
         let mut pages = committer.manifest.list_stored_pages();
         pages.truncate(MAX_OFFERED_PAGE_COUNT);
         let offer =
-            HandoverOffer { etag: committer.etag.0.clone(), head: head.clone(), pages, max_store_time: 0 };
+            HandoverOffer { etag: committer.etag.0.clone(), head: content.clone(), pages, max_store_time: 0 };
         let _ = self.release.offer.set(offer);
         self.progress_signal.notify_waiters();
         if self.release.has_successor.load(Ordering::Acquire) {
             self.node.environment.sleep(SUCCESSOR_CLAIM_PERIOD).await;
         }
-        if let SwapOutcome::Conflict(_) = self.node.swap_head(self.id, Some(&committer.etag), head).await {
-            // Any other successor seals this stream before it replaces the head. So if the stream is unsealed,
-            // the current head descends from the final one.
-            self.log.confirm_ownership(self.node.get_time()).await?;
-        }
+        let (head, content) = match self.node.swap_head(self.id, Some(&committer.etag), content.clone()).await
+        {
+            SwapOutcome::Swapped(_) => (head, content),
+            SwapOutcome::Conflict(current) => {
+                // Any other successor seals this stream before it replaces the head. So if the stream is unsealed,
+                // a head of a later epoch descends from the final one.
+                self.log.confirm_ownership(self.node.get_time()).await?;
+                let content = current.map(|current| current.bytes);
+                let head = Head::decode(self.id, content.as_ref())?;
+                if head.epoch <= self.epoch {
+                    return Err(format_error!(
+                        NotOwner,
+                        "the head of shard {} was restored or deleted",
+                        self.id
+                    ));
+                }
+                (head, content.unwrap_or_default())
+            }
+        };
+        write_head_copy(&self.node, &head, content).await;
         tracing::info!(shard = %self.id, epoch = %self.epoch, "released shard");
         Ok(())
     }

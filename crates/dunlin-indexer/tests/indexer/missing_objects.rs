@@ -244,3 +244,94 @@ async fn catalog_shard_is_served_with_a_damaged_byte_in_its_head_and_each_page()
         cluster.assert_lines(&indexes[0], 1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn older_versions_of_all_objects_lose_no_write() {
+    for (is_same_epoch, next_event) in [false, true]
+        .into_iter()
+        .flat_map(|flag| ["crash", "commit", "move", "sweep"].map(|event| (flag, event)))
+    {
+        let (cluster, index) = (Cluster::start(7, 2, create_short_config()).await, create_index(1, 1));
+        cluster.write_documents(&index, &create_lines(0..1)).await;
+        cluster.sleep_seconds(30.0).await;
+        let mut backup = Vec::new();
+        for key in cluster.list_keys("") {
+            backup.extend(cluster.store.get_object(&key).await.unwrap().map(|stored| (key, stored.bytes)));
+        }
+        let owner = usize::from(!is_same_epoch);
+        cluster.assign_all_shards(owner);
+        cluster.write_documents(&index, &create_lines(1..2)).await;
+        cluster.sleep_seconds(30.0).await;
+        for (key, content) in backup {
+            cluster.store.put_object(&key, vec![content]).await.unwrap();
+        }
+        let errors = verify_store(&cluster.store).await.unwrap().errors;
+        let is_reported = errors.iter().any(|error| error.message.contains("00001/head is older than"));
+        if next_event == "sweep" {
+            let rule = |method, key: &str| {
+                (method == Method::Put && key.starts_with("data-")).then_some(Fault::Lose)
+            };
+            cluster.get_node(owner).backend.set_rule(rule);
+        }
+        cluster.write_documents(&index, &create_lines(2..3)).await;
+        if next_event == "move" {
+            cluster.assign_shard(ShardId(1), 1 - owner);
+        }
+        cluster.sleep_seconds(if next_event == "crash" { 0.0 } else { 200.0 }).await;
+        cluster.restart_all_nodes().await;
+        cluster.assert_lines(&index, 3).await;
+        assert!(is_reported, "{errors:?}");
+        cluster.sleep_seconds(200.0).await;
+        cluster.assert_no_garbage().await;
+        assert_eq!(cluster.list_keys("meta/head-copies/").len(), usize::from(SHARD_COUNT));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_keeps_the_log_of_a_damaged_head() {
+    let (cluster, index) = (Cluster::start(8, 2, create_short_config()).await, create_index(1, 1));
+    let key = layout::format_head_key(ShardId(1));
+    let head = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+    cluster.store.put_object(&key, vec!["damaged".into()]).await.unwrap();
+    cluster.write_documents(&index, &create_lines(0..3)).await;
+    cluster.assign_shard(ShardId(1), 1);
+    cluster.sleep_seconds(100.0).await;
+    cluster.store.put_object(&key, vec![head]).await.unwrap();
+    cluster.assert_lines(&index, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_reports_a_head_without_copies_that_is_older_than_its_data() {
+    let (cluster, index) = (Cluster::start(9, 1, create_short_config()).await, create_index(1, 1));
+    let key = layout::format_head_key(ShardId(1));
+    let head = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+    let owner = cluster.restart_all_nodes().await;
+    cluster.write_documents(&index, &create_lines(0..3)).await;
+    cluster.sleep_seconds(30.0).await;
+    cluster.kill_node(owner);
+    cluster.store.delete_objects(&cluster.list_keys("meta/head-copies/")).await.unwrap();
+    cluster.store.put_object(&key, vec![head]).await.unwrap();
+    let errors = verify_store(&cluster.store).await.unwrap().errors;
+    assert!(
+        matches!(&errors[..], [error] if error.message.contains("head is older than data-")),
+        "{errors:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_discarded_head_does_not_replace_the_new_head() {
+    let (cluster, index) = (Cluster::start(10, 2, create_short_config()).await, create_index(1, 1));
+    for number in 0..5 {
+        cluster.write_documents(&index, &create_lines(number..number + 1)).await;
+        cluster.sleep_seconds(10.0).await;
+    }
+    cluster.kill_node(0);
+    cluster.sleep_seconds(2.0).await;
+    let keys = [cluster.list_keys("data-"), vec![layout::format_head_key(ShardId(1))]].concat();
+    cluster.store.delete_objects(&keys).await.unwrap();
+    cluster.store.put_object(&layout::format_claim_key(ShardId(1)), vec!["discard".into()]).await.unwrap();
+    cluster.assign_all_shards(1);
+    cluster.write_documents(&index, &create_lines(0..1)).await;
+    cluster.restart_all_nodes().await;
+    cluster.assert_lines(&index, 1).await;
+}

@@ -1,0 +1,91 @@
+//! Keeps a shard from going back when its head is overwritten with an older version, as by a restore.
+//!
+//! Each swapped head is also stored under its `swap_count`. That key has no older version, so no restore replaces it.
+//!
+//! Invariants: the newest copy, with the streams that it names, holds every acknowledged write. An owner therefore
+//! copies its claim before it takes a write, and a commit before it truncates the log. Only a head that was stored is
+//! copied, and the newest copy is never deleted.
+
+use bytes::Bytes;
+use dunlin_core::{Result, ShardId, format_error};
+use dunlin_store::layout::{self, ParsedKey};
+use dunlin_store::{ETag, ReadOptions, Store, SwapOutcome};
+
+use crate::format::head::Head;
+use crate::node::Node;
+
+/// A head that follows a copy without a swap skips this many counts, since the copy of an overwritten head may be late.
+const SKIPPED_SWAP_COUNT: u64 = 1_024;
+
+/// `content` is the encoding of `head`, and must have been stored as the shard's head.
+pub(crate) async fn write_head_copy(node: &Node, head: &Head, content: Bytes) {
+    let key = layout::format_head_copy_key(head.shard, head.swap_count);
+    node.retry_until_success("copying a head", || node.store.put_object(&key, vec![content.clone()])).await
+}
+
+/// Copies the claim `head`, and fails unless it is current afterwards. Any later takeover then finds the copy.
+pub(crate) async fn confirm_claim(node: &Node, head: &Head, etag: &ETag) -> Result<()> {
+    write_head_copy(node, head, head.encode()?).await;
+    let key = layout::format_head_key(head.shard);
+    let options = ReadOptions { is_duplicated: true, ..Default::default() };
+    let read_head = || node.store.get_object_with_options(&key, options);
+    match node.retry_until_success("confirming a claim", read_head).await {
+        Some(current) if current.etag == *etag => Ok(()),
+        _ => Err(format_error!(NotOwner, "{key} was replaced after the claim of epoch {}", head.epoch)),
+    }
+}
+
+/// Ascending.
+async fn list_swap_counts(store: &Store, shard: ShardId) -> Result<Vec<u64>> {
+    let objects = store.list_objects(&layout::format_head_copy_prefix(shard), None).await?;
+    let parse_swap_count = |key: &str| match layout::parse_key(key)? {
+        ParsedKey::HeadCopy { swap_count, .. } => Some(swap_count),
+        _ => None,
+    };
+    Ok(objects.iter().filter_map(|object| parse_swap_count(&object.key)).collect())
+}
+
+/// For a shard without a head. It is above the copies of a shard that was given up.
+pub(crate) async fn find_initial_swap_count(store: &Store, shard: ShardId) -> Result<u64> {
+    Ok(list_swap_counts(store, shard)
+        .await?
+        .pop()
+        .map_or(0, |count| count.saturating_add(SKIPPED_SWAP_COUNT)))
+}
+
+/// The newest copy, if it is newer than `head`. Either `head` has been swapped since it was read, or it was restored.
+pub(crate) async fn read_newer_copy(store: &Store, head: &Head) -> Result<Option<Head>> {
+    let mut missing_key = None;
+    loop {
+        let newest_count = list_swap_counts(store, head.shard).await?.pop();
+        let Some(swap_count) = newest_count.filter(|&count| count > head.swap_count) else { return Ok(None) };
+        let key = layout::format_head_copy_key(head.shard, swap_count);
+        if let Some(stored) = store.get_object(&key).await? {
+            return Head::decode(head.shard, Some(&stored.bytes))
+                .map(Some)
+                .map_err(|error| error.add_context(key));
+        }
+        // The owner deletes a copy once it has written a newer one.
+        if missing_key.replace(key.clone()).as_ref() == Some(&key) {
+            return Err(format_error!(Corrupt, "{key} is listed, but missing"));
+        }
+    }
+}
+
+/// Replaces the head, if it still is `head` with `etag`, by a newer copy. Returns whether there is such a copy.
+pub(crate) async fn repair_head(node: &Node, head: &Head, etag: Option<&ETag>) -> Result<bool> {
+    let Some(etag) = etag else { return Ok(false) };
+    let Some(mut copy) = read_newer_copy(&node.store, head).await? else { return Ok(false) };
+    copy.swap_count += SKIPPED_SWAP_COUNT;
+    if let SwapOutcome::Swapped(_) = node.swap_head(head.shard, Some(etag), copy.encode()?).await {
+        tracing::warn!(shard = %head.shard, "replaced an older version of a head by its newest copy");
+    }
+    Ok(true)
+}
+
+pub(crate) async fn delete_older_copies(store: &Store, shard: ShardId) -> Result<()> {
+    let mut swap_counts = list_swap_counts(store, shard).await?;
+    swap_counts.pop();
+    let keys = swap_counts.into_iter().map(|count| layout::format_head_copy_key(shard, count));
+    store.delete_objects(&Vec::from_iter(keys)).await
+}
