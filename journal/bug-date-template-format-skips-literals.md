@@ -4,5 +4,5 @@
 - **Symptom.** Under `yyyyMMdd`, a deletion from `20260104` also removed earlier days. `search_after` and `missing` were read as strings, and date math was refused.
 - **Cause.** The format was applied only to stored values and to non-numeric literals of predicates that had compiled without it. A deletion's checks ignored it.
 - **Fix.** Bounds are resolved in the format before compilation and before those checks. Numeric literals, cursors and `missing` use it. The inspection for a deletion counts values in the format as dates, so a malformed bound is refused.
-- **Cost.** A deletion parses such a field up to its first date. Not timed. Like a stored value, a cursor or `missing` that spells a number stays a number. The checks of a deletion through a field pattern still require ISO 8601 dates.
+- **Cost.** A deletion parses such a field up to its first date. Not timed. Like a stored value, a cursor or `missing` that spells a number stays a number.
 - **Test.** `tests/reproductions/date_template_format_skips_literals.py`.

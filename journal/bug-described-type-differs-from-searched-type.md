@@ -1,7 +1,8 @@
-# `_field_caps` can differ from the searched type (open)
+# `_field_caps` differed from the searched type
 
 - **Found by** an independent model's test of queries.
-- **Symptom.** It lists `@timestamp` as `date` under a template to `date_nanos`, and a copied mixed field as `long` while it holds only words.
-- **Cause.** Not traced.
-- **No fix was tried.**
-- **Test.** `described_type_differs_from_searched_type.py`, an expected failure.
+- **Symptom.** It listed `@timestamp` as `date` under a template to `date_nanos`, and `fields` dropped its nanoseconds. A copied mixed field was `long` while it held only words.
+- **Cause.** The description skipped date templates for `@timestamp`, and took a field with `dunlin_mixed_with` for a declaration, which the parser does not.
+- **Fix.** `@timestamp` has the template's precision. A copied field is listed as it was put only until a document has it.
+- **Cost.** None known.
+- **Test.** `tests/reproductions/described_type_differs_from_searched_type.py`.

@@ -4,6 +4,8 @@ Trigger: `search_after`, `missing` or a bound is in that format.
 The control declares the field with the same format.
 """
 
+# Variants: --control
+
 from collections.abc import Iterator
 from typing import Any
 
@@ -22,6 +24,8 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
         ({"sort": {"day": {"missing": "02.01.2026"}}}, [0, 3, 1, 2]),
         ({"query": {"range": {"day": {"gte": "01.01.2026||+1d"}}}}, [1, 2]),
         ({"query": {"range": {"day": {"gte": "20260104"}}}}, [2]),
+        ({"query": {"range": {"day": {"gte": 1_767_484_800_000}}}}, [2]),
+        ({"query": {"range": {"day": {"gte": 0}}}}, [0, 1, 2]),
         ({"query": {"term": {"day": "20260103"}}}, [1]),
     ]:
         yield str(body), expected, client.list_ids("days", {"sort": "day"} | body)
@@ -39,6 +43,30 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     deletion = {"query": {"range": {"day": {"lt": "now-30d"}}}}
     response = client.send_request("POST", "/old/_delete_by_query", deletion).body
     yield "documents deleted before now-30d", 1, response.get("deleted", response)
+    body = {"query": {"range": {"day": {"lte": "32.02.2019"}}}}
+    yield (
+        "the status of a search up to 32.02.2019",
+        400,
+        client.send_request("POST", "/recent/_search", body).status,
+    )
+    for number, (text, expected) in enumerate(
+        [
+            (r"d\*:<=31.04.2019", [0, 1]),
+            (r"d\*:<undefined", [0, 1]),
+            (r"d\*.keyword:<now", [0, 1]),
+            (r"NOT d\*:undefined", [0, 1]),
+            (r"d\*:>=20990231", [0, 1]),
+            ("day:>=20990231", [0, 1]),
+            ("NOT day:<20190231", [0, 1]),
+            (r"d\*:<now-30d", [1]),
+            (r"d\*:<01.06.2020", [1]),
+        ]
+    ):
+        index_name = f"deletion-{number}"
+        client.create_index(index_name, [{"day": "01.01.2020"}, {"day": "01.01.2099"}], mappings=mappings)
+        deletion = {"query": {"query_string": {"query": text}}}
+        client.send_request("POST", f"/{index_name}/_delete_by_query?refresh=true", deletion)
+        yield f"documents kept by {text}", expected, client.list_ids(index_name, {"sort": "day"})
 
 
 run_checks(list_checks)

@@ -4,8 +4,6 @@ Triggers: a dynamic template makes `@timestamp` a `date_nanos`, and a field that
 `dunlin_mixed_with` holds only words. The control declares the first field and omits the second from the mapping.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 
@@ -25,6 +23,12 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     fields = client.require_success("GET", "/logs/_field_caps?fields=*")["fields"]
     for name, expected in [("@timestamp", "date_nanos"), ("cached", "text")]:
         yield f"the type of {name}", [expected], list(fields[name])
+    properties = client.require_success("GET", "/logs/_mapping")["logs"]["mappings"]["properties"]
+    yield "the mapping's types", ["date_nanos", "text"], [field["type"] for field in properties.values()]
+    timestamp = "2026-01-02T00:00:00.123456789Z"
+    client.write_documents("logs", [{"@timestamp": timestamp}])
+    hit = client.require_success("POST", "/logs/_search", {"fields": ["@timestamp"]})["hits"]["hits"][0]
+    yield "`fields` of @timestamp", [timestamp], hit["fields"]["@timestamp"]
 
 
 run_checks(list_checks)

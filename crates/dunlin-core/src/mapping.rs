@@ -85,6 +85,14 @@ impl FieldMapping {
         }
     }
 
+    /// `date_format`, unless it is one of Elasticsearch's defaults. The default parser reads those, and is faster.
+    pub fn get_custom_date_format(&self) -> Option<&str> {
+        let is_iso_format = |name: &str| name.trim_end_matches("_nanos").ends_with("date_optional_time");
+        self.date_format
+            .as_deref()
+            .filter(|format| !format.trim_end_matches("||epoch_millis").split("||").all(is_iso_format))
+    }
+
     /// The target of a field alias whose own JSON did not declare it.
     fn get_unresolved_target(&self) -> Option<&String> {
         self.source_path
@@ -139,13 +147,9 @@ impl Mapping {
         }
     }
 
-    /// The `format` declared for `@timestamp`, unless it is one of Elasticsearch's defaults. The default parser reads
-    /// those, and is faster.
+    /// The custom `format` declared for `@timestamp`.
     pub fn get_timestamp_format(&self) -> Option<&str> {
-        let format = self.fields.get(TIMESTAMP_FIELD)?.date_format.as_deref()?;
-        let is_iso_format = |name: &str| name.trim_end_matches("_nanos").ends_with("date_optional_time");
-        Some(format)
-            .filter(|format| !format.trim_end_matches("||epoch_millis").split("||").all(is_iso_format))
+        self.fields.get(TIMESTAMP_FIELD)?.get_custom_date_format()
     }
 
     /// Whether the strings at `path` can be searched as text, directly or through a multi-field.

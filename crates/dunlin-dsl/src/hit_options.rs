@@ -21,6 +21,8 @@ pub(crate) struct HitOptions {
     pub has_version: bool,
     pub has_sequence_number: bool,
     pub fields: Vec<FieldRequest>,
+    /// The `field` of `collapse`. A pattern in `fields` that selects it returns the same values as its name.
+    pub collapse_field: Option<String>,
     pub highlights: Vec<HighlightRequest>,
     /// At most one for each sort key.
     pub sort_formats: Vec<Option<DateFormat>>,

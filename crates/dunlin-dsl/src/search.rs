@@ -200,6 +200,7 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
             FieldRequest { format: ValueFormat::new(field), origin: FieldOrigin::DocValueFields },
         );
     }
+    hit_options.collapse_field.clone_from(&request.collapse_field);
     hit_options.sort_formats = sort_formats;
     hit_options.has_cursors = !is_scroll;
     hit_options.sort_keys = request.sort.iter().map(|field| field.key.clone()).collect();

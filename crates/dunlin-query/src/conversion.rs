@@ -7,7 +7,7 @@ use dunlin_core::{
     convert_from_nanoseconds, find_millisecond_end, find_millisecond_start, format_error,
 };
 use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
-use dunlin_segment::{Number, ValueType, parse_timestamp, starts_like_date};
+use dunlin_segment::{Number, ValueType, has_day_suffix, parse_timestamp, starts_like_date};
 use multiversion::multiversion;
 
 use crate::cursor::create_date_or_integer;
@@ -38,7 +38,11 @@ pub(crate) enum Conversion {
     Strings,
     /// Strings that are not ISO 8601 dates.
     NonDateStrings,
-    /// Strings that a segment's footer does not count as dates. Unlike [`parse_iso_date`], it counts `2026-01-02-13`.
+    /// Those of `NonDateStrings` that start like a date, such as `2026-01-02-13` and `2026-01-02.log`.
+    DatePrefixedStrings {
+        ignore_above: Option<u32>,
+    },
+    /// Strings that no segment's footer counts as dates. Unlike [`parse_iso_date`], old footers count `2026-01-02-13`.
     FooterStrings,
     /// Those of `FooterStrings` that are no placeholder, number or boolean.
     Words,
@@ -76,14 +80,23 @@ fn parse_full_date(text: &str) -> Option<Timestamp> {
     starts_like_date(text.as_bytes()).then(|| parse_timestamp(text))?
 }
 
-/// Detects a date in an undeclared field. In `2026-01-02-13` and `2026-01-02-0007`, the suffix is no UTC offset.
+/// Detects a date in a field other than `@timestamp`.
 pub(crate) fn parse_iso_date(text: &str) -> Option<Timestamp> {
-    parse_full_date(text).filter(|_| !matches!(text.as_bytes()[10..], [b'-', _, _] | [b'-', _, _, _, _]))
+    parse_full_date(text).filter(|_| !has_day_suffix(text.as_bytes()))
 }
 
-/// Reads `text` in the `format` of a dynamic template for dates. A string that spells a number is no date.
+/// Reads `text` in the `format` of a dynamic template for dates. A string that spells a number is no date. As without a
+/// template, neither is `1234-05` if `format` reads it as an abbreviated ISO 8601 time.
 pub fn parse_template_date(format: &DateFormat, text: &str) -> Option<Timestamp> {
-    format.parse_date(text, &TimeZone::UTC, false).filter(|_| Value::parse_number(text).is_none())
+    let parse_date = |text| format.parse_date(text, &TimeZone::UTC, false);
+    let is_abbreviated =
+        || matches!(text.as_bytes(), [_, _, _, _, b'-', _, _]) && parse_date("2000-01-01T00").is_some();
+    parse_date(text).filter(|_| Value::parse_number(text).is_none() && !is_abbreviated())
+}
+
+/// `text` with every digit replaced by 1, which is valid in each part of a date.
+pub(crate) fn replace_digits(text: &str) -> String {
+    text.replace(|character: char| character.is_ascii_digit(), "1")
 }
 
 fn convert_raw_number(number: Number) -> Value {
@@ -143,6 +156,18 @@ impl Conversion {
         if options == ValueOptions::default() { self } else { Self::Adjusted(Box::new(self), options) }
     }
 
+    /// `format` is that of the field's dynamic template for dates.
+    pub fn apply_format(self, format: Option<&DateFormat>) -> Self {
+        match format {
+            Some(format) => Self::Formatted(Box::new(self), format.clone()),
+            None => self,
+        }
+    }
+
+    pub fn has_date_format(&self) -> bool {
+        matches!(self, Self::Date { format: Some(_), .. })
+    }
+
     /// Whether any value of `value_type` can be converted.
     pub fn accepts_some(&self, value_type: ValueType) -> bool {
         match (self, value_type) {
@@ -155,6 +180,7 @@ impl Conversion {
                 self,
                 Self::Strings
                     | Self::NonDateStrings
+                    | Self::DatePrefixedStrings { .. }
                     | Self::FooterStrings
                     | Self::Words
                     | Self::IsoDates
@@ -339,6 +365,14 @@ impl Conversion {
                 None
             }
             Self::NonDateStrings if parse_iso_date(text).is_some() => None,
+            Self::DatePrefixedStrings { .. }
+                if !starts_like_date(text.as_bytes()) || parse_iso_date(text).is_some() =>
+            {
+                None
+            }
+            &Self::DatePrefixedStrings { ignore_above } => {
+                return Self::Keyword { ignore_above }.convert_string(text, output);
+            }
             Self::FooterStrings | Self::Words if parse_full_date(text).is_some() => None,
             Self::Words if is_placeholder(text) || Value::parse_scalar(text).is_some() => None,
             Self::Raw
@@ -391,7 +425,7 @@ impl Conversion {
             {
                 parse_timestamp(text).map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds))
             }
-            Self::Date { format: None, has_nanoseconds } => parse_full_date(text)
+            Self::Date { format: None, has_nanoseconds } => parse_iso_date(text)
                 .map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds))
                 .or_else(parse_number),
             Self::Date { format: Some(format), has_nanoseconds } => format
@@ -481,6 +515,12 @@ impl Conversion {
                 [false, true].map(|round_up| format.evaluate_date_math(&literal.text, 0, &zone, round_up));
             if let [Ok(start), Ok(end)] = bounds {
                 return Ok(TimeRange { start, end });
+            }
+            // Under `yyyyMMdd`, 20190231 is an invalid day, and not epoch milliseconds.
+            if literal.text.bytes().all(|byte| byte.is_ascii_digit())
+                && format.parse_date(&replace_digits(&literal.text), &zone, false).is_some()
+            {
+                return Err(self.create_literal_error(literal));
             }
         }
         literal.time_range.ok_or_else(|| self.create_literal_error(literal))

@@ -6,7 +6,7 @@ pub(crate) mod string_text;
 pub(crate) mod timestamp_text;
 mod validate;
 
-pub use timestamp_text::{parse_timestamp, starts_like_date};
+pub use timestamp_text::{has_day_suffix, parse_timestamp, starts_like_date};
 pub use validate::{validate_document, validate_document_with_format};
 
 pub(crate) use dunlin_core::TIMESTAMP_FIELD;

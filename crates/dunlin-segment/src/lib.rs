@@ -39,7 +39,9 @@ pub use column::{
 pub use document::field_paths::visit_field_paths;
 pub use document::number_text::parse_large_integer_part;
 pub use document::string_text::{scan_string, unescape_string};
-pub use document::{parse_timestamp, starts_like_date, validate_document, validate_document_with_format};
+pub use document::{
+    has_day_suffix, parse_timestamp, starts_like_date, validate_document, validate_document_with_format,
+};
 pub use filter::{FilterProbe, hash_client_id};
 pub use packed::PackedArray;
 pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};

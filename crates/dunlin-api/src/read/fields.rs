@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dunlin_catalog::IndexDescription;
-use dunlin_core::{ErrorKind, HashMap, MemoryReservation, Result};
+use dunlin_core::{ErrorKind, HashMap, Mapping, MemoryReservation, Result};
 use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{FieldCapsWriter, IndexFields};
 use dunlin_query::{
@@ -138,6 +138,28 @@ async fn retain_matching_indexes(
     Ok(())
 }
 
+/// The keys of those `fields` whose strings may all be numbers, booleans or dates in the format of a dynamic template.
+/// `mappings` is by index name.
+fn list_ambiguous_keys(
+    fields: &BTreeMap<String, ValueKinds>,
+    mappings: &BTreeMap<String, Arc<Mapping>>,
+) -> Vec<String> {
+    let find_date_format = |key: &str| {
+        let (index_name, path) = key.split_once('/')?;
+        let mapping = mappings.get(index_name).filter(|mapping| !mapping.fields.contains_key(path))?;
+        let mut templates = mapping.list_date_templates();
+        templates.find(|(index, _)| mapping.rules[*index].selects_path(path))?.1.get_custom_date_format()
+    };
+    let is_ambiguous = |(key, kinds): &(&String, &ValueKinds)| {
+        kinds.has_strings
+            && (kinds.has_integers
+                || kinds.has_floats
+                || kinds.has_booleans
+                || find_date_format(key).is_some())
+    };
+    fields.iter().filter(is_ambiguous).take(MAX_MIXED_FIELD_COUNT).map(|(key, _)| key.clone()).collect()
+}
+
 /// Leaves out an index in which `filter` matches nothing or that was deleted. Each other comes with whether its
 /// description has its current version. `memory` grows by the listed fields.
 async fn list_index_group(
@@ -158,30 +180,30 @@ async fn list_index_group(
             query: filter.clone(),
             ..SearchRequest::default()
         };
-        let mut response = search_indexes(request, &indexes, search.clone()).await?;
-        // Beside numbers or booleans, a placeholder or a quoted number does not make a field text.
-        let mut mixed_fields = Vec::from_iter(
-            response
-                .result
-                .fields
-                .iter_mut()
-                .filter(|(_, kinds)| {
-                    kinds.has_strings && (kinds.has_integers || kinds.has_floats || kinds.has_booleans)
-                })
-                .take(MAX_MIXED_FIELD_COUNT),
+        let response = search_indexes(request, &indexes, search.clone()).await?;
+        let mappings = BTreeMap::from_iter(
+            indexes.iter().map(|index| (index.metadata.name.clone(), index.metadata.mapping.clone())),
         );
-        let paths = BTreeSet::from_iter(
-            mixed_fields.iter().filter_map(|(key, _)| Some(key.split_once('/')?.1.to_owned())),
-        );
+        let rule_count = indexes.iter().map(|index| index.metadata.mapping.rules.len()).max().unwrap_or(0);
+        let byte_count = response.result.fields.len() * rule_count * LISTED_BYTES_PER_FIELD;
+        let select_keys = move || Ok((list_ambiguous_keys(&response.result.fields, &mappings), response));
+        let (keys, mut response) = request.run_sized_job(byte_count, select_keys).await?;
+        let paths =
+            BTreeSet::from_iter(keys.iter().filter_map(|key| Some(key.split_once('/')?.1.to_owned())));
         if !paths.is_empty() {
             let search = SearchRequest { candidate_paths: paths.into_iter().collect(), ..search };
             let spelled_kinds = search_indexes(request, &indexes, search).await?.result.fields;
-            for (key, kinds) in &mut mixed_fields {
-                let spelled = spelled_kinds.get(*key).copied().unwrap_or_default();
+            for key in keys {
+                let spelled = spelled_kinds.get(&key).copied().unwrap_or_default();
+                let kinds = response.result.fields.entry(key).or_default();
                 let has_plain_numbers = kinds.has_integers || kinds.has_floats;
-                kinds.has_strings = spelled.has_strings || spelled.has_integers && !has_plain_numbers;
-                kinds.has_floats |= spelled.has_floats;
-                kinds.has_booleans |= spelled.has_booleans;
+                // Beside these, a placeholder or a quoted number does not make a field text.
+                if has_plain_numbers || kinds.has_booleans || spelled.has_dates {
+                    kinds.has_strings = spelled.has_strings || spelled.has_integers && !has_plain_numbers;
+                    kinds.has_dates |= spelled.has_dates;
+                    kinds.has_floats |= spelled.has_floats;
+                    kinds.has_booleans |= spelled.has_booleans;
+                }
             }
         }
         Result::<_>::Ok(response)

@@ -47,6 +47,8 @@ pub(super) struct Description<'a> {
     /// Those of all sources by name, in the order in which they apply. `None` if no source has a list.
     dynamic_templates: Option<Vec<(&'a str, &'a Json<'a>)>>,
     pub fields: Fields<'a>,
+    /// The fields that were put with [`MIXED_TYPES_KEY`], and so are undeclared.
+    copied_fields: Fields<'a>,
 }
 
 pub(super) fn get_type_name<'a>(definition: &Definition<'a>) -> &'a str {
@@ -81,6 +83,7 @@ pub(super) fn visit_descriptions(
     let mixed_metadata =
         Json::Object([(MIXED_TYPES_KEY.into(), Json::from_text("boolean"))].into_iter().collect());
     let keyword_name = Json::from_text("keyword");
+    let nanosecond_type_name = Json::from_text("date_nanos");
     let mut template_definitions = BTreeMap::new();
     let rules = indexes.first().map_or(Vec::new(), |index| index.rules.to_vec());
     let (mut description, templates) = (Description::default(), Mapping { rules, ..Mapping::default() });
@@ -107,17 +110,25 @@ pub(super) fn visit_descriptions(
     PathRule::sort_by_rule_order(&mut listed_templates, &templates.rules, |template| template.0);
     description.dynamic_templates = description.root.remove("dynamic_templates").map(|_| listed_templates);
     // An alias of an undeclared field has that field's type, which differs between indexes.
-    let mut undeclared_aliases = description.fields.clone();
-    undeclared_aliases.retain(|_, definition| find_definition(&description.fields, definition).is_none());
+    let mut initial_fields = description.fields.clone();
+    initial_fields.retain(|_, definition| find_definition(&description.fields, definition).is_none());
+    // A copied field is listed as it was put until a document has it.
+    description.copied_fields.retain(|path, _| !description.fields.contains_key(path));
+    initial_fields.append(&mut description.copied_fields);
     let mut shared_definitions = BTreeMap::new();
     for (position, index) in indexes.iter().enumerate() {
-        let mut undeclared_fields = undeclared_aliases.clone();
+        let mut undeclared_fields = initial_fields.clone();
         for (path, kinds) in
             index.stored_fields.iter().filter(|(path, _)| !description.fields.contains_key(path.as_str()))
         {
             if path != dunlin_core::TIMESTAMP_FIELD
                 && templates.find_excluding_option(path, false).is_some_and(|option| option != "type: nested")
             {
+                continue;
+            }
+            // Of a template for dates, only the precision applies to `@timestamp`.
+            if path == dunlin_core::TIMESTAMP_FIELD && templates.has_nanosecond_dates(path) {
+                undeclared_fields.insert(path.into(), Rc::new([("type", &nanosecond_type_name)].into()));
                 continue;
             }
             let has_text = match kinds.has_dates {
@@ -192,9 +203,15 @@ pub(super) fn visit_descriptions(
 }
 
 impl<'a> Description<'a> {
+    fn select_fields(&mut self, is_copied: bool) -> &mut Fields<'a> {
+        if is_copied { &mut self.copied_fields } else { &mut self.fields }
+    }
+
     fn merge_definition(&mut self, node: Node<'a>, path: Option<&str>) -> Result<()> {
+        let metadata = node.read_object()?.take_node("meta").and_then(|node| node.read_object().ok());
+        let is_copied = metadata.is_some_and(|metadata| metadata.has_key(MIXED_TYPES_KEY));
         // As in `Mapping`, a field's later declaration replaces its options. Those of an object are merged.
-        if let Some(earlier) = path.and_then(|path| self.fields.get_mut(path))
+        if let Some(earlier) = path.and_then(|path| self.select_fields(is_copied).get_mut(path))
             && let Some(type_name) = node.read_object()?.take_node("type").and_then(Node::find_text)
             && !matches!(type_name, "object" | "nested")
         {
@@ -208,7 +225,7 @@ impl<'a> Description<'a> {
                     }
                 }
                 (_, Some(path)) => {
-                    Rc::make_mut(self.fields.entry(path.to_owned().into()).or_default())
+                    Rc::make_mut(self.select_fields(is_copied).entry(path.to_owned().into()).or_default())
                         .insert(key, value.value);
                 }
                 (_, None) => {

@@ -5,13 +5,13 @@ use std::cmp::Ordering;
 use std::rc::Rc;
 
 use dunlin_core::{
-    FieldType, Mapping, Result, Timestamp, check_step, find_millisecond_start, format_error,
+    FieldMapping, FieldType, Mapping, Result, Timestamp, check_step, find_millisecond_start, format_error,
     is_step_interrupted, matches_wildcard,
 };
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{HitRow, TIMESTAMP_FIELD, Value};
-use dunlin_segment::{parse_timestamp, starts_like_date};
+use dunlin_segment::{has_day_suffix, parse_timestamp, starts_like_date};
 
 use super::hits::write_value;
 use super::source_walk::{FieldLister, PathCache, PathField, Scalar, visit_scalars};
@@ -34,6 +34,7 @@ struct Selection<'a> {
 
 pub(super) struct FieldWriter<'a> {
     options: &'a HitOptions,
+    mapping: &'a Mapping,
     fields: FieldLister<'a>,
     /// The mapping's filter of `_source`. It applies only to [`FieldOrigin::Fields`].
     source_filter: Option<SourceFilter>,
@@ -74,7 +75,7 @@ impl<'a> FieldWriter<'a> {
             }
         }
         let fields = FieldLister::new(mapping);
-        let timestamp_selections = select_fields(options, &fields, TIMESTAMP_FIELD, true);
+        let timestamp_selections = select_fields(options, mapping, &fields, TIMESTAMP_FIELD, true);
         Ok(Self {
             options,
             reads_source: options
@@ -82,6 +83,7 @@ impl<'a> FieldWriter<'a> {
                 .iter()
                 .any(|request| request.format.field != TIMESTAMP_FIELD || timestamp_selections.is_empty()),
             timestamp_selections,
+            mapping,
             fields,
             source_filter: SourceFilter::from_mapping(mapping),
             selections: PathCache::new(),
@@ -136,7 +138,7 @@ impl<'a> FieldWriter<'a> {
                 if path == TIMESTAMP_FIELD {
                     Vec::new()
                 } else {
-                    select_fields(options, &self.fields, path, is_in_source)
+                    select_fields(options, self.mapping, &self.fields, path, is_in_source)
                 }
             };
             self.selections.visit_entries(path, create_selections, |selection| {
@@ -167,10 +169,14 @@ impl<'a> FieldWriter<'a> {
 /// As in Elasticsearch, the last of `fields` that selects a field replaces every other request for it.
 fn select_fields<'a>(
     options: &'a HitOptions,
+    mapping: &Mapping,
     fields: &FieldLister<'a>,
     path: &str,
     is_in_source: bool,
 ) -> Vec<Rc<Selection<'a>>> {
+    // Of a dynamic template for dates, only the precision applies to `@timestamp`.
+    let timestamp_template = (path == TIMESTAMP_FIELD && mapping.has_nanosecond_dates(path))
+        .then(|| FieldMapping::new(FieldType::DateNanos));
     let mut selections: Vec<Rc<Selection>> = Vec::new();
     for (request_index, request) in options.fields.iter().enumerate() {
         for field in fields.list_fields(path) {
@@ -181,15 +187,17 @@ fn select_fields<'a>(
             if is_excluded || !matches_wildcard(&request.format.field, &field.name) {
                 continue;
             }
-            let mut has_scalar_texts =
-                field.is_dynamic_keyword && dunlin_query::selects_scalar_texts(&request.format.field, path);
+            let mut has_scalar_texts = field.is_dynamic_keyword
+                && (dunlin_query::selects_scalar_texts(&request.format.field, path)
+                    || options.collapse_field.as_ref() == Some(&field.name));
             if request.origin == FieldOrigin::Fields {
                 has_scalar_texts |= selections
                     .iter()
                     .any(|selection| selection.has_scalar_texts && selection.field.name == field.name);
                 selections.retain(|selection| selection.field.name != field.name);
             }
-            let declaration = field.declared.or_else(|| fields.find_date_template(&field));
+            let declaration =
+                field.declared.or_else(|| fields.find_date_template(&field)).or(timestamp_template.as_ref());
             selections.push(Rc::new(Selection {
                 stored_format: declaration
                     .and_then(|field| DateFormat::parse(field.date_format.as_ref()?).ok()),
@@ -236,7 +244,7 @@ fn is_iso_date(text: &str) -> bool {
 }
 
 pub(crate) fn is_detected_date(text: &str) -> bool {
-    starts_like_date(text.as_bytes()) && parse_timestamp(text).is_some()
+    starts_like_date(text.as_bytes()) && !has_day_suffix(text.as_bytes()) && parse_timestamp(text).is_some()
 }
 
 impl Selection<'_> {
@@ -304,7 +312,9 @@ impl Selection<'_> {
                     None if !scalar.is_string => EPOCH_MILLIS.clone(),
                     format => format.clone().unwrap_or_default(),
                 };
-                let time = format.parse_date(text, &TimeZone::UTC, false).or_else(|| parse_timestamp(text));
+                let time = format
+                    .parse_date(text, &TimeZone::UTC, false)
+                    .or_else(|| parse_timestamp(text).filter(|_| !has_day_suffix(text.as_bytes())));
                 time.map(|time| self.convert_time(time))
             }
         }

@@ -17,10 +17,9 @@ const ENTRIES_PER_BUCKET_SEARCH: usize = 32;
 /// `None` unless `conversion` reads the entries of `column` as the dates that order them.
 fn get_ordered_dates<'a>(column: &StringColumn<'a>, conversion: &Conversion) -> Option<OrderedDates<'a>> {
     use Conversion::{Date, IsoDates, Metric, RawWithDates};
-    column.get_ordered_dates().filter(|dates| match conversion {
-        IsoDates | Metric | RawWithDates { .. } => !dates.has_hyphen_after_day(),
-        _ => matches!(conversion, Date { format: None, .. }),
-    })
+    let reads_dates =
+        matches!(conversion, IsoDates | Metric | RawWithDates { .. } | Date { format: None, .. });
+    column.get_ordered_dates().filter(|dates| reads_dates && !dates.has_hyphen_after_day())
 }
 
 impl<'a> ValueColumn<'a> {
@@ -44,6 +43,9 @@ pub(crate) fn find_date_entries(
     // A range in milliseconds on an undeclared field also looks for numbers, and no date spells one.
     if *conversion == Conversion::Numbers {
         return column.get_ordered_dates().map(|_| entries);
+    }
+    if matches!(conversion, Conversion::DatePrefixedStrings { .. }) {
+        return get_ordered_dates(column, &Conversion::IsoDates).map(|_| entries);
     }
     let dates = get_ordered_dates(column, conversion)?;
     let (mut buffer, mut value) = (Vec::new(), Value::Missing);

@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use dunlin_core::{FieldType, Result, matches_wildcard};
+use dunlin_date::DateFormat;
 use dunlin_segment::{ChunkSource, ColumnInfo, RowGroup, SegmentReader, ValueType};
 
 use super::group::GroupReader;
 use crate::conversion::Conversion;
 use crate::matcher::TermMatcher;
+use crate::plan::field::FieldResolver;
 use crate::plan::node::Leaf;
 use crate::plan::tokenless::format_field_key;
 use crate::{InspectedPath, PartialResult, SearchPlan, ValueKinds};
@@ -31,6 +33,14 @@ fn select_columns<'a>(segment: &'a SegmentReader, pattern: &'a str) -> impl Iter
         false => (Some(segment.find_columns(pattern)), None),
     };
     named.into_iter().flatten().chain(others.into_iter().flatten())
+}
+
+/// Matches the strings that are no placeholder, number, boolean or date. `format` is that of the field's template for dates.
+fn create_word_leaf(format: Option<&DateFormat>) -> Leaf {
+    match format {
+        Some(_) => Leaf::Pattern(Conversion::Words.apply_format(format), TermMatcher::from_prefix("")),
+        None => Leaf::Exists(Conversion::Words),
+    }
 }
 
 /// The row groups of a segment that overlap the time range.
@@ -69,13 +79,7 @@ impl<'a> SegmentInspector<'a, '_> {
             let (has_live_values, mut has_words) = (kinds != ValueKinds::default(), false);
             kinds.has_integers |= usage.is_declared_scalar && has_live_values;
             if kinds.has_strings && (usage.affects_scalars || usage.affects_dates) {
-                let words = match self.plan.inspected_formats.get(path) {
-                    Some(format) => Leaf::Pattern(
-                        Conversion::Formatted(Box::new(Conversion::Words), format.clone()),
-                        TermMatcher::from_prefix(""),
-                    ),
-                    None => Leaf::Exists(Conversion::Words),
-                };
+                let words = create_word_leaf(self.plan.inspected_formats.get(path));
                 for column in self.reader.segment.find_columns(path) {
                     has_words |=
                         column.value_type == ValueType::String && self.has_live_match(column, &words)?;
@@ -88,12 +92,26 @@ impl<'a> SegmentInspector<'a, '_> {
     }
 
     /// For [`crate::RequestKind::InspectFields`]. A path of a pattern is reported by itself if a dynamic template gives it a
-    /// type other than text or keyword: one path for each such template.
+    /// type other than text or keyword: one path for each such template. For a deletion, so is a path that has dates and a
+    /// template with a `format`.
     pub fn inspect_fields(&mut self, result: &mut PartialResult) -> Result<()> {
         for (pattern, usage) in &self.plan.inspected_paths {
             let (mapping, mut columns, mut templates) =
                 (&self.plan.inspected_mapping, Vec::new(), Vec::new());
+            let mut date_classes = Vec::new();
             for column in select_columns(self.reader.segment, pattern) {
+                if usage.needs_dates
+                    && column.path != pattern
+                    && let Some(kinds) = self.find_formatted_date_kinds(column)?
+                {
+                    let class = (mapping.find_value_options(column.path), kinds);
+                    if !date_classes.contains(&class) {
+                        date_classes.push(class);
+                        let key = format_field_key(self.reader.context.index_name, column.path);
+                        result.fields.entry(key).or_default().merge(kinds);
+                    }
+                    continue;
+                }
                 let template = mapping.find_field(column.path).filter(|field| {
                     !matches!(field.field_type, FieldType::Text | FieldType::Keyword)
                         && column.path != pattern
@@ -112,18 +130,32 @@ impl<'a> SegmentInspector<'a, '_> {
                 }
             }
             let mut kinds = self.find_live_kinds(columns.iter().copied())?;
-            for column in columns {
-                if usage.needs_dates && !kinds.has_dates && column.value_type == ValueType::String {
-                    let dates = match self.plan.inspected_formats.get(column.path) {
-                        Some(format) => Conversion::Formatted(Box::new(Conversion::IsoDates), format.clone()),
-                        None => Conversion::IsoDates,
-                    };
-                    kinds.has_dates = self.has_live_value(column, dates)?;
+            if usage.needs_dates {
+                let has_footer_dates = std::mem::take(&mut kinds.has_dates);
+                for column in columns {
+                    let format = self.plan.inspected_formats.get(column.path);
+                    kinds.has_dates = kinds.has_dates || self.has_live_date(column, format)?;
                 }
+                // See `Conversion::FooterStrings`.
+                kinds.has_strings |= has_footer_dates && !kinds.has_dates;
             }
             result.fields.insert(format_field_key(self.reader.context.index_name, pattern), kinds);
         }
         Ok(())
+    }
+
+    /// The kinds of the live values of `column`, if one is a date and its template in `inspected_mapping` has a `format`.
+    fn find_formatted_date_kinds(&mut self, column: ColumnInfo<'a>) -> Result<Option<ValueKinds>> {
+        let format = FieldResolver::new(&self.plan.inspected_mapping).resolve_template_format(column.path)?;
+        if format.is_none() || !self.has_live_date(column, format.as_ref())? {
+            return Ok(None);
+        }
+        Ok(Some(ValueKinds { has_dates: true, ..self.find_live_kinds([column].into_iter())? }))
+    }
+
+    fn has_live_date(&mut self, column: ColumnInfo<'a>, format: Option<&DateFormat>) -> Result<bool> {
+        Ok(column.value_type == ValueType::String
+            && self.has_live_value(column, Conversion::IsoDates.apply_format(format))?)
     }
 
     /// For [`crate::RequestKind::ListFields`] with candidate paths.
@@ -136,7 +168,10 @@ impl<'a> SegmentInspector<'a, '_> {
             if column.value_type == ValueType::String {
                 let key = format_field_key(self.reader.context.index_name, column.path);
                 let kinds = result.fields.entry(key).or_default();
-                kinds.has_strings = self.has_live_value(column, Conversion::Words)?;
+                let format = self.plan.inspected_formats.get(column.path);
+                kinds.has_strings = self.has_live_match(column, &create_word_leaf(format))?;
+                kinds.has_dates =
+                    !kinds.has_strings && format.is_some() && self.has_live_date(column, format)?;
                 kinds.has_booleans = !kinds.has_strings && self.has_live_match(column, &booleans)?;
                 kinds.has_integers =
                     !kinds.has_strings && self.has_live_value(column, Conversion::Numbers)?;

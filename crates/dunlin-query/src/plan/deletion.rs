@@ -97,28 +97,35 @@ fn list_checked_fields(
     let (mapping, mut checked_fields) = (resolver.get_mapping(), Vec::new());
     for field in list_patterns(fields, resolver) {
         let pattern = &field.pattern;
-        let mut names = vec![pattern.as_str()];
+        let mut names = vec![pattern.clone()];
         if field.has_wildcard() {
-            let declared_names = mapping.fields.keys().map(String::as_str).chain([TIMESTAMP_FIELD]);
-            let typed_paths = inspected_fields.iter().map(|field| field.pattern.as_str());
-            let typed_paths =
-                typed_paths.filter(|path| !path.contains('*') && mapping.find_field(path).is_some());
-            names =
-                declared_names.chain(typed_paths).filter(|name| matches_wildcard(pattern, name)).collect();
+            let path_pattern = pattern.strip_suffix(KEYWORD_SUFFIX);
+            let find_typed_name = |path: &String| match mapping.find_field(path) {
+                _ if path.contains('*') => None,
+                Some(_) => Some(path.clone()),
+                None => {
+                    let suffix = if path_pattern.is_some() { KEYWORD_SUFFIX } else { "" };
+                    mapping.find_date_template(path).map(|_| [path, suffix].concat())
+                }
+            };
+            let typed_names = inspected_fields.iter().filter_map(|field| find_typed_name(&field.pattern));
+            let typed_names = Vec::from_iter(typed_names.filter(|name| matches_wildcard(pattern, name)));
             let options =
                 ValueOptions { has_text_dates: mapping.has_text_dates(), ..ValueOptions::default() };
             options.hash(&mut resolver.hasher);
-            let path = pattern.strip_suffix(KEYWORD_SUFFIX);
             checked_fields.push(CheckedField {
                 name: pattern.clone(),
-                class: match path {
+                class: match path_pattern {
                     Some(_) => FieldClass::Typed(Conversion::Strings),
                     None => FieldClass::Undeclared { has_keyword_strings: false, is_named: true, options },
                 },
-                inspected_path: Some(path.unwrap_or(pattern).to_owned()),
+                inspected_path: Some(path_pattern.unwrap_or(pattern).to_owned()),
             });
+            let declared_names = mapping.fields.keys().map(String::as_str).chain([TIMESTAMP_FIELD]);
+            let declared_names = declared_names.filter(|name| matches_wildcard(pattern, name));
+            names = declared_names.map(str::to_owned).chain(typed_names).collect();
         }
-        for name in names {
+        for name in &names {
             // The compiler reports a name that cannot be resolved, unless it is `_id`.
             // Of the two readings of `a.keyword`, the first is the usual one.
             let Some((source, class)) = resolver.resolve_name(name).unwrap_or_default().into_iter().next()
@@ -158,11 +165,7 @@ fn check_range(
         _ => (true, true),
     };
     if kinds.has_dates && has_text_dates {
-        let is_date_prefix = |text: &str| {
-            text.as_bytes().first_chunk::<4>().is_some_and(|year| year.iter().all(u8::is_ascii_digit))
-                && !text.contains("||")
-        };
-        if let Some(literal) = literals.iter().find(|literal| !is_date_prefix(&literal.text)) {
+        if let Some(literal) = literals.iter().find(|literal| !literal.is_date_prefix()) {
             return Err(format_error!(
                 InvalidArgument,
                 "its dates are compared as text, so the bound [{}] must be an ISO 8601 date without date math",

@@ -191,20 +191,21 @@ impl Compiler<'_> {
     /// Matches each of `tokens` as a word, or as the number or boolean that it spells.
     fn compile_scalar_words(
         &mut self,
+        predicate: &Predicate,
         options: &MatchOptions,
         tokens: &[String],
         class: &FieldClass,
     ) -> Result<Node> {
-        let compile_token = |token: &String| {
+        let compile_token = |compiler: &mut Self, token: &String| {
             let literal = Literal::from_text(token);
             let predicate = Predicate::Match(MatchOptions::new(literal.clone(), Operator::Or));
-            let node = self.compile_counted(&predicate, class, false)?;
+            let node = compiler.compile_counted(&predicate, class, false)?;
             Ok(match Value::parse_scalar(token) {
                 Some(_) => adapt_equality_node(node, &[literal], class, true),
                 None => node,
             })
         };
-        let should = tokens.iter().map(compile_token).collect::<Result<_>>()?;
+        let should = self.compile_tokens(predicate, tokens, compile_token)?;
         let min_should_count = count_required_tokens(options, tokens.len());
         Ok(BoolNode { should, min_should_count, ..BoolNode::default() }.simplify())
     }
@@ -393,7 +394,9 @@ impl Compiler<'_> {
                 node.subtract_node(Node::All(1.0).subtract_node(other_strings))
             }
             MixedReading::PunctuatedScalar => node,
-            MixedReading::Words(options, tokens) => self.compile_scalar_words(options, &tokens, class)?,
+            MixedReading::Words(options, tokens) => {
+                self.compile_scalar_words(predicate, options, &tokens, class)?
+            }
             MixedReading::Range => compile_mixed_range(predicate, class)?,
             MixedReading::Exists => {
                 let options = self.resolver.get_mapping().find_value_options(path);

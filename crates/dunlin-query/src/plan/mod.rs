@@ -85,6 +85,8 @@ pub(crate) struct Compiler<'a> {
     stringless_fields: &'a [StringlessField],
     aliased_indexes: &'a [(Vec<String>, Vec<String>)],
     inspected_paths: BTreeMap<String, InspectedPath>,
+    /// Set while the tokens of one text are compiled as separate predicates.
+    split_text_tokens: Option<predicate::DateTokens>,
     leaf_count: usize,
     automaton_bytes: usize,
     constant_score: Option<f32>,
@@ -168,6 +170,7 @@ impl SearchPlan {
             stringless_fields: &request.stringless_fields,
             aliased_indexes: request.aliased_indexes.as_deref().unwrap_or_default(),
             inspected_paths: BTreeMap::new(),
+            split_text_tokens: None,
             leaf_count: 0,
             automaton_bytes: 0,
             constant_score: None,
@@ -222,17 +225,19 @@ impl SearchPlan {
         if request.kind == RequestKind::InspectRows {
             compiler.retain_candidate_paths(&request.candidate_paths);
         }
-        if matches!(request.kind, RequestKind::InspectRows | RequestKind::InspectFields) {
+        if request.kind == RequestKind::ListFields {
+            compiler.inspected_paths =
+                request.candidate_paths.iter().map(|path| (path.clone(), InspectedPath::default())).collect();
+        }
+        if matches!(
+            request.kind,
+            RequestKind::InspectRows | RequestKind::InspectFields | RequestKind::ListFields
+        ) {
             for path in compiler.inspected_paths.keys() {
                 if let Some(format) = compiler.resolver.resolve_template_format(path)? {
                     inspected_formats.insert(path.clone(), format);
                 }
             }
-        }
-
-        if request.kind == RequestKind::ListFields {
-            compiler.inspected_paths =
-                request.candidate_paths.iter().map(|path| (path.clone(), InspectedPath::default())).collect();
         }
 
         clear_final_options(&mut request.aggregations);

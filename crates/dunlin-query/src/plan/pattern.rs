@@ -192,7 +192,9 @@ impl Compiler<'_> {
         for position in 0..rules.list_date_templates().count() {
             let options = ValueOptions { date_template: Some(position), ..ValueOptions::default() };
             if let Some(template) = self.resolver.resolve_date_template(&options)?
-                && !super::predicate::list_template_ranges(predicate, &template).is_empty()
+                && (super::predicate::is_changed_by_template(predicate, &template)
+                    || template.has_date_format()
+                        && self.find_date_tokens(predicate).may_contain_date(Some(&template)))
             {
                 applied_positions.insert(position);
             }

@@ -14,9 +14,9 @@ use dunlin_segment::{
     tokenize_unsplit,
 };
 
-use super::field::FieldClass;
+use super::field::{FieldClass, KEYWORD};
 use super::node::{BoolNode, Leaf, Node, ValueRange, ValueRanges};
-use crate::conversion::{Conversion, round_number};
+use crate::conversion::{Conversion, parse_iso_date, parse_template_date, replace_digits, round_number};
 use crate::matcher::TermMatcher;
 use crate::phrase::{Phrase, TokenTest};
 use crate::value::convert_to_ipv6;
@@ -55,6 +55,9 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
                 FieldClass::Undeclared { has_keyword_strings: false, .. } => compile_text(predicate),
                 _ => Ok(Node::None),
             }
+        }
+        (FieldClass::Text { .. }, Predicate::Term { .. } | Predicate::Terms(_)) => {
+            Ok(compile_text(predicate)?.map_phrases(&add_scalar_text))
         }
         (FieldClass::Text { .. }, _) => Ok(Node::create_union(vec![
             compile_text(predicate)?.map_phrases(&add_scalar_text),
@@ -308,12 +311,53 @@ fn add_scalar_text(phrase: Phrase) -> Node {
 
 /// Matches `phrase` only in strings that are no dates.
 pub(super) fn exclude_dates(phrase: Phrase) -> Node {
-    subtract_date_matches(Node::from(Leaf::Phrase(phrase)))
+    exclude_template_dates(phrase, None)
 }
 
-pub(super) fn subtract_date_matches(text: Node) -> Node {
-    let values = create_phrase_values_node(&text, &Conversion::NonDateStrings);
-    text.subtract_node(Node::from(Leaf::Exists(Conversion::IsoDates)).subtract_node(values))
+/// As [`exclude_dates`], for a field whose dynamic template for dates has the conversion `template`.
+pub(super) fn exclude_template_dates(phrase: Phrase, template: Option<&Conversion>) -> Node {
+    let (text, [dates, strings]) = (Node::from(Leaf::Phrase(phrase)), create_string_conversions(template));
+    let values = create_phrase_values_node(&text, &strings);
+    text.subtract_node(Node::from(Leaf::Exists(dates)).subtract_node(values))
+}
+
+/// The conversions of an undeclared field's dates, including those in the format of `template`, and of its other strings.
+fn create_string_conversions(template: Option<&Conversion>) -> [Conversion; 2] {
+    [Conversion::IsoDates, Conversion::NonDateStrings].map(|conversion| match template {
+        Some(Conversion::Date { format, .. }) => conversion.apply_format(format.as_ref()),
+        _ => conversion,
+    })
+}
+
+/// Whether the text of a `match` contains a date. Its tokens match in any order, so they must not match stored dates.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DateTokens {
+    has_iso_date: bool,
+    /// The text has at least two runs of digits, so it may contain a date in any format.
+    has_digit_runs: bool,
+}
+
+impl DateTokens {
+    pub fn from_predicate(predicate: &Predicate) -> Self {
+        let Predicate::Match(MatchOptions { value: Literal { text, .. }, .. }) = predicate else {
+            return Self::default();
+        };
+        let is_day = |bytes: &[u8]| {
+            starts_like_date(bytes) && str::from_utf8(bytes).ok().and_then(parse_iso_date).is_some()
+        };
+        let mut digit_runs =
+            text.as_bytes().split(|byte| !byte.is_ascii_digit()).filter(|run| !run.is_empty());
+        Self {
+            has_iso_date: list_equal_dates(predicate, false).next().is_some()
+                || text.as_bytes().windows("yyyy-mm-dd".len()).any(is_day),
+            has_digit_runs: digit_runs.nth(1).is_some(),
+        }
+    }
+
+    /// `template` is the conversion of the field's dynamic template for dates.
+    pub fn may_contain_date(self, template: Option<&Conversion>) -> bool {
+        self.has_iso_date || self.has_digit_runs && template.is_some_and(Conversion::has_date_format)
+    }
 }
 
 /// Whether `text` is meant as a date, valid or not, as `now-30days`, `2020-02-30` and `2020-01||-1x` are.
@@ -338,6 +382,11 @@ impl Literal {
     /// Whether this is a date, or has the syntax of one and is invalid.
     pub fn is_meant_as_date(&self) -> bool {
         self.time_range.is_some() || has_date_syntax(&self.text)
+    }
+
+    /// Whether this starts with a year and has no date math, so that it compares with ISO 8601 dates as text.
+    pub(super) fn is_date_prefix(&self) -> bool {
+        self.text.bytes().take_while(u8::is_ascii_digit).count() == 4 && !self.text.contains("||")
     }
 }
 
@@ -575,8 +624,29 @@ pub(super) fn resolve_template_bounds<'a>(
     Cow::Owned(predicate)
 }
 
+/// The bounds of `predicate`, if it is a range or a comparison such as `>5`.
+pub(super) fn list_bounds(predicate: &Predicate) -> impl Iterator<Item = &Literal> {
+    let range = match predicate {
+        Predicate::Match(MatchOptions { comparison: Some(range), .. }) => range,
+        predicate => predicate,
+    };
+    let bounds = if let Predicate::Range { lower, upper } = range { [lower, upper] } else { [&None; 2] };
+    bounds.into_iter().flatten().map(|bound| &bound.value)
+}
+
+/// Fails if a bound of `predicate` is no date, but would be one in the format of `template` with other digits.
+pub(super) fn check_template_bounds(predicate: &Predicate, template: Option<&Conversion>) -> Result<()> {
+    let Some(template @ Conversion::Date { format: Some(format), .. }) = template else { return Ok(()) };
+    // The field may hold numbers, so a number is always a valid bound.
+    let has_date_syntax =
+        |literal: &&Literal| parse_template_date(format, &replace_digits(&literal.text)).is_some();
+    list_bounds(predicate)
+        .filter(has_date_syntax)
+        .try_for_each(|literal| template.read_time_range(literal).map(drop))
+}
+
 /// The ranges of dates that `predicate` selects if `template` reads its literals.
-pub(super) fn list_template_ranges(predicate: &Predicate, template: &Conversion) -> Vec<ValueRange> {
+fn list_template_ranges(predicate: &Predicate, template: &Conversion) -> Vec<ValueRange> {
     // A plain number counts only if the format does not read it as epoch milliseconds.
     let is_date = |literal: &Literal| {
         template.read_time_range(literal).is_ok_and(|range| {
@@ -591,7 +661,9 @@ pub(super) fn list_template_ranges(predicate: &Predicate, template: &Conversion)
         Predicate::Match(MatchOptions { comparison: Some(range), .. }) => {
             list_template_ranges(range, template)
         }
-        Predicate::Range { lower, upper } if lower.iter().chain(upper).any(|bound| is_date(&bound.value)) => {
+        Predicate::Range { lower, upper }
+            if list_bounds(predicate).any(|literal| template.has_date_format() || is_date(literal)) =>
+        {
             Vec::from_iter(read_range(template, lower, upper).ok())
         }
         _ => {
@@ -602,19 +674,19 @@ pub(super) fn list_template_ranges(predicate: &Predicate, template: &Conversion)
     }
 }
 
+/// Whether [`apply_date_template`] changes a node. No range compares the dates in a template's format as text.
+pub(super) fn is_changed_by_template(predicate: &Predicate, template: &Conversion) -> bool {
+    template.has_date_format() && list_bounds(predicate).next().is_some()
+        || !list_template_ranges(predicate, template).is_empty()
+}
+
 /// `node` is `predicate`, compiled for an undeclared field. The result compares that field's dates as `template` does.
 pub(super) fn apply_date_template(node: Node, predicate: &Predicate, template: Conversion) -> Node {
-    let ranges = list_template_ranges(predicate, &template);
-    if ranges.is_empty() {
+    if !is_changed_by_template(predicate, &template) {
         return node;
     }
-    let [dates, strings] =
-        [Conversion::IsoDates, Conversion::NonDateStrings].map(|conversion| match &template {
-            Conversion::Date { format: Some(format), .. } => {
-                Conversion::Formatted(Box::new(conversion), format.clone())
-            }
-            _ => conversion,
-        });
+    let ranges = list_template_ranges(predicate, &template);
+    let [dates, strings] = create_string_conversions(Some(&template));
     let other_values = Node::create_union(vec![
         Leaf::Pattern(strings, TermMatcher::from_prefix("")).into(),
         Leaf::Exists(Conversion::Scalars).into(),
@@ -703,6 +775,12 @@ fn compile_undeclared(
                         compile_range(Conversion::Scalars).unwrap_or(Node::None),
                     ]))
                 }
+                Ok(dates) if has_keyword_strings && list_bounds(predicate).all(Literal::is_date_prefix) => {
+                    let range = read_range(&KEYWORD, lower, upper)?;
+                    let names =
+                        create_values_node(&Conversion::DatePrefixedStrings { ignore_above }, vec![range]);
+                    Ok(Node::create_union(vec![dates, names]))
+                }
                 dates => dates,
             },
         };
@@ -712,8 +790,8 @@ fn compile_undeclared(
         .map(|literal| read_equal_range(&Conversion::IsoDates, literal))
         .collect::<Result<_>>()?;
     let mut text = compile_strings()?;
-    // The tokens of a date, such as its year, would match other dates.
-    if !date_ranges.is_empty() && matches!(predicate, Predicate::Match(_) | Predicate::Phrase { .. }) {
+    // The phrase of a time would match that time in another zone. `Compiler::compile_counted` does this for a `match`.
+    if !date_ranges.is_empty() && matches!(predicate, Predicate::Phrase { .. }) {
         text = text.map_phrases(&exclude_dates);
     }
     Ok(Node::create_union(vec![

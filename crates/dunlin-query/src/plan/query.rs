@@ -7,7 +7,7 @@ use super::Compiler;
 use super::field::{FieldClass, FieldResolver, Source};
 use super::node::{BoolNode, FieldSelector, Node, SelectedFields, ValueRanges};
 use super::predicate::{
-    analyze_text, compile_predicate, list_equal_dates, read_range, subtract_date_matches,
+    DateTokens, analyze_text, check_template_bounds, compile_predicate, exclude_template_dates, read_range,
 };
 use super::tokenless::resolve_clauses;
 use crate::*;
@@ -96,6 +96,24 @@ impl Compiler<'_> {
         Node::Ids(self.id_lists.len() - 1)
     }
 
+    /// Describes the text of `predicate`, or the longer text of which it is one token.
+    pub(super) fn find_date_tokens(&self, predicate: &Predicate) -> DateTokens {
+        self.split_text_tokens.unwrap_or_else(|| DateTokens::from_predicate(predicate))
+    }
+
+    /// Calls `compile_token` for each of the `tokens` of `predicate`.
+    pub(super) fn compile_tokens(
+        &mut self,
+        predicate: &Predicate,
+        tokens: &[String],
+        compile_token: impl Fn(&mut Self, &String) -> Result<Node>,
+    ) -> Result<Vec<Node>> {
+        let outer_tokens = self.split_text_tokens.replace(self.find_date_tokens(predicate));
+        let nodes = tokens.iter().map(|token| compile_token(self, token)).collect();
+        self.split_text_tokens = outer_tokens;
+        nodes
+    }
+
     /// With `is_lenient`, a predicate that does not fit `class` matches nothing.
     pub(super) fn compile_counted(
         &mut self,
@@ -105,21 +123,23 @@ impl Compiler<'_> {
     ) -> Result<Node> {
         let template = self.resolver.resolve_class_template(class)?;
         let resolved_predicate = super::predicate::resolve_template_bounds(predicate, template.as_ref());
-        let mut node = match compile_predicate(&resolved_predicate, class) {
+        let result = match check_template_bounds(predicate, template.as_ref()) {
+            Ok(()) => compile_predicate(&resolved_predicate, class),
+            Err(_) if matches!(class, FieldClass::Undeclared { is_named: false, .. }) => Ok(Node::None),
+            Err(error) => Err(error),
+        };
+        let mut node = match result {
             Err(error) if is_lenient && error.kind == ErrorKind::InvalidArgument => Node::None,
             result => result?,
         };
-        if let Some(template) = template {
-            node = super::predicate::apply_date_template(node, predicate, template);
-        }
-        // One token of a date, such as its year, must not match other dates.
         if let FieldClass::Undeclared { options, .. } = class
             && !options.has_text_dates
-            && let Predicate::Match(MatchOptions { operator: Operator::AndAcrossFields, value, .. }) =
-                predicate
-            && value.time_range.is_some()
+            && self.find_date_tokens(predicate).may_contain_date(template.as_ref())
         {
-            node = subtract_date_matches(node);
+            node = node.map_phrases(&|phrase| exclude_template_dates(phrase, template.as_ref()));
+        }
+        if let Some(template) = template {
+            node = super::predicate::apply_date_template(node, predicate, template);
         }
         // Several leaves of one clause test the different types of an undeclared field.
         let mut automaton_bytes = 0;
@@ -158,13 +178,10 @@ impl Compiler<'_> {
         if let Predicate::Match(options @ MatchOptions { operator: Operator::AndAcrossFields, .. }) =
             &query.predicate
         {
-            // Each token of a date has the date's `time_range`, which `compile_counted` tests.
-            let time_range = list_equal_dates(&query.predicate, false).find_map(|date| date.time_range);
-            let compile_token = |token: &String| {
-                let literal = Literal { time_range, ..Literal::from_text(token) };
-                let options = MatchOptions::new(literal, Operator::AndAcrossFields);
+            let compile_token = |compiler: &mut Self, token: &String| {
+                let options = MatchOptions::new(Literal::from_text(token), Operator::AndAcrossFields);
                 let fields = query.fields.clone();
-                self.compile_selectors(&FieldQuery {
+                compiler.compile_selectors(&FieldQuery {
                     fields,
                     predicate: Predicate::Match(options),
                     is_lenient: true,
@@ -178,7 +195,7 @@ impl Compiler<'_> {
                     Node::None
                 }
                 _ => {
-                    let must = tokens.iter().map(compile_token).collect::<Result<_>>()?;
+                    let must = self.compile_tokens(&query.predicate, &tokens, compile_token)?;
                     BoolNode { must, ..BoolNode::default() }.simplify()
                 }
             };

@@ -368,9 +368,10 @@ impl Oracle<'_> {
             .iter()
             .filter_map(|literal| convert_json(&literal.text.parse().ok()?, field))
             .any(|value| values.contains(&value));
-        let skips_tokens = !date_extents.is_empty()
-            && !dates.is_empty()
-            && matches!(predicate, Predicate::Match(_) | Predicate::Phrase { .. });
+        let skips_tokens = match predicate {
+            Predicate::Match(options) => parse_date(&options.value.text).is_some(),
+            _ => matches!(predicate, Predicate::Phrase { .. }) && !date_extents.is_empty(),
+        };
         let texts = strings.iter().filter(|text| !skips_tokens || parse_date(text).is_none());
         let text_score =
             self.score_terms(document, field, predicate, texts.map(|text| split_tokens(text)).collect());

@@ -85,7 +85,8 @@ impl ColumnBuilder {
 
     /// Whether the column has strings, and each is a timestamp that starts with `yyyy-mm-dd`.
     pub fn has_only_dates(&self) -> bool {
-        self.entries.len() > 0 && self.get_distinct_strings().all(|string| parse_full_date(string).is_some())
+        let is_date = |string| parse_full_date(string).is_some() && !crate::has_day_suffix(string);
+        self.entries.len() > 0 && self.get_distinct_strings().all(is_date)
     }
 
     pub fn get_distinct_strings(&self) -> impl ExactSizeIterator<Item = &[u8]> {

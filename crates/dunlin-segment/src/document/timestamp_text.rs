@@ -22,6 +22,12 @@ pub fn starts_like_date(text: &[u8]) -> bool {
     matches!(text, [b'0'..=b'9', _, _, _, first @ (b'-' | b'/'), _, _, second, _, _, ..] if first == second)
 }
 
+/// Whether `text` has the form of `2026-01-02-13` or `2026-01-02-0007`. Except in `@timestamp`, that suffix is no UTC
+/// offset, and `text` is no date.
+pub fn has_day_suffix(text: &[u8]) -> bool {
+    starts_like_date(text) && matches!(text[10..], [b'-', _, _] | [b'-', _, _, _, _])
+}
+
 pub(crate) fn parse_timestamp_bytes(text: &[u8]) -> Option<Timestamp> {
     match text {
         [b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', b'0'..=b'9'] | [_, _, _, b'0'..=b'9', b'-' | b'/', ..] => {
