@@ -6,4 +6,3 @@
 - **Fix.** The mapping also lists its strict templates. `_mapping` shows a field's latest declaration. It omits the option from the fields of a template that keeps each value's JSON type, since no value is malformed there.
 - **Cost.** A write to an index with a strict template is validated on the CPU pool, and matches each undeclared path against the templates.
 - **Test.** `refuses_malformed_values_of_strict_templates` and `lists_only_the_options_of_the_latest_declaration` in `crates/dunlin/tests/api/mappings.rs`.
-- **Open.** `tests/reproductions/strict_field_accepts_objects_and_overflows.py` lists the remaining cases. A stored mapping has no integer width, so ranges need a new format.

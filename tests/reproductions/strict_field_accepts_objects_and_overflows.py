@@ -1,11 +1,8 @@
 """`ignore_malformed: false` refuses every value that does not fit, wherever the option is set.
 
-Causes: only scalars at a strict path are checked, every integer type is stored as `long`, and neither the index
-setting nor the multi-fields of a dynamic template enter `RuleEffect::StrictFields`.
+Triggers: an object, an integer that overflows a `byte`, the index setting, and a dynamic template's multi-field.
 The control sends a string to a declared field with the option.
 """
-
-# Expected failure: always
 
 from typing import Any
 

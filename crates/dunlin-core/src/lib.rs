@@ -25,6 +25,7 @@ mod tokio_host;
 mod usage;
 mod wildcard;
 mod work_step;
+pub mod write_options;
 
 pub use document_id::{DocumentId, GeneratedId};
 pub use environment::{CpuPriority, Environment, Host, TaskGuard};

@@ -3,7 +3,6 @@
 //! Invariant: no rule changes how a document is stored, so a change of them needs no change of a segment.
 
 use std::collections::BTreeMap;
-use std::hash::Hash;
 
 use serde::{Deserialize, Serialize};
 
@@ -47,11 +46,16 @@ pub enum RuleEffect {
     },
     /// A dynamic template that selects dates and no string or number, and keeps them dates.
     Dates(Box<FieldMapping>),
-    /// `paths` are the fields that are declared with `ignore_malformed: false`, and `names` such dynamic templates.
-    /// `excluded_names` is the subset of `names` that checks only strings.
+    /// One of the [`crate::write_options`].
     StrictFields,
     /// `paths` and `excluded_paths` are `_source.includes` and `_source.excludes`, which only release 0.1.0 accepted.
     SourceFilter,
+}
+
+impl RuleEffect {
+    /// A dynamic template that changes no search. The values that it selects reach no later strict template.
+    pub const INERT_TEMPLATE: Self =
+        Self::Numbers { field_type: FieldType::Boolean, selects_integers: false, selects_floats: false };
 }
 
 /// How a mapping changes the values of an undeclared field, each of which keeps its JSON type.
@@ -109,12 +113,17 @@ impl PathRule {
     }
 
     /// Whether this is one of `dynamic_templates`.
-    fn is_dynamic_template(&self) -> bool {
-        (self.is_template() || self.is_scalar_template()) && !self.is_flattened_field()
+    pub fn is_dynamic_template(&self) -> bool {
+        self.is_any_template() && !self.is_flattened_field()
+    }
+
+    fn is_any_template(&self) -> bool {
+        self.is_template() || self.is_scalar_template() || self.effect == RuleEffect::INERT_TEMPLATE
     }
 
     fn is_scalar_template(&self) -> bool {
         matches!(self.effect, RuleEffect::Numbers { .. } | RuleEffect::Dates(_))
+            && self.effect != RuleEffect::INERT_TEMPLATE
     }
 
     fn selects_every_path(&self) -> bool {
@@ -346,22 +355,10 @@ impl Mapping {
 
     /// Each of `other`'s rules replaces the one of the same kind and name, or else comes last.
     pub fn merge_rules(&mut self, other: &Self) {
-        let get_kind = |rule: &PathRule| {
-            (!rule.is_template() && !rule.is_scalar_template()).then(|| std::mem::discriminant(&rule.effect))
-        };
-        let kept_names = self.get_strict_fields().iter().filter(|name| !other.fields.contains_key(*name));
-        let merge_names = |get_names: fn(&Self) -> &[String]| {
-            let is_kept = |name: &&String| {
-                !other.rules.iter().any(|rule| rule.is_dynamic_template() && rule.name == **name)
-            };
-            get_names(self).iter().filter(is_kept).chain(get_names(other)).cloned().collect()
-        };
-        self.set_strict_rule(
-            kept_names.chain(other.get_strict_fields()).cloned().collect(),
-            merge_names(Self::get_strict_templates),
-            merge_names(Self::get_strict_string_templates),
-        );
-        for rule in other.rules.iter().filter(|rule| rule.effect != RuleEffect::StrictFields) {
+        let get_kind =
+            |rule: &PathRule| (!rule.is_any_template()).then(|| std::mem::discriminant(&rule.effect));
+        self.merge_write_options(other);
+        for rule in other.rules.iter().filter(|rule| !rule.is_write_option()) {
             let is_replaced =
                 |earlier: &&mut PathRule| earlier.name == rule.name && get_kind(earlier) == get_kind(rule);
             match self.rules.iter_mut().find(is_replaced) {
@@ -372,8 +369,8 @@ impl Mapping {
     }
 
     pub fn remove_dynamic_templates(&mut self) {
-        self.rules.retain(|rule| !rule.is_dynamic_template());
-        self.set_strict_rule(self.get_strict_fields().to_vec(), Vec::new(), Vec::new());
+        let rules = self.rules.extract_if(.., |rule| rule.is_dynamic_template()).collect();
+        self.merge_write_options(&Self { rules, ..Self::default() });
     }
 
     /// The fields of a query that names none, each with an optional `^boost`. `None` is every field.
@@ -384,68 +381,6 @@ impl Mapping {
     /// An empty list selects every field.
     pub fn set_default_fields(&mut self, paths: Vec<String>) {
         self.set_path_list(RuleEffect::DefaultFields, paths);
-    }
-
-    /// The fields in which a value that does not fit makes a document invalid.
-    pub fn get_strict_fields(&self) -> &[String] {
-        self.rules.iter().find(|rule| rule.effect == RuleEffect::StrictFields).map_or(&[], |rule| &rule.paths)
-    }
-
-    /// The names of the dynamic templates whose fields are strict.
-    pub fn get_strict_templates(&self) -> &[String] {
-        self.rules.iter().find(|rule| rule.effect == RuleEffect::StrictFields).map_or(&[], |rule| &rule.names)
-    }
-
-    /// The subset of [`Self::get_strict_templates`] that checks only strings.
-    pub fn get_strict_string_templates(&self) -> &[String] {
-        self.rules
-            .iter()
-            .find(|rule| rule.effect == RuleEffect::StrictFields)
-            .map_or(&[], |rule| &rule.excluded_names)
-    }
-
-    /// Replaces the strict fields by `paths`, and the strict templates by `names`, which include `string_template_names`.
-    pub fn set_strict_rule(
-        &mut self,
-        paths: Vec<String>,
-        names: Vec<String>,
-        string_template_names: Vec<String>,
-    ) {
-        self.rules.retain(|rule| rule.effect != RuleEffect::StrictFields);
-        if !paths.is_empty() || !names.is_empty() {
-            self.rules.push(PathRule {
-                paths,
-                names,
-                excluded_names: string_template_names,
-                effect: RuleEffect::StrictFields,
-                ..PathRule::default()
-            });
-        }
-    }
-
-    pub fn copy_strict_rule(&mut self, other: &Self) {
-        self.set_strict_rule(
-            other.get_strict_fields().to_vec(),
-            other.get_strict_templates().to_vec(),
-            other.get_strict_string_templates().to_vec(),
-        );
-    }
-
-    /// Changes with every update after which a strict field may refuse more documents. `None` if no field is strict.
-    pub fn hash_strict_fields(&self) -> Option<u64> {
-        let (paths, has_templates) = (self.get_strict_fields(), !self.get_strict_templates().is_empty());
-        if paths.is_empty() && !has_templates {
-            return None;
-        }
-        let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
-        BTreeMap::from_iter(paths.iter().map(|path| (path, self.fields.get(path)))).hash(&mut hasher);
-        // The other rules decide which paths reach a strict template.
-        for rule in self.rules.iter().filter(|rule| has_templates && rule.effect != RuleEffect::StrictFields)
-        {
-            rule.hash(&mut hasher);
-        }
-        (self.get_strict_templates(), self.get_strict_string_templates()).hash(&mut hasher);
-        Some(hasher.digest())
     }
 
     /// Replaces the only rule with `effect`, or removes it if `paths` is empty.

@@ -170,7 +170,7 @@ impl Router {
         };
         let formats: Vec<_> = progress.indexes.iter().map(parse_format).collect();
         let list_strict_fields =
-            |index: &Option<Arc<IndexMetadata>>| StrictFields::new(&index.as_ref()?.mapping).ok();
+            |index: &Option<Arc<IndexMetadata>>| StrictFields::new(&index.as_ref()?.mapping);
         let strict_fields: Vec<_> = progress.indexes.iter().map(list_strict_fields).collect();
         let has_strict_templates = strict_fields.iter().flatten().any(StrictFields::has_templates);
         let (write, items) = (progress.write.clone(), std::mem::take(&mut progress.unrouted_items));

@@ -22,6 +22,7 @@ pub(super) fn take_definition(object: &mut ObjectReader) -> Result<IndexDefiniti
         definition.mapping_source = source.into();
     }
     definition.settings = object.take_value("settings", settings::read_settings)?.unwrap_or_default();
+    definition.mapping.set_strict_default(definition.settings.get_strict_default() == Some(true));
     for (name, alias) in object.take_value("aliases", Node::read_members)?.unwrap_or_default() {
         definition.aliases.insert(name.to_owned(), alias.read_object_with(aliases::take_definition)?);
     }
@@ -137,7 +138,7 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
     source = indexes.first().and_then(find_equal_source).map_or(source, Vec::from);
     let uuids = list_uuids(&indexes);
     let replaces_templates = dunlin_dsl::strip_dynamic_templates(&source).is_some();
-    if !mapping.rules.is_empty() || replaces_templates {
+    if mapping.rules.iter().any(|rule| !rule.is_write_option()) || replaces_templates {
         let memory = request.reserve_memory(0)?;
         let indexes =
             Box::pin(list_fields(request, indexes, &dunlin_query::Query::MatchAll, &memory)).await?;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use dunlin_catalog::{DATA_RETENTION_KEY, IndexDescription, IndexSettings, Retention};
 use dunlin_core::limits::DELETED_VERSION_LIFETIME;
+use dunlin_core::write_options::IGNORE_MALFORMED_SETTING;
 use dunlin_core::{ErrorKind, Result};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
 use dunlin_dsl::json::{Json, Node};
@@ -32,9 +33,9 @@ const STORED_SETTINGS: &str = "lifecycle.indexing_complete lifecycle.origination
 /// A nested name repeats the keys above it for each setting.
 const MAX_SETTING_NAME_BYTES: usize = 512;
 
-/// Of `mapping.*`: Dunlin has its own limits, and always stores a malformed value.
-const INERT_MAPPING_SUFFIXES: [&str; 4] =
-    [".limit", ".ignore_malformed", ".ignore_dynamic_beyond_limit", ".synthetic_source_keep"];
+/// Of `mapping.*`: Dunlin has its own limits.
+const INERT_MAPPING_SUFFIXES: [&str; 3] =
+    [".limit", ".ignore_dynamic_beyond_limit", ".synthetic_source_keep"];
 
 /// These definitions apply to fields that do not name them. A search on a field that names another is refused.
 const DEFAULT_DEFINITION_PREFIXES: [&str; 6] = [
@@ -96,7 +97,7 @@ fn read_reset(name: &str, node: Node, settings: &mut IndexSettings) -> Result<()
     if prefix.contains('*') || ["retention", "id_window"].iter().any(|name| name.starts_with(&prefix)) {
         return Err(node.create_unsupported_error(format_args!("resetting the pattern [index.{name}]")));
     }
-    for name in ["hidden", "lifecycle.name", "query.default_field"] {
+    for name in ["hidden", "lifecycle.name", "query.default_field", IGNORE_MALFORMED_SETTING] {
         if name.starts_with(&prefix) {
             read_setting(name, node, settings)?;
         }
@@ -142,7 +143,7 @@ fn read_setting(name: &str, node: Node, settings: &mut IndexSettings) -> Result<
         "id_window" => settings.id_window = Some(read_retention(node)?),
         "lifecycle.name" => settings.lifecycle_policy = Some(text),
         "hidden" => settings.is_hidden = Some(!node.is_null() && node.read_boolean()?),
-        "lifecycle.prefer_ilm" | "lifecycle.skip" if !node.is_null() => {
+        "lifecycle.prefer_ilm" | "lifecycle.skip" | IGNORE_MALFORMED_SETTING if !node.is_null() => {
             settings.other.insert(name.to_owned(), node.read_boolean()?.to_string());
         }
         // A copy of another index's settings has these.

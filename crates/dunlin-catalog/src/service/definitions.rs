@@ -34,6 +34,15 @@ impl IndexSettings {
         Some(serde_json::from_str(text).unwrap_or_else(|_| names.map(str::to_owned).collect()))
     }
 
+    /// Whether `index.mapping.ignore_malformed` is false. `None` if it is neither set nor reset.
+    pub fn get_strict_default(&self) -> Option<bool> {
+        self.other.get(dunlin_core::write_options::IGNORE_MALFORMED_SETTING).map(|text| text == "false")
+    }
+
+    pub(super) fn changes_mapping(&self) -> bool {
+        self.get_default_fields().is_some() || self.get_strict_default().is_some()
+    }
+
     pub(super) fn merge_settings(&mut self, overrides: &Self) {
         // A later template's `data_retention` replaces `index.retention` only by a longer one.
         if let (Some(Retention::Seconds(seconds)), Some(data_seconds)) =
@@ -99,6 +108,10 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
         mapping.merge_rules(&parsed);
         if let Some(fields) = definition.settings.get_default_fields() {
             mapping.set_default_fields(fields);
+        }
+        // Only `definition.mapping` enables the default, since an earlier release stored the setting without effect.
+        if definition.settings.get_strict_default() == Some(false) {
+            mapping.set_strict_default(false);
         }
         mapping_sources.extend(Some(definition.mapping_source.clone()).filter(|source| !source.is_empty()));
     }

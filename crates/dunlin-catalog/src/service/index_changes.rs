@@ -141,7 +141,7 @@ impl Transaction<'_> {
         let cache = &mut self.working.composed_schemas;
         let cache_key = (definition.mapping.fields.is_empty()
             && definition.mapping_source.is_empty()
-            && definition.settings.get_default_fields().is_none())
+            && !definition.settings.changes_mapping())
         .then(|| templates.iter().map(|template| (template.kind, template.name.clone())).collect::<Vec<_>>());
         let (key, schema) = match cache_key.as_ref().and_then(|cache_key| cache.get(cache_key)) {
             Some(cached) => cached.clone(),
@@ -202,17 +202,22 @@ impl Transaction<'_> {
         self.change_schemas(indexes, quota, |schema| extend_schema(schema, mapping, source))
     }
 
-    /// Applies the one setting that is part of the mapping.
-    pub fn update_default_fields(
+    /// Applies the settings that are part of the mapping.
+    pub fn update_mapping_settings(
         &mut self,
         indexes: &[IndexUuid],
         settings: &IndexSettings,
         quota: Option<&Arc<IndexQuota>>,
     ) -> Result<()> {
-        let Some(fields) = settings.get_default_fields() else { return Ok(()) };
+        if !settings.changes_mapping() {
+            return Ok(());
+        }
+        let (fields, is_strict) = (settings.get_default_fields(), settings.get_strict_default());
         self.change_schemas(indexes, quota, |schema| {
             let mut schema = schema.clone();
-            Arc::make_mut(&mut schema.mapping).set_default_fields(fields.clone());
+            let mapping = Arc::make_mut(&mut schema.mapping);
+            fields.iter().for_each(|fields| mapping.set_default_fields(fields.clone()));
+            is_strict.into_iter().for_each(|is_strict| mapping.set_strict_default(is_strict));
             Ok(schema)
         })
     }

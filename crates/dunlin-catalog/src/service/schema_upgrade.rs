@@ -17,7 +17,7 @@ use crate::records::{Entry, EntryKey, Schema};
 /// The namespace and key of the resource that holds the `PARSER_VERSION` of all stored schemas.
 const VERSION_RESOURCE: [&str; 2] = ["upgrades", "mapping_parser"];
 /// Raise it when the same JSON gives another mapping.
-const PARSER_VERSION: &[u8] = b"1";
+const PARSER_VERSION: &[u8] = b"2";
 
 /// `None` if nothing changes, or if a source is now refused.
 fn reparse_schema(schema: &Schema) -> Option<Schema> {

@@ -204,7 +204,7 @@ impl Transaction<'_> {
                     ));
                 }
                 let indexes = &self.select_existing(indexes);
-                self.update_default_fields(indexes, settings, quota)?;
+                self.update_mapping_settings(indexes, settings, quota)?;
                 indexes.iter().try_for_each(|uuid| self.update_settings(*uuid, settings, quota))
             }
             // A deletion in delivery would not reach the added shards.

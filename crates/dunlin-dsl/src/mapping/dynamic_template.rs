@@ -3,13 +3,15 @@
 //! Elasticsearch types a field by its first value. Dunlin keeps no such state, so a template that depends on a value's
 //! JSON type takes effect only where the path alone decides. Any other that changes a type is refused.
 
+use dunlin_core::write_options::{JSON_TYPES_OPTION_PREFIX, format_template_key};
 use dunlin_core::{FieldMapping, FieldTemplate, FieldType, PathRule, Result, RuleEffect};
 
-use super::parse::{parse_field, take_strict_flag};
+use super::parse::parse_field;
 use super::unwrap_mapping_type;
 use crate::json::{Json, JsonWriter, Node};
 
 const SCALAR_TYPES: [&str; 5] = ["string", "long", "double", "boolean", "date"];
+const JSON_TYPES: [&str; 6] = ["string", "long", "double", "boolean", "date", "object"];
 /// The path at which a template's `mapping` is parsed.
 const FIELD_PATH: &str = "{name}";
 
@@ -24,22 +26,24 @@ pub fn strip_dynamic_templates(source: &[u8]) -> Option<Vec<u8>> {
     Some(output)
 }
 
-/// Collects the templates of one list that have `ignore_malformed: false`.
-#[derive(Default)]
-pub(super) struct StrictTemplates {
-    pub names: Vec<String>,
-    /// The subset of `names` that checks only strings.
-    pub string_template_names: Vec<String>,
-    /// An earlier template selects booleans and has no rule, so the mapping does not record its paths.
-    has_boolean_template: bool,
+/// The JSON types that a template with `effect` selects, unless it has a `JSON_TYPES_OPTION_PREFIX` option.
+pub(super) fn list_implied_types(effect: &RuleEffect) -> &'static [&'static str] {
+    match effect {
+        RuleEffect::Template(template) if !template.is_for_strings_only => &JSON_TYPES,
+        RuleEffect::Numbers { selects_integers: true, selects_floats: false, .. } => &["long"],
+        RuleEffect::Numbers { selects_integers: false, selects_floats: true, .. } => &["double"],
+        RuleEffect::Numbers { .. } => &["long", "double"],
+        RuleEffect::Dates(_) => &["date"],
+        _ => &["string"],
+    }
 }
 
-/// `None` for a template that changes nothing.
+/// `None` for a template that selects nothing.
 pub(super) fn read_dynamic_template(
     name: &str,
     definition: Node,
     is_stored: bool,
-    strict_templates: &mut StrictTemplates,
+    mut add_template_option: impl FnMut(&str, String) -> Result<()>,
 ) -> Result<Option<PathRule>> {
     definition.read_object_with(|object| {
         if let Some(node) = object.take_node("match_pattern").filter(|node| node.read_text() != Ok("simple"))
@@ -72,27 +76,27 @@ pub(super) fn read_dynamic_template(
         };
         let json_types: Vec<_> = SCALAR_TYPES.into_iter().filter(is_selected).collect();
         let has_path_condition = rule.names.iter().chain(&rule.paths).any(|pattern| pattern != "*");
-        let effect = read_template_mapping(mapping, &json_types, has_path_condition, is_stored)?;
-        strict_templates.has_boolean_template |= json_types.contains(&"boolean") && effect.is_none();
-        if matches!(&effect, Some(RuleEffect::Template(template)) if !template.is_for_strings_only)
-            && json_types.contains(&"string")
-            && take_strict_flag(&mut mapping.read_object()?)
-        {
-            strict_templates.names.push(name.to_owned());
-            if json_types != SCALAR_TYPES || strict_templates.has_boolean_template {
-                strict_templates.string_template_names.push(name.to_owned());
-            }
+        let mut add_option =
+            |option: &str, suffix: &str| add_template_option(option, format_template_key(name, suffix));
+        let effect =
+            read_template_mapping(mapping, &json_types, has_path_condition, is_stored, &mut add_option)?
+                .unwrap_or(RuleEffect::INERT_TEMPLATE);
+        let selected_types: Vec<_> = JSON_TYPES.into_iter().filter(is_selected).collect();
+        if selected_types != list_implied_types(&effect) {
+            add_option(&format!("{JSON_TYPES_OPTION_PREFIX}{}", selected_types.join(",")), "")?;
         }
-        Ok(effect.map(|effect| PathRule { effect, ..rule }))
+        Ok(Some(PathRule { effect, ..rule }))
     })
 }
 
-/// `json_types` are the scalar types that the template selects.
+/// `json_types` are the scalar types that the template selects. `add_option` receives each write option, with the
+/// suffix of its multi-field.
 fn read_template_mapping(
     mapping: Node,
     json_types: &[&str],
     has_path_condition: bool,
     is_stored: bool,
+    add_option: &mut impl FnMut(&str, &str) -> Result<()>,
 ) -> Result<Option<RuleEffect>> {
     let mut object = mapping.read_object()?;
     object.refuse_enabled(&["copy_to", "properties"])?;
@@ -113,6 +117,10 @@ fn read_template_mapping(
             None => Ok(None),
         };
     };
+    for rule in parsed.list_write_options() {
+        let mut suffixes = rule.paths.iter().filter_map(|path| path.strip_prefix(FIELD_PATH));
+        suffixes.try_for_each(|suffix| add_option(&rule.name, suffix))?;
+    }
     let keeps_type = |json_type: &&str| {
         type_name.is_none()
             || matches!(

@@ -3,11 +3,14 @@
 //! Shippers install templates with options that Dunlin lacks, and send nothing until they are accepted. So
 //! such a field is accepted, and a search that reads it is refused (`FieldMapping::unsupported_option`).
 
+use std::collections::BTreeMap;
+
 use dunlin_core::codec::measure_message;
+use dunlin_core::write_options::{LENIENT_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX};
 use dunlin_core::{ErrorKind, FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, Result, RuleEffect};
 use dunlin_date::DateFormat;
 
-use super::dynamic_template::{StrictTemplates, read_dynamic_template};
+use super::dynamic_template::read_dynamic_template;
 use super::options::{take_root_options, take_unsupported_option};
 use super::{join_path, unwrap_mapping_type};
 use crate::json::{Json, Node, ObjectReader};
@@ -17,7 +20,7 @@ const MAX_FIELD_COUNT: usize = 100_000;
 /// holds both, so a field with this key stays undeclared.
 pub(super) const MIXED_TYPES_KEY: &str = "dunlin_mixed_with";
 const MAX_RULE_COUNT: usize = 4_096;
-const MAX_PATH_BYTES: usize = 1_024;
+pub(super) const MAX_PATH_BYTES: usize = 1_024;
 /// A path repeats its parents, and an alias its target, so a small JSON can expand. The catalog stores only half of this.
 const MAX_EXPANDED_BYTES: usize = 16 << 20;
 
@@ -86,7 +89,11 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
         parser.take_properties(root, "")?;
         for element in root.take_node("dynamic_templates").into_iter().flat_map(Node::iterate_elements) {
             for (name, definition) in element.read_members()? {
-                let rule = read_dynamic_template(name, definition, is_stored, &mut parser.strict_templates)?;
+                let rule = read_dynamic_template(name, definition, is_stored, |option, key| {
+                    charge_expanded_bytes(&mut parser.expanded_bytes, key.len(), definition)?;
+                    parser.get_or_add_write_option(option).names.push(key);
+                    Ok(())
+                })?;
                 charge_expanded_bytes(&mut parser.expanded_bytes, measure_message(&rule)?, definition)?;
                 parser.mapping.rules.extend(rule);
             }
@@ -102,10 +109,6 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
         Ok(())
     })?;
     Ok(parser)
-}
-
-pub(super) fn take_strict_flag(field: &mut ObjectReader) -> bool {
-    field.take_node("ignore_malformed").is_some_and(Node::is_disabled)
 }
 
 /// Parses one field's definition as if it were declared at `path`.
@@ -133,8 +136,7 @@ struct MappingParser<'a> {
     /// The path of each alias, with the node that names its target.
     aliases: Vec<(String, Node<'a>)>,
     copy_targets: Vec<String>,
-    strict_fields: Vec<String>,
-    strict_templates: StrictTemplates,
+    write_options: BTreeMap<String, PathRule>,
     expanded_bytes: usize,
     is_stored: bool,
 }
@@ -145,6 +147,14 @@ impl<'a> MappingParser<'a> {
             self.read_field(definition, join_path(parent, name), None)?;
         }
         Ok(())
+    }
+
+    fn get_or_add_write_option(&mut self, option: &str) -> &mut PathRule {
+        self.write_options.entry(option.to_owned()).or_insert_with(|| PathRule::from_write_option(option))
+    }
+
+    fn add_type_option(&mut self, path: &str, type_name: &str) {
+        self.get_or_add_write_option(&format!("{TYPE_OPTION_PREFIX}{type_name}")).paths.push(path.to_owned());
     }
 
     fn add_object_rule(&mut self, prefix: String, effect: RuleEffect) {
@@ -181,6 +191,7 @@ impl<'a> MappingParser<'a> {
         let mut object = definition.read_object()?;
         let type_name = object.take_value("type", Node::read_text)?.unwrap_or("object");
         // A path may be both a value and an object, and `_mapping` describes the properties of any type.
+        let field_count = self.mapping.fields.len();
         self.take_properties(&mut object, &path)?;
         let metadata = object.take_node("meta").and_then(|node| node.read_object().ok());
         if metadata.is_some_and(|metadata| metadata.has_key(MIXED_TYPES_KEY)) {
@@ -188,6 +199,10 @@ impl<'a> MappingParser<'a> {
         }
         let field_type = match type_name {
             "object" | "nested" => {
+                // A field below the object also shows that it is declared.
+                if self.mapping.fields.len() == field_count {
+                    self.add_type_option(&path, "object");
+                }
                 // With either option, the values are also fields of the enclosing document.
                 if type_name == "nested"
                     && !(object.take_flag("include_in_parent")? | object.take_flag("include_in_root")?)
@@ -199,14 +214,25 @@ impl<'a> MappingParser<'a> {
             }
             "passthrough" => return Err(definition.create_unsupported_error("[type: passthrough]")),
             "alias" => {
-                self.aliases.push((path, object.require_node("path")?));
+                let target = object.require_node("path")?;
+                // It would otherwise read as a multi-field of its target.
+                if path.starts_with(target.read_text()?) {
+                    self.add_type_option(&path, type_name);
+                }
+                self.aliases.push((path, target));
                 return Ok(());
             }
             "text" | "match_only_text" | "search_as_you_type" => FieldType::Text,
-            _ if KEYWORD_TYPES.contains(&type_name) || UNSUPPORTED_TYPES.contains(&type_name) => {
+            _ if KEYWORD_TYPES.contains(&type_name) => FieldType::Keyword,
+            _ if UNSUPPORTED_TYPES.contains(&type_name) => {
+                self.add_type_option(&path, type_name);
                 FieldType::Keyword
             }
-            "long" | "integer" | "short" | "byte" | "unsigned_long" => FieldType::Long,
+            "long" => FieldType::Long,
+            "integer" | "short" | "byte" | "unsigned_long" => {
+                self.add_type_option(&path, type_name);
+                FieldType::Long
+            }
             "double" => FieldType::Double,
             "scaled_float" => match object.take_value("scaling_factor", Node::read_float)? {
                 Some(factor) if factor.is_normal() && factor > 0.0 => {
@@ -226,6 +252,7 @@ impl<'a> MappingParser<'a> {
             "ip" => FieldType::Ip,
             "boolean" => FieldType::Boolean,
             _ if UNDECLARED_TYPES.contains(&type_name) => {
+                self.add_type_option(&path, type_name);
                 self.add_object_rule(format!("{path}."), RuleEffect::Dynamic(true));
                 return Ok(());
             }
@@ -255,8 +282,11 @@ impl<'a> MappingParser<'a> {
         let multi_fields = object.take_value("fields", Node::read_members)?.unwrap_or_default();
         let copy_targets = object.take_value("copy_to", Node::read_strings)?.unwrap_or_default();
         // An invalid `@timestamp` is always an error.
-        if take_strict_flag(&mut object) && path != dunlin_core::TIMESTAMP_FIELD {
-            self.strict_fields.push(path.clone());
+        if let Some(node) =
+            object.take_node("ignore_malformed").filter(|_| path != dunlin_core::TIMESTAMP_FIELD)
+        {
+            let option = if node.is_disabled() { STRICT_OPTION } else { LENIENT_OPTION };
+            self.get_or_add_write_option(option).paths.push(path.clone());
         }
         let field = FieldMapping {
             field_type,
@@ -280,8 +310,7 @@ impl<'a> MappingParser<'a> {
     }
 
     fn resolve_references(mut self) -> Result<Mapping> {
-        let StrictTemplates { names, string_template_names, .. } = self.strict_templates;
-        self.mapping.set_strict_rule(self.strict_fields, names, string_template_names);
+        self.mapping.rules.extend(self.write_options.into_values());
         for path in self.copy_targets {
             let field = self.mapping.fields.entry(path).or_insert(FieldMapping::new(FieldType::Text));
             field.unsupported_option = Some("copy_to".into());

@@ -18,6 +18,7 @@ async fn applies_or_refuses_mapping_options() {
         lists_dynamic_templates_in_the_order_in_which_they_apply,
         refuses_malformed_values_of_strict_fields,
         refuses_malformed_values_of_strict_templates,
+        applies_the_ignore_malformed_setting,
         lists_only_the_options_of_the_latest_declaration,
         refuses_routing_across_shards,
     );
@@ -245,6 +246,25 @@ async fn refuses_malformed_values_of_strict_templates(client: Client) {
     writer.fetch_json("PUT /strict-template/_doc/2", &malformed).await;
     client.fetch_json("PUT /strict-template-new", json!({"mappings": create_mapping(false)})).await;
     writer.assert_error("PUT /strict-template-new/_doc/1", &malformed, 400, "[a.sent_bytes]").await;
+}
+
+async fn applies_the_ignore_malformed_setting(client: Client) {
+    let mappings = json!({"properties": {"size": {"type": "byte"}}});
+    client
+        .fetch_json("PUT /_component_template/byte-size", json!({"template": {"mappings": mappings}}))
+        .await;
+    let create_body = |is_ignored| json!({"settings": {"index.mapping.ignore_malformed": is_ignored}});
+    let template =
+        json!({"index_patterns": "setting-*", "composed_of": ["byte-size"], "template": create_body(false)});
+    client.fetch_json("PUT /_index_template/strict-setting", template).await;
+    let (writer, malformed) = (client.with_node(1), json!({"size": 300}));
+    writer.assert_error("PUT /setting-a/_doc/1", &malformed, 400, "[size]").await;
+    client.fetch_json("PUT /setting-b", create_body(true)).await;
+    writer.fetch_json("PUT /setting-b/_doc/1", &malformed).await;
+    client.with_node(2).fetch_json("PUT /setting-b/_settings", create_body(false)).await;
+    writer.assert_error("PUT /setting-b/_doc/1", &malformed, 400, "[size]").await;
+    client.with_node(2).fetch_json("PUT /setting-b/_settings", json!({"index.mapping.*": null})).await;
+    writer.fetch_json("PUT /setting-b/_doc/1", &malformed).await;
 }
 
 async fn lists_only_the_options_of_the_latest_declaration(client: Client) {
