@@ -21,6 +21,12 @@ pub(crate) struct ValueFormat {
     pub zone: TimeZone,
 }
 
+/// Outside quotes, a date pattern has no `#`, and no `0` before its first letter.
+fn is_number_pattern(pattern: &str) -> bool {
+    let unquoted: String = pattern.split('\'').step_by(2).collect();
+    unquoted.contains('#') || unquoted.chars().find(char::is_ascii_alphanumeric) == Some('0')
+}
+
 impl ValueFormat {
     pub fn new(field: &str) -> Self {
         Self { field: field.to_owned(), date_format: None, number_format: None, zone: TimeZone::UTC }
@@ -32,10 +38,7 @@ impl ValueFormat {
             object.take_node("format").filter(|node| node.read_text() != Ok("use_field_mapping"))
         {
             self.number_format = NumberFormat::parse(node.read_text()?);
-            // A date pattern may have a `#` only in quotes.
-            if self.number_format.is_none()
-                && node.read_text()?.split('\'').step_by(2).any(|part| part.contains('#'))
-            {
+            if self.number_format.is_none() && is_number_pattern(node.read_text()?) {
                 return Err(
                     node.create_unsupported_error(format_args!("the number format [{}]", node.read_text()?))
                 );

@@ -37,7 +37,9 @@ async fn formats_numbers(client: Client) {
         let result = run_aggregation(&client, "formats", create_aggregation(format)).await;
         assert_eq!(result["value_as_string"], expected);
     }
-    assert_refusal(&client, "formats", create_aggregation("##0.#E0"), "is not supported").await;
+    for format in ["##0.#E0", "0,0.[000]", "0.0.0", "0.0e+0"] {
+        assert_refusal(&client, "formats", create_aggregation(format), "is not supported").await;
+    }
 }
 
 async fn reads_numbers_for_formatted_dates(client: Client) {
