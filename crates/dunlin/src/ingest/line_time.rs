@@ -185,7 +185,9 @@ impl TimeParser {
         let server_time = dunlin_segment::parse_timestamp(text)
             .or_else(|| dunlin_date::parse_log_timestamp(text))
             .and_then(|time| Timestamp::from_nanosecond(dunlin_core::convert_to_nanoseconds(time)).ok());
-        self.history.unconverted_count += u64::from(server_time.is_none() && !is_utc);
+        // With `--time-field`, the line is refused instead.
+        self.history.unconverted_count +=
+            u64::from(server_time.is_none() && !is_utc && self.arguments.time_field.is_none());
         let server_time = server_time?;
         let own_time = if is_utc || text.parse::<f64>().is_ok() {
             server_time
@@ -198,6 +200,16 @@ impl TimeParser {
         };
         self.history.previous_time = Some(own_time);
         Some((server_time, own_time))
+    }
+
+    /// Reads a JSON member. That of `--time-field` may also have any form that a server accepts as `@timestamp`.
+    pub fn parse_member_value(&mut self, text: &str) -> Option<Timestamp> {
+        let accepts_server_forms =
+            self.arguments.time_field.is_some() && self.arguments.time_format.is_none();
+        match self.parse_value(text.trim_start_matches('[')) {
+            None if accepts_server_forms => self.parse_timestamp_value(text).map(|(_, own_time)| own_time),
+            time => time,
+        }
     }
 
     /// Reads a time at the start of `line`, or after a priority, a level, a process id or a bracketed name.

@@ -58,6 +58,8 @@ struct TextLine<'a> {
     /// It starts with `{` if the document has its own `@timestamp`, and otherwise with a member.
     json_prefix: &'a str,
     message: String,
+    /// The JSON text of `message`, if the line is JSON.
+    message_json: Option<&'a str>,
     json_suffix: &'a str,
     /// The container runtime split the line, and the next part follows.
     is_partial: bool,
@@ -73,6 +75,8 @@ struct OpenRecord {
     last_read_time: Instant,
     json_prefix: String,
     message: String,
+    /// `TextLine::message_json`, while the record has one line.
+    message_json: Option<String>,
     json_suffix: String,
     is_partial: bool,
     /// `None` if no stack trace may follow.
@@ -127,6 +131,7 @@ impl OpenRecord {
             return false;
         }
         (self.is_partial, self.last_time) = (line.is_partial, line.time);
+        self.message_json = None;
         true
     }
 }
@@ -163,7 +168,15 @@ fn parse_container_line<'a>(
     let (json_prefix, json_suffix) = split_around(json, log);
     let source = Source::Container(stream, format_source_key(members, time_key));
     let is_partial = is_partial_log(members, &message);
-    Some(TextLine { source, time: Some(time), json_prefix, message, json_suffix, is_partial })
+    Some(TextLine {
+        source,
+        time: Some(time),
+        json_prefix,
+        message,
+        message_json: Some(log),
+        json_suffix,
+        is_partial,
+    })
 }
 
 impl RecordReader {
@@ -280,6 +293,7 @@ impl RecordReader {
                 time: Some(time),
                 json_prefix: &json_prefix,
                 message: text[prefix.message_offset..].to_owned(),
+                message_json: None,
                 json_suffix: "}",
                 is_partial: prefix.is_partial,
             };
@@ -298,7 +312,15 @@ impl RecordReader {
         let (source, json_prefix) = (Source::Plain, r#""message":"#);
         self.add_message(
             number,
-            TextLine { source, time, json_prefix, message: text, json_suffix: "}", is_partial: false },
+            TextLine {
+                source,
+                time,
+                json_prefix,
+                message: text,
+                message_json: None,
+                json_suffix: "}",
+                is_partial: false,
+            },
         )
     }
 
@@ -312,8 +334,15 @@ impl RecordReader {
             return false;
         }
         let (source, message) = (Source::Plain, json.to_owned());
-        let line =
-            TextLine { source, time: None, json_prefix: "", message, json_suffix: "", is_partial: false };
+        let line = TextLine {
+            source,
+            time: None,
+            json_prefix: "",
+            message,
+            message_json: None,
+            json_suffix: "",
+            is_partial: false,
+        };
         self.extend_open_record(number, &line, Instant::now())
     }
 
@@ -352,7 +381,7 @@ impl RecordReader {
         }
         let mut read_field = |path| {
             let text = decode_value(find_member(&members, path)?);
-            Some((path, self.parser.parse_value(text.trim_start_matches('['))?))
+            Some((path, self.parser.parse_member_value(&text)?))
         };
         let (time_key, time) = match &time_field {
             Some(path) => read_field(path.as_str()),
@@ -453,6 +482,7 @@ impl RecordReader {
             json_prefix,
             trace_state: may_start_trace.then(|| TraceState::from_first_line(text)),
             message: line.message,
+            message_json: line.message_json.map(str::to_owned),
             json_suffix: line.json_suffix.to_owned(),
             is_partial: line.is_partial,
         };
@@ -469,7 +499,7 @@ impl RecordReader {
 
     fn close_record(&mut self, source: &Source) {
         if let Some(record) = self.open_records.remove(source) {
-            let message = Value::String(record.message).to_string();
+            let message = record.message_json.unwrap_or_else(|| Value::String(record.message).to_string());
             let mut document = [record.json_prefix, message, record.json_suffix].concat();
             // The members are those of the first part.
             if !record.is_partial

@@ -322,3 +322,26 @@ async fn record_from_a_busy_pipe_is_closed_at_its_own_deadline() {
         assert_eq!(start_time.elapsed(), expected_delay);
     }
 }
+
+#[tokio::test]
+async fn keeps_the_escapes_of_a_container_line() {
+    let members = r#""log":"\u003cb\/\n","stream":"stdout","time":"2026-01-02T03:04:05Z"}"#;
+    let expected = format!(r#"{{"@timestamp":"2026-01-02T03:04:05Z",{members}"#);
+    assert_eq!(read_file(&format!("{{{members}"), &[]).await.0, [(1, Ok(expected))]);
+}
+
+#[tokio::test]
+async fn time_field_accepts_the_forms_of_the_server() {
+    for (value, expected) in [
+        (json!("2026-01-02"), "2026-01-01T23:00:00Z"),
+        (json!("2026/01/02"), "2026-01-01T23:00:00Z"),
+        (json!("2026-01-02T03"), "2026-01-02T02:00:00Z"),
+        (json!("2026-01-02T03:04"), "2026-01-02T02:04:00Z"),
+        (json!(["2026-01-02T03:04:05Z"]), "2026-01-02T03:04:05Z"),
+        (json!([1_767_323_045]), "2026-01-02T03:04:05Z"),
+    ] {
+        let flags = ["--time-field", "@timestamp", "--time-zone", "Europe/Paris"];
+        let documents = read_documents(&json!({"@timestamp": value}).to_string(), &flags).await;
+        assert_eq!(documents, [json!({"@timestamp": expected})], "{value}");
+    }
+}
