@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PAGE_SIZE: usize = 5_000;
 /// The first page of a shard scan, which mostly holds lines that were scanned before.
 const FIRST_SCAN_PAGE_SIZE: usize = 500;
+/// The most lines of consecutive buckets that one search reads together.
+const MAX_BATCH_LINE_COUNT: u64 = 1_000;
 const BUCKET_MILLISECONDS: i64 = 5_000;
 /// With a line in every bucket, they span 69 hours.
 const MAX_BUCKET_COUNT: usize = 50_000;
@@ -67,7 +69,44 @@ fn get_shard(hit: &Hit) -> i128 {
     hit.sort.0 >> SEQUENCE_BITS
 }
 
+fn get_bucket_key(hit: &Hit) -> i64 {
+    (hit.sort.1.div_euclid(1_000_000) as i64).div_euclid(BUCKET_MILLISECONDS) * BUCKET_MILLISECONDS
+}
+
+/// Selects the lines of the buckets from `first_key` to `last_key`.
+fn create_bucket_request(
+    selection: &QueryArguments,
+    poll_start_milliseconds: i64,
+    first_key: i64,
+    last_key: i64,
+) -> Value {
+    // The query's time range decides which fields are mixed, so it is that of the poll.
+    let mut request = create_doc_order_request(selection, json!({"gte": poll_start_milliseconds}));
+    let bounds = json!({"gte": first_key, "lt": last_key + BUCKET_MILLISECONDS, "format": "epoch_millis"});
+    request["post_filter"] = json!({"range": {"@timestamp": bounds}});
+    request
+}
+
+fn write_sorted_hits(mut hits: Vec<Hit>, writer: &mut HitWriter) -> Result<()> {
+    for hit in &mut hits {
+        // The sort values in the order that `print_hits` expects.
+        hit.sort = (hit.sort.1, hit.sort.0);
+    }
+    hits.sort_unstable_by_key(|hit| hit.sort);
+    Ok(writer.write_hits(&hits)?)
+}
+
 impl BucketProgress {
+    /// Counts `hit`, and returns whether it is new. Hits must come in `_doc` order.
+    fn record_hit(&mut self, hit: &Hit) -> bool {
+        self.line_count += 1;
+        let is_new = !self.is_printed(hit);
+        if is_new {
+            self.highest_doc_values.insert((hit.index.clone(), get_shard(hit)), hit.sort.0);
+        }
+        is_new
+    }
+
     fn is_printed(&self, hit: &Hit) -> bool {
         self.highest_doc_values.get(&(hit.index.clone(), get_shard(hit))) >= Some(&hit.sort.0)
     }
@@ -81,16 +120,8 @@ impl BucketProgress {
         bucket_key: i64,
         writer: &mut HitWriter,
     ) -> Result<()> {
-        // The query's time range decides which fields are mixed, so it is that of the poll.
-        let mut request = create_doc_order_request(selection, json!({"gte": poll_start_milliseconds}));
-        let bounds =
-            json!({"gte": bucket_key, "lt": bucket_key + BUCKET_MILLISECONDS, "format": "epoch_millis"});
-        request["post_filter"] = json!({"range": {"@timestamp": bounds}});
+        let mut request = create_bucket_request(selection, poll_start_milliseconds, bucket_key, bucket_key);
         let (mut new_hits, mut new_hit_bytes) = (Vec::new(), 0);
-        let mut write_batch = |mut hits: Vec<Hit>| {
-            hits.sort_unstable_by_key(|hit| hit.sort);
-            writer.write_hits(&hits)
-        };
         self.line_count = 0;
         loop {
             request["size"] = self.next_page_size.unwrap_or(PAGE_SIZE).into();
@@ -98,16 +129,12 @@ impl BucketProgress {
             let cursor =
                 hits.last().filter(|_| request["size"] == hits.len()).map(|hit| format_cursor(hit.sort));
             self.next_page_size = Some(compute_next_page_size(&hits, PAGE_SIZE));
-            self.line_count += hits.len() as u64;
-            for mut hit in hits {
-                if !self.is_printed(&hit) {
-                    self.highest_doc_values.insert((hit.index.clone(), get_shard(&hit)), hit.sort.0);
-                    // The sort values in the order that `print_hits` expects.
-                    hit.sort = (hit.sort.1, hit.sort.0);
+            for hit in hits {
+                if self.record_hit(&hit) {
                     new_hit_bytes += hit.count_bytes();
                     new_hits.push(hit);
                     if new_hit_bytes >= MAX_PAGE_BYTES {
-                        write_batch(std::mem::take(&mut new_hits))?;
+                        write_sorted_hits(std::mem::take(&mut new_hits), writer)?;
                         new_hit_bytes = 0;
                     }
                 }
@@ -115,7 +142,7 @@ impl BucketProgress {
             let Some(cursor) = cursor else { break };
             request["search_after"] = cursor;
         }
-        Ok(write_batch(new_hits)?)
+        write_sorted_hits(new_hits, writer)
     }
 }
 
@@ -151,8 +178,7 @@ impl ShardScan {
                     continue;
                 }
                 self.highest_sort_values.insert(get_shard(hit), hit.sort);
-                let key = (hit.sort.1.div_euclid(1_000_000) as i64).div_euclid(BUCKET_MILLISECONDS)
-                    * BUCKET_MILLISECONDS;
+                let key = get_bucket_key(hit);
                 if let Some(progress) = buckets.get_mut(&key).filter(|progress| !progress.is_printed(hit)) {
                     progress.line_count = 0;
                 }
@@ -185,6 +211,28 @@ async fn fetch_bucket_counts(
     buckets.map(read_bucket).collect::<Option<_>>().context("a bucket of the response lacks key or doc_count")
 }
 
+/// Groups the keys of the changed buckets among `counts`. A batch has one bucket, or consecutive ones with at most
+/// `MAX_BATCH_LINE_COUNT` lines.
+fn batch_changed_buckets(counts: Vec<(i64, u64)>, buckets: &BTreeMap<i64, BucketProgress>) -> Vec<Vec<i64>> {
+    let (mut batches, mut free_line_count) = (Vec::<Vec<i64>>::new(), 0);
+    for (key, line_count) in counts {
+        match batches.last_mut() {
+            _ if buckets.get(&key).is_some_and(|progress| progress.line_count == line_count) => {
+                free_line_count = 0
+            }
+            Some(batch) if line_count <= free_line_count => {
+                batch.push(key);
+                free_line_count -= line_count;
+            }
+            _ => {
+                batches.push(vec![key]);
+                free_line_count = MAX_BATCH_LINE_COUNT.saturating_sub(line_count);
+            }
+        }
+    }
+    batches
+}
+
 pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     let (client, selection) = (ClusterClient::new(&arguments.cluster)?, &arguments.selection);
     let mut start_milliseconds = arguments.since;
@@ -193,12 +241,25 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     let mut scan = ShardScan::default();
     loop {
         scan.invalidate_stale_buckets(&client, selection, start_milliseconds, &mut buckets).await?;
-        for (key, line_count) in fetch_bucket_counts(&client, selection, start_milliseconds).await? {
-            let progress = buckets.entry(key).or_default();
-            if progress.line_count == line_count {
-                continue;
+        let counts = fetch_bucket_counts(&client, selection, start_milliseconds).await?;
+        for keys in batch_changed_buckets(counts, &buckets) {
+            if let [first_key, .., last_key] = keys[..] {
+                let mut request = create_bucket_request(selection, start_milliseconds, first_key, last_key);
+                request["size"] = PAGE_SIZE.into();
+                let mut hits =
+                    selection.fetch_page(&client, SEARCH_PARAMETERS, &mut request).await?.hits.hits;
+                // Pages are not in time order, so a batch that needs several is read bucket by bucket.
+                if request["size"] != hits.len() {
+                    buckets.range_mut(first_key..=last_key).for_each(|(_, progress)| progress.line_count = 0);
+                    hits.retain(|hit| buckets.entry(get_bucket_key(hit)).or_default().record_hit(hit));
+                    write_sorted_hits(hits, &mut writer)?;
+                    continue;
+                }
             }
-            progress.write_new_hits(&client, selection, start_milliseconds, key, &mut writer).await?;
+            for key in keys {
+                let progress = buckets.entry(key).or_default();
+                progress.write_new_hits(&client, selection, start_milliseconds, key, &mut writer).await?;
+            }
         }
         if buckets.len() > MAX_BUCKET_COUNT && start_milliseconds == arguments.since {
             eprintln!(
@@ -211,5 +272,17 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
             start_milliseconds = key + BUCKET_MILLISECONDS;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_consecutive_changed_buckets() {
+        let buckets = [(3, BucketProgress { line_count: 1, ..BucketProgress::default() })].into();
+        let counts = (0..).zip([1, 998, 1, 1, 1, 1_000, 1, 1]).collect();
+        assert_eq!(batch_changed_buckets(counts, &buckets), [vec![0, 1, 2], vec![4], vec![5], vec![6, 7]]);
     }
 }
