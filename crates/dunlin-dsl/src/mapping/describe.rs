@@ -173,7 +173,10 @@ pub(super) fn visit_descriptions(
                     rule.and_then(|rule| template_definitions.get(&*rule.name)).cloned()
                 {
                     definition.entry("type").or_insert(&type_names[index]);
-                    if !rule.is_some_and(|rule| templates.get_strict_templates().contains(&rule.name)) {
+                    if !rule.is_some_and(|rule| {
+                        rule.get_template().is_some_and(|template| !template.is_for_strings_only)
+                            && templates.get_strict_templates().contains(&rule.name)
+                    }) {
                         definition.retain(|key, value| {
                             *key != "ignore_malformed" || !Node::from_root(value).is_disabled()
                         });
