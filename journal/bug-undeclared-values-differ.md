@@ -5,10 +5,8 @@
 
 | Difference | Obstacle |
 |---|---|
-| `fields` keeps the quotes of a number in a mixed field | The response is written without knowing which fields are mixed. For `fields: ["*"]`, finding out reads every footer in the time range. Inspecting only the quoted numbers of the fetched hits is untried. |
-| `_field_caps` and `_mapping` list dates in a template's format as strings | They read footers, which count only ISO 8601 dates. A row pass for such fields is untried. |
 | `-ALIAS` excludes the alias's indexes | That is a documented use. Keeping those indexes would make `logs-*,-keep/_delete_by_query` delete from them. |
 | A declared field has a `.keyword` | Without it, an existing deletion by `NOT level.keyword:error` would delete every document. The guard for clauses without a word also reads it. |
 | Punctuation at the 255th character of a word | Segments store token boundaries. With new ones, a result would depend on a segment's age until all were rewritten. |
 
-- **Test.** `undeclared_fields_are_described_by_value.py` and `names_and_long_words_differ.py` in `tests/reproductions` are expected to fail.
+- **Test.** `names_and_long_words_differ.py` in `tests/reproductions` is expected to fail.

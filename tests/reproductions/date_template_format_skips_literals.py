@@ -21,6 +21,8 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     client.create_index("days", documents, mappings=mappings)
     for body, expected in [
         ({"search_after": ["01.01.2026"]}, [1, 2, 3]),
+        ({"search_after": ["20260103"]}, [2, 3]),
+        ({"sort": {"day": {"missing": "20260102"}}}, [0, 3, 1, 2]),
         ({"sort": {"day": {"missing": "02.01.2026"}}}, [0, 3, 1, 2]),
         ({"query": {"range": {"day": {"gte": "01.01.2026||+1d"}}}}, [1, 2]),
         ({"query": {"range": {"day": {"gte": "20260104"}}}}, [2]),
@@ -29,6 +31,17 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
         ({"query": {"term": {"day": "20260103"}}}, [1]),
     ]:
         yield str(body), expected, client.list_ids("days", {"sort": "day"} | body)
+    for missing in ("20250102", 20250102):
+        body = {"aggs": {"first": {"min": {"field": "day", "missing": missing}}}}
+        result = client.require_success("POST", "/days/_search", body)["aggregations"]
+        yield f"the minimum with {missing!r}", 1_735_776_000_000, result["first"]["value"]
+    codes = [{"code": code} for code in ("2026-01-09", "20260103", "20260104")]
+    client.create_index("codes", codes, mappings=mappings)
+    yield (
+        "pages of quoted numbers",
+        ["codes/0", "codes/1", "codes/2"],
+        client.list_paged_ids("codes", ["code"], 1),
+    )
     deletion = {"query": {"range": {"day": {"gte": "20260104"}}}}
     response = client.require_success("POST", "/days/_delete_by_query", deletion)
     yield "documents deleted from 20260104", 1, response["deleted"]

@@ -12,15 +12,23 @@ from queries_support import SearchClient, run_checks
 
 
 def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
-    definitions = [("date", {"type": "date" if is_control else "date_nanos"})] * 64
+    formats = [{"type": "date", "format": f"dd.MM.yyyy||'x{number}'yyyy"} for number in range(64)]
+    for word, dates in [("hello", [{"type": "date_nanos"}] * 64), ("web-1-2", formats)]:
+        yield from list_word_checks(client, word, [{"type": "date"}] * 64 if is_control else dates)
+
+
+def list_word_checks(
+    client: SearchClient, word: str, dates: list[dict[str, str]]
+) -> Iterator[tuple[str, Any, Any]]:
+    definitions = [("date", mapping) for mapping in dates]
     definitions += [("string", {"type": "keyword", "ignore_above": limit}) for limit in range(100, 1100)]
     templates = [
         {f"t{number}": {"match_mapping_type": json_type, "match": f"*_{number}", "mapping": mapping}}
         for number, (json_type, mapping) in enumerate(definitions)
     ]
-    client.create_index("logs", [{"message": "hello"}], mappings={"dynamic_templates": templates})
+    client.create_index(word, [{"message": word}], mappings={"dynamic_templates": templates})
     start_time = time.monotonic()
-    response = client.send_once("GET", "/logs/_search?q=hello&timeout=2s")
+    response = client.send_once("GET", f"/{word}/_search?q={word}&timeout=2s")
     duration = time.monotonic() - start_time
     print(f"status {response.status} after {duration:.1f} s: {str(response.body)[:200]}")
     yield "the search ends within 4 s", True, duration < 4

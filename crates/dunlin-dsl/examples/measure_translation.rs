@@ -107,7 +107,7 @@ fn main() -> dunlin_core::Result<()> {
         let write_response = || {
             let mut output = Vec::new();
             write_search_response(&mut output, &search, &response, ResponseMetadata::default())
-                .map(|()| output)
+                .map(|_| output)
         };
         let output = write_response()?;
         let parse_time = measure_best(|| parse_search(body.as_bytes(), &[], NOW));

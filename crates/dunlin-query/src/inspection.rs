@@ -30,6 +30,12 @@ pub struct InspectedPath {
     pub(crate) is_ambiguous: bool,
     /// The request has a quoted number for this field, which counts as one of its strings.
     pub(crate) has_quoted_literal: bool,
+    /// The request has a cursor or a `missing` that spells both a number and a date in the format of the field's template.
+    pub(crate) has_numeric_date_literal: bool,
+    /// A live row has a date. Set only by [`RequestKind::InspectRows`], with `has_numeric_date_literal`.
+    pub(crate) has_live_dates: bool,
+    /// As `has_live_dates`, for a plain or quoted number.
+    pub(crate) has_live_numbers: bool,
     /// `kinds.has_dates` must be exact also beside other strings.
     pub(crate) needs_dates: bool,
     /// Exact after [`RequestKind::InspectRows`], and otherwise a superset for the segments that were read.
@@ -48,6 +54,9 @@ impl InspectedPath {
         self.has_words |= other.has_words;
         self.is_ambiguous |= other.is_ambiguous;
         self.has_quoted_literal |= other.has_quoted_literal;
+        self.has_numeric_date_literal |= other.has_numeric_date_literal;
+        self.has_live_dates |= other.has_live_dates;
+        self.has_live_numbers |= other.has_live_numbers;
         self.needs_dates |= other.needs_dates;
         self.kinds.merge(other.kinds);
         self.has_live_values |= other.has_live_values;
@@ -70,12 +79,14 @@ impl InspectedPath {
         self.is_pattern
             || self.may_be_absent()
             || self.affects_dates && !self.kinds.has_strings
+            || self.has_numeric_date_literal && !self.needs_rows()
             || !self.is_mixed() && (self.affects_scalars || self.affects_strings && self.has_strings())
     }
 
     fn needs_rows(&self) -> bool {
         self.is_mixed()
             || self.affects_dates && self.kinds.has_strings
+            || self.has_numeric_date_literal && (self.kinds.has_strings || self.kinds.has_dates)
             || self.may_be_absent() && self.kinds != ValueKinds::default()
     }
 }
@@ -123,21 +134,23 @@ impl<'a> FieldInspection<'a> {
         self.has_rows = request.kind == RequestKind::InspectRows;
     }
 
-    /// After the last pass: the request whose result replaces the first, if a field is mixed, absent or has dates among keywords.
+    /// After the last pass: the request whose result replaces the first, if the values of a field change its meaning.
     pub fn create_final_request(&self) -> Option<SearchRequest> {
         let (mixed_paths, absent_paths) =
             (self.list_paths(InspectedPath::is_mixed), self.list_paths(InspectedPath::may_be_absent));
         let keyword_paths = self.list_paths(|entry| entry.affects_dates && entry.has_words);
-        (!mixed_paths.is_empty() || !absent_paths.is_empty() || !keyword_paths.is_empty()).then(|| {
-            SearchRequest {
+        let date_paths = self.list_paths(|entry| entry.has_live_dates && !entry.has_live_numbers);
+        [&mixed_paths, &absent_paths, &keyword_paths, &date_paths].iter().any(|paths| !paths.is_empty()).then(
+            || SearchRequest {
                 scalar_paths: self
                     .list_paths(|entry| entry.is_mixed() && entry.affects_scalars && !entry.has_words),
                 keyword_paths,
+                date_paths,
                 mixed_paths,
                 absent_paths,
                 ..self.search.clone()
-            }
-        })
+            },
+        )
     }
 
     fn list_paths(&self, is_listed: impl Fn(&InspectedPath) -> bool) -> Vec<String> {

@@ -126,11 +126,9 @@ class TypedSearchGenerator(QueryGenerator):
 
     def generate_search(self) -> Json:
         field = self.random.choice([*EXACT_FIELDS, "slashed"])
-        # `fields` keeps the quotes of a mixed field, which tests/reproductions/undeclared_values_differ.py shows.
-        unmixed_fields = [name for name in EXACT_FIELDS if name not in ("mixed", "flag")]
         choices: list[Json] = [
             {"sort": [{field: self.choose_options(order=["desc"], missing=["_first"])}], "size": 30},
             {"size": 0, "aggs": self.generate_typed_aggregations()},
-            {self.random.choice(["fields", "docvalue_fields"]): [self.random.choice(unmixed_fields)]},
+            {self.random.choice(["fields", "docvalue_fields"]): [self.random.choice(EXACT_FIELDS)]},
         ]
         return {"query": self.generate_typed_query(), **self.random.choice(choices)}

@@ -1,6 +1,7 @@
 //! `_search`, `_msearch` and `_count`, and the steps that every kind of search shares.
 
-use std::borrow::Borrow;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::codec::measure_message;
@@ -11,7 +12,7 @@ use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{
     MultiSearchItem, Parameters, ParsedSearch, ResponseMetadata, check_response_size, read_flag,
 };
-use dunlin_query::AggregationResult;
+use dunlin_query::{AggregationResult, RequestKind, SearchRequest, ShardFailure};
 use dunlin_searcher::{IndexExpression, SearchCall, SearchOptions, SearchResponse, SearchTarget};
 use futures::stream::{self, StreamExt};
 
@@ -36,6 +37,54 @@ pub(super) const QUERY_PARSING_WEIGHT: usize = 16;
 const RESPONSE_HEADER_BYTES: usize = 1 << 10;
 const RESPONSE_BYTES_PER_HIT: usize = 256;
 const RESPONSE_BYTES_PER_BUCKET: usize = 128;
+
+/// The target and the options of the search that gave a response.
+pub(super) struct ResponseOrigin {
+    target: SearchTarget,
+    allow_partial_results: bool,
+    applies_timeout: bool,
+}
+
+impl ResponseOrigin {
+    pub fn from_call(call: &SearchCall) -> Self {
+        Self {
+            target: call.target.clone(),
+            allow_partial_results: call.options.allow_partial_results,
+            applies_timeout: true,
+        }
+    }
+
+    /// A streamed response may outlast the search's `timeout`, and its later parts cannot report a failed shard.
+    pub fn from_streamed_call(call: &SearchCall) -> Self {
+        Self { target: call.target.clone(), allow_partial_results: false, applies_timeout: false }
+    }
+
+    /// Finds the mixed fields among `paths`, at which the hits of `response` have strings. Except on a point in time, it may
+    /// read a newer snapshot than `response`.
+    fn create_inspection_call(
+        &self,
+        request: &Request,
+        search: &ParsedSearch,
+        response: &SearchResponse,
+        paths: BTreeSet<String>,
+    ) -> SearchCall {
+        let mut options = SearchOptions {
+            allow_partial_results: self.allow_partial_results || !response.failures.is_empty(),
+            timeout: request.compute_remaining_time(search.timeout).filter(|_| self.applies_timeout),
+            ..request.create_search_options()
+        };
+        options.session.merge_token(&response.session);
+        let request = SearchRequest {
+            kind: RequestKind::InspectScalars,
+            size: 0,
+            query: search.request.query.clone(),
+            aliased_indexes: search.request.aliased_indexes.clone(),
+            candidate_paths: paths.into_iter().collect(),
+            ..SearchRequest::default()
+        };
+        SearchCall { target: self.target.clone(), request, options }
+    }
+}
 
 impl Request<'_> {
     pub async fn create_search_target(
@@ -158,25 +207,59 @@ impl Request<'_> {
         Ok(response)
     }
 
-    pub async fn create_search_reply(
+    pub(super) async fn create_search_reply(
         &self,
         search: ParsedSearch,
+        origin: &ResponseOrigin,
         response: SearchResponse,
         scroll_id: Option<String>,
         metadata: ResponseMetadata<'static>,
     ) -> Result<Reply> {
-        let (body, memory) = self.write_search_body(search, response, scroll_id, metadata).await?;
+        let (body, memory) = self.write_search_body(search, origin, response, scroll_id, metadata).await?;
         Ok(Reply::from_json_bytes(body).with_memory(memory))
     }
 
-    /// Writes the response, on the CPU pool if it is large. Only the flags of `metadata` are used.
+    /// Writes the response, on the CPU pool if it is large. Only the flags of `metadata` are used. If its `fields` have
+    /// quoted values of a mixed field, writes it again.
     pub(super) async fn write_search_body(
         &self,
-        search: impl Borrow<ParsedSearch> + Send + 'static,
+        search: impl Into<Arc<ParsedSearch>>,
+        origin: &ResponseOrigin,
         response: SearchResponse,
         scroll_id: Option<String>,
         metadata: ResponseMetadata<'static>,
     ) -> Result<(Vec<u8>, MemoryReservation)> {
+        let search = search.into();
+        let write = |response, mixed_paths| {
+            self.write_response_body(search.clone(), response, scroll_id.clone(), metadata, mixed_paths)
+        };
+        let ((body, unresolved), memory) = write(response, Vec::new()).await?;
+        let unresolved = unresolved.filter(|(response, _)| !response.timed_out);
+        let Some((mut response, paths)) = unresolved else { return Ok((body, memory)) };
+        let inspection =
+            Box::pin(self.run_search(origin.create_inspection_call(self, &search, &response, paths))).await?;
+        if inspection.result.fields.is_empty() && inspection.failures.is_empty() && !inspection.timed_out {
+            return Ok((body, memory));
+        }
+        drop((body, memory));
+        response.timed_out |= inspection.timed_out;
+        response.failures.extend(inspection.failures);
+        let get_key = |failure: &ShardFailure| (failure.index_name.clone(), failure.shard);
+        response.failures.sort_by_cached_key(get_key);
+        response.failures.dedup_by_key(|failure| get_key(failure));
+        let ((body, _), memory) = write(response, inspection.result.fields.into_keys().collect()).await?;
+        Ok((body, memory))
+    }
+
+    /// If the body depends on whether some paths are in `mixed_paths`, also returns `response` and those paths.
+    async fn write_response_body(
+        &self,
+        search: Arc<ParsedSearch>,
+        response: SearchResponse,
+        scroll_id: Option<String>,
+        metadata: ResponseMetadata<'static>,
+        mixed_paths: Vec<String>,
+    ) -> Result<((Vec<u8>, Option<(SearchResponse, BTreeSet<String>)>), MemoryReservation)> {
         let hit_bytes: usize =
             response.rows.iter().map(|row| row.source.len() + RESPONSE_BYTES_PER_HIT).sum();
         let bucket_count = count_buckets(&response.result.aggregations);
@@ -184,25 +267,25 @@ impl Request<'_> {
             hit_bytes + (bucket_count * RESPONSE_BYTES_PER_BUCKET).max(measure_message(&response.result)?);
         // Any part of the request may be repeated in each bucket or hit.
         let cost = byte_count
-            + search.borrow().estimate_hit_cost(&response, hit_bytes)
+            + search.estimate_hit_cost(&response, hit_bytes)
             + (bucket_count + response.rows.len()) * self.body.len() / 8;
         // The rows and buckets, and their copy in the body.
         let memory = self.reserve_memory(2 * byte_count + RESPONSE_HEADER_BYTES)?;
         let took_milliseconds = self.get_elapsed_milliseconds();
         let write = move |memory: &MemoryReservation| {
-            let search = search.borrow();
             let point_in_time_id = search.point_in_time.as_ref().map(|reference| reference.id.as_str());
             let metadata = ResponseMetadata {
                 took_milliseconds,
                 scroll_id: scroll_id.as_deref(),
                 point_in_time_id,
                 memory: Some(memory),
+                mixed_paths: &mixed_paths,
                 ..metadata
             };
             // See `ResponseStream::send_part`.
             let mut body = Vec::from_iter(metadata.omits_start.then_some(b'}'));
-            dunlin_dsl::write_search_response(&mut body, search, &response, metadata)?;
-            Ok(body)
+            let paths = dunlin_dsl::write_search_response(&mut body, &search, &response, metadata)?;
+            Ok((body, (!paths.is_empty()).then_some((response, paths))))
         };
         self.run_sized_job(cost, move || memory.run_step(write)).await
     }
@@ -268,9 +351,10 @@ impl Request<'_> {
         expression: Option<&str>,
         parameters: &Parameters,
         search: &ParsedSearch,
-    ) -> Result<SearchResponse> {
+    ) -> Result<(ResponseOrigin, SearchResponse)> {
         let target = self.select_target(expression, parameters, search).await?;
-        self.run_search(self.create_search_call(target, search, parameters)?).await
+        let call = self.create_search_call(target, search, parameters)?;
+        Ok((ResponseOrigin::from_call(&call), self.run_search(call).await?))
     }
 }
 
@@ -301,7 +385,7 @@ pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
     let mut body = Vec::new();
     dunlin_dsl::write_count_response(
         &mut body,
-        &request.search_indexes(request.index, request.parameters, &search).await?,
+        &request.search_indexes(request.index, request.parameters, &search).await?.1,
     );
     Ok(Reply::from_json_bytes(body))
 }
@@ -322,7 +406,7 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
         let (line, line_parameters) = (request.body.slice(line_range.clone()), parameters.clone());
         let parse = move || dunlin_dsl::parse_search(&line, &line_parameters, now);
         let (search, _parsed_memory) = request.parse_query_text(line_range.len(), parse).await?;
-        let response = match request.search_indexes(expression, &parameters, &search).await {
+        let (origin, response) = match request.search_indexes(expression, &parameters, &search).await {
             Err(error) if error.kind == ErrorKind::Overloaded => {
                 tokio::time::sleep(compute_refusal_delay(&error, 0)).await;
                 return Err(error);
@@ -330,7 +414,7 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
             result => result?,
         };
         let metadata = ResponseMetadata { has_status: true, ..ResponseMetadata::default() };
-        request.create_search_reply(search, response, None, metadata).await
+        request.create_search_reply(search, &origin, response, None, metadata).await
     };
     let mut results = stream::iter(items).map(run_item).buffered(concurrency);
     let (mut body, memory) = (br#"{"responses":["#.to_vec(), request.reserve_memory(0)?);

@@ -2,6 +2,7 @@
 //! and are converted to each field's type; one that does not fit is left out.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use dunlin_core::{
@@ -30,6 +31,33 @@ struct Selection<'a> {
     /// The declared format, which stored values are in.
     stored_format: Option<DateFormat>,
     date_format: DateFormat,
+}
+
+/// The undeclared fields in which a hit has a string that a mixed field reads differently.
+pub(super) struct QuotedFields<'a> {
+    /// Ascending.
+    pub mixed_paths: &'a [String],
+    pub paths: BTreeSet<String>,
+}
+
+impl QuotedFields<'_> {
+    /// In a mixed field, removes the quotes of a number or a boolean, and returns `None` for an empty string.
+    fn unquote_scalar<'s>(&mut self, field: &PathField, scalar: Scalar<'s>) -> Option<Scalar<'s>> {
+        let is_affected = scalar.is_string
+            && field.declared.is_none()
+            && !field.is_dynamic_keyword
+            && !field.options.has_text_scalars
+            && !matches!(field.name.as_str(), "_id" | "_index")
+            && (matches!(scalar.text, "" | "true" | "false") || parse_number(scalar.text).is_some());
+        if !is_affected {
+            return Some(scalar);
+        }
+        if !self.paths.contains(&field.name) {
+            self.paths.insert(field.name.clone());
+        }
+        let is_string = self.mixed_paths.binary_search(&field.name).is_err();
+        (is_string || !scalar.text.is_empty()).then_some(Scalar { is_string, ..scalar })
+    }
 }
 
 pub(super) struct FieldWriter<'a> {
@@ -92,7 +120,13 @@ impl<'a> FieldWriter<'a> {
         })
     }
 
-    pub fn write_fields(&mut self, json: &mut JsonWriter, index: &IndexMetadata, row: &HitRow) -> Result<()> {
+    pub fn write_fields(
+        &mut self,
+        json: &mut JsonWriter,
+        index: &IndexMetadata,
+        row: &HitRow,
+        quoted_fields: &mut QuotedFields,
+    ) -> Result<()> {
         self.values.clear();
         self.values.extend(
             self.timestamp_selections
@@ -100,7 +134,7 @@ impl<'a> FieldWriter<'a> {
                 .map(|selection| (selection.clone(), selection.convert_time(row.metadata.timestamp))),
         );
         if self.reads_source {
-            self.collect_values(index, row)?;
+            self.collect_values(index, row, quoted_fields)?;
         }
         if self.values.is_empty() {
             return Ok(());
@@ -129,7 +163,12 @@ impl<'a> FieldWriter<'a> {
         Ok(())
     }
 
-    fn collect_values(&mut self, index: &IndexMetadata, row: &HitRow) -> Result<()> {
+    fn collect_values(
+        &mut self,
+        index: &IndexMetadata,
+        row: &HitRow,
+        quoted_fields: &mut QuotedFields,
+    ) -> Result<()> {
         let options = self.options;
         let mut collect_scalar = |path: &str, scalar: Scalar| {
             let create_selections = || {
@@ -142,7 +181,9 @@ impl<'a> FieldWriter<'a> {
                 }
             };
             self.selections.visit_entries(path, create_selections, |selection| {
-                if !is_step_interrupted(1) {
+                if !is_step_interrupted(1)
+                    && let Some(scalar) = quoted_fields.unquote_scalar(&selection.field, scalar)
+                {
                     self.values
                         .extend(selection.convert_scalar(scalar).map(|value| (selection.clone(), value)));
                 }

@@ -136,7 +136,7 @@ impl ResponseWriter<'_> {
                 options.source.write_source(json.output, &source)?;
             }
             if !options.fields.is_empty() {
-                state.fields.write_fields(json, index, row)?;
+                state.fields.write_fields(json, index, row, &mut self.quoted_fields)?;
             }
             if !options.highlights.is_empty() {
                 state.highlights.write_highlights(json, &source)?;

@@ -9,6 +9,8 @@ mod metrics;
 mod ranges;
 pub(crate) mod source_walk;
 
+use std::collections::BTreeSet;
+
 use dunlin_core::{
     Error, ErrorKind, FieldMapping, FieldType, MemoryReservation, Result, check_job_cancellation,
     format_error,
@@ -16,6 +18,7 @@ use dunlin_core::{
 use dunlin_date::DateFormat;
 use dunlin_query::SearchResponse;
 
+use self::fields::QuotedFields;
 use self::hits::HitList;
 use crate::json::JsonWriter;
 use crate::search::ParsedSearch;
@@ -35,6 +38,8 @@ pub struct ResponseMetadata<'a> {
     pub omits_start: bool,
     /// Leaves out what follows the hits.
     pub omits_end: bool,
+    /// The undeclared paths at which `fields` returns quoted numbers and booleans as plain ones. Ascending.
+    pub mixed_paths: &'a [String],
     /// Grows with the response.
     pub memory: Option<&'a MemoryReservation>,
 }
@@ -66,20 +71,28 @@ pub fn get_error_type(kind: ErrorKind) -> &'static str {
 }
 
 /// Appends the response to `search`. After an error, `output` is as it was.
+///
+/// Returns the paths at which the response depends on `metadata.mixed_paths`.
 pub fn write_search_response(
     output: &mut Vec<u8>,
     search: &ParsedSearch,
     response: &SearchResponse,
     metadata: ResponseMetadata,
-) -> Result<()> {
+) -> Result<BTreeSet<String>> {
     const HIT_OVERHEAD_BYTES: usize = 192;
     let initial_length = output.len();
     output.reserve(
         1_024 + response.rows.iter().map(|row| row.source.len() + HIT_OVERHEAD_BYTES).sum::<usize>(),
     );
-    let mut writer =
-        ResponseWriter { json: JsonWriter { output }, search, response, memory: metadata.memory };
-    writer.write_response(metadata).inspect_err(|_| output.truncate(initial_length))
+    let mut writer = ResponseWriter {
+        json: JsonWriter { output },
+        search,
+        response,
+        memory: metadata.memory,
+        quoted_fields: QuotedFields { mixed_paths: metadata.mixed_paths, paths: BTreeSet::new() },
+    };
+    writer.write_response(metadata).inspect_err(|_| writer.json.output.truncate(initial_length))?;
+    Ok(writer.quoted_fields.paths)
 }
 
 /// Appends the response to a search from [`parse_count`](crate::parse_count).
@@ -132,6 +145,7 @@ fn create_mismatch_error(subject: &str) -> Error {
 }
 
 struct ResponseWriter<'a> {
+    quoted_fields: QuotedFields<'a>,
     json: JsonWriter<'a>,
     search: &'a ParsedSearch,
     response: &'a SearchResponse,

@@ -85,8 +85,25 @@ impl<'a> SegmentInspector<'a, '_> {
                         column.value_type == ValueType::String && self.has_live_match(column, &words)?;
                 }
             }
-            let entry = InspectedPath { kinds, has_live_values, has_words, ..*usage };
+            let mut entry = InspectedPath { kinds, has_live_values, has_words, ..*usage };
+            for column in self.reader.segment.find_columns(path).filter(|_| usage.has_numeric_date_literal) {
+                entry.has_live_dates |= self.has_live_date(column, self.plan.inspected_formats.get(path))?;
+                entry.has_live_numbers |= self.has_live_value(column, Conversion::Numbers)?;
+            }
             result.inspected_paths.insert(path.clone(), entry);
+        }
+        Ok(())
+    }
+
+    /// For [`crate::RequestKind::InspectScalars`]. For a field of strings only, it reads no chunk.
+    pub fn inspect_scalars(&mut self, result: &mut PartialResult) -> Result<()> {
+        for path in self.plan.inspected_paths.keys() {
+            let columns = self.reader.segment.find_columns(path);
+            let kinds =
+                self.find_live_kinds(columns.filter(|column| column.value_type != ValueType::String))?;
+            if kinds.has_scalars() {
+                result.fields.insert(path.clone(), kinds);
+            }
         }
         Ok(())
     }

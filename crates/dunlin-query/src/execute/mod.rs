@@ -203,6 +203,7 @@ impl SearchPlan {
             RequestKind::InspectFields => inspector.inspect_fields(&mut result)?,
             RequestKind::InspectFooters => inspector.inspect_footer(&mut result),
             RequestKind::InspectRows => inspector.inspect_rows(&mut result)?,
+            RequestKind::InspectScalars => inspector.inspect_scalars(&mut result)?,
             RequestKind::ListFields if !self.inspected_paths.is_empty() => {
                 inspector.list_paths_with_words(&mut result)?
             }

@@ -299,7 +299,8 @@ impl Compiler<'_> {
             let missing = match &key.missing {
                 SortMissing::Value(literal) => {
                     self.inspect_literal(&field, Some(literal));
-                    let mut value = field.read_missing_value(literal)?;
+                    let date = self.read_numeric_date(&field, literal);
+                    let mut value = date.map_or_else(|| field.read_missing_value(literal), Ok)?;
                     convert_to_sort_value(&mut value);
                     value
                 }
@@ -344,7 +345,9 @@ impl Compiler<'_> {
         let conflict = conflict.map_or(TypeConflict::None, |(_, conflict)| *conflict);
         if conflict != TypeConflict::WithKeywords {
             self.inspect_literal(field, Some(literal));
-            if let Some(date) = field.read_template_date(literal) {
+            if let Some(date) =
+                field.read_template_date(literal).or_else(|| self.read_numeric_date(field, literal))
+            {
                 return Ok(date);
             }
         }
@@ -408,7 +411,13 @@ impl Compiler<'_> {
 
     fn compile_source(&mut self, source: &ValueSource, usage: Usage) -> Result<(ValueField, Option<Value>)> {
         let field = self.resolve_values(&source.field, usage)?;
-        let missing = source.missing.as_ref().map(|literal| field.read_missing_value(literal)).transpose()?;
+        // Unlike a sort, an aggregation also reads a JSON number in the field's date format.
+        let quoted = source.missing.clone().map(|literal| Literal { is_string: true, ..literal });
+        let literal = if field.get_conversion().has_date_format() { &quoted } else { &source.missing };
+        let missing = match quoted.as_ref().and_then(|quoted| self.read_numeric_date(&field, quoted)) {
+            None => literal.as_ref().map(|literal| field.read_missing_value(literal)).transpose()?,
+            date => date,
+        };
         self.inspect_literal(&field, source.missing.as_ref());
         if let (Usage::Keys, Some(literal)) = (usage, &source.missing) {
             self.inspect_missing_key(&field, literal);

@@ -149,6 +149,10 @@ impl Compiler<'_> {
         self.find_undeclared_class(path).is_some()
     }
 
+    pub(super) fn may_be_mixed(&mut self, path: &str) -> bool {
+        matches!(self.find_undeclared_class(path), Some(FieldClass::Undeclared { options, .. }) if !options.has_text_scalars)
+    }
+
     fn find_undeclared_class(&mut self, path: &str) -> Option<FieldClass> {
         let (_, class) = self.resolver.resolve_name(path).ok()?.pop()?;
         matches!(class, FieldClass::Undeclared { .. }).then_some(class)
@@ -287,6 +291,21 @@ impl Compiler<'_> {
         {
             usage.has_quoted_literal |= literal.is_string && Value::parse_scalar(&literal.text).is_some();
         }
+    }
+
+    /// The date that the quoted number `literal` is in the format of the template of `field`, if that is in `date_paths`.
+    pub fn read_numeric_date(&mut self, field: &ValueField, literal: &Literal) -> Option<Value> {
+        let (Source::Columns(path), Conversion::Formatted(inner, format)) = &field.parts[0] else {
+            return None;
+        };
+        Value::parse_number(&literal.text).filter(|_| literal.is_string)?;
+        let time = format.parse_date(
+            &literal.text,
+            &literal.default_format_zone.as_ref()?.load_zone().ok()?,
+            false,
+        )?;
+        self.inspect_path(path).has_numeric_date_literal = true;
+        self.date_paths.contains(path).then(|| Value::from_timestamp(time, inner.has_nanoseconds()))
     }
 
     /// `literal` is the `missing` of bucket keys. If it is quoted and `field` is a declared number or boolean, its values

@@ -80,6 +80,7 @@ pub(crate) struct Compiler<'a> {
     mixed_paths: &'a [String],
     scalar_paths: &'a [String],
     keyword_paths: &'a [String],
+    date_paths: &'a [String],
     absent_paths: &'a [String],
     type_conflicts: &'a [(String, TypeConflict)],
     stringless_fields: &'a [StringlessField],
@@ -165,6 +166,7 @@ impl SearchPlan {
             mixed_paths: &request.mixed_paths,
             scalar_paths: &request.scalar_paths,
             keyword_paths: &request.keyword_paths,
+            date_paths: &request.date_paths,
             absent_paths: &request.absent_paths,
             type_conflicts: &request.type_conflicts,
             stringless_fields: &request.stringless_fields,
@@ -225,9 +227,11 @@ impl SearchPlan {
         if request.kind == RequestKind::InspectRows {
             compiler.retain_candidate_paths(&request.candidate_paths);
         }
-        if request.kind == RequestKind::ListFields {
-            compiler.inspected_paths =
-                request.candidate_paths.iter().map(|path| (path.clone(), InspectedPath::default())).collect();
+        if matches!(request.kind, RequestKind::ListFields | RequestKind::InspectScalars) {
+            let is_inspected =
+                |path: &&String| request.kind == RequestKind::ListFields || compiler.may_be_mixed(path);
+            let paths = request.candidate_paths.iter().filter(is_inspected);
+            compiler.inspected_paths = paths.map(|path| (path.clone(), InspectedPath::default())).collect();
         }
         if matches!(
             request.kind,

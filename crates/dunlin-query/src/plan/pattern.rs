@@ -1,5 +1,6 @@
 //! Selects the fields of a pattern, and the default fields of an index.
 
+use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -191,18 +192,29 @@ impl Compiler<'_> {
         let mut applied_positions = HashSet::default();
         for position in 0..rules.list_date_templates().count() {
             let options = ValueOptions { date_template: Some(position), ..ValueOptions::default() };
-            if let Some(template) = self.resolver.resolve_date_template(&options)?
-                && (super::predicate::is_changed_by_template(predicate, &template)
-                    || template.has_date_format()
-                        && self.find_date_tokens(predicate).may_contain_date(Some(&template)))
+            let Some(template) = self.resolver.resolve_date_template(&options)? else { continue };
+            if super::predicate::is_changed_by_template(predicate, &template) {
+                applied_positions.extend([(false, position), (true, position)]);
+            } else if template.has_date_format()
+                && self.find_date_tokens(predicate).may_contain_date(Some(&template))
             {
-                applied_positions.insert(position);
+                // Keywords have no tokens.
+                applied_positions.insert((false, position));
             }
         }
+        // `compile_shared` searches `nodes` linearly, and there may be tens of thousands of keys.
+        let mut date_nodes = Vec::new();
         for key @ (has_keyword_strings, mut options) in option_keys {
-            options.date_template.take_if(|position| !applied_positions.contains(position));
+            options
+                .date_template
+                .take_if(|position| !applied_positions.contains(&(has_keyword_strings, *position)));
             let class = FieldClass::Undeclared { has_keyword_strings, is_named: false, options };
-            option_nodes.insert(key, self.compile_shared(predicate, class, &mut nodes)?);
+            if options.date_template.is_none() {
+                option_nodes.insert(key, self.compile_shared(predicate, class, &mut nodes)?);
+            } else if let Entry::Vacant(entry) = option_nodes.entry(key) {
+                date_nodes
+                    .push(entry.insert(Arc::new(self.compile_counted(predicate, &class, true)?)).clone());
+            }
         }
         Ok(SelectedFields::Pattern(Box::new(PatternFields {
             matching_paths: None,
@@ -222,7 +234,7 @@ impl Compiler<'_> {
             template_nodes,
             option_nodes,
             mixed_nodes: HashMap::default(),
-            declared_nodes: nodes.into_iter().map(|entry| entry.1).collect(),
+            declared_nodes: nodes.into_iter().map(|entry| entry.1).chain(date_nodes).collect(),
             declared_names,
         })))
     }

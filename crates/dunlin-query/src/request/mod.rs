@@ -51,9 +51,12 @@ pub struct SearchRequest {
     pub scalar_paths: Vec<String>,
     /// The undeclared keyword fields that have words, ascending. A test of equality compares their dates as text.
     pub keyword_paths: Vec<String>,
+    /// The undeclared fields that have dates and no plain or quoted number. A cursor or a `missing` that spells a number
+    /// is read in the `format` of their dynamic template.
+    pub date_paths: Vec<String>,
     /// The undeclared names in [`FragmentScope::TextOrClause`] clauses that no live row in the time range has.
     pub absent_paths: Vec<String>,
-    /// The paths that [`RequestKind::InspectRows`] or [`RequestKind::ListFields`] reads.
+    /// The paths that [`RequestKind::InspectRows`], [`RequestKind::InspectScalars`] or [`RequestKind::ListFields`] reads.
     pub candidate_paths: Vec<String>,
     /// Those of [`SearchRequest::list_possibly_stringless_fields`] in which no live row has a string.
     /// A deletion also has the others: see [`crate::SearchResult::list_text_fields`].
@@ -94,12 +97,15 @@ pub enum RequestKind {
     InspectFooters,
     /// As `InspectFooters`, but only for `candidate_paths`, and from the live rows in that range.
     InspectRows,
+    /// Fills only `SearchResult::fields`, by path alone: those of `candidate_paths` that are undeclared and have a plain
+    /// number or boolean in a live row in the query's time range.
+    InspectScalars,
 }
 
 impl RequestKind {
     /// Whether the query only selects the paths and the time range, and is not run.
     pub(crate) fn is_inspection(self) -> bool {
-        matches!(self, Self::InspectFooters | Self::InspectRows)
+        matches!(self, Self::InspectFooters | Self::InspectRows | Self::InspectScalars)
     }
 }
 
@@ -197,6 +203,7 @@ impl Default for SearchRequest {
             mixed_paths: Vec::new(),
             scalar_paths: Vec::new(),
             keyword_paths: Vec::new(),
+            date_paths: Vec::new(),
             absent_paths: Vec::new(),
             candidate_paths: Vec::new(),
             stringless_fields: Vec::new(),
