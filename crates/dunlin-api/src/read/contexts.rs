@@ -107,6 +107,37 @@ async fn close_context(clients: &NodeClients, namespace: &str, point_in_time_id:
     Ok(was_open)
 }
 
+/// Awaits `catalog_call`, and keeps the snapshot from expiring meanwhile.
+async fn extend_snapshot_during<T>(
+    clients: &NodeClients,
+    point_in_time_id: &str,
+    keep_alive: Option<Duration>,
+    tenant: Option<String>,
+    catalog_call: impl Future<Output = T>,
+) -> T {
+    let keep_alive = keep_alive.max(Some(4 * EXTENSION_INTERVAL));
+    let extend_snapshot = async {
+        loop {
+            tokio::time::sleep(EXTENSION_INTERVAL).await;
+            let call = SearchCall {
+                target: SearchTarget::PointInTime { id: point_in_time_id.to_owned(), keep_alive },
+                request: SearchRequest {
+                    size: 0,
+                    track_total_hits: TrackTotalHits::Disabled,
+                    ..SearchRequest::default()
+                },
+                options: SearchOptions { tenant: tenant.clone(), ..SearchOptions::default() },
+            };
+            drop(Box::pin(clients.search.search(call)).await);
+        }
+    };
+    tokio::select! {
+        biased;
+        output = catalog_call => output,
+        never = extend_snapshot => never,
+    }
+}
+
 /// Fails if the key is at its limit. Otherwise returns the condition under which the catalog accepts another record.
 async fn check_limit(request: &Request<'_>, namespace: &str) -> Result<ResourceCondition> {
     let (clients, limit) = (request.api.get_clients()?, request.principal.limits.max_open_scrolls as usize);
@@ -219,14 +250,18 @@ impl SearchContext {
         };
         let task = tokio::spawn(async move {
             let _token = token;
-            let initial_keep_alive = keep_alive.max(MIN_INITIAL_KEEP_ALIVE);
+            let (initial_keep_alive, tenant) =
+                (keep_alive.max(MIN_INITIAL_KEEP_ALIVE), options.tenant.clone());
             let PointInTime { id, shard_count, aliased_indexes, .. } =
                 clients.search.open_point_in_time(target, options, initial_keep_alive).await?;
             let creation_time = environment.get_wall_time();
             let guard = ContextGuard::new(environment, clients.clone(), namespace.clone(), id.clone());
             let context = Self { kind, point_in_time_id: id.clone(), creation_time, keep_alive, shard_count };
             let record = RECORD_FORMAT.encode_record(&context)?.into();
-            let Err(error) = clients.catalog.put_resource(&namespace, &id, record, condition).await else {
+            let writing = clients.catalog.put_resource(&namespace, &id, record, condition);
+            let result =
+                extend_snapshot_during(&clients, &id, Some(initial_keep_alive), tenant, writing).await;
+            let Err(error) = result else {
                 return Ok((context, guard, aliased_indexes));
             };
             guard.close_context().await;
@@ -242,30 +277,9 @@ impl SearchContext {
         keep_alive: Option<Duration>,
     ) -> Result<()> {
         let (clients, namespace) = (request.api.get_clients()?, format_namespace(request));
-        let keep_alive = keep_alive.max(Some(4 * EXTENSION_INTERVAL));
-        let extend_snapshot = async {
-            loop {
-                request.api.environment.sleep(EXTENSION_INTERVAL).await;
-                let call = SearchCall {
-                    target: SearchTarget::PointInTime { id: point_in_time_id.to_owned(), keep_alive },
-                    request: SearchRequest {
-                        size: 0,
-                        track_total_hits: TrackTotalHits::Disabled,
-                        ..SearchRequest::default()
-                    },
-                    options: SearchOptions {
-                        tenant: request.principal.key_id.clone(),
-                        ..SearchOptions::default()
-                    },
-                };
-                drop(Box::pin(clients.search.search(call)).await);
-            }
-        };
-        let record = tokio::select! {
-            biased;
-            record = clients.catalog.get_resource(&namespace, point_in_time_id) => record?,
-            never = extend_snapshot => never,
-        };
+        let reading = clients.catalog.get_resource(&namespace, point_in_time_id);
+        let tenant = request.principal.key_id.clone();
+        let record = extend_snapshot_during(clients, point_in_time_id, keep_alive, tenant, reading).await?;
         record.map(drop).ok_or_else(|| {
             create_missing_context_error(
                 "the point in time has expired, was closed or was lost with its searchers",
