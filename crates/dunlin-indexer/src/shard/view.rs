@@ -23,6 +23,7 @@ impl Shard {
             views.record_searches(&request.indexes, now);
             let is_visible = request.requirement == ViewRequirement::Recent
                 && now - views.complete_time <= self.node.config.refresh_interval * 2
+                && views.complete_time >= self.node.environment.get_clock_stop_time()
                 && views.sequence >= request.minimum_sequence;
             if is_visible && let Ok(view) = views.create_view(&request.indexes) {
                 // A release advances past the durable sequence number, after it has stopped serving.
