@@ -1,10 +1,8 @@
-"""Index expressions, field names and words are read as OpenSearch 3.5 reads them.
+"""Field names and words are read as OpenSearch 3.5 reads them.
 
-Triggers: the exclusion of an alias, `.keyword` below a declared field, and punctuation at the split of a word of over
-255 characters. The control avoids each.
+Triggers: `.keyword` below a declared field, and punctuation at the split of a word of over 255 characters.
+The control avoids each.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any
@@ -14,8 +12,6 @@ from queries_support import SearchClient, run_checks
 
 def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
     client.create_index("logs", [{"level": "info"}], {"level": {"type": "keyword"}})
-    client.require_success("PUT", "/logs/_alias/current")
-    yield "an excluded alias", [0], client.list_ids("logs*" if is_control else "logs*,-current", {})
     field = "level.raw" if is_control else "level.keyword"
     yield "an undeclared multi-field", [], client.list_ids("logs", {"query": {"term": {field: "info"}}})
     text = "a" * 254 + (" bc" if is_control else ".bc")

@@ -17,6 +17,8 @@ async fn reads_values_as_their_fields_do() {
         counts_or_refuses_range_aggregations,
         returns_numeric_dates_as_queries_read_them,
         applies_earlier_typed_templates,
+        refuses_an_epoch_template_after_one_for_strings,
+        gives_no_keyword_subfield_to_typed_fields,
         reads_patterns_as_named_fields,
         leaves_only_dates_to_an_earlier_template,
         resolves_aliases_across_mappings,
@@ -202,6 +204,40 @@ async fn applies_earlier_typed_templates(client: Client) {
     create_index(&client, "typed", json!({"dynamic_templates": templates}), &sources).await;
     check_hits(&client, "typed", json!({"range": {"labels.retry_count": {"gte": 50}}}), &[1]).await;
     check_hits(&client, "typed", json!({"range": {"labels.build": {"gte": 50}}}), &[0]).await;
+}
+
+async fn refuses_an_epoch_template_after_one_for_strings(client: Client) {
+    let templates = json!([
+        {"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}},
+        {"seconds": {"match": "*_at", "mapping": {"type": "date", "format": "epoch_second"}}},
+        {"milliseconds": {"match": "*_ms", "mapping": {"type": "date", "format": "epoch_millis"}}},
+    ]);
+    let source = json!({"sent_at": 1_767_323_045, "sent_ms": 1_767_323_045_000_i64});
+    create_index(&client, "shadowed", json!({"dynamic_templates": templates}), &[source]).await;
+    let create_range = |name: &str| json!({"range": {name: {"gte": "2026-01-01"}}});
+    check_hits(&client, "shadowed", create_range("sent_ms"), &[0]).await;
+    let search = json!({"query": create_range("sent_at")});
+    client.assert_error("POST /shadowed/_search", search, 400, "an epoch format after").await;
+}
+
+async fn gives_no_keyword_subfield_to_typed_fields(client: Client) {
+    let mappings = json!({
+        "properties": {"level": {"type": "keyword"}, "user": {"type": "text"}},
+        "dynamic_templates": [{"tags": {"match": "tag", "mapping": {"type": "keyword"}}}],
+    });
+    let sources = ["error", "info"].map(|text| json!({"level": text, "user": text, "tag": text}));
+    create_index(&client, "subfields", mappings, &sources).await;
+    let create_term = |name| json!({"term": {format!("{name}.keyword"): "error"}});
+    check_hits(&client, "subfields", create_term("level"), &[]).await;
+    check_hits(&client, "subfields", create_term("tag"), &[]).await;
+    check_hits(&client, "subfields", create_term("user"), &[0]).await;
+    let negation = json!({"bool": {"must_not": create_term("level")}});
+    for (query, expected_count) in [(create_term("level"), 0), (negation, 1)] {
+        let response =
+            client.fetch_json("POST /subfields/_delete_by_query?refresh", json!({"query": query})).await;
+        assert_eq!(response["deleted"], expected_count, "{query}");
+    }
+    check_hits(&client, "subfields", json!({"match_all": {}}), &[0]).await;
 }
 
 async fn reads_patterns_as_named_fields(client: Client) {
