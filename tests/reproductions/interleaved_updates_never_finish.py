@@ -1,13 +1,8 @@
 """Any number of small updates of large documents in a bulk apply.
 
 Trigger: a bulk of 0.9 MB has 20,000 updates that cycle through 10 documents of 1 MB.
-Cause: `needs_next_record` in dunlin-indexer/src/state/resolve.rs ends a record after 8 MiB of distinct documents, so each
-update logs a whole document. The bulk gets 503 after `MAX_WRITE_DURATION`, partly applied.
 Control: the same updates are sorted by id, or have no condition.
 """
-
-# Expected failure: depends on timing
-# Duration: 320 s
 
 from typing import Any
 
@@ -16,9 +11,9 @@ from queries_support import NODE_ARGUMENTS
 from script_support import run_script
 
 
-def check_behaviour(is_control: bool, has_condition: bool = False) -> tuple[Any, Any]:
+def check_behaviour(is_control: bool, has_condition: bool = False, scale: int = 1) -> tuple[Any, Any]:
     document_count, byte_count, update_count = (
-        (1, 15_000_000, 8_000) if has_condition else (10, 10**6, 20_000)
+        (1, 15_000_000, 8_000) if has_condition else (10 * scale, 10**6, 20_000 * scale)
     )
     role_arguments = {"indexer": NODE_ARGUMENTS, "searcher": NODE_ARGUMENTS}
     with LocalCluster(profile="cloud", role_arguments=role_arguments) as cluster:

@@ -20,6 +20,10 @@ use crate::format::record::{BatchRecord, IndexWrites, Record, Row, RowAddress, c
 
 /// Once the stored documents that a record rewrites reach this length, it ends before the update of another.
 const MAX_REWRITTEN_BYTES: usize = 8 << 20;
+/// A record extends to the end of its batch if it then rewrites at most this length, and separate records would
+/// rewrite over `MAX_REWRITE_FACTOR` times as much.
+const MAX_EXTENDED_BYTES: usize = 64 << 20;
+const MAX_REWRITE_FACTOR: usize = 4;
 
 /// The first operation that is not logged yet, if any, and the outcomes of those before it.
 pub(crate) fn find_resume_point(outcome: &BatchOutcome) -> Option<(u32, &[(u32, OperationOutcome)])> {
@@ -196,6 +200,8 @@ struct Resolver<'a> {
     /// The stored rows that this record updates, and the length of their sources.
     rewritten_rows: dunlin_core::HashSet<SequenceNumber>,
     rewritten_bytes: usize,
+    /// See `MAX_EXTENDED_BYTES`.
+    is_extended: bool,
     /// The indexes whose documents the sender must validate again, with a newer mapping.
     remapped_indexes: dunlin_core::HashSet<IndexUuid>,
 }
@@ -236,6 +242,7 @@ impl<'a> Resolver<'a> {
             conditional_documents,
             rewritten_rows: Default::default(),
             rewritten_bytes: 0,
+            is_extended: false,
             remapped_indexes: Default::default(),
         }
     }
@@ -275,7 +282,10 @@ impl<'a> Resolver<'a> {
             } else {
                 let id = get_operation_id(self.batch, operation);
                 let document = self.find_document(operation.index, uuid, id)?;
-                if operation_index > first_operation && self.needs_next_record(operation, &document) {
+                if operation_index > first_operation
+                    && self.needs_next_record(operation, &document)
+                    && !self.extend_record(operation_index)?
+                {
                     return Ok((exceptions, operation_index));
                 }
                 self.resolve_operation(operation_index, operation, id, document)
@@ -293,11 +303,47 @@ impl<'a> Resolver<'a> {
             return false;
         };
         self.merger.end_operation.is_none()
+            && !self.is_extended
             && row.address.sequence <= self.state.applied_sequence
             && !self.rewritten_rows.contains(&row.address.sequence)
             && decide_version(operation, Some(row), Some(row.version)).is_ok()
             && (self.rewritten_bytes >= MAX_REWRITTEN_BYTES
                 || (row.source.is_empty() && self.lookups.is_attempt_complete()))
+    }
+
+    /// Returns whether the record, which would end before `next_operation`, extends to the end of the batch instead.
+    fn extend_record(&mut self, next_operation: u32) -> Result<bool> {
+        // The merger holds every version of a document that has a condition.
+        if self.merger.has_shortened_record || !self.conditional_documents.is_empty() {
+            return Ok(false);
+        }
+        let (mut stored_rows, mut extended_bytes) = (self.rewritten_rows.clone(), self.rewritten_bytes);
+        let (mut record_rows, mut record_bytes, mut split_bytes) = (dunlin_core::HashSet::default(), 0, 0);
+        let operations = self.batch.operations.iter().skip(next_operation as usize);
+        for operation in operations.filter(|operation| matches!(operation.action, Action::Update { .. })) {
+            let uuid = self.batch.indexes[operation.index as usize].uuid;
+            let id = get_operation_id(self.batch, operation);
+            let Document::Live(row) = self.find_document(operation.index, uuid, id)? else { continue };
+            let sequence = row.address.sequence;
+            let source_bytes =
+                if row.source.is_empty() { row.estimated_source_bytes } else { row.source.len() };
+            if sequence <= self.state.applied_sequence && stored_rows.insert(sequence) {
+                extended_bytes += source_bytes;
+            }
+            if extended_bytes > MAX_EXTENDED_BYTES {
+                return Ok(false);
+            }
+            if record_bytes >= MAX_REWRITTEN_BYTES && !record_rows.contains(&sequence) {
+                (record_rows, record_bytes) = Default::default();
+            }
+            if record_rows.insert(sequence) {
+                record_bytes += source_bytes;
+                split_bytes += source_bytes;
+            }
+        }
+        self.is_extended = split_bytes > MAX_REWRITE_FACTOR * extended_bytes;
+        self.merger.extra_result_bytes = if self.is_extended { extended_bytes } else { 0 };
+        Ok(self.is_extended)
     }
 
     fn find_document(&mut self, batch_index: u32, uuid: IndexUuid, id: &'a str) -> Result<Document> {

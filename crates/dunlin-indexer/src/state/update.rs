@@ -40,6 +40,10 @@ pub(crate) struct UpdateMerger {
     first_operation: u32,
     /// Fixed once an update is deferred, since a result may include any update of the record.
     pub(super) end_operation: Option<u32>,
+    /// Added to `MAX_RESULT_BYTES` for this record, if the memory budget allows.
+    pub(super) extra_result_bytes: usize,
+    /// Whether a record of the batch has exceeded the limits on merges.
+    pub(super) has_shortened_record: bool,
     stored_sources: HashMap<SequenceNumber, Bytes>,
     /// By operation index, with `Update::stored`.
     results: HashMap<u32, (Bytes, MergeResult)>,
@@ -67,7 +71,8 @@ fn get_memory_range(bytes: &Bytes) -> (usize, usize) {
 impl UpdateMerger {
     pub(super) fn start_attempt(&mut self, first_operation: u32) {
         if first_operation != self.first_operation {
-            *self = Self { first_operation, ..Self::default() };
+            *self =
+                Self { first_operation, has_shortened_record: self.has_shortened_record, ..Self::default() };
         }
         self.pending_updates.clear();
         self.inline_bytes = 0;
@@ -117,19 +122,24 @@ impl UpdateMerger {
         }
         let mut result_bytes: usize =
             self.results.values().map(|(stored, result)| count_new_bytes(stored, result)).sum();
-        let mut parsed_bytes = 0;
+        if self.extra_result_bytes > 0 && memory.grow_to(MAX_RESULT_BYTES + self.extra_result_bytes).is_err()
+        {
+            self.extra_result_bytes = 0;
+        }
+        let (max_result_bytes, mut parsed_bytes) = (MAX_RESULT_BYTES + self.extra_result_bytes, 0);
         for (source_index, updates) in updates_by_source.values().enumerate() {
             let (mut stored, mut remaining_updates) = (updates[0].stored.clone(), &updates[..]);
             let mut step_count = if updates[0].has_conditions { 1 } else { updates.len() };
             while let Some((step, later_updates)) = remaining_updates.split_at_checked(step_count) {
                 let operation_index = step[0].operation_index;
                 if operation_index > self.first_operation
-                    && (result_bytes > MAX_RESULT_BYTES || parsed_bytes > MAX_PARSED_BYTES)
+                    && (result_bytes > max_result_bytes || parsed_bytes > MAX_PARSED_BYTES)
                 {
                     let next_source = updates_by_source.get_index(source_index + 1);
                     let next_operation =
                         next_source.map_or(u32::MAX, |(_, updates)| updates[0].operation_index);
                     self.end_operation = Some(operation_index.min(next_operation));
+                    self.has_shortened_record = true;
                     // A result may include updates after that end.
                     self.results.clear();
                     return Ok(());

@@ -244,6 +244,12 @@ async fn finds_ids_with_no_memory_for_hashes() {
     assert_eq!(cluster.get_node(0).get_metric("id_hash_bytes"), 0);
 }
 
+fn count_log_bytes(cluster: &Cluster) -> u64 {
+    let metrics = cluster.get_node(0).environment.encode_metrics().unwrap();
+    let log_bytes = metrics.lines().find_map(|line| line.strip_prefix("dunlin_log_appended_bytes_total "));
+    log_bytes.unwrap().parse().unwrap()
+}
+
 fn format_large_source(members: &str) -> String {
     format!(r#"{{"text":"{}"{members}}}"#, "x".repeat(1 << 20))
 }
@@ -256,9 +262,7 @@ async fn applies_every_update_of_a_large_document_and_logs_only_the_last() {
     for (n, outcome) in (1..).zip(cluster.write_documents(&index, &updates).await) {
         assert_eq!(summarize_outcome(outcome), Ok((Updated, n + 1)));
     }
-    let metrics = cluster.get_node(0).environment.encode_metrics().unwrap();
-    let log_bytes = metrics.lines().find_map(|line| line.strip_prefix("dunlin_log_appended_bytes_total "));
-    assert!(log_bytes.unwrap().parse::<u64>().unwrap() < 10 << 20);
+    assert!(count_log_bytes(&cluster) < 10 << 20);
     let expected = (50_001, format_large_source(r#","n":50000"#));
     assert!(cluster.get_document(&index, "a").await.unwrap() == expected);
     assert!(cluster.list_documents(&index).await.into_values().eq([expected]));
@@ -425,4 +429,25 @@ async fn a_late_repeat_of_a_batch_with_a_large_outcome_is_refused() {
     cluster.sleep_seconds(40.0).await;
     assert_eq!(cluster.call_node(0, &batch).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
     assert_eq!(cluster.write_document(&index, create_put("a", "{}")).await.unwrap().version, 1_001);
+}
+
+#[tokio::test(start_paused = true)]
+async fn logs_each_document_of_interleaved_updates_once() {
+    for (document_count, commit_seconds) in [(10, 0.0), (40, 30.0)] {
+        let (cluster, index) = (Cluster::start(21, 1, IndexerConfig::default()).await, create_index(1, 1));
+        let ids = Vec::from_iter((0..document_count).map(|id| id.to_string()));
+        for id in &ids {
+            cluster.write_document(&index, create_put(id, &format_large_source(""))).await.unwrap();
+        }
+        cluster.sleep_seconds(commit_seconds).await;
+        let initial_bytes = count_log_bytes(&cluster);
+        let create_cycle = |n| ids.iter().map(move |id| create_update(id, &format!(r#"{{"n":{n}}}"#)));
+        let outcomes = cluster.write_documents(&index, &Vec::from_iter((0..20).flat_map(create_cycle))).await;
+        let expected = (2..22).flat_map(|version| vec![Ok((Updated, version)); document_count]);
+        assert!(outcomes.into_iter().map(summarize_outcome).eq(expected));
+        assert_eq!((count_log_bytes(&cluster) - initial_bytes) >> 20, document_count as u64);
+        for id in &ids {
+            assert!(cluster.get_document(&index, id).await == Some((21, format_large_source(r#","n":19"#))));
+        }
+    }
 }
