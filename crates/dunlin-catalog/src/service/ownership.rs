@@ -5,7 +5,7 @@
 //! version number never denotes two contents, and a successor resumes from the same records.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_cluster::Membership;
@@ -40,10 +40,11 @@ pub(super) struct Ownership {
     change_sender: ChangeSender,
     id: u64,
     writer: Mutex<Writer>,
-    durable_state: RwLock<CatalogState>,
-    /// Shared by the reads on the CPU pool, and taken exclusively before the write lock of `durable_state`. A writer
-    /// that waited for that lock instead would block its I/O thread and every later read.
-    long_read_lock: Arc<tokio::sync::RwLock<()>>,
+    /// A running read on the CPU pool holds a snapshot, so a change then applies to a copy.
+    durable_state: RwLock<Arc<CatalogState>>,
+    /// No read on the CPU pool starts while this is alive, so at most one copy exists.
+    outdated_snapshot: Mutex<Weak<CatalogState>>,
+    snapshot_released: Notify,
     changes_queued: Notify,
     /// Signalled after every durable batch, and when the ownership ends.
     batch_written: Notify,
@@ -84,8 +85,9 @@ impl Ownership {
                 durable_batch_count: 0,
                 is_ended: false,
             }),
-            durable_state: RwLock::new(state),
-            long_read_lock: Arc::default(),
+            durable_state: RwLock::new(Arc::new(state)),
+            outdated_snapshot: Mutex::default(),
+            snapshot_released: Notify::new(),
             changes_queued,
             batch_written: Notify::new(),
         }
@@ -110,18 +112,58 @@ impl Ownership {
     pub async fn read_state_on_cpu_pool<T: Send + 'static>(
         self: Arc<Self>,
         tenant: u64,
-        read: impl FnOnce(&CatalogState) -> Result<T> + Send + 'static,
+        mut read: impl FnOnce(&CatalogState) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.shard.confirm_lease().await.map_err(create_ownership_error)?;
-        let ownership = self.clone();
-        let long_read_guard = self.long_read_lock.clone().read_owned().await;
-        // The job owns the guard, since it may outlive a cancelled request.
-        let job = move || {
-            let result = read(&ownership.durable_state.read());
-            drop(long_read_guard);
-            result
-        };
-        self.environment.run_tenant_job(CpuPriority::Foreground, tenant, job).await?
+        loop {
+            let snapshot_released = self.snapshot_released.notified();
+            if self.has_outdated_snapshot() {
+                snapshot_released.await;
+                continue;
+            }
+            let ownership = self.clone();
+            let job = move || {
+                let Some(snapshot) = ownership.acquire_snapshot() else { return Err(read) };
+                let result = read(&snapshot);
+                ownership.release_snapshot(snapshot);
+                Ok(result)
+            };
+            read = match self.environment.run_tenant_job(CpuPriority::Foreground, tenant, job).await? {
+                Ok(result) => return result,
+                Err(read) => read,
+            };
+        }
+    }
+
+    fn has_outdated_snapshot(&self) -> bool {
+        self.outdated_snapshot.lock().strong_count() > 0
+    }
+
+    fn acquire_snapshot(&self) -> Option<Arc<CatalogState>> {
+        let state = self.durable_state.read();
+        (!self.has_outdated_snapshot()).then(|| state.clone())
+    }
+
+    fn release_snapshot(&self, snapshot: Arc<CatalogState>) {
+        drop(snapshot);
+        self.snapshot_released.notify_waiters();
+    }
+
+    /// Calls must not overlap.
+    fn update_durable_state(&self, update: impl FnOnce(&mut CatalogState)) {
+        let mut state = self.durable_state.write();
+        if let Some(state) = Arc::get_mut(&mut state) {
+            return update(state);
+        }
+        let snapshot = state.clone();
+        *self.outdated_snapshot.lock() = Arc::downgrade(&snapshot);
+        drop(state);
+        self.environment.run_blocking(true, || {
+            let mut copy = CatalogState::clone(&snapshot);
+            update(&mut copy);
+            *self.durable_state.write() = Arc::new(copy);
+            self.release_snapshot(snapshot);
+        });
     }
 
     /// Keeps the name ranges of the assignment table current. Never returns.
@@ -290,11 +332,9 @@ impl Ownership {
                 tracing::warn!(%error, "cannot write to the catalog");
                 self.environment.sleep(RETRY_DELAY).await;
             }
-            {
-                let _long_read_guard = self.long_read_lock.write().await;
-                let mut state = self.durable_state.write();
-                changes.into_iter().for_each(|(key, entry)| drop(state.apply_change(key, entry)));
-            }
+            self.update_durable_state(|state| {
+                changes.into_iter().for_each(|(key, entry)| drop(state.apply_change(key, entry)))
+            });
             self.writer.lock().durable_batch_count += 1;
             self.batch_written.notify_waiters();
         }
@@ -436,17 +476,42 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn answers_reads_while_a_change_waits_for_a_long_read() {
+    async fn create_ownership() -> Arc<Ownership> {
         let environment = Environment::create_production();
         let server = MemoryNetwork::new().start_server(&environment, "node:1").await.unwrap();
         let membership = Membership::create_static(&environment, server.get_client(), NodeId(0));
-        let ownership = Arc::new(Ownership::new(
-            environment,
-            membership,
-            Arc::new(DiscardingShard),
-            CatalogState::default(),
-        ));
+        Arc::new(Ownership::new(environment, membership, Arc::new(DiscardingShard), CatalogState::default()))
+    }
+
+    #[tokio::test]
+    async fn applies_a_change_while_a_long_read_is_queued() {
+        let ownership = create_ownership().await;
+        let pool_lock = Arc::new(tokio::sync::RwLock::new(()));
+        let pool_guard = pool_lock.write().await;
+        let create_blocked_job = |_| {
+            let pool_lock = pool_lock.clone();
+            let job = move || drop(pool_lock.blocking_read());
+            ownership.environment.run_tenant_job(CpuPriority::Foreground, 1, job)
+        };
+        let job_count = 4 * ownership.environment.get_core_count();
+        let mut blocked_jobs = Vec::from_iter((0..job_count).map(create_blocked_job).map(Box::pin));
+        assert!(blocked_jobs.iter_mut().all(|job| job.now_or_never().is_none()));
+        let mut long_read = pin!(ownership.clone().read_state_on_cpu_pool(1, |_| Ok(())));
+        assert!(long_read.as_mut().now_or_never().is_none());
+
+        let mut change =
+            pin!(ownership.change_state(|working| working.queued_changes.insert(EntryKey::Request(0), None)));
+        assert!(change.as_mut().now_or_never().is_none());
+        assert!(ownership.write_batches().now_or_never().is_none());
+        assert!(matches!(change.now_or_never(), Some(Ok(_))));
+
+        drop(pool_guard);
+        long_read.await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn applies_a_change_and_answers_reads_during_a_long_read() {
+        let ownership = create_ownership().await;
         let (start_sender, start_receiver) = tokio::sync::oneshot::channel();
         let (end_sender, end_receiver) = std::sync::mpsc::channel();
         let mut long_read = pin!(ownership.clone().read_state_on_cpu_pool(1, move |_| {
@@ -463,10 +528,13 @@ mod tests {
         assert!(change.as_mut().now_or_never().is_none());
         assert!(batch_writer.as_mut().now_or_never().is_none());
         ownership.read_state(|_| Ok(())).await.unwrap();
+        assert!(matches!(change.now_or_never(), Some(Ok(_))));
+        assert!(ownership.acquire_snapshot().is_none());
+        let mut next_long_read = pin!(ownership.clone().read_state_on_cpu_pool(2, |_| Ok(())));
+        assert!(next_long_read.as_mut().now_or_never().is_none());
 
         end_sender.send(()).unwrap();
         long_read.await.unwrap().unwrap();
-        assert!(batch_writer.now_or_never().is_none());
-        change.await.unwrap();
+        next_long_read.await.unwrap();
     }
 }
