@@ -18,6 +18,7 @@ use futures::future::join_all;
 
 use crate::config::RECENT_SPAN;
 use crate::departures::DepartureTracker;
+use crate::fetch::FETCH_GRACE_PERIOD;
 use crate::filters::{add_filter, combine_filters, match_any};
 use crate::holder_lookup::MAX_SUCCESSOR_COUNT;
 use crate::messages::{
@@ -44,8 +45,6 @@ const MAX_RESOLUTION_COUNT: usize = 16;
 const MIN_WIDE_SHARD_COUNT: usize = 4;
 const MAX_EXTRA_LOAD_PERCENT: u8 = 40;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// After its timeout, a root finalizes a partial result and fetches its hits.
-const PARTIAL_RESULT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Sends searches to searchers. Clones share their state.
 #[derive(Clone)]
@@ -100,7 +99,7 @@ impl SearchClient {
     /// Dropping the future cancels the search. `Overloaded` is a 429; an incomplete search is `Unavailable`.
     pub async fn search(&self, call: SearchCall) -> Result<SearchResponse> {
         let SearchOptions { timeout, allow_partial_results, .. } = call.options;
-        let extra_time = if allow_partial_results { PARTIAL_RESULT_TIMEOUT } else { Duration::ZERO };
+        let extra_time = if allow_partial_results { FETCH_GRACE_PERIOD } else { Duration::ZERO };
         let deadline = self.compute_deadline(timeout.map(|timeout| timeout.saturating_add(extra_time)));
         self.run_before_deadline(deadline, self.run_search(call)).await
     }

@@ -26,7 +26,7 @@ use crate::{HitContent, HitRow};
 const MAX_INLINE_ROW_COUNT: usize = 1_000;
 const MAX_INLINE_SOURCE_BYTES: u64 = 2 << 20;
 /// A search that has reached its deadline still fetches the hits of its partial result, for this long.
-const FETCH_GRACE_PERIOD: Duration = Duration::from_secs(2);
+pub(crate) const FETCH_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 fn reserve_received_rows(
     ticket: &Ticket,
@@ -250,8 +250,7 @@ impl SearcherNode {
         let placement = placement.place_fetches(|segment| rows_by_segment.contains_key(&segment));
         let (local_tasks, groups) = self.group_tasks(&placement, None);
         let ticket = slot.ticket;
-        let header = self
-            .create_header(ticket, deadline.max(self.environment.get_monotonic_time()) + FETCH_GRACE_PERIOD);
+        let header = self.create_header(ticket, deadline + FETCH_GRACE_PERIOD);
         let mut create_request = |task_indexes: &[usize]| {
             let header = header.clone();
             let create_task = |task_index: &usize| {
@@ -274,9 +273,12 @@ impl SearcherNode {
             let attempt = move |member| {
                 self.call_or_serve(member, request, self.fetch_local_rows(InlineSlot::new(ticket), request))
             };
-            self.peers
-                .run_hedged(&group.candidates, group.hedging, attempt)
-                .map(|result| reserve_received_rows(ticket, result))
+            // Each attempt has the whole `remaining_time` of the header.
+            self.run_with_deadline(&request.header, move |_| {
+                self.peers
+                    .run_hedged(&group.candidates, group.hedging, attempt)
+                    .map(|result| reserve_received_rows(ticket, result))
+            })
         });
         // The requests go out first. The local fetch continues in the caller's slot.
         let (remote_results, local_results) =

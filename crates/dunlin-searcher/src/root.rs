@@ -221,9 +221,8 @@ impl RootSearch<'_> {
                     self.node.metrics.restarts.inc();
                     // The first restart needs no delay: the view was merely overtaken by a merge.
                     if restart_count > 0 {
-                        environment
-                            .sleep(environment.apply_jitter(FIRST_RESTART_DELAY * (1 << restart_count)))
-                            .await;
+                        let delay = environment.apply_jitter(FIRST_RESTART_DELAY * (1 << restart_count));
+                        environment.sleep(delay.min(self.deadline - environment.get_monotonic_time())).await;
                     }
                     restart_count += 1;
                 }

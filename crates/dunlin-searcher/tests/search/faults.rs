@@ -232,3 +232,40 @@ async fn timeout_covers_the_wait_for_a_searcher() {
         assert!(duration <= Duration::from_secs(1), "{duration:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn partial_search_ends_soon_after_its_timeout_if_searchers_do_not_answer() {
+    let cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    cluster.nodes[2..].iter().for_each(|node| cluster.network.isolate_address(&node.member.rpc_address));
+    let mut call = create_partial_call(&[&create_index(1, &[1])]);
+    call.options.timeout = Some(Duration::from_millis(300));
+    let (result, duration) = cluster.measure(cluster.client.search(call)).await;
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Unavailable);
+    assert!(duration <= Duration::from_secs(3), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_on_a_second_replica_keeps_the_deadline_of_a_partial_search() {
+    for victim in 0..4 {
+        let mut cluster = TestCluster::start(4, create_distributed_config()).await;
+        let index = create_index(1, &[1]);
+        for _ in 0..12 {
+            cluster.add_segment(&index, 1, 20_000, Residence::StoreOnly).await;
+        }
+        let mut call = create_partial_call(&[&index]);
+        (call.request.sort, call.request.size) = (Vec::new(), 10_000);
+        let mut metadata_call = call.clone();
+        metadata_call.options.hit_content = dunlin_searcher::HitContent::Metadata;
+        cluster.client.search(metadata_call).await.unwrap();
+        cluster.backend.set_outage(true);
+        call.options.timeout = Some(Duration::from_millis(100));
+        let ((response, duration), ()) =
+            futures::join!(cluster.measure(cluster.client.search(call)), async {
+                cluster.sleep_millis(1_040).await;
+                cluster.network.isolate_address(&cluster.nodes[2 + victim].member.rpc_address);
+            });
+        let response = response.unwrap();
+        assert!(response.timed_out || !response.failures.is_empty());
+        assert!(duration <= Duration::from_millis(2_120), "victim {victim}: {duration:?}");
+    }
+}
