@@ -11,5 +11,7 @@
   With the test's original large bulks (`LOW_RATES`), seeds with a later refusal fell from 15 to 9 of 36. With its present ones they were 1 of 24 before and 1 of 60 after. Neither difference is significant alone.
   The cost is that such an index can get up to twice the shards that it needs.
 - **Remaining cause**, from the code: an owner measures only accepted bytes, and a router learns of new shards only from an accepted batch.
+- **Two more failed attempts.** With `LOW_RATES`, 6 of 24 seeds had a later refusal. With a request for growth after every refusal it was 7, and with a second shard tried after a refusal 4.
+  The first would also spread indexes for good in a store outage, and the second lengthens the delay before a 429. Both were reverted.
 - **Large bulks** are tested again, in `refusals_of_large_bulks_move_no_shard_of_a_healthy_indexer`. Its assertions on moves held in all 72 runs. It does not assert when refusals end.
-- **Test.** `dunlin-sim load` with that test's arguments and other seeds.
+- **Test.** `index_far_above_one_shard_is_refused_only_in_its_first_5_seconds` is expected to fail. With its 10 indexes on 60 indexers, refusals lasted over 5 s and under 15 s in all of 6 seeds.

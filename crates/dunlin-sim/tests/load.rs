@@ -43,6 +43,17 @@ fn only_shards_of_slow_indexers_move_and_each_moves_once() {
     assert!(report.windows[1..].iter().all(|window| window.bulks.count_failures() == 0), "{report}");
 }
 
+/// Expected failure: see `journal/bug-hot-index-refused-after-start.md`.
+#[test]
+#[should_panic(expected = "bulks were refused after 5 s")]
+fn index_far_above_one_shard_is_refused_only_in_its_first_5_seconds() {
+    let arguments = SIXTY_INDEXERS.replace("--services 200", "--services 10");
+    let report = run_checked_load(&format!("{arguments} --line-rate 300 --bulk-rate 100"));
+    assert!(report.error_counts.keys().all(|error| error.contains("refuses writes")), "{report}");
+    let failure_count: usize = report.windows[1..].iter().map(|window| window.bulks.count_failures()).sum();
+    assert_eq!(failure_count, 0, "bulks were refused after 5 s");
+}
+
 #[test]
 fn refusals_of_large_bulks_move_no_shard_of_a_healthy_indexer() {
     let report = check_moves_from_slow_indexers(LOW_RATES);
