@@ -22,11 +22,8 @@ It enlarges one part of one request against little stored state, so it misses [t
 | Quotas at midnight | With libfaketime, three nodes accepted a refused key again within 0.3 s after 00:00 UTC. `today.lines` and `total.lines` were exact, and the quota applied again. |
 | Malformed peer messages | Each role got 75,000 requests with random bodies for methods 0 to 1,499, and 300 connections with random frames. No node panicked or exceeded 47 MB. Random bytes rarely decode, so this hardly tests the handlers. |
 
-The last four ran once each, with the default memory limit. The leads on OTLP bodies and unmatched parentheses [were bugs](bug-long-lists-stop-node.md).
+The last four ran once each, with the default memory limit. The leads on OTLP bodies and unmatched parentheses [were bugs](bug-long-lists-stop-node.md), as was [an overload of cold searches](bug-cold-search-overload-times-out.md).
 
 ## Open
-
-An overload of cold searches ends in timeouts: in `tests/reproductions/cold_search_overload_times_out.py`, 499 of 600 reached 10 s and none got 429.
-The whole burst is admitted before any read is throttled, so admission would need a measure of the store's capacity. A shorter wait for a read permit would also refuse a single large scan. Neither was built.
 
 `search_all_fields` of `memory_exceeds_limit.py` got 503 in two runs at a load average of about 80. The response was not recorded, and two later runs got the documented 400.

@@ -2,10 +2,8 @@
 
 Trigger: 600 concurrent searches of distinct, uncached indexes, on a store that allows 20 reads a second.
 The control sends 20.
-Cause: the scheduler admits by CPU time, and refuses no short search while most searches wait for bytes.
+At least 20 searches must be answered, and so must a later search of 111 indexes.
 """
-
-# Expected failure: depends on timing
 
 import random
 import signal
@@ -46,7 +44,14 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         with ThreadPoolExecutor(INDEX_COUNT) as executor:
             statuses = Counter(executor.map(send_search, range(20 if is_control else INDEX_COUNT)))
         print(f"searches by status, with 0 for a timeout: {dict(statuses)}")
-        return {}, {status: count for status, count in statuses.items() if status not in (200, 429)}
+        failures = {status: count for status, count in statuses.items() if status not in (200, 429)}
+        scan = send_http(searcher.port, "GET", "/logs-5*/_search?q=message:a", timeout=60)
+        expected = {"failures": {}, "has_20_answers": True, "scan_status": 200}
+        return expected, {
+            "failures": failures,
+            "has_20_answers": statuses[200] >= 20,
+            "scan_status": scan.status,
+        }
 
 
 run_script(check_behaviour)

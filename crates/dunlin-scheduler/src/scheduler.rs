@@ -7,6 +7,7 @@
 //! Invariants: a lane has at least one slot per core; a waiter implies that none of them is free; dropping a
 //! [`Ticket`], a [`Slot`] or a pending `acquire_slot` releases what it holds.
 
+mod store_waiters;
 mod work_in_progress;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use dunlin_core::{CpuPriority, Environment, HashMap, MonotonicTime, RequestLimit
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use self::store_waiters::StoreWaiters;
 use self::work_in_progress::{MIN_LONG_COST, WorkClass, WorkInProgress};
 
 #[derive(Clone, Debug)]
@@ -157,6 +159,7 @@ struct LaneState {
 struct State {
     lanes: [LaneState; 3],
     work: WorkInProgress,
+    store_waiters: StoreWaiters,
     admitted_counts: HashMap<u64, usize>,
     admitted_count: usize,
     admission_count: u64,
@@ -206,6 +209,10 @@ pub struct Ticket {
     is_heavy: AtomicBool,
     /// Set by `admit_work`.
     work_class: OnceLock<WorkClass>,
+    /// Shared by a search and its leaf requests. Two searches rarely have the same.
+    pub search_id: u64,
+    /// Set by `admit_store_wait`.
+    is_store_waiter: AtomicBool,
     is_finished: AtomicBool,
     blocked_phase_count: AtomicUsize,
     max_leaf_cpu_nanos: AtomicU64,
@@ -418,6 +425,8 @@ impl Scheduler {
             slot_start_times: Mutex::default(),
             is_heavy: AtomicBool::new(false),
             work_class: OnceLock::new(),
+            search_id: now.0.as_nanos() as u64 ^ state.admission_count.reverse_bits(),
+            is_store_waiter: AtomicBool::new(false),
             is_finished: AtomicBool::new(false),
             limits: Arc::new(RequestLimits::new(&self.environment, tenant, now + MAX_SEARCH_DURATION)),
             arrival_time: now,
@@ -494,6 +503,11 @@ impl Ticket {
         self
     }
 
+    pub fn with_search_id(mut self, search_id: u64) -> Self {
+        self.search_id = search_id;
+        self
+    }
+
     pub fn with_failed_prefixes(mut self, failed_prefixes: Option<u64>) -> Self {
         self.failed_prefixes = failed_prefixes.map(AtomicU64::new);
         self
@@ -524,6 +538,16 @@ impl Ticket {
             };
             state.work.add_search(class, estimate, min_refused_cost, now)?;
             let _ = self.work_class.set(class);
+        }
+        Ok(())
+    }
+
+    /// Refuses the search if too many others wait for a saturated store. After a success, later calls succeed too.
+    pub fn admit_store_wait(&self) -> Result<()> {
+        let mut state = self.scheduler.state.lock();
+        if !self.is_store_waiter.load(Ordering::Relaxed) {
+            state.store_waiters.add_ticket(self.tenant, self.search_id)?;
+            self.is_store_waiter.store(true, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -679,6 +703,9 @@ impl Drop for Ticket {
             let leaf_time = Duration::from_nanos(self.max_leaf_cpu_nanos.load(Ordering::Relaxed));
             let cost = self.is_finished.load(Ordering::Relaxed).then(|| self.get_used_time() + leaf_time);
             state.work.remove_search(class, cost, self.scheduler.environment.get_monotonic_time());
+        }
+        if self.is_store_waiter.load(Ordering::Relaxed) {
+            state.store_waiters.remove_ticket(self.tenant, self.search_id);
         }
         state.admitted_count -= 1;
         match state.admitted_counts.get_mut(&self.tenant) {

@@ -59,6 +59,8 @@ pub(crate) struct SegmentTask {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RequestHeader {
     pub tenant: u64,
+    /// See `Ticket::search_id`.
+    pub search_id: u64,
     pub class: SearchClass,
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,

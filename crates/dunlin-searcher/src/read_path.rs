@@ -61,6 +61,7 @@ impl SearcherNode {
     pub(crate) fn create_header(&self, ticket: &Ticket, deadline: MonotonicTime) -> RequestHeader {
         RequestHeader {
             tenant: ticket.get_tenant(),
+            search_id: ticket.search_id,
             class: ticket.get_class(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
             max_source_bytes: ticket.limits.max_source_bytes,
@@ -72,6 +73,7 @@ impl SearcherNode {
         let ticket = self.scheduler.admit_leaf_request(header.tenant)?;
         ticket.set_class(header.class);
         Ok(ticket
+            .with_search_id(header.search_id)
             .with_timeout(Some(header.remaining_time))
             .with_source_limit(header.max_source_bytes)
             .with_failed_prefixes(header.failed_prefixes))

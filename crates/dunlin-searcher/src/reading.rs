@@ -22,7 +22,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use typed_arena::Arena;
 
 use crate::config::{RECENT_SPAN, SearcherConfig};
-use crate::fill::{ChunkLoader, ChunkRead, FillCause, SegmentSource, StoreAccess, split_reads};
+use crate::fill::{
+    ChunkLoader, ChunkRead, FillCause, SATURATION_CHECK_INTERVAL, SegmentSource, StoreAccess, split_reads,
+};
 use crate::messages::SegmentTask;
 use crate::working_set::WorkingSet;
 
@@ -40,6 +42,8 @@ const PINNED_KIB_PER_CORE: usize = 64 << 10;
 /// within these bounds. After that it waits only the minimum.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// A longer round on a saturated store needs `Ticket::admit_store_wait`. It is longer than a stall of the store.
+const MAX_UNADMITTED_ROUND_DURATION: Duration = Duration::from_secs(2);
 
 /// The bit in `Ticket::failed_prefixes` for the object of `entry`, or 0 if it has none.
 fn compute_prefix_bit(entry: &SegmentEntry) -> u64 {
@@ -259,12 +263,31 @@ impl SegmentReads {
             byte_count += jobs[job_count].count_missing_bytes();
             job_count += 1;
         }
-        ticket
-            .measure_phase(
-                Phase::Load,
-                Box::pin(self.load_missing_chunks(ticket, &mut jobs[..job_count], byte_count, cause)),
-            )
-            .await
+        let jobs = &mut jobs[..job_count];
+        let sources = Vec::from_iter(jobs.iter().map(|job| job.source));
+        let round = async {
+            let error = tokio::select! {
+                biased;
+                permit = self.load_missing_chunks(ticket, jobs, byte_count, cause) => return permit,
+                Err(error) = self.admit_long_round(ticket, &sources) => error,
+            };
+            for job in jobs {
+                job.clear_missing_chunks();
+                job.load_error = Some(error.clone());
+            }
+            None
+        };
+        ticket.measure_phase(Phase::Load, Box::pin(round)).await
+    }
+
+    /// Admission on arrival cannot refuse a burst of cold searches, since it precedes their reads.
+    async fn admit_long_round(&self, ticket: &Ticket, sources: &[SegmentSource]) -> Result<()> {
+        let environment = &self.loader.peers.environment;
+        environment.sleep(MAX_UNADMITTED_ROUND_DURATION).await;
+        while !sources.iter().any(|source| self.loader.is_store_saturated(source)) {
+            environment.sleep(SATURATION_CHECK_INTERVAL).await;
+        }
+        ticket.admit_store_wait()
     }
 
     async fn load_missing_chunks(

@@ -146,6 +146,10 @@ impl ReadBudget {
         }
     }
 
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.0.lock().queues.iter().any(|queue| !queue.is_empty())
+    }
+
     pub(crate) fn is_throttled(&self, now: MonotonicTime) -> bool {
         self.0.lock().throttling.as_ref().is_some_and(|state| now - state.decrease_time < HEDGE_SUSPENSION)
     }

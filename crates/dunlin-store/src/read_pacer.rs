@@ -90,6 +90,10 @@ impl ReadPacer {
         state.throttling = Some((prefix_index, now));
     }
 
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.queue.has_waiters()
+    }
+
     pub(crate) fn record_success(&self) {
         if let Some(rate) = &mut self.state.lock().rate {
             *rate += RATE_INCREMENT;

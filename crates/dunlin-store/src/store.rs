@@ -207,6 +207,15 @@ impl Store {
         Ok(if let [part] = &parts[..] { part.clone() } else { parts.concat().into() })
     }
 
+    /// Whether this node's reads of the prefix of the data object `key` are being throttled or queued.
+    pub fn are_reads_saturated(&self, key: &str) -> bool {
+        let Inner { retrier, budgets, pacer, .. } = &*self.0;
+        let budget = budgets.get_budget(key);
+        budget.is_throttled(retrier.environment.get_monotonic_time())
+            || budget.has_waiters()
+            || pacer.has_waiters()
+    }
+
     async fn read_object(
         &self,
         key: &str,

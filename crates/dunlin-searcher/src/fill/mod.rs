@@ -2,7 +2,8 @@
 //!
 //! Invariants: every chunk is verified before it is cached or returned. A load has a level, the position
 //! of this node in the chunk's tree, and waits only for loads of a lower level on other nodes, so nodes
-//! that disagree about the tree cannot deadlock. A load outlives the search that started it.
+//! that disagree about the tree cannot deadlock. A load outlives the search that started it, unless the store is
+//! saturated.
 
 mod background;
 mod sources;
@@ -19,6 +20,7 @@ use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId, format_
 use dunlin_protocol::{SegmentLocation, declare_rpc};
 use dunlin_segment::verify_chunk;
 use dunlin_store::Store;
+use dunlin_store::layout::format_data_key;
 use futures::future::{Either, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -33,6 +35,8 @@ use crate::units::SegmentPlacement;
 
 /// The level of a load that has no parent.
 const TOP_LEVEL: u32 = 0;
+/// Between the checks of a waiting load or search for a saturated store.
+pub(crate) const SATURATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Where a segment's bytes come from, and which searchers cache them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,7 +156,7 @@ pub(crate) struct FillMetrics {
 }
 
 pub(crate) struct ChunkLoader {
-    peers: Arc<Peers>,
+    pub peers: Arc<Peers>,
     store: Store,
     pub cache: ByteCache,
     /// One sender for each waiting search, which admission bounds.
@@ -327,9 +331,35 @@ impl ChunkLoader {
             self.complete_load(&load, Ok(bytes));
             None
         };
-        let loads = join_all(loads.into_iter().map(load_from_disk)).await.into_iter().flatten().collect();
-        for (load, error) in self.load_from_sources(sources, loads).await {
+        let loads: Vec<_> =
+            join_all(loads.into_iter().map(load_from_disk)).await.into_iter().flatten().collect();
+        let failed_loads = tokio::select! {
+            biased;
+            failed_loads = self.load_from_sources(sources, loads.clone()) => failed_loads,
+            () = self.remove_abandoned_loads(&loads) => return,
+        };
+        for (load, error) in failed_loads {
             self.complete_load(&load, Err(error));
         }
+    }
+
+    /// Returns once the store is saturated and none of `loads` has a waiter.
+    async fn remove_abandoned_loads(&self, loads: &[ChunkRead]) {
+        loop {
+            self.peers.environment.sleep(SATURATION_CHECK_INTERVAL).await;
+            let mut senders_by_load = self.loads.lock();
+            let mut senders =
+                loads.iter().filter_map(|load| senders_by_load.get(&load.get_load_key())).flatten();
+            if senders.all(oneshot::Sender::is_closed)
+                && loads.iter().any(|load| self.is_store_saturated(&load.source))
+            {
+                return loads.iter().for_each(|load| drop(senders_by_load.remove(&load.get_load_key())));
+            }
+        }
+    }
+
+    pub(crate) fn is_store_saturated(&self, source: &SegmentSource) -> bool {
+        let SegmentLocation::Committed { object, .. } = source.location else { return false };
+        self.store.are_reads_saturated(&format_data_key(source.segment.shard, object.epoch, object.number))
     }
 }
