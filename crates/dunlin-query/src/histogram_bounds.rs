@@ -43,11 +43,14 @@ impl DateHistogramAggregation {
             let unparsed = Literal { time_range: None, ..literal.clone() };
             let declared_range = mappings.iter().find_map(|mapping| {
                 // Compilation reports a field that cannot be resolved.
-                match FieldResolver::new(mapping).resolve_name(&self.source.field).ok()?.first()? {
+                let mut resolver = FieldResolver::new(mapping);
+                match resolver.resolve_name(&self.source.field).ok()?.first()? {
                     (_, FieldClass::Typed(conversion @ Conversion::Date { .. })) => {
                         conversion.read_time_range(&unparsed).ok()
                     }
-                    _ => None,
+                    (_, class) => {
+                        resolver.resolve_class_template(class).ok()??.read_time_range(&unparsed).ok()
+                    }
                 }
             });
             literal.time_range = declared_range.or(literal.time_range);

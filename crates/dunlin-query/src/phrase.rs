@@ -1,7 +1,6 @@
 //! Phrases of token tests, and matching them against tokenized text.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dunlin_core::{HashMap, is_step_interrupted};
@@ -34,6 +33,17 @@ impl TokenTest {
 
 /// The position and the byte range of each token that passes a test, kept at the first of equal tests.
 type TokenLists = Vec<Vec<(i64, Range<usize>)>>;
+
+/// Elasticsearch's default `position_increment_gap` between the values of an array.
+const POSITION_GAP: i64 = 100;
+
+/// The tokens of one row that pass the tests of a phrase.
+#[derive(Default)]
+pub(crate) struct PhrasePositions {
+    lists: TokenLists,
+    next_position: i64,
+    pub token_count: u32,
+}
 
 /// A single token is a phrase too.
 #[derive(Clone, Debug)]
@@ -134,10 +144,7 @@ impl Phrase {
 
     /// The number of tokens of `text`, and the phrase's frequency in it, which is 0 exactly if it has no occurrence.
     pub fn measure_frequency(&self, text: &str) -> (u32, f32) {
-        let is_distinct_word = |(index, test): (usize, &TokenTest)| {
-            test.get_exact_token().is_some() && self.first_equal_tests[index] == index
-        };
-        if self.slop > 0 && self.tests.iter().enumerate().all(is_distinct_word) {
+        if self.has_exact_sloppy_tests() {
             let (lists, token_count) = self.list_matching_tokens(text);
             return (token_count, self.sum_window_weights(&lists));
         }
@@ -147,26 +154,72 @@ impl Phrase {
         (token_count, frequency)
     }
 
-    /// Lucene's `SloppyPhraseMatcher` for distinct words. It advances the leftmost word until it passes the next one,
-    /// and counts only the narrowest of those windows.
+    pub fn has_exact_sloppy_tests(&self) -> bool {
+        self.slop > 0 && self.tests.iter().all(|test| test.get_exact_token().is_some())
+    }
+
+    /// Appends `text`, the next value of a row, to `positions`.
+    pub fn append_positions(&self, text: &str, positions: &mut PhrasePositions) {
+        let (lists, token_count) = self.list_matching_tokens(text);
+        positions.lists.resize(lists.len(), Vec::new());
+        for (output, list) in positions.lists.iter_mut().zip(lists) {
+            output.extend(
+                list.into_iter().map(|(position, range)| (positions.next_position + position, range)),
+            );
+        }
+        positions.next_position += i64::from(token_count) + POSITION_GAP;
+        positions.token_count += token_count;
+    }
+
+    /// The frequency in a row with several values. Requires [`Self::has_exact_sloppy_tests`].
+    pub fn measure_row_frequency(&self, positions: &PhrasePositions) -> f32 {
+        self.sum_window_weights(&positions.lists)
+    }
+
+    /// Lucene's `SloppyPhraseMatcher`. It advances the leftmost word until it passes the next one, and counts only the
+    /// narrowest of those windows. A word that reaches the token of its next repetition advances that too.
     fn sum_window_weights(&self, lists: &TokenLists) -> f32 {
-        // A cursor is `position - index in phrase`, that index, and the offset in its list.
-        let get_cursor =
-            |index: usize, offset: usize| Some((lists[index].get(offset)?.0 - index as i64, index, offset));
-        let cursors = (0..lists.len()).map(|index| get_cursor(index, 0).map(Reverse));
-        let mut cursors = cursors.collect::<Option<BinaryHeap<_>>>().unwrap_or_default();
-        let (mut end, mut frequency) = (cursors.iter().map(|cursor| cursor.0.0).max().unwrap_or(0), 0.0);
-        while let (Some(Reverse(mut first)), Some(Reverse(second))) = (cursors.pop(), cursors.peek().copied())
+        // `position - index in phrase` of the token at `offset` in the list of the test at `index`.
+        let get_start = |index: usize, offset: usize| {
+            Some(lists[self.first_equal_tests[index]].get(offset)?.0 - index as i64)
+        };
+        let (mut offsets, mut next_repetitions) = (vec![0; lists.len()], vec![None; lists.len()]);
+        let (mut last_repetitions, mut cursors) = (vec![None; lists.len()], BTreeSet::new());
+        for (index, &first_index) in self.first_equal_tests.iter().enumerate() {
+            if let Some(previous) = last_repetitions[first_index].replace(index) {
+                (next_repetitions[previous], offsets[index]) = (Some(index), offsets[previous] + 1);
+            }
+            let Some(start) = get_start(index, offsets[index]) else { return 0.0 };
+            cursors.insert((start, index));
+        }
+        // Returns the new start of the test at `first_index`, or `None` if a list is exhausted.
+        let mut advance_cursor = |cursors: &mut BTreeSet<(i64, usize)>, first_index: usize| {
+            let mut pending_index = Some(first_index);
+            while let Some(index) = pending_index {
+                cursors.remove(&(get_start(index, offsets[index])?, index));
+                offsets[index] += 1;
+                cursors
+                    .insert((get_start(index, offsets[index]).filter(|_| !is_step_interrupted(1))?, index));
+                pending_index = next_repetitions[index].filter(|&next| offsets[next] == offsets[index]);
+            }
+            get_start(first_index, offsets[first_index])
+        };
+        let (mut frequency, mut is_exhausted) = (0.0, false);
+        while !is_exhausted
+            && let (Some(&(mut start, index)), Some(&(second_start, _))) =
+                (cursors.first(), cursors.iter().nth(1))
         {
-            while let Some(next) = get_cursor(first.1, first.2 + 1).filter(|next| next.0 <= second.0) {
-                first = next;
+            let mut distance = i64::MAX;
+            while start <= second_start && !is_exhausted {
+                distance = distance.min(cursors.last().map_or(0, |last| last.0 - start));
+                match advance_cursor(&mut cursors, index) {
+                    Some(next_start) => start = next_start,
+                    None => is_exhausted = true,
+                }
             }
-            if end - first.0 <= self.slop.into() {
-                frequency += 1.0 / (1 + end - first.0) as f32;
+            if distance <= self.slop.into() {
+                frequency += 1.0 / (1 + distance) as f32;
             }
-            let Some(next) = get_cursor(first.1, first.2 + 1) else { break };
-            end = end.max(next.0);
-            cursors.push(Reverse(next));
         }
         frequency
     }

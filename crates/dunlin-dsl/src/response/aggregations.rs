@@ -86,7 +86,10 @@ impl ResponseWriter<'_> {
             }
             _ => false,
         };
-        let date_format = self.select_date_format(&format.value_format);
+        let date_format = match format.layout {
+            Layout::Ranges { .. } => self.select_bound_format(&format.value_format),
+            _ => self.select_date_format(&format.value_format),
+        };
         let is_date_field = self.is_date_field(&format.value_format.field);
         let mut key_text = String::new();
         self.json.write_key("buckets").write_raw(if is_keyed { "{" } else { "[" });

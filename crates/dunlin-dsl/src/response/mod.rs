@@ -193,6 +193,17 @@ impl ResponseWriter<'_> {
             || matches!(field_type, Some(FieldType::Date | FieldType::DateNanos))
     }
 
+    /// The format in which the bounds of a range aggregation are read and written.
+    fn select_bound_format(&self, format: &ValueFormat) -> DateFormat {
+        let find_template = || {
+            self.response
+                .indexes
+                .iter()
+                .find_map(|index| Some(index.mapping.find_date_template(&format.field)?.1))
+        };
+        format.select_date_format(self.find_declaration(&format.field).or_else(find_template))
+    }
+
     fn select_date_format(&self, format: &ValueFormat) -> DateFormat {
         format.select_date_format(self.find_declaration(&format.field))
     }

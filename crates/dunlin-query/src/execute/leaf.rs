@@ -16,7 +16,7 @@ use super::rows::Rows;
 use crate::Value;
 use crate::conversion::Conversion;
 use crate::matcher::EMPTY_PREFIX;
-use crate::phrase::Phrase;
+use crate::phrase::{Phrase, PhrasePositions};
 use crate::plan::field::{KEYWORD, Source};
 use crate::plan::node::{BoundField, Leaf, Node, ValueRanges};
 
@@ -236,8 +236,19 @@ pub(crate) fn visit_sloppy_frequencies(
     phrase.call_with_matchers(|matchers| {
         let get_class = column.get_token_classifier(matchers);
         rows.visit_ones(|row| {
+            let value_indexes = column.get_value_index().get_value_range(row);
+            if value_indexes.len() > 1 && phrase.has_exact_sloppy_tests() {
+                let mut positions = PhrasePositions::default();
+                for value_index in value_indexes {
+                    phrase.append_positions(
+                        column.get_entry(column.get_ordinal(value_index), &mut buffer),
+                        &mut positions,
+                    );
+                }
+                return visit(row, positions.token_count, phrase.measure_row_frequency(&positions));
+            }
             let (mut token_count, mut frequency) = (0, 0.0);
-            for value_index in column.get_value_index().get_value_range(row) {
+            for value_index in value_indexes {
                 let ordinal = column.get_ordinal(value_index);
                 let Some(outcome) = outcomes.get_mut(get_class(ordinal) as usize) else { continue };
                 let outcome = outcome

@@ -18,6 +18,8 @@ use crate::partial::hit_order::HitOrder;
 use crate::partial::sort_thresholds;
 use crate::*;
 
+const DEFAULT_DATES: Conversion = Conversion::Date { format: None, has_nanoseconds: false };
+
 /// The number of documents that a row counts as in a bucket.
 pub(crate) const DOC_COUNT_FIELD: &str = "_doc_count";
 
@@ -592,9 +594,10 @@ impl Compiler<'_> {
             let is_contained = match field.get_conversion() {
                 _ if range_type == RangeType::Ip => contains_missing(&Conversion::Ip)?,
                 Conversion::Raw | Conversion::Mixed(_) => {
-                    contains_missing(&Conversion::Numbers).or_else(|_| {
-                        contains_missing(&Conversion::Date { format: None, has_nanoseconds: false })
-                    })?
+                    let options = self.resolver.get_mapping().find_value_options(&source.field);
+                    let dates = self.resolver.resolve_date_template(&options)?.unwrap_or(DEFAULT_DATES);
+                    contains_missing(&Conversion::Numbers)
+                        .or_else(|_| contains_missing(&dates.with_precision(false)))?
                 }
                 Conversion::Boolean => contains_missing(&Conversion::Numbers)
                     .or_else(|_| contains_missing(&Conversion::Boolean))?,
@@ -643,7 +646,7 @@ impl Compiler<'_> {
                 ));
             }
             (Some(FieldClass::Undeclared { options, .. }), _) if lower.is_some() || upper.is_some() => {
-                let dates = Conversion::Date { format: None, has_nanoseconds: false };
+                let dates = self.resolver.resolve_date_template(options)?.unwrap_or(DEFAULT_DATES);
                 read_range(&Conversion::Numbers, lower, upper).or_else(|error| match range_type {
                     RangeType::Date => read_range(&dates, lower, upper),
                     _ => read_range(&dates, lower, upper).or(Err(error)),
