@@ -1,7 +1,8 @@
 """The text of a value is searched and returned alike, whether or not it is quoted or resembles a date (Q21, Q22).
 
 Triggers: an unquoted -5 in a text field, an unquoted key of `collapse` on `.keyword`, and `1234-05` under a dynamic
-template for dates. The control quotes the numbers and has no template.
+template for dates. Another is `5*` on plain and quoted numbers.
+The control has one spelling in each field and no template.
 """
 
 from collections.abc import Iterator
@@ -37,6 +38,14 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     fields = [hit["fields"] for hit in client.require_success("POST", "/logs/_search", body)["hits"]["hits"]]
     yield "the collapse keys", [["-5"], ["ok"]], [values.get("status.keyword") for values in fields]
     yield "`fields` of 1234-05", ["1234-05"], fields[0]["order"]
+    client.create_index(
+        "codes", [{"status": 502}, {"status": 502 if is_control else "502"}, {"message": "502 Bad Gateway"}]
+    )
+    yield (
+        "5* without a field",
+        [2],
+        client.list_ids("codes", {"query": {"simple_query_string": {"query": "5*"}}}),
+    )
 
 
 run_checks(list_checks)

@@ -293,20 +293,6 @@ impl Mapping {
         (default, others)
     }
 
-    /// Whether the template of the undeclared `path` leaves its numbers to a later one, which reads them as dates in
-    /// another unit than milliseconds.
-    pub fn has_shadowed_epoch_template(&self, path: &str) -> bool {
-        let selects_numbers = |rule: &&PathRule| match &rule.effect {
-            RuleEffect::Template(template) => !template.is_for_strings_only,
-            effect => matches!(effect, RuleEffect::Numbers { .. }) && rule.is_scalar_template(),
-        };
-        let rule = self.rules.iter().filter(selects_numbers).find(|rule| rule.selects_path(path));
-        let format = rule.and_then(|rule| rule.get_template()?.field.date_format.as_deref());
-        let epoch_format =
-            format.and_then(|format| format.split("||").find(|name| name.starts_with("epoch_")));
-        epoch_format.is_some_and(|name| name != "epoch_millis")
-    }
-
     /// Whether a dynamic template makes the strings at the undeclared `path` keywords.
     pub fn has_keyword_strings(&self, path: &str) -> bool {
         self.find_template_index(path).is_some_and(|index| self.rules[index].has_keyword_strings())

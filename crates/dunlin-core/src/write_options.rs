@@ -13,6 +13,7 @@ pub const STRICT_OPTION: &str = "";
 pub const LENIENT_OPTION: &str = "ignore_malformed: true";
 /// Precedes the name of a declared type that `FieldType` does not identify.
 pub const TYPE_OPTION_PREFIX: &str = "type: ";
+pub const JSON_TYPES: [&str; 6] = ["string", "long", "double", "boolean", "date", "object"];
 /// Precedes the comma-separated JSON types of a dynamic template, if its `RuleEffect` does not imply them.
 pub const JSON_TYPES_OPTION_PREFIX: &str = "match_mapping_type: ";
 /// The name of the index setting that is the default of `ignore_malformed`.
@@ -25,6 +26,18 @@ pub fn format_template_key(template_name: &str, suffix: &str) -> String {
     match suffix {
         "" => template_name.to_owned(),
         _ => format!("{template_name}{SUFFIX_SEPARATOR}{suffix}"),
+    }
+}
+
+/// The JSON types that a template with `effect` selects, unless it has a `JSON_TYPES_OPTION_PREFIX` option.
+pub fn list_implied_types(effect: &RuleEffect) -> &'static [&'static str] {
+    match effect {
+        RuleEffect::Template(template) if !template.is_for_strings_only => &JSON_TYPES,
+        RuleEffect::Numbers { selects_integers: true, selects_floats: false, .. } => &["long"],
+        RuleEffect::Numbers { selects_integers: false, selects_floats: true, .. } => &["double"],
+        RuleEffect::Numbers { .. } => &["long", "double"],
+        RuleEffect::Dates(_) => &["date"],
+        _ => &["string"],
     }
 }
 

@@ -22,6 +22,7 @@ mod response;
 mod result;
 mod sort_mode;
 mod substrings;
+mod template_choice;
 mod value;
 
 pub use conversion::parse_template_date;
@@ -39,4 +40,5 @@ pub use plan::pattern::selects_scalar_texts;
 pub use request::*;
 pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};
 pub use result::*;
+pub use template_choice::{choose_template, declare_chosen_fields, has_template_choices};
 pub use value::Value;

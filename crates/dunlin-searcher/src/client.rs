@@ -438,9 +438,11 @@ impl SearchClient {
             .timeout
             .map(|timeout| timeout.saturating_sub(environment.get_monotonic_time() - start_time));
         Ok(match self.retry_within_timeout(timeout, attempt).await? {
-            Resolved::Current(RootResponse { response }) => {
+            Resolved::Current(RootResponse { response }) if response.indexes.is_empty() => {
                 Resolved::Current(SearchResponse { indexes: list_metadata(indexes), ..response })
             }
+            // The root has extended the mappings.
+            Resolved::Current(RootResponse { response }) => Resolved::Current(response),
             Resolved::Stale(stale) => Resolved::Stale(stale),
         })
     }

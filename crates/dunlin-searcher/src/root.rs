@@ -55,6 +55,8 @@ struct RootSearch<'a> {
     request: &'a Arc<SearchRequest>,
     options: &'a SearchOptions,
     unit: Option<UnitKey>,
+    /// If the snapshot's values choose between dynamic templates, `request` before the mappings were applied to it.
+    unbound_request: Option<&'a Arc<SearchRequest>>,
     /// The snapshot's values in these fields decide what `request` means.
     possibly_stringless_fields: &'a [StringlessField],
     time_range: TimeRange,
@@ -117,18 +119,15 @@ impl SearcherNode {
         request: &Arc<SearchRequest>,
         snapshot: Option<&Snapshot>,
     ) -> Result<Resolved<RootResponse>> {
-        let mappings: Vec<_> = indexes.iter().map(|index| &*index.mapping).collect();
-        let unified_request = request.unify_key_types(&mappings).map(Arc::new);
-        let request = unified_request.as_ref().unwrap_or(request);
+        let chooses_templates =
+            call.options.known_hits.is_empty() && field_kinds::needs_template_choice(request, indexes);
+        let unbound_request = chooses_templates.then_some(request);
+        let (request, possibly_stringless_fields) = &field_kinds::bind_request(request, indexes);
         let (options, start_time) = (&call.options, ticket.arrival_time);
         self.metrics.searches.inc();
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
         let deadline = start_time + timeout;
         let time_range = compute_time_range(request, indexes);
-        let possibly_stringless_fields: &Vec<_> = &indexes
-            .iter()
-            .flat_map(|index| request.list_possibly_stringless_fields(&index.name, &index.mapping))
-            .collect();
         let search = RootSearch {
             node: self,
             ticket,
@@ -136,6 +135,7 @@ impl SearcherNode {
             request,
             options,
             unit: call.unit,
+            unbound_request,
             possibly_stringless_fields,
             time_range,
             deadline,
@@ -144,7 +144,7 @@ impl SearcherNode {
             Resolved::Current(searched) => searched,
             Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
         };
-        if snapshot.is_some() {
+        if snapshot.is_some() && response.indexes.is_empty() {
             response.indexes = indexes.to_vec();
         }
         let cost =
@@ -233,6 +233,18 @@ impl RootSearch<'_> {
 
     /// With `may_restart`, fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
     async fn search_snapshot(&self, snapshot: &Snapshot, may_restart: bool) -> Result<(SearchResponse, u32)> {
+        match self.unbound_request {
+            Some(request) => Box::pin(self.choose_templates_and_search(request, snapshot, may_restart)).await,
+            None => self.search_with_mappings(snapshot, may_restart).await,
+        }
+    }
+
+    /// [`Self::search_snapshot`] with the mappings that `indexes` have.
+    async fn search_with_mappings(
+        &self,
+        snapshot: &Snapshot,
+        may_restart: bool,
+    ) -> Result<(SearchResponse, u32)> {
         let mut view_failures = BTreeMap::new();
         for part in &snapshot.parts {
             let Some(error) = &part.failure else { continue };

@@ -131,6 +131,7 @@ pub(super) fn visit_descriptions(
                 undeclared_fields.insert(path.into(), Rc::new([("type", &nanosecond_type_name)].into()));
                 continue;
             }
+            let chosen_index = dunlin_query::choose_template(&templates, path, *kinds);
             let has_text = match kinds.has_dates {
                 true => templates.has_text_dates(),
                 false => templates.find_value_options(path).has_text_scalars,
@@ -163,7 +164,9 @@ pub(super) fn visit_descriptions(
                         !kinds.has_strings && !kinds.has_dates && (kinds.has_floats || kinds.has_integers);
                     Some(templates.find_number_template(path, !kinds.has_floats).filter(|_| is_numeric)?.0)
                 });
+            let rule_index = chosen_index.or(rule_index);
             let hides_booleans = kinds.has_booleans
+                && chosen_index.is_none()
                 && !kinds.has_strings
                 && (kinds.has_dates || kinds.has_floats || kinds.has_integers)
                 && templates.find_field(path).is_none();

@@ -3,7 +3,9 @@
 //! Elasticsearch types a field by its first value. Dunlin keeps no such state, so a template that depends on a value's
 //! JSON type takes effect only where the path alone decides. Any other that changes a type is refused.
 
-use dunlin_core::write_options::{JSON_TYPES_OPTION_PREFIX, format_template_key};
+use dunlin_core::write_options::{
+    JSON_TYPES, JSON_TYPES_OPTION_PREFIX, format_template_key, list_implied_types,
+};
 use dunlin_core::{FieldMapping, FieldTemplate, FieldType, PathRule, Result, RuleEffect};
 
 use super::parse::parse_field;
@@ -11,7 +13,6 @@ use super::unwrap_mapping_type;
 use crate::json::{Json, JsonWriter, Node};
 
 const SCALAR_TYPES: [&str; 5] = ["string", "long", "double", "boolean", "date"];
-const JSON_TYPES: [&str; 6] = ["string", "long", "double", "boolean", "date", "object"];
 /// The path at which a template's `mapping` is parsed.
 const FIELD_PATH: &str = "{name}";
 
@@ -24,18 +25,6 @@ pub fn strip_dynamic_templates(source: &[u8]) -> Option<Vec<u8>> {
     let mut output = Vec::new();
     JsonWriter { output: &mut output }.write_tree(&Json::Object(members.collect()));
     Some(output)
-}
-
-/// The JSON types that a template with `effect` selects, unless it has a `JSON_TYPES_OPTION_PREFIX` option.
-pub(super) fn list_implied_types(effect: &RuleEffect) -> &'static [&'static str] {
-    match effect {
-        RuleEffect::Template(template) if !template.is_for_strings_only => &JSON_TYPES,
-        RuleEffect::Numbers { selects_integers: true, selects_floats: false, .. } => &["long"],
-        RuleEffect::Numbers { selects_integers: false, selects_floats: true, .. } => &["double"],
-        RuleEffect::Numbers { .. } => &["long", "double"],
-        RuleEffect::Dates(_) => &["date"],
-        _ => &["string"],
-    }
 }
 
 /// `None` for a template that selects nothing.

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use dunlin_core::write_options::{
     JSON_TYPES_OPTION_PREFIX, LENIENT_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX, format_template_key,
+    list_implied_types,
 };
 use dunlin_core::{
     FieldMapping, FieldType, HashMap, Mapping, PathRule, Result, RuleEffect, TIMESTAMP_FIELD, format_error,
 };
 use dunlin_query::ValueCheck;
 
-use super::dynamic_template::list_implied_types;
 use super::parse::MAX_PATH_BYTES;
 use crate::response::fields::is_detected_date;
 use crate::response::source_walk::{Scalar, visit_values};

@@ -12,6 +12,7 @@ use crate::matcher::TermMatcher;
 use crate::plan::field::FieldResolver;
 use crate::plan::node::Leaf;
 use crate::plan::tokenless::format_field_key;
+use crate::template_choice::has_template_choice;
 use crate::{InspectedPath, PartialResult, SearchPlan, ValueKinds};
 
 impl ValueKinds {
@@ -91,6 +92,19 @@ impl<'a> SegmentInspector<'a, '_> {
                 entry.has_live_numbers |= self.has_live_value(column, Conversion::Numbers)?;
             }
             result.inspected_paths.insert(path.clone(), entry);
+        }
+        Ok(())
+    }
+
+    /// For [`crate::RequestKind::InspectTemplates`].
+    pub fn inspect_template_paths(&mut self, result: &mut PartialResult) -> Result<()> {
+        let mapping = &self.plan.inspected_mapping;
+        for column in self.reader.segment.list_columns() {
+            dunlin_core::check_step(mapping.rules.len())?;
+            if has_template_choice(mapping, column.path) {
+                let kinds = self.find_live_kinds([column].into_iter())?;
+                result.fields.entry(column.path.to_owned()).or_default().merge(kinds);
+            }
         }
         Ok(())
     }

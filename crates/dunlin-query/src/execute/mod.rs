@@ -204,6 +204,7 @@ impl SearchPlan {
             RequestKind::InspectFooters => inspector.inspect_footer(&mut result),
             RequestKind::InspectRows => inspector.inspect_rows(&mut result)?,
             RequestKind::InspectScalars => inspector.inspect_scalars(&mut result)?,
+            RequestKind::InspectTemplates => inspector.inspect_template_paths(&mut result)?,
             RequestKind::ListFields if !self.inspected_paths.is_empty() => {
                 inspector.list_paths_with_words(&mut result)?
             }

@@ -171,7 +171,7 @@ impl SearchPlan {
         row_count: u64,
         find_reader: impl FnOnce() -> Option<Arc<SegmentReader>>,
     ) -> u64 {
-        if self.kind == RequestKind::ListFields {
+        if matches!(self.kind, RequestKind::ListFields | RequestKind::InspectTemplates) {
             // A footer has at least about 8 bytes for each column.
             let max_column_count = summary.footer.length as usize / 8;
             let column_count =

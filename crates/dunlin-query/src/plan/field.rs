@@ -257,12 +257,6 @@ impl<'a> FieldResolver<'a> {
             }
             _ => match mapping.find_field(name) {
                 Some(field) => self.resolve_supported(name, field)?,
-                None if mapping.has_shadowed_epoch_template(name) => {
-                    return Err(create_option_error(
-                        name,
-                        "dynamic_templates: an epoch format after a template for strings",
-                    ));
-                }
                 None => {
                     let has_keyword_strings = self.mapping.has_keyword_strings(name);
                     let options = mapping.find_value_options(name);

@@ -263,6 +263,17 @@ impl Compiler<'_> {
             };
             let memberships =
                 [self.scalar_paths, self.keyword_paths].map(|paths| paths.binary_search(path).is_ok());
+            // As in a field of plain numbers, a pattern of digits matches no value and no `.keyword`.
+            if selects_all
+                && memberships[0]
+                && matches!(
+                    MixedReading::from_predicate(predicate, &create_class(key.0, key.1))?,
+                    Some(MixedReading::NumberText)
+                )
+            {
+                fields.declared_names.insert(path.clone());
+                continue;
+            }
             let node = match nodes.entry((key, is_mixed, memberships)) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {

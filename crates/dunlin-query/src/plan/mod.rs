@@ -56,6 +56,7 @@ pub struct SearchPlan {
     /// Each segment reports the kinds of its values at these paths. See [`mixed`].
     pub(crate) inspected_paths: BTreeMap<String, InspectedPath>,
     /// For [`RequestKind::InspectFields`]: the mapping's rules, and the declared fields that those would type.
+    /// For [`RequestKind::InspectTemplates`], the whole mapping.
     pub(crate) inspected_mapping: Mapping,
     /// For inspections of rows and fields: the formats that dynamic templates give to the dates at `inspected_paths`.
     pub(crate) inspected_formats: BTreeMap<String, dunlin_date::DateFormat>,
@@ -199,6 +200,10 @@ impl SearchPlan {
             compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, usage)));
         }
         let root = compiler.compile_query(&request.query)?;
+        if request.kind == RequestKind::InspectTemplates {
+            inspected_mapping.clone_from(mapping);
+            inspected_mapping.hash(&mut compiler.resolver.hasher);
+        }
         let mut root = compiler.restrict_to_existing_keywords(root, &request.query)?;
         if request.is_deletion && !(request.scalar_paths.is_empty() && request.keyword_paths.is_empty()) {
             // Other rows decide these lists, which widen a negated clause. A deleted row must also match without them.

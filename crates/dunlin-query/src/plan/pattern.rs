@@ -31,13 +31,14 @@ fn check_pattern_field(name: &str, field: &FieldMapping, predicate: &Predicate) 
     }
 }
 
+/// Whether the bytes of two patterns are equal up to the first `*` or the end of either.
+pub(crate) fn have_equal_literals(left: impl Iterator<Item = u8>, right: impl Iterator<Item = u8>) -> bool {
+    left.zip(right).take_while(|pair| pair.0 != b'*' && pair.1 != b'*').all(|(left, right)| left == right)
+}
+
 /// False only if no path matches both `pattern` and `rule`.
 fn may_overlap(pattern: &str, rule: &PathRule) -> bool {
-    let has_same_prefix = |other: &String| {
-        let mut pairs =
-            pattern.bytes().zip(other.bytes()).take_while(|pair| pair.0 != b'*' && pair.1 != b'*');
-        pairs.all(|(left, right)| left == right)
-    };
+    let has_same_prefix = |other: &String| have_equal_literals(pattern.bytes(), other.bytes());
     !pattern.is_empty() && (rule.paths.is_empty() || rule.paths.iter().any(has_same_prefix))
 }
 

@@ -100,6 +100,8 @@ pub enum RequestKind {
     /// Fills only `SearchResult::fields`, by path alone: those of `candidate_paths` that are undeclared and have a plain
     /// number or boolean in a live row in the query's time range.
     InspectScalars,
+    /// Fills only `SearchResult::fields`, by path alone: the kinds of the live values that decide a path's dynamic template.
+    InspectTemplates,
 }
 
 impl RequestKind {

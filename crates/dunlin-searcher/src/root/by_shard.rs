@@ -38,6 +38,7 @@ impl RootSearch<'_> {
         let is_recent = self.time_range.start >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
         if self.ticket.get_class() != SearchClass::Ordinary
             || !self.possibly_stringless_fields.is_empty()
+            || self.unbound_request.is_some()
             || !can_search_by_shard(self.indexes, self.request, self.options, is_recent)
         {
             return None;

@@ -3,10 +3,15 @@
 //! Invariant: they read the same snapshot as the search.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use dunlin_core::{Error, Result, ShardId, TimeRange, format_error};
-use dunlin_query::{FieldInspection, RequestKind, SearchRequest, SearchResult};
+use dunlin_core::{Error, HashMap, Result, ShardId, TimeRange, format_error};
+use dunlin_protocol::IndexMetadata;
+use dunlin_query::{
+    FieldInspection, RequestKind, SearchRequest, SearchResult, StringlessField, declare_chosen_fields,
+    has_template_choices,
+};
 use dunlin_scheduler::InlineSlot;
 use dunlin_views::Snapshot;
 
@@ -21,7 +26,75 @@ fn check_completeness(response: &SearchResponse) -> Result<()> {
     cause.map_or(Ok(()), |cause| Err(create_incomplete_error(cause)))
 }
 
+/// Whether the values in `indexes` may decide which dynamic template types a field of `request`.
+pub(super) fn needs_template_choice(request: &SearchRequest, indexes: &[Arc<IndexMetadata>]) -> bool {
+    let mut runs = indexes.chunk_by(|left, right| Arc::ptr_eq(&left.mapping, &right.mapping));
+    request.kind == RequestKind::Search && runs.any(|run| has_template_choices(&run[0].mapping))
+}
+
+/// `request` with the key types of `indexes`, and its possibly stringless fields in them.
+pub(super) fn bind_request(
+    request: &Arc<SearchRequest>,
+    indexes: &[Arc<IndexMetadata>],
+) -> (Arc<SearchRequest>, Vec<StringlessField>) {
+    let mappings: Vec<_> = indexes.iter().map(|index| &*index.mapping).collect();
+    let request = request.unify_key_types(&mappings).map_or_else(|| request.clone(), Arc::new);
+    let fields = indexes
+        .iter()
+        .flat_map(|index| request.list_possibly_stringless_fields(&index.name, &index.mapping))
+        .collect();
+    (request, fields)
+}
+
 impl RootSearch<'_> {
+    /// Declares the fields whose values choose a dynamic template, and then searches for `unbound_request`. The response has
+    /// the indexes with those declarations.
+    pub(super) async fn choose_templates_and_search(
+        &self,
+        unbound_request: &Arc<SearchRequest>,
+        snapshot: &Snapshot,
+        may_restart: bool,
+    ) -> Result<(SearchResponse, u32)> {
+        let request = &Arc::new(SearchRequest::create_template_inspection(self.time_range));
+        let inspection =
+            RootSearch { request, unbound_request: None, possibly_stringless_fields: &[], ..*self };
+        let (inspected, _) = inspection.search_with_mappings(snapshot, may_restart).await?;
+        let (mut indexes, fields) = (self.indexes.to_vec(), inspected.result.fields);
+        let declare_fields = move || {
+            let mut mappings = HashMap::default();
+            for index in &mut indexes {
+                let mapping = match mappings.entry(Arc::as_ptr(&index.mapping).addr()) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => {
+                        entry.insert(declare_chosen_fields(&index.mapping, &fields)?.map(Arc::new))
+                    }
+                };
+                if let Some(mapping) = mapping {
+                    Arc::make_mut(index).mapping = mapping.clone();
+                }
+            }
+            Result::<_>::Ok(indexes)
+        };
+        let indexes = &self.ticket.run_pool_job(declare_fields).await??;
+        let (request, possibly_stringless_fields) = &bind_request(unbound_request, indexes);
+        let time_range = compute_time_range(request, indexes);
+        let search = RootSearch {
+            indexes,
+            request,
+            unbound_request: None,
+            possibly_stringless_fields,
+            time_range,
+            ..*self
+        };
+        let (mut response, call_count) = search.search_with_mappings(snapshot, may_restart).await?;
+        response.indexes.clone_from(indexes);
+        response.timed_out |= inspected.timed_out;
+        if response.failures.is_empty() {
+            response.failures = inspected.failures;
+        }
+        Ok((response, call_count))
+    }
+
     /// Finds those of `possibly_stringless_fields` that hold no string in their index, and then searches. Segments outside
     /// the time range are read only if those inside it do not decide. Fails if an unread segment could change the answer.
     pub(super) async fn inspect_and_search(

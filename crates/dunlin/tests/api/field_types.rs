@@ -17,7 +17,6 @@ async fn reads_values_as_their_fields_do() {
         counts_or_refuses_range_aggregations,
         returns_numeric_dates_as_queries_read_them,
         applies_earlier_typed_templates,
-        refuses_an_epoch_template_after_one_for_strings,
         gives_no_keyword_subfield_to_typed_fields,
         reads_patterns_as_named_fields,
         leaves_only_dates_to_an_earlier_template,
@@ -204,20 +203,6 @@ async fn applies_earlier_typed_templates(client: Client) {
     create_index(&client, "typed", json!({"dynamic_templates": templates}), &sources).await;
     check_hits(&client, "typed", json!({"range": {"labels.retry_count": {"gte": 50}}}), &[1]).await;
     check_hits(&client, "typed", json!({"range": {"labels.build": {"gte": 50}}}), &[0]).await;
-}
-
-async fn refuses_an_epoch_template_after_one_for_strings(client: Client) {
-    let templates = json!([
-        {"strings": {"match_mapping_type": "string", "mapping": {"type": "keyword"}}},
-        {"seconds": {"match": "*_at", "mapping": {"type": "date", "format": "epoch_second"}}},
-        {"milliseconds": {"match": "*_ms", "mapping": {"type": "date", "format": "epoch_millis"}}},
-    ]);
-    let source = json!({"sent_at": 1_767_323_045, "sent_ms": 1_767_323_045_000_i64});
-    create_index(&client, "shadowed", json!({"dynamic_templates": templates}), &[source]).await;
-    let create_range = |name: &str| json!({"range": {name: {"gte": "2026-01-01"}}});
-    check_hits(&client, "shadowed", create_range("sent_ms"), &[0]).await;
-    let search = json!({"query": create_range("sent_at")});
-    client.assert_error("POST /shadowed/_search", search, 400, "an epoch format after").await;
 }
 
 async fn gives_no_keyword_subfield_to_typed_fields(client: Client) {
