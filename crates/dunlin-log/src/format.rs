@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_core::codec::{RecordFormat, append_message, decode_message};
 use dunlin_core::compression::{compress_bytes, decompress_bytes};
-use dunlin_core::{Epoch, Result, ShardId, StreamId, format_error};
+use dunlin_core::{Epoch, Error, ErrorKind, Result, ShardId, StreamId, format_error};
 use serde::{Deserialize, Serialize};
 
 const OBJECT_FORMAT: RecordFormat = RecordFormat { name: "log object header", magic: *b"DLLO", version: 1 };
@@ -31,6 +31,9 @@ type GroupContent = (Vec<RecordHeader>, Vec<Bytes>);
 /// alone, and its metadata is not compressed.
 pub(crate) const MAX_GROUP_BYTES: usize = 256 << 10;
 const EXPECTED_COMPRESSION_RATIO: usize = 6;
+const LENGTH_BYTES: usize = size_of::<u32>();
+/// The rest of a range is skipped after this many.
+const MAX_DAMAGED_FRAME_COUNT: usize = 16;
 
 pub(crate) const MARKER: Bytes = Bytes::from_static(b"fence");
 
@@ -151,8 +154,11 @@ pub(crate) struct RecordHeader {
     payload_checksum: u32,
 }
 
+#[derive(Default)]
 pub(crate) struct DecodedRange {
-    /// Present if the range starts the object.
+    /// Of the first damaged frame.
+    pub damage: Option<Error>,
+    /// Present if the range starts the object, unless it is damaged. `records` is then complete.
     pub header: Option<ObjectHeader>,
     pub records: Vec<(RecordHeader, LogPayload)>,
 }
@@ -200,8 +206,16 @@ impl RecordGroup {
         expected_length
     }
 
-    /// One frame, and the payloads that follow it.
-    pub fn encode(mut self) -> Result<Vec<Bytes>> {
+    /// One frame, and the payloads that follow it. Every index needs the catalog's changes, which have no payload, so
+    /// a group with one is written twice.
+    pub fn encode(self) -> Result<Vec<Bytes>> {
+        let is_repeated = (self.headers.iter().zip(&self.payloads))
+            .any(|(header, payload)| header.shard == ShardId::CATALOG && payload.bytes.is_empty());
+        let parts = self.encode_once()?;
+        Ok(if is_repeated { [&parts[..], &parts].concat() } else { parts })
+    }
+
+    fn encode_once(mut self) -> Result<Vec<Bytes>> {
         if let ([header], [payload]) = (&mut self.headers[..], &mut self.payloads[..])
             && header.metadata.len() >= MAX_GROUP_BYTES
         {
@@ -238,12 +252,27 @@ fn decode_frame(frame: &[u8]) -> Result<(GroupContent, PayloadEncoding)> {
     Ok(((vec![header], vec![Bytes::new()]), encoding))
 }
 
-/// `bytes` are whole sections of an object, after its header if `has_header`.
-pub(crate) fn decode_range(mut bytes: Bytes, has_header: bool) -> Result<DecodedRange> {
-    let header = has_header.then(|| OBJECT_FORMAT.decode_record(&split_frame(&mut bytes)?)).transpose()?;
-    let mut records = Vec::new();
-    while !bytes.is_empty() {
-        let ((headers, plain_payloads), encoding) = decode_frame(&split_frame(&mut bytes)?)?;
+/// The offset of the next frame after the damaged one that starts `bytes`, or the length of `bytes`. A client can put
+/// a whole record header into a payload, so one counts only where `is_record_offset` holds. It cannot embed a group,
+/// since a zstd frame is not UTF-8.
+fn find_next_frame(bytes: &[u8], is_record_offset: impl Fn(usize) -> bool) -> usize {
+    let starts_frame = |&offset: &usize| {
+        let content = bytes.get(offset + LENGTH_BYTES..).unwrap_or_default();
+        content.starts_with(&GROUP_FORMAT.magic)
+            || content.starts_with(&RECORD_FORMAT.magic) && is_record_offset(offset)
+    };
+    (1..bytes.len()).find(starts_frame).unwrap_or(bytes.len())
+}
+
+/// Where the frame that starts `bytes` ends, according to its length field.
+fn read_frame_end(bytes: &Bytes) -> Option<usize> {
+    split_frame(&mut bytes.clone()).ok().map(|frame| LENGTH_BYTES + frame.len())
+}
+
+impl DecodedRange {
+    /// Takes one frame and its payloads from `bytes`.
+    fn take_records(&mut self, bytes: &mut Bytes) -> Result<()> {
+        let ((headers, plain_payloads), encoding) = decode_frame(&split_frame(bytes)?)?;
         if headers.len() != plain_payloads.len() {
             return Err(format_error!(
                 Corrupt,
@@ -252,7 +281,7 @@ pub(crate) fn decode_range(mut bytes: Bytes, has_header: bool) -> Result<Decoded
         }
         for (record, plain_bytes) in headers.into_iter().zip(plain_payloads) {
             let (compressed, checksum) =
-                (split_prefix(&mut bytes, record.payload_length)?, record.payload_checksum);
+                (split_prefix(bytes, record.payload_length)?, record.payload_checksum);
             if crc32fast::hash(&compressed) != checksum {
                 return Err(format_error!(Corrupt, "log record {} fails its checksum", record.position.0));
             }
@@ -260,15 +289,58 @@ pub(crate) fn decode_range(mut bytes: Bytes, has_header: bool) -> Result<Decoded
                 true => LogPayload::from_uncompressed(plain_bytes),
                 false => LogPayload { bytes: compressed, checksum, encoding },
             };
-            records.push((record, payload));
+            self.records.push((record, payload));
+        }
+        Ok(())
+    }
+
+    /// Returns the end of the header that starts `bytes`. Fails if a damaged header may hide a record.
+    fn read_header(&mut self, bytes: &Bytes) -> Result<usize> {
+        let error =
+            match split_frame(&mut bytes.clone()).and_then(|frame| OBJECT_FORMAT.decode_record(&frame)) {
+                Err(error) if error.kind == ErrorKind::Corrupt => error,
+                result => {
+                    self.header = Some(result?);
+                    return Ok(read_frame_end(bytes).unwrap_or_default());
+                }
+            };
+        // This succeeds if only the length field is damaged.
+        let end = find_next_frame(bytes, |_| true);
+        self.header = OBJECT_FORMAT.decode_record(bytes.get(LENGTH_BYTES..end).unwrap_or_default()).ok();
+        if self.header.is_none() && read_frame_end(bytes) != Some(end) {
+            return Err(error);
+        }
+        self.damage = Some(error);
+        Ok(end)
+    }
+}
+
+/// `bytes` are whole sections of an object, after its header if `has_header`. Damaged frames are skipped.
+pub(crate) fn decode_range(mut bytes: Bytes, has_header: bool) -> Result<DecodedRange> {
+    let (mut range, mut damaged_count) = (DecodedRange::default(), 0);
+    if has_header {
+        bytes = bytes.slice(range.read_header(&bytes)?..);
+    }
+    while !bytes.is_empty() && damaged_count < MAX_DAMAGED_FRAME_COUNT {
+        let frame_start = bytes.clone();
+        match range.take_records(&mut bytes) {
+            // Only the header's tails show that a shard's newest record was skipped.
+            Err(error) if error.kind == ErrorKind::Corrupt && has_header == range.header.is_some() => {
+                let end = read_frame_end(&frame_start);
+                bytes = frame_start.slice(find_next_frame(&frame_start, |offset| Some(offset) == end)..);
+                range.damage.get_or_insert(error);
+                damaged_count += 1;
+            }
+            result => result?,
         }
     }
-    Ok(DecodedRange { header, records })
+    Ok(range)
 }
 
 /// Decodes a whole data object and returns the payload of each record. For fuzzing.
 pub fn read_object_payloads(bytes: Bytes) -> Result<Vec<Bytes>> {
-    decode_range(bytes, true)?.records.iter().map(|(_, payload)| payload.decompress()).collect()
+    let DecodedRange { records, damage, .. } = decode_range(bytes, true)?;
+    damage.map_or_else(|| records.iter().map(|(_, payload)| payload.decompress()).collect(), Err)
 }
 
 fn encode_frame(format: RecordFormat, value: &impl Serialize) -> Result<Bytes> {

@@ -2,7 +2,7 @@
 //!
 //! The highest data slot and the chain in its header hold every record that was ever confirmed, each once.
 //! An object may be missing because all its records were committed. Each shard's records are linked, so a
-//! missing object that held a needed one is an error.
+//! missing object or a damaged frame that held a needed one is an error.
 //!
 //! Reading starts from listings that are made before the fences exist. Only their cached bytes are used: the result
 //! always comes from the highest data slot that the fencing proved.
@@ -153,6 +153,12 @@ impl StreamReplay {
         let progress = self.0.lock().clone();
         progress.peek_records(target, other_shards).await.map_err(|error| progress.convert_error(error))
     }
+
+    /// An error for each damaged range that has been read, whether or not a replay needed its damaged bytes.
+    pub fn list_damage(&self) -> Vec<Error> {
+        let progress = self.0.lock().clone();
+        progress.ranges.lock().values().filter_map(|cell| cell.get()?.as_ref()?.damage.clone()).collect()
+    }
 }
 
 impl ReplayProgress {
@@ -267,6 +273,22 @@ impl ReplayProgress {
         range.map(Some).ok_or_else(|| format_error!(Corrupt, "log object {key} is listed, but missing"))
     }
 
+    /// `highest_slot`, and the data slots below it down to the first with an intact header. The next lower slot ends
+    /// no earlier than the confirmed one that a slot continues, unless that one has been truncated.
+    async fn read_newest_slots(&self, highest_slot: u64, byte_count: u64) -> Result<Vec<Arc<DecodedRange>>> {
+        let mut ranges = Vec::from_iter(self.get_highest_slot(highest_slot, byte_count).await?);
+        let lacks_header =
+            |ranges: &[Arc<DecodedRange>]| ranges.last().is_some_and(|range| range.header.is_none());
+        if lacks_header(&ranges) {
+            let mut slots = list_slots(&self.store, self.stream, 0).await?.data;
+            slots.retain(|&slot, _| slot < highest_slot);
+            while let Some((slot, byte_count)) = slots.pop_last().filter(|_| lacks_header(&ranges)) {
+                ranges.extend(self.get_highest_slot(slot, byte_count).await?);
+            }
+        }
+        Ok(ranges)
+    }
+
     /// The records of `target` in `highest_slot` and in its chain.
     async fn read_records(
         &self,
@@ -275,19 +297,32 @@ impl ReplayProgress {
         target: ReplayTarget,
         other_shards: &[ShardId],
     ) -> Result<Vec<LogRecord>> {
-        let mut chain_holder = self.get_highest_slot(highest_slot, byte_count).await?;
-        let mut ranges = Vec::from_iter(chain_holder.clone());
-        let mut tails = ranges.iter().flat_map(|range| &range.header).flat_map(|header| &header.tails);
-        let tail = tails
-            .find(|tail| tail.shard == target.shard && tail.epoch == target.epoch)
-            .map(|tail| tail.position);
+        let mut ranges = self.read_newest_slots(highest_slot, byte_count).await?;
+        let mut chain_holder = ranges.last().cloned();
+        let tails = ranges.iter().flat_map(|range| &range.header).flat_map(|header| &header.tails);
+        let records = ranges.iter().flat_map(|range| &range.records);
+        let tail = (tails.map(|tail| (tail.shard, tail.epoch, tail.position)))
+            .chain(records.map(|(record, _)| (record.shard, record.epoch, record.position)))
+            .filter_map(|(shard, epoch, position)| {
+                (shard == target.shard && epoch == target.epoch).then_some(position)
+            })
+            .max();
         let mut missing_keys = Vec::new();
         loop {
             let chain = chain_holder.iter().flat_map(|range| &range.header).flat_map(|header| &header.chain);
             let links: Vec<_> = chain.filter(|link| link.end > target.start).collect();
             let reads = links.iter().filter(|_| tail >= Some(target.start)).filter_map(|link| {
                 let range = link.find_range(target.shard, other_shards)?;
-                Some(async move { (link.slot, self.get_range(link.slot, range).await) })
+                Some(async move {
+                    let mut result = self.get_range(link.slot, range).await;
+                    // Damage in another shard's section can hide where this shard's starts.
+                    if matches!(&result, Ok(Some(range)) if range.damage.is_some())
+                        && let Some(section) = link.find_range(target.shard, &[])
+                    {
+                        result = self.get_range(link.slot, section).await;
+                    }
+                    (link.slot, result)
+                })
             });
             for (slot, result) in join_all(reads).await {
                 match result? {
@@ -295,9 +330,10 @@ impl ReplayProgress {
                     None => missing_keys.push(layout::format_slot_key(self.stream, slot)),
                 }
             }
+            let damage = ranges.iter().find_map(|range| range.damage.clone());
             chain_holder = match (self.follow_links(&ranges, target, tail), links.last()) {
                 (Err(_), Some(oldest)) => self.get_range(oldest.slot, 0..oldest.header_byte_count).await?,
-                (Err(error), None) if !missing_keys.is_empty() => {
+                (Err(error), None) if !missing_keys.is_empty() && damage.is_none() => {
                     let named_keys = missing_keys[..missing_keys.len().min(MAX_NAMED_KEY_COUNT)].join(", ");
                     return Err(format_error!(
                         NotFound,
@@ -306,7 +342,7 @@ impl ReplayProgress {
                         missing_keys.len()
                     ));
                 }
-                (records, _) => return records,
+                (records, _) => return records.map_err(|error| damage.unwrap_or(error)),
             };
         }
     }
@@ -360,7 +396,8 @@ impl ReplayProgress {
             Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
-        let decoded = format::decode_range(bytes, has_header).map_err(|error| error.add_context(&key))?;
+        let mut decoded = format::decode_range(bytes, has_header).map_err(|error| error.add_context(&key))?;
+        decoded.damage = decoded.damage.map(|error| error.add_context(&key));
         if let Some(header) = &decoded.header
             && ((header.stream, header.slot) != (self.stream, slot)
                 || header.chain.iter().any(|link| link.slot >= slot))

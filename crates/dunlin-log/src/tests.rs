@@ -206,20 +206,61 @@ async fn sweep_leaves_only_fences_and_the_seal_marker() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn corrupt_object_gives_an_error_that_names_it() {
-    let fixture = Fixture::new(8);
-    fixture.writer.wait_until_durable(fixture.append_record(0)).await.unwrap();
-    let fenced =
-        fence_stream(&fixture.environment, &fixture.store, fixture.writer.get_stream_id()).await.unwrap();
-    let key = layout::format_slot_key(fenced.stream, fenced.highest_data_slot);
-    let original = fixture.store.get_object(&key).await.unwrap().unwrap().bytes;
-    for index in 0..original.len() {
-        let mut bytes = original.to_vec();
-        bytes[index] ^= 0x10;
-        fixture.store.put_object(&key, vec![bytes.into()]).await.unwrap();
-        fixture.sleep_millis(2_000).await;
-        let error = fixture.fence_and_replay(0, LogPosition(0)).await.unwrap_err();
-        assert!(error.kind == ErrorKind::Corrupt && error.message.contains(&key), "{error}");
+async fn damaged_byte_is_named_and_fails_at_most_one_shard_other_than_the_catalog() {
+    let (fixture, shards) = (Fixture::new(8), [0, 1, 2].map(ShardId));
+    let mut expected_positions = [const { Vec::new() }; 3];
+    for _ in 0..3 {
+        expected_positions[1].push(fixture.append_record(1));
+        expected_positions[2].push(fixture.append_record(2));
+        let metadata = fixture.writer.get_next_position().0.to_le_bytes().to_vec();
+        let position = fixture.writer.append(ShardId::CATALOG, EPOCH, metadata, LogPayload::default());
+        expected_positions[0].push(position);
+        fixture.writer.wait_until_durable(position).await.unwrap();
+    }
+    let stream = fixture.writer.get_stream_id();
+    let highest_slot =
+        fence_stream(&fixture.environment, &fixture.store, stream).await.unwrap().highest_data_slot;
+    fixture.sleep_millis(20_000).await;
+    let store = Store::new(Environment::create_seeded(1), Arc::new(fixture.backend.clone()));
+    for key in (1..=highest_slot).map(|slot| layout::format_slot_key(stream, slot)) {
+        let Some(original) = store.get_object(&key).await.unwrap() else { continue };
+        for offset in 0..original.bytes.len() {
+            let mut bytes = original.bytes.to_vec();
+            bytes[offset] ^= 0x10;
+            store.put_object(&key, vec![bytes.into()]).await.unwrap();
+            let (replay, mut failed_shards) =
+                (StreamReplay::new(&fixture.environment, &store, stream), Vec::new());
+            for (shard, expected) in shards.into_iter().zip(&expected_positions) {
+                let target = ReplayTarget { shard, epoch: EPOCH, start: LogPosition(0) };
+                match replay.recover_records(target, &shards).await {
+                    Ok(RecoveredRecords { records, .. }) => {
+                        assert_eq!(&Vec::from_iter(records.iter().map(|record| record.position)), expected);
+                        for record in records {
+                            assert_eq!(record.metadata[..], record.position.0.to_le_bytes());
+                            assert!(shard.0 == 0 || record.payload.decompress().unwrap() == record.metadata);
+                        }
+                    }
+                    Err(error) => {
+                        assert!(error.kind == ErrorKind::Corrupt && error.message.contains(&key), "{error}");
+                        failed_shards.push(shard.0);
+                    }
+                }
+            }
+            assert!(matches!(failed_shards[..], [] | [1 | 2]), "byte {offset} of {key}: {failed_shards:?}");
+            if key == layout::format_slot_key(stream, highest_slot) {
+                assert!(
+                    replay
+                        .peek_records(
+                            ReplayTarget { shard: shards[0], epoch: EPOCH, start: LogPosition(0) },
+                            &[]
+                        )
+                        .await
+                        .is_ok()
+                );
+                assert!(replay.list_damage()[0].message.contains(&key));
+            }
+        }
+        store.put_object(&key, vec![original.bytes]).await.unwrap();
     }
 }
 
@@ -296,7 +337,7 @@ async fn failing_uploads_back_off_in_bytes_until_the_outage_ends() {
     let writer =
         LogWriter::start(&fixture.environment, &fixture.store, LogConfig::default(), metrics.clone());
     fixture.backend.set_outage(true);
-    writer.append(ShardId(0), EPOCH, vec![0; 6_000_000], LogPayload::default());
+    writer.append(ShardId(1), EPOCH, vec![0; 6_000_000], LogPayload::default());
     fixture.sleep_millis(10_000).await;
     let initial_bytes = metrics.uploaded_bytes.get();
     fixture.sleep_millis(20_000).await;
