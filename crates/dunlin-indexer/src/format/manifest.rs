@@ -23,6 +23,8 @@ pub(crate) struct Manifest {
     pub(super) pages: Vec<Page>,
     /// The keys whose value may differ from their page's.
     pub(super) changed_keys: BTreeSet<Key>,
+    /// Those of `changed_keys` that are catalog entries with a value in a page.
+    pub(super) replaced_catalog_keys: BTreeSet<Key>,
     pub(super) mapping_table: MappingTable,
     /// The [`Value::Index`] for each [`Value::IndexWithMappingNumber`] of `entries`.
     index_values: HashMap<IndexUuid, Value>,
@@ -46,7 +48,11 @@ impl Manifest {
         }
         manifest.entries = entries.into_iter().collect();
         for (key, value) in head.recent_changes.iter().cloned() {
-            if manifest.entries.remove(&key).is_some() || value.is_some() {
+            let page_value = manifest.entries.remove(&key);
+            if let Some(Value::Catalog(_)) = page_value {
+                manifest.replaced_catalog_keys.insert(key.clone());
+            }
+            if page_value.is_some() || value.is_some() {
                 manifest.changed_keys.insert(key.clone());
             }
             manifest.entries.extend(value.map(|value| (key, value)));

@@ -25,6 +25,8 @@ pub(crate) struct ManifestWriter {
     pages: Vec<Page>,
     /// They override the pages. Each has its encoded length.
     recent_changes: BTreeMap<Key, (Option<Value>, usize)>,
+    /// The catalog entries of `recent_changes` whose page holds an earlier value, such as a removed alias filter.
+    replaced_catalog_keys: BTreeSet<Key>,
     /// No page holds a segment with a higher id.
     max_page_segment: Option<SegmentId>,
     checkpoints: BTreeSet<ObjectId>,
@@ -56,7 +58,8 @@ fn find_last_segment<'a>(keys: impl DoubleEndedIterator<Item = &'a Key>) -> Opti
 impl ManifestWriter {
     pub(crate) fn new(shard: ShardId, manifest: Manifest) -> Result<Self> {
         let checkpoints = manifest.list_checkpoints().map(|(object, _)| object).collect();
-        let Manifest { mut entries, pages, changed_keys, mapping_table, .. } = manifest;
+        let Manifest { mut entries, pages, changed_keys, replaced_catalog_keys, mapping_table, .. } =
+            manifest;
         let max_page_segment = find_last_segment(entries.keys()).max(find_last_segment(changed_keys.iter()));
         let mut recent_changes = BTreeMap::new();
         for key in changed_keys {
@@ -68,6 +71,7 @@ impl ManifestWriter {
             shard,
             pages,
             recent_changes,
+            replaced_catalog_keys,
             max_page_segment,
             checkpoints,
             mapping_table,
@@ -145,7 +149,10 @@ impl ManifestWriter {
     fn list_id_overrides(&self) -> impl Iterator<Item = &Key> {
         self.recent_changes.iter().filter_map(|(key, (value, _))| {
             let is_override = matches!((key, value), (Key::Tombstone(..), None) | (Key::Sender(_), _));
-            (is_override && self.may_page_hold_id(key) || is_definition_removal(key, value)).then_some(key)
+            (is_override && self.may_page_hold_id(key)
+                || is_definition_removal(key, value)
+                || self.replaced_catalog_keys.contains(key))
+            .then_some(key)
         })
     }
 
@@ -182,6 +189,9 @@ impl ManifestWriter {
         if is_definition_removal(&key, &value) && self.find_page_value(&key)?.is_none() {
             self.recent_changes.remove(&key);
             return Ok(());
+        }
+        if matches!(key, Key::Catalog(_)) && self.find_page_value(&key)?.is_some() {
+            self.replaced_catalog_keys.insert(key.clone());
         }
         let byte_count = measure_entry(&key, value.as_ref())?;
         self.recent_changes.insert(key, (value, byte_count));
@@ -277,6 +287,7 @@ impl ManifestWriter {
         entries.retain(|(key, _)| !self.recent_changes.contains_key(key));
         let range_changes = self.recent_changes.extract_if(range, |_, _| true);
         entries.extend(range_changes.filter_map(|(key, (value, _))| Some((key, value?))));
+        self.replaced_catalog_keys.retain(|key| self.recent_changes.contains_key(key));
         entries.sort_by(|left, right| left.0.cmp(&right.0));
         self.max_page_segment =
             self.max_page_segment.max(find_last_segment(entries.iter().map(|entry| &entry.0)));
@@ -389,6 +400,27 @@ mod tests {
         // No page holds this key, so its removal needs no override.
         writer.manifest.apply_change((create_key(99), None)).unwrap();
         assert!(writer.manifest.list_recent_changes().is_empty());
+    }
+
+    #[test]
+    fn replaced_catalog_value_leaves_its_page() {
+        for is_reloaded in [false, true] {
+            let (mut writer, key) = (Writer::new(), Key::Catalog("index/7".into()));
+            let [old_value, new_value] = [PAGE_BYTES, 1].map(|length| Value::Catalog(vec![7; length].into()));
+            writer.manifest.apply_change((key.clone(), Some(old_value))).unwrap();
+            writer.commit_changes();
+            writer.manifest.apply_change((key.clone(), Some(new_value.clone()))).unwrap();
+            if is_reloaded {
+                let manifest = Manifest::decode(&writer.commit_changes().0, &writer.pages).unwrap();
+                writer.manifest = ManifestWriter::new(ShardId(0), manifest).unwrap();
+            }
+            writer
+                .manifest
+                .erase_overridden_ids(PAGE_BYTES, || ObjectId { epoch: Epoch(2), number: 1 })
+                .unwrap();
+            assert_eq!(writer.manifest.find_page_value(&key).unwrap(), Some(new_value));
+            assert!(!writer.manifest.has_overridden_ids());
+        }
     }
 
     #[test]
