@@ -1,6 +1,6 @@
 //! The collector's rounds: pull every node's batch, measure storage quotas, and swap the ledger.
 //!
-//! Invariant: a round without usage, and without a change of members or of a measured size, makes no store request.
+//! Invariant: after the first swap, a round without usage, and without a change of members or of a measured size, makes no store request.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +16,7 @@ use dunlin_store::{ETag, Store, StoredObject, SwapOutcome};
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::ledger::{FINAL_BATCHES_FORMAT, LEDGER_FORMAT, Ledger};
 use crate::messages::*;
@@ -33,6 +33,9 @@ const MARKER_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_FINAL_OBJECTS_PER_ROUND: usize = 256;
 const MAX_QUEUED_FLUSH_COUNT: usize = 64;
 const MAX_CONCURRENT_READS: usize = 32;
+const MAX_CONCURRENT_TABLE_READS: usize = 4;
+/// A table is then answered from memory. By then a deposed collector knows of its successor, or has no leader.
+const TABLE_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The owner of the lowest shard that is not on the catalog's indexer, or that indexer if it owns every shard.
 pub(crate) fn find_collector(state: &ClusterState) -> Option<&Arc<Member>> {
@@ -167,16 +170,33 @@ impl Collector {
             let ledger = ledger.lock().clone();
             std::future::ready(ledger.map(|ledger| ledger.create_quota_table(node.get_today())))
         });
-        let sources =
-            (self.served_ledger.clone(), self.has_swapped.clone(), self.node.clone(), self.store.clone());
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_TABLE_READS));
+        let sources = (
+            self.served_ledger.clone(),
+            self.has_swapped.clone(),
+            self.node.clone(),
+            self.store.clone(),
+            permits,
+        );
         server.register_handler(move |request: UsageRequest| {
-            let (served_ledger, has_swapped, node, store) = sources.clone();
+            let (served_ledger, has_swapped, node, store, permits) = sources.clone();
             async move {
-                let has_swapped = has_swapped.load(Ordering::Acquire);
-                let mut ledger = served_ledger.lock().clone()?;
-                if !has_swapped {
-                    ledger = Self::load_ledger(&node, &store).await?.0;
-                }
+                served_ledger.lock().clone()?;
+                // Only the store shows whether a successor has written the ledger.
+                let mut read = std::pin::pin!(async {
+                    let _permit = permits.acquire().await;
+                    Self::load_ledger(&node, &store).await
+                });
+                let is_current = || {
+                    has_swapped.load(Ordering::Acquire)
+                        && node.membership.has_leader_contact()
+                        && node.is_collector(&node.membership.get_state())
+                };
+                let ledger = match node.environment.run_with_timeout(TABLE_READ_TIMEOUT, &mut read).await {
+                    Some(result) => result?.0,
+                    None if is_current() => served_ledger.lock().clone()?,
+                    None => read.await?.0,
+                };
                 Ok(ledger.list_usage(&request, node.get_today()))
             }
         });
@@ -253,8 +273,10 @@ impl Collector {
         }
         let mut sizes = self.size_meter.measure_sizes(&ledger, &round.sum).await;
         sizes.retain(|(key_id, size)| ledger.keys.get(key_id).is_none_or(|key| key.stored_bytes != *size));
-        // If a node has seen a later ledger, the swap fails and this one is read again.
+        // If a node has seen a later ledger, the swap fails and this one is read again. Until the first swap,
+        // every table needs the store.
         if !round.summary.batch_numbers.is_empty()
+            || !self.has_swapped.load(Ordering::Acquire)
             || !sizes.is_empty()
             || round.summary.ledger_version > ledger.version
         {

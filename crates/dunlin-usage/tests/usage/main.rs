@@ -165,3 +165,24 @@ async fn lost_ledger_is_an_error_until_it_is_restored_or_given_up() {
         assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, expected_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn collector_of_an_idle_cluster_answers_in_a_store_outage() {
+    let (cluster, _, backend) = start_cluster(1, 3).await;
+    wait_for_rounds(&cluster, 3).await;
+    backend.set_outage(true);
+    assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_collector_shows_the_counts_of_its_successor() {
+    let (cluster, ..) = start_cluster(1, 3).await;
+    cluster.nodes[2].record_lines(0..3);
+    wait_for_rounds(&cluster, 3).await;
+    (1..3).for_each(|index| cluster.publish_state(index, 1));
+    cluster.nodes[2].record_lines(0..2);
+    while cluster.nodes[2].fetch_key_usage().await.total.line_count < 5 {
+        cluster.nodes[2].environment.sleep(std::time::Duration::from_millis(10)).await;
+    }
+    assert_eq!(cluster.nodes[0].fetch_key_usage().await.total.line_count, 5);
+}
