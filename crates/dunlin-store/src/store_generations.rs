@@ -59,6 +59,8 @@ struct AccessState {
     interruption_count: Option<u64>,
     /// Of the last attempt to check or advance the generation.
     error: Option<Error>,
+    /// Whether the last read of the generation failed, although the record's store had just answered.
+    is_unreachable: bool,
 }
 
 struct Endpoint {
@@ -116,9 +118,13 @@ impl StoreGenerations {
 
     /// Revokes the access to the store at `index`, which may have been moved. [`Self::run_advances`] restores
     /// `Read` after a check and `Write` after an advance. The record's store needs only a check of any other.
-    pub fn record_interruption(&self, index: usize) {
+    ///
+    /// A node that was already running on the record's store alone has no check to resume, so only a pause stops it.
+    pub fn record_interruption(&self, index: usize, is_pause: bool) {
         let Some(endpoint) = self.endpoints.get(index) else { return };
-        if index == self.record_index {
+        let is_check_possible =
+            || self.list_indexes().iter().any(|&other| !self.endpoints[other].state.lock().is_unreachable);
+        if index == self.record_index && (is_pause || is_check_possible()) {
             for other in self.endpoints.iter().filter(|other| other.state.lock().interruption_count.is_some())
             {
                 *self.record_interruption_time.lock() = Some(self.environment.get_monotonic_time());
@@ -132,8 +138,8 @@ impl StoreGenerations {
         }
     }
 
-    pub fn record_interruption_of_all_stores(&self) {
-        (0..self.endpoints.len()).for_each(|index| self.record_interruption(index));
+    pub fn record_interruption_of_all_stores(&self, is_pause: bool) {
+        (0..self.endpoints.len()).for_each(|index| self.record_interruption(index, is_pause));
     }
 
     /// Fails with `InvalidArgument` if the store at `index` or the record's is an outdated copy. It writes nothing.
@@ -222,7 +228,10 @@ impl StoreGenerations {
         let read_confirmation = || self.read_generation(self.record_index, &confirmation_key, &remedy);
         let mut confirmed = read_confirmation().await?;
         loop {
-            let current = self.read_generation(index, &key, &remedy).await?;
+            let result = self.read_generation(index, &key, &remedy).await;
+            self.endpoints[index].state.lock().is_unreachable =
+                result.as_ref().is_err_and(|error| error.kind.is_transient());
+            let current = result?;
             if current.0 == confirmed.0
                 || current.0.is_successor_of(confirmed.0)
                 || confirmed.0.is_successor_of(current.0)
@@ -341,11 +350,24 @@ mod tests {
         let environment = Environment::create_seeded(1);
         let node = create_node(&environment, [&MemoryBackend::new(), &MemoryBackend::new()]);
         node.advance_generation(1).await.unwrap();
-        node.record_interruption(0);
+        node.record_interruption(0, false);
         environment.sleep(Duration::from_secs(600)).await;
         assert_eq!(node.get_access(0).0, StoreAccess::None);
         node.check_generation(1).await.unwrap();
         assert_eq!(node.get_access(0).0, StoreAccess::Write);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_pause_revokes_the_record_store_while_the_other_is_down() {
+        let stores = [(); 2].map(|()| MemoryBackend::new());
+        let node = create_node(&Environment::create_seeded(1), stores.each_ref());
+        node.advance_generation(1).await.unwrap();
+        stores[1].set_outage(true);
+        node.check_generation(1).await.unwrap_err();
+        for (is_pause, expected_access) in [(false, StoreAccess::Write), (true, StoreAccess::None)] {
+            node.record_interruption_of_all_stores(is_pause);
+            assert_eq!(node.get_access(0).0, expected_access);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -49,6 +49,8 @@ struct GuardState {
     response_time: MonotonicTime,
     /// When an interruption was detected, until a read that started no earlier confirms the lineage.
     interruption_time: Option<MonotonicTime>,
+    /// Whether that interruption included a pause of this process.
+    is_pause: bool,
     /// By index in `--store`.
     stores: BTreeMap<usize, StoreState>,
     next_read_time: MonotonicTime,
@@ -66,7 +68,7 @@ struct StoreState {
 impl GuardState {
     fn record_activity(&mut self, now: MonotonicTime) {
         if now - std::mem::replace(&mut self.activity_time, now) > MIN_PAUSE_DURATION {
-            self.interruption_time = Some(now);
+            (self.interruption_time, self.is_pause) = (Some(now), true);
         } else if now - self.response_time > MIN_OUTAGE_DURATION {
             self.interruption_time.get_or_insert(now);
         }
@@ -92,11 +94,11 @@ impl GuardState {
     /// Ends the interruptions that were detected no later than `end_time`.
     fn end_interruptions(&mut self, end_time: MonotonicTime, generations: &StoreGenerations) {
         if self.interruption_time.take_if(|time| *time <= end_time).is_some() {
-            generations.record_interruption_of_all_stores();
+            generations.record_interruption_of_all_stores(std::mem::take(&mut self.is_pause));
         }
         for (&index, store) in &mut self.stores {
             if store.interruption_time.take_if(|time| *time <= end_time).is_some() {
-                generations.record_interruption(index);
+                generations.record_interruption(index, false);
             }
         }
     }
