@@ -2,7 +2,7 @@
 
 use http::Method;
 
-use crate::admin::{aliases, data_streams, indexes, lifecycle, settings, templates};
+use crate::admin::{aliases, dangling, data_streams, indexes, lifecycle, settings, templates};
 use crate::read::{analyze, fields, get, point_in_time, scroll, search, tasks};
 use crate::security::Access::{self, Authenticated, ClusterAdmin, Monitor, Public};
 use crate::security::{Privileges, keys};
@@ -116,6 +116,7 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET|POST "/{index}?/_refresh", ANY, NO_BODY, [RESOLVE] => indexes::serve_refresh;
     GET|POST "/{index}?/_flush", ADMIN, NO_BODY, [RESOLVE, MERGING] => indexes::serve_refresh;
     POST "/{index}?/_forcemerge", ADMIN, NO_BODY, [RESOLVE, MERGING] => indexes::serve_force_merge;
+    DELETE "/_dangling/{name}", ClusterAdmin, NO_BODY, [&["accept_data_loss"]] => dangling::serve_deletion;
     GET "/_resolve/index/{index}", ANY, NO_BODY, [RESOLVE] => indexes::serve_resolution;
     GET "/{index}?/_mapping", READ, NO_BODY, [RESOLVE, LISTING] => fields::serve_mapping;
     PUT|POST "/{index}/_mapping", ADMIN, BODY, [RESOLVE] => indexes::serve_mapping_update;

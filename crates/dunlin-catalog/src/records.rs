@@ -228,11 +228,12 @@ impl IndexRecord {
         self.pending.as_deref().unwrap_or(&self.current)
     }
 
-    /// Makes the result of `change` the pending version, unless it changes nothing.
+    /// Makes the result of `change` the pending version, unless it changes nothing. A version below `min_number` is always
+    /// replaced, since its shards may have a later one that the catalog has lost.
     pub fn change_version(&mut self, min_number: u64, change: impl FnOnce(&mut IndexVersion)) {
         let mut version = self.get_latest_version().clone();
         change(&mut version);
-        if version != *self.get_latest_version() {
+        if version != *self.get_latest_version() || version.number < min_number {
             version.number = min_number.max(version.number + 1);
             self.pending = Some(Box::new(version));
         }

@@ -8,7 +8,8 @@ use dunlin_cluster::{Member, Role};
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{IndexUuid, Result, ShardId};
 use dunlin_protocol::{
-    ExpungeDeletesRequest, IndexMetadata, RefreshRequest, ShardStatus, ShardStatusRequest,
+    ChangeIndexesRequest, ExpungeDeletesRequest, IndexChange, IndexMetadata, RefreshRequest, ShardStatus,
+    ShardStatusRequest,
 };
 use futures::future::{join_all, try_join_all};
 
@@ -44,6 +45,17 @@ impl Router {
         let calls = requests
             .values()
             .map(|request| self.membership.call_shard_owner(request.shard, request, deadline));
+        try_join_all(calls).await.map(drop)
+    }
+
+    /// Logs the deletion of `uuid` on every shard, since the catalog does not know its placement.
+    pub async fn delete_dangling_index(&self, uuid: IndexUuid) -> Result<()> {
+        let deadline = self.environment.get_monotonic_time() + WRITE_TIMEOUT;
+        let calls =
+            (0..self.membership.get_state().get_shard_count() as u16).map(ShardId).map(|shard| async move {
+                let request = ChangeIndexesRequest { shard, changes: vec![IndexChange::Delete(uuid)] };
+                self.membership.call_shard_owner(shard, &request, deadline).await
+            });
         try_join_all(calls).await.map(drop)
     }
 

@@ -1,6 +1,7 @@
 //! Endpoints that manage indexes and their definitions.
 
 pub(crate) mod aliases;
+pub(crate) mod dangling;
 pub(crate) mod data_streams;
 pub(crate) mod indexes;
 pub(crate) mod lifecycle;

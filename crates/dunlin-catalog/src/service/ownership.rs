@@ -381,6 +381,19 @@ impl Ownership {
         &self,
         RedeliveryRequest { shard, versions }: RedeliveryRequest,
     ) -> Result<()> {
+        {
+            // A catalog whose head went back also lacks the epochs in which its lost versions were numbered.
+            let working = &mut self.writer.lock().working;
+            for &(uuid, version) in &versions {
+                if working
+                    .state
+                    .find_record(uuid)
+                    .is_some_and(|record| record.get_latest_version().number < version)
+                {
+                    working.min_version_number = working.min_version_number.max(version.saturating_add(1));
+                }
+            }
+        }
         let create_plan = |state: &CatalogState| {
             let find_newer_record = |&(uuid, version): &(IndexUuid, u64)| {
                 state.find_record(uuid).filter(|record| record.current.number > version).cloned()

@@ -48,9 +48,10 @@ impl LogReader<'_> {
                 .replays
                 .entry(stream)
                 .or_insert_with(|| StreamReplay::new(self.environment, self.store, stream));
-            records.push(
-                replay.peek_records(ReplayTarget { shard: head.shard, epoch, start }, &self.shards).await?,
-            );
+            let result =
+                replay.peek_records(ReplayTarget { shard: head.shard, epoch, start }, &self.shards).await;
+            self.errors.extend(replay.list_damage());
+            records.push(result?);
         }
         let mut shard =
             ReplayedShard { record_count: records.iter().map(Vec::len).sum(), ..Default::default() };
@@ -112,10 +113,13 @@ impl LogReader<'_> {
         for (uuid, version) in index_versions {
             match (version, catalog.get(&uuid)) {
                 (None, Some(index)) if !index.is_deleting => {
-                    differences.push(format!("has deleted index [{}]", index.name))
+                    differences.push(format!("has deleted index [{}]; delete it again", index.name))
                 }
                 (Some(version), Some(index)) if version > index.latest_version && !index.is_deleting => {
-                    differences.push(format!("has later settings or mappings of index [{}]", index.name));
+                    differences.push(format!(
+                        "has later settings or mappings of index [{}]; change them again",
+                        index.name
+                    ));
                 }
                 (Some(_), None) => unknown_indexes.push(uuid),
                 _ => {}
@@ -125,7 +129,9 @@ impl LogReader<'_> {
             && let Some(current) = self.replay_current_head(shard).await
         {
             unknown_indexes.retain(|uuid| current.index_versions.get(uuid).is_some_and(Option::is_some));
-            differences.extend(unknown_indexes.iter().map(|uuid| format!("has the unknown index {uuid}")));
+            differences.extend(unknown_indexes.iter().map(|uuid| {
+                format!("has the unknown index {uuid}; send DELETE /_dangling/{uuid}?accept_data_loss=true")
+            }));
         }
         let key = layout::format_head_key(ShardId::CATALOG);
         let create_error = |difference| {

@@ -1,0 +1,12 @@
+# A catalog that was older than its shards could not be reconciled with them
+
+- **Found by** a review of the restore procedure, and an independent model's test of the core.
+- **Symptom.** After the catalog's log was given up, or its head went back without a copy, `verify` failed for good. The rows of an unknown index could not be deleted.
+  A shard kept a lost retention of 60 s after a change to 400 days was acknowledged, and 1,000 lines expired.
+- **Cause.** No request could name an unknown index. A setting that equalled the catalog's created no version. An older head also has an older epoch, so its new versions were below the shard's.
+- **Fix.** `DELETE /_dangling/{uuid}`, as in Elasticsearch. An index's first update in each epoch of the catalog creates a version. The catalog numbers new versions above any lost one
+  that a shard's new owner reports. `verify` names each remedy.
+- **Rejected.** Deleting unknown indexes or overriding lost versions automatically: both delete lines on the word of an inconsistent bucket.
+- **Limit.** After an older head, a change in the seconds before the shard's report can still be ignored. `verify` shows that.
+- **Cost,** by design: an update that changes nothing is sent to the index's shards once per epoch.
+- **Tests.** `older_catalog_has_no_remedy.py` and `lost_retention_change_survives_equal_setting.py`.
