@@ -40,6 +40,5 @@ Simulated time, seed 0: `dunlin-sim load --time-scale 0.35 --searchers 3 --surge
 ## Limits
 
 - A prefix that delays writes but answers reads passes the probe, so it is found only by the timeout.
-- A takeover needs its pages and checkpoints, and a write with an id may need an uncached segment. If those are in the slow prefix, the takeover waits (up to 60 s for each read) and the write fails.
-  `tests/reproductions/slow_data_prefix_blocks_takeover.py` shows the former. A fix needs a second copy of those objects, or a shard that serves with a partly loaded manifest. Neither was built.
+- A write with an id may need an uncached segment in the slow prefix, and then fails. A takeover reads [mirrors](bug-slow-data-prefix-blocks-takeover.md) of its pages and checkpoints.
   A refresh that must find a replaced row in such a segment [defers it](bug-slow-data-prefix-stops-commits.md).

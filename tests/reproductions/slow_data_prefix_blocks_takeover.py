@@ -1,10 +1,7 @@
 """A killed indexer's shards accept new lines again while one data prefix does not answer.
 
 Trigger: the indexer restarts with each data prefix slow in turn. The control slows none.
-Cause: a takeover reads its manifest's pages and checkpoints before it serves any index, and each is in one prefix.
 """
-
-# Expected failure: depends on timing
 
 import time
 from typing import Any

@@ -6,10 +6,15 @@
 //! copies its claim before it takes a write, and a commit before it truncates the log. Only a head that was stored is
 //! copied, and the newest copy is never deleted.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use bytes::Bytes;
 use dunlin_core::{Result, ShardId, format_error};
+use dunlin_log::LogPosition;
 use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{ETag, ReadOptions, Store, SwapOutcome};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::format::head::Head;
 use crate::node::Node;
@@ -32,6 +37,54 @@ pub(crate) async fn confirm_claim(node: &Node, head: &Head, etag: &ETag) -> Resu
     match node.retry_until_success("confirming a claim", read_head).await {
         Some(current) if current.etag == *etag => Ok(()),
         _ => Err(format_error!(NotOwner, "{key} was replaced after the claim of epoch {}", head.epoch)),
+    }
+}
+
+/// Copies the heads of one ownership's commits, so that the next commit need not wait for that.
+#[derive(Default)]
+pub(crate) struct HeadCopier {
+    state: Mutex<CopierState>,
+    signal: Notify,
+    pub has_older_copies: AtomicBool,
+}
+
+/// Each position is the first that the log must keep until that copy is durable.
+#[derive(Default)]
+struct CopierState {
+    running_position: Option<LogPosition>,
+    queued_position: Option<LogPosition>,
+    /// A later head replaces it.
+    queued_head: Option<(Head, Bytes)>,
+}
+
+impl HeadCopier {
+    /// `position` is that of the first record that the preceding head lacks.
+    pub(crate) fn queue_copy(&self, head: Head, content: Bytes, position: Option<LogPosition>) {
+        let mut state = self.state.lock();
+        (state.queued_head, state.queued_position) =
+            (Some((head, content)), state.queued_position.or(position));
+        self.signal.notify_one();
+    }
+
+    pub(crate) fn get_first_uncopied_position(&self) -> Option<LogPosition> {
+        let state = self.state.lock();
+        state.running_position.or(state.queued_position)
+    }
+
+    pub(crate) async fn run_copies(&self, node: &Node) {
+        loop {
+            self.signal.notified().await;
+            let queued_head = {
+                let mut state = self.state.lock();
+                state.running_position = state.queued_position.take();
+                state.queued_head.take()
+            };
+            let Some((head, content)) = queued_head else { continue };
+            write_head_copy(node, &head, content).await;
+            self.state.lock().running_position = None;
+            self.has_older_copies.store(true, Ordering::Relaxed);
+            node.assignment_signal.notify_one();
+        }
     }
 }
 

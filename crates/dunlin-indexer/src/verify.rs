@@ -21,6 +21,7 @@ use crate::format::entry::{Key, Segment, Value, decode_deleted_rows};
 use crate::format::format_object_key;
 use crate::format::head::{Head, read_each_head};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages, list_page_errors};
+use crate::format::mirror::{compute_mirror_id, fetch_intact_object, fetch_required_object};
 use crate::format::redundancy::select_record;
 use crate::head_copy::read_newer_copy;
 use crate::missing_head::{create_missing_head_error, describe_log_trace};
@@ -35,7 +36,7 @@ pub struct StoreReport {
     /// Committed and not deleted.
     pub document_count: u64,
     pub segment_bytes: u64,
-    /// Heads, manifest pages, buffer checkpoints, and bundles with a live segment.
+    /// Heads, manifest pages, buffer checkpoints, their mirrors, and bundles with a live segment.
     pub referenced_keys: Vec<String>,
     /// Bundles that a manifest lists as garbage, and that still exist.
     pub pending_deletion_keys: Vec<String>,
@@ -65,6 +66,8 @@ pub async fn verify_store(store: &Store) -> Result<StoreReport> {
         }
     }
     report.referenced_keys.sort_unstable();
+    let mut messages = BTreeSet::new();
+    report.errors.retain(|error| messages.insert(error.message.clone()));
     let named_streams: BTreeSet<StreamId> =
         heads.iter().flat_map(|head| &head.streams).map(|named| named.stream).collect();
     let objects = list_cluster_objects(store).await?;
@@ -170,6 +173,39 @@ async fn find_older_heads(store: &Store, heads: &[Head], objects: &[ObjectMetada
     results.filter_map(|result| std::future::ready(result.err())).collect().await
 }
 
+fn verify_redundancy(shard: ShardId, key: &str, content: &[u8]) -> Result<()> {
+    match select_record(shard, content).1 {
+        true => Err(format_error!(Corrupt, "{key} is readable, but one of its two copies is damaged")),
+        false => Ok(()),
+    }
+}
+
+/// Checks each of `originals` and its mirror separately, since a takeover reads only one of them.
+async fn verify_mirrored_objects(
+    store: &Store,
+    shard: ShardId,
+    originals: &[ObjectId],
+    report: &mut StoreReport,
+) {
+    let read_pair = |original| async move {
+        let mirror = compute_mirror_id(shard, original);
+        [
+            (original, fetch_required_object(store, shard, original).await.map(Some)),
+            (mirror, fetch_intact_object(store, shard, mirror).await),
+        ]
+    };
+    let mut pairs = stream::iter(originals.to_vec()).map(read_pair).buffered(CONCURRENT_READ_COUNT);
+    while let Some(pair) = pairs.next().await {
+        for (object, result) in pair {
+            let (key, Some(result)) = (format_object_key(shard, object), result.transpose()) else {
+                continue;
+            };
+            report.errors.extend(result.and_then(|content| verify_redundancy(shard, &key, &content)).err());
+            report.referenced_keys.push(key);
+        }
+    }
+}
+
 async fn verify_shard(
     store: &Store,
     head: &Head,
@@ -177,7 +213,7 @@ async fn verify_shard(
     garbage_keys: &mut BTreeSet<String>,
 ) -> Result<()> {
     let format_key = |object: ObjectId| format_object_key(head.shard, object);
-    report.referenced_keys.extend(head.pages.iter().copied().map(format_key));
+    verify_mirrored_objects(store, head.shard, &head.pages, report).await;
     let mut pages = PageCache::default();
     let manifest =
         match fetch_pages(store, head, &mut pages).await.and_then(|()| Manifest::decode(head, &pages)) {
@@ -190,16 +226,14 @@ async fn verify_shard(
             }
         };
     if head.shard == ShardId::CATALOG {
-        for key in head.pages.iter().copied().map(format_key).chain([layout::format_head_key(head.shard)]) {
-            if store.get_object(&key).await?.is_some_and(|stored| select_record(head.shard, &stored.bytes).1)
-            {
-                report
-                    .errors
-                    .push(format_error!(Corrupt, "{key} is readable, but one of its two copies is damaged"));
-            }
-        }
+        let key = layout::format_head_key(head.shard);
+        let stored = store.get_object(&key).await?;
+        report
+            .errors
+            .extend(stored.and_then(|stored| verify_redundancy(head.shard, &key, &stored.bytes).err()));
     }
-    report.referenced_keys.extend(manifest.list_checkpoints().map(|(object, _)| format_key(object)));
+    let checkpoints = Vec::from_iter(manifest.list_checkpoints().map(|(object, _)| object));
+    verify_mirrored_objects(store, head.shard, &checkpoints, report).await;
     for read in list_checkpoint_reads(store, head.shard, &manifest) {
         let row_count = read.await.and_then(|stored| {
             let buffers = stored.decode(head.shard)?.buffers;

@@ -7,6 +7,7 @@ mod backend;
 mod budget;
 mod check;
 mod credentials;
+mod fallback;
 mod gated_backend;
 mod latency;
 pub mod layout;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::format_object_key;
 use super::manifest::Manifest;
+use super::mirror::fetch_mirrored_object;
 use super::record::IndexWrites;
 
 const CHECKPOINT_FORMAT: RecordFormat =
@@ -95,12 +96,10 @@ pub(crate) fn list_checkpoint_reads(
 ) -> Vec<impl Future<Output = Result<StoredCheckpoint>>> {
     let mut reads = Vec::new();
     for (object, bitmap) in manifest.list_checkpoints() {
-        let (key, live_positions) = (format_object_key(shard, object), decode_positions(bitmap));
+        let live_positions = decode_positions(bitmap);
         reads.push(async move {
-            let stored = store.get_object(&key).await?;
-            let stored =
-                stored.ok_or_else(|| format_error!(Corrupt, "buffer checkpoint {key} is missing"))?;
-            Ok(StoredCheckpoint { object, live_positions, bytes: stored.bytes })
+            let bytes = fetch_mirrored_object(store, shard, object).await?;
+            Ok(StoredCheckpoint { object, live_positions, bytes })
         });
     }
     reads

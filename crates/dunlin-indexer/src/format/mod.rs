@@ -8,6 +8,7 @@ pub(crate) mod head;
 pub(crate) mod manifest;
 pub(crate) mod manifest_writer;
 mod mapping_table;
+pub(crate) mod mirror;
 mod page;
 pub(crate) mod record;
 pub(crate) mod redundancy;

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::entry::{Key, Value};
 use super::format_object_key;
 use super::head::Head;
+use super::mirror::fetch_mirrored_object;
 use super::redundancy::{add_redundancy, select_record};
 
 /// Version 2 adds the entries of [`super::mapping_table`], and references to mappings. Version 3 adds [`super::redundancy`].
@@ -43,7 +44,7 @@ pub(super) struct Page {
 /// Reads the pages of `head` that `cache` lacks.
 pub(crate) async fn fetch_pages(store: &Store, head: &Head, cache: &mut PageCache) -> Result<()> {
     let read_page = |object: ObjectId| async move {
-        let bytes = fetch_page(store, head.shard, object).await?;
+        let bytes = fetch_mirrored_object(store, head.shard, object).await?;
         if head.shard != ShardId::CATALOG || bytes.len() < LARGE_PAGE_BYTES {
             return Ok((object, bytes));
         }
@@ -67,16 +68,10 @@ pub(crate) async fn fetch_pages(store: &Store, head: &Head, cache: &mut PageCach
 /// An error for each page of `head` that cannot be read and decoded.
 pub(crate) async fn list_page_errors(store: &Store, head: &Head) -> Vec<dunlin_core::Error> {
     let check_page = async |object| {
-        Page::decode(head.shard, object, &fetch_page(store, head.shard, object).await?).map(drop)
+        Page::decode(head.shard, object, &fetch_mirrored_object(store, head.shard, object).await?).map(drop)
     };
     let results = stream::iter(head.pages.clone()).map(check_page).buffered(CONCURRENT_CATALOG_READ_COUNT);
     results.filter_map(|result| std::future::ready(result.err())).collect().await
-}
-
-async fn fetch_page(store: &Store, shard: ShardId, object: ObjectId) -> Result<Bytes> {
-    let key = format_object_key(shard, object);
-    let stored = store.get_object(&key).await?;
-    Ok(stored.ok_or_else(|| format_error!(Corrupt, "manifest page {key} is missing"))?.bytes)
 }
 
 pub(super) fn is_obsolete_key(key: &Key) -> bool {

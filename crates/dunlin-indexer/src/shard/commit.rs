@@ -1,11 +1,11 @@
-//! Commits: upload bundles and manifest pages, swap and copy the head, and only then publish locations and truncate.
+//! Commits: upload bundles and manifest pages, swap the head, then publish locations, and truncate once it is copied.
 //!
 //! Invariants: a head holds only durable operations. An upload is repeated under new names until it succeeds, and
 //! a swap with the same bytes until it is decided, so an owner never abandons a commit. Losing a swap means that the
 //! shard was taken over.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber, format_error};
@@ -24,8 +24,9 @@ use crate::format::entry::{ArrivalClass, Change, Key, Segment, Value};
 use crate::format::head::{Head, StreamReference};
 use crate::format::manifest::Manifest;
 use crate::format::manifest_writer::ManifestWriter;
+use crate::format::mirror::compute_mirror_id;
 use crate::format::tombstone_group::TombstoneGroup;
-use crate::head_copy::write_head_copy;
+use crate::head_copy::HeadCopier;
 use crate::segment_storage::PendingUpload;
 use crate::state::ShardState;
 use crate::state::checkpoint::CheckpointPlan;
@@ -50,7 +51,7 @@ pub(super) struct CommitState {
     swap_time: Mutex<MonotonicTime>,
     /// Written only under the shard's lock. See [`Shard::get_overdue_bytes`].
     pub overdue_bytes: AtomicUsize,
-    pub has_older_head_copies: AtomicBool,
+    pub head_copier: HeadCopier,
     pinned_uploads: Mutex<Vec<(Segment, Arc<PendingUpload>)>>,
 }
 
@@ -60,7 +61,7 @@ impl CommitState {
             signal: Notify::new(),
             swap_time: Mutex::new(swap_time),
             overdue_bytes: AtomicUsize::new(0),
-            has_older_head_copies: AtomicBool::new(false),
+            head_copier: HeadCopier::default(),
             pinned_uploads: Mutex::default(),
         }
     }
@@ -300,15 +301,15 @@ impl Shard {
         (committer.etag, committer.swap_count) = (etag, head.swap_count);
         committer.has_removed_ids = has_removed_ids(&head);
         *self.commits.swap_time.lock() = swap_time;
-        write_head_copy(node, &head, content).await;
-        self.commits.has_older_head_copies.store(true, Ordering::Relaxed);
+        let sequence = head.sequence;
+        self.commits.head_copier.queue_copy(head, content, self.find_first_record_position());
         committer.history.objects.lock().apply_commit(
             object_changes,
             committer.manifest.list_metadata_objects(),
             committer.allocator.next_object,
             node.get_time(),
         );
-        self.publish_commit(head.sequence, &uploads);
+        self.publish_commit(sequence, &uploads);
         for Upload { segment, pending, .. } in uploads {
             tracing::trace!(id = %segment.get_id(), "committed a segment");
             let _ = pending.location.set(segment.entry.location);
@@ -359,7 +360,9 @@ impl Shard {
             changes.into_iter().chain(checkpoint_changes).chain(bundle_changes).chain(segment_changes),
             &mut object_changes,
         )?;
-        object_changes.replaced_pages = [self.upload_pages(committer).await?, replaced_checkpoints].concat();
+        for object in [self.upload_pages(committer).await?, replaced_checkpoints].concat() {
+            object_changes.replaced_pages.extend([object, compute_mirror_id(self.id, object)]);
+        }
         self.wait_until_durable(last_position).await?;
 
         let stream =
@@ -459,8 +462,7 @@ impl Shard {
         }
         let mut pages = manifest.flush_pages(page_bytes, &mut allocate_object)?;
         while !pages.written.is_empty() {
-            let objects = pages.written.into_iter().map(|(object, bytes)| (object, vec![bytes])).collect();
-            let abandoned_objects = self.upload_objects(objects).await;
+            let abandoned_objects = self.upload_mirrored_objects(pages.written).await;
             pages.written = manifest.rename_pages(&abandoned_objects, &mut allocate_object)?;
         }
         Ok(pages.replaced)
@@ -493,7 +495,7 @@ impl Shard {
             let create_checkpoint = move || plan.create_checkpoint(shard, object, &counter);
             let (checkpoint, bytes) =
                 node.environment.run_on_cpu_pool(CpuPriority::Foreground, create_checkpoint).await??;
-            if self.upload_objects(vec![(object, vec![bytes])]).await.is_empty() {
+            if self.upload_mirrored_objects(vec![(object, bytes)]).await.is_empty() {
                 break (object, checkpoint);
             }
         };
@@ -581,6 +583,12 @@ impl Shard {
 
     /// The log must keep this shard's records from this position on, if any.
     pub(crate) fn get_first_uncommitted_position(&self) -> Option<LogPosition> {
+        // Read first: a commit queues its copy before it drops its records.
+        let record_position = self.find_first_record_position();
+        self.commits.head_copier.get_first_uncopied_position().or(record_position)
+    }
+
+    fn find_first_record_position(&self) -> Option<LogPosition> {
         self.state.lock().uncommitted_records.iter().find_map(|record| record.position)
     }
 }

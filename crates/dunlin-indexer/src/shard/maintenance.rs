@@ -185,7 +185,7 @@ impl GarbageCollector<'_> {
             self.report_result("rewriting bundles", self.rewrite_sparse_bundles().await);
             let now = node.get_time();
             if now >= sweep_time {
-                self.shard.commits.has_older_head_copies.store(true, Ordering::Relaxed);
+                self.shard.commits.head_copier.has_older_copies.store(true, Ordering::Relaxed);
                 unlisted_prefixes = layout::list_data_prefixes(self.shard.id);
                 sweep_time = if now < lease_end { lease_end } else { now + node.config.sweep_interval };
             }
@@ -197,7 +197,7 @@ impl GarbageCollector<'_> {
     }
 
     async fn delete_head_copies(&self) -> Result<()> {
-        let has_older_copies = &self.shard.commits.has_older_head_copies;
+        let has_older_copies = &self.shard.commits.head_copier.has_older_copies;
         if !has_older_copies.swap(false, Ordering::Relaxed) {
             return Ok(());
         }

@@ -181,8 +181,14 @@ impl Shard {
                 );
             }
         };
-        let background_work =
-            async { futures::join!(self.run_advances(), self.run_flushes(), work_on_history) };
+        let background_work = async {
+            futures::join!(
+                self.run_advances(),
+                self.run_flushes(),
+                self.commits.head_copier.run_copies(node),
+                work_on_history
+            )
+        };
         tokio::select! {
             biased;
             () = self.log.wait_until_fenced() => {}

@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 
 use super::Shard;
 use crate::format::format_object_key;
+use crate::format::mirror::{compute_mirror_id, compute_original_id};
 
 const CONCURRENT_UPLOAD_COUNT: usize = 16;
 
@@ -22,12 +23,13 @@ pub(super) struct ObjectAllocator {
 }
 
 impl ObjectAllocator {
-    /// Skips the names whose prefix `store` avoids.
+    /// Skips the names whose prefix `store` avoids, or whose mirror's prefix.
     pub(super) fn allocate_object(&mut self, store: &Store) -> ObjectId {
         loop {
             let object = self.next_object;
             self.next_object.number += 1;
-            if !store.is_prefix_avoided(&format_object_key(self.shard, object)) {
+            let is_avoided = |object| store.is_prefix_avoided(&format_object_key(self.shard, object));
+            if !is_avoided(object) && !is_avoided(compute_mirror_id(self.shard, object)) {
                 return object;
             }
         }
@@ -44,6 +46,16 @@ impl Shard {
         };
         let results = stream::iter(objects).map(upload_object).buffer_unordered(CONCURRENT_UPLOAD_COUNT);
         results.filter_map(std::future::ready).collect().await
+    }
+
+    /// As [`Self::upload_objects`]. A name is also abandoned if the upload of its mirror fails.
+    pub(super) async fn upload_mirrored_objects(&self, objects: Vec<(ObjectId, Bytes)>) -> Vec<ObjectId> {
+        let mut uploads = Vec::new();
+        for (object, bytes) in objects {
+            uploads
+                .extend([(object, vec![bytes.clone()]), (compute_mirror_id(self.id, object), vec![bytes])]);
+        }
+        self.upload_objects(uploads).await.into_iter().map(compute_original_id).collect()
     }
 
     async fn upload_object(&self, object: ObjectId, body: Vec<Bytes>) -> Result<()> {

@@ -20,6 +20,7 @@ use crate::IndexerConfig;
 use crate::format::entry::{Change, Key, ObjectWait, Segment, Sparseness, Value};
 use crate::format::head::Head;
 use crate::format::manifest::Manifest;
+use crate::format::mirror::compute_original_id;
 
 /// The frequency of calls of [`ObjectTable::advance_served_time`].
 pub(crate) const TICKS_PER_VIEW_LEASE: u32 = 60;
@@ -296,10 +297,11 @@ impl ObjectTable {
     pub(crate) fn is_orphan(&self, object: ObjectId) -> bool {
         let is_own_split_object =
             object.epoch == self.first_undecided_object.epoch && object.number >= FIRST_SPLIT_NUMBER;
-        (object < self.first_undecided_object || is_own_split_object)
+        let original = compute_original_id(object);
+        (original < self.first_undecided_object || is_own_split_object)
             && !self.uploads.contains(&object)
             && !self.live_bundles.contains_key(&object)
-            && !self.pages.contains(&object)
+            && !self.pages.contains(&original)
             && !self.garbage.contains_key(&object)
     }
 

@@ -22,8 +22,8 @@ fn is_head_write(method: Method, key: &str) -> bool {
     method == Method::Put && key.ends_with("/00001/head")
 }
 
-/// Commits `SEGMENT_COUNT` one-row segments. Returns the key and the bytes of a page that holds only segments.
-async fn write_history(retention_seconds: Option<u64>) -> (Cluster, Arc<IndexMetadata>, String, Bytes) {
+/// Commits `SEGMENT_COUNT` one-row segments. Returns the keys and the bytes of a page that holds only segments.
+async fn write_history(retention_seconds: Option<u64>) -> (Cluster, Arc<IndexMetadata>, Vec<String>, Bytes) {
     let cluster = Cluster::start(1, 1, IndexerConfig { max_merge_bytes: 16, ..create_short_config() }).await;
     let index = Arc::new(IndexMetadata { retention_seconds, ..Arc::unwrap_or_clone(create_index(UUID, 1)) });
     for number in 0..SEGMENT_COUNT {
@@ -42,8 +42,9 @@ async fn write_history(retention_seconds: Option<u64>) -> (Cluster, Arc<IndexMet
     }
     // The first page starts with the index's own entry, in which the UUID comes earlier than in a segment's.
     // The last page ends with the sender's entry, and is the newest.
-    let (_, key, bytes) = pages.into_iter().max().unwrap();
-    (cluster, index, key, bytes)
+    let (.., bytes) = pages.iter().max().unwrap().clone();
+    let keys = pages.into_iter().filter(|page| page.2 == bytes).map(|page| page.1).collect();
+    (cluster, index, keys, bytes)
 }
 
 /// Later operations stay in the log, for the successor to replay.
@@ -51,15 +52,18 @@ fn stop_commits(cluster: &Cluster) {
     cluster.get_node(0).backend.set_rule(|method, key| is_head_write(method, key).then_some(Fault::Lose));
 }
 
-/// Returns the successor, which cannot read `page_key`, once it has acknowledged one line of `recent_index`.
+/// Returns the successor, which cannot read `page_keys`, once it has acknowledged one line of `recent_index`.
 async fn fail_over_without_page(
     cluster: &Cluster,
-    page_key: String,
+    page_keys: Vec<String>,
     recent_index: &Arc<IndexMetadata>,
 ) -> usize {
     cluster.kill_node(0);
     let successor = cluster.start_node().await;
-    cluster.get_node(successor).backend.set_rule(move |_, key| (key == page_key).then_some(Fault::Lose));
+    cluster
+        .get_node(successor)
+        .backend
+        .set_rule(move |_, key| page_keys.contains(&key.to_owned()).then_some(Fault::Lose));
     cluster.assign_all_shards(successor);
     cluster.write_documents(recent_index, &create_lines(0..1)).await;
     successor
@@ -77,7 +81,7 @@ fn create_recent_request(cluster: &Cluster, index: &IndexMetadata) -> ShardViewR
 
 #[tokio::test(start_paused = true)]
 async fn serves_recent_data_while_everything_that_needs_history_waits() {
-    let (cluster, index, page_key, _) = write_history(None).await;
+    let (cluster, index, page_keys, _) = write_history(None).await;
     let recent_index = create_index(2, 1);
     let recent_request = create_recent_request(&cluster, &recent_index);
     stop_commits(&cluster);
@@ -86,7 +90,7 @@ async fn serves_recent_data_while_everything_that_needs_history_waits() {
     cluster.write_documents(&index, &deletes).await;
     let expected = cluster.list_documents(&index).await;
     assert_eq!(expected.len(), SEGMENT_COUNT / 2);
-    let successor = fail_over_without_page(&cluster, page_key, &recent_index).await;
+    let successor = fail_over_without_page(&cluster, page_keys, &recent_index).await;
     let node = cluster.get_node(successor);
     node.backend.take_requests();
 
@@ -118,13 +122,13 @@ async fn serves_recent_data_while_everything_that_needs_history_waits() {
 #[tokio::test(start_paused = true)]
 async fn replayed_expiry_and_index_deletion_remove_history() {
     for is_deleted in [false, true] {
-        let (cluster, index, page_key, _) = write_history((!is_deleted).then_some(200)).await;
+        let (cluster, index, page_keys, _) = write_history((!is_deleted).then_some(200)).await;
         stop_commits(&cluster);
         match is_deleted {
             true => cluster.change_index(SHARD, IndexChange::Delete(index.uuid)).await,
             false => cluster.sleep_seconds(220.0).await,
         }
-        let successor = fail_over_without_page(&cluster, page_key, &create_index(2, 1)).await;
+        let successor = fail_over_without_page(&cluster, page_keys, &create_index(2, 1)).await;
         cluster.get_node(successor).backend.clear_rule();
         if !is_deleted {
             assert_eq!(cluster.list_documents(&index).await, Documents::new());
@@ -136,10 +140,12 @@ async fn replayed_expiry_and_index_deletion_remove_history() {
 
 #[tokio::test(start_paused = true)]
 async fn damaged_history_stops_only_its_shard_and_only_until_it_is_restored() {
-    let (cluster, index, page_key, page) = write_history(None).await;
+    let (cluster, index, page_keys, page) = write_history(None).await;
     let (recent_index, other_shard_index) = (create_index(2, 1), create_index(3, 2));
-    cluster.store.put_object(&page_key, vec![vec![0; page.len()].into()]).await.unwrap();
-    let successor = fail_over_without_page(&cluster, page_key.clone(), &recent_index).await;
+    for key in &page_keys {
+        cluster.store.put_object(key, vec![vec![0; page.len()].into()]).await.unwrap();
+    }
+    let successor = fail_over_without_page(&cluster, page_keys.clone(), &recent_index).await;
     let node = cluster.get_node(successor);
     node.backend.clear_rule();
     cluster.sleep_seconds(30.0).await;
@@ -150,7 +156,7 @@ async fn damaged_history_stops_only_its_shard_and_only_until_it_is_restored() {
     cluster.sleep_seconds(30.0).await;
     assert_eq!(node.get_metric("takeovers_total"), takeover_count);
 
-    cluster.store.put_object(&page_key, vec![page]).await.unwrap();
+    cluster.store.put_object(&page_keys[0], vec![page]).await.unwrap();
     assert_eq!(cluster.list_documents(&index).await.len(), SEGMENT_COUNT);
     cluster.assert_lines(&recent_index, 1).await;
 }

@@ -335,3 +335,22 @@ async fn copy_of_a_discarded_head_does_not_replace_the_new_head() {
     cluster.restart_all_nodes().await;
     cluster.assert_lines(&index, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn log_is_kept_until_the_head_is_copied() {
+    let (cluster, index) = (Cluster::start(11, 1, create_short_config()).await, create_index(1, 1));
+    let key = layout::format_head_key(ShardId(1));
+    let head = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+    cluster
+        .get_node(0)
+        .backend
+        .set_rule(|_, key| key.starts_with("meta/head-copies/").then_some(Fault::Lose));
+    for number in 0..3 {
+        cluster.write_documents(&index, &create_lines(number..number + 1)).await;
+        cluster.sleep_seconds(10.0).await;
+    }
+    assert_eq!(cluster.verify_bucket().await.document_count, 3);
+    cluster.store.put_object(&key, vec![head]).await.unwrap();
+    cluster.restart_all_nodes().await;
+    cluster.assert_lines(&index, 3).await;
+}

@@ -78,3 +78,49 @@ async fn slow_transfers_to_responsive_prefixes_are_not_abandoned() {
     assert!(commit_count > 0);
     assert_eq!(cluster.get_node(0).get_metric("background_errors_total"), 0);
 }
+
+/// Node 0 is killed while shard 1 has pages and a live checkpoint. Returns their keys.
+async fn kill_owner_with_checkpoint() -> (Cluster, Vec<String>) {
+    let (cluster, _) = run_rounds(3, |_, _| None).await;
+    cluster.kill_node(0);
+    cluster.sleep_seconds(2.0).await;
+    let mut keys_by_magic = [(b"DLMP", Vec::new()), (b"DLBC", Vec::new())];
+    for key in cluster.verify_bucket().await.referenced_keys {
+        let content = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+        if let Some((_, keys)) = keys_by_magic.iter_mut().find(|(magic, _)| content.starts_with(*magic)) {
+            keys.push(key);
+        }
+    }
+    assert!(keys_by_magic.iter().all(|(_, keys)| !keys.is_empty()), "{keys_by_magic:?}");
+    (cluster, keys_by_magic.map(|(_, keys)| keys).concat())
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_needs_no_page_or_checkpoint_of_one_slow_or_damaged_prefix() {
+    for (prefix_index, is_damaged) in (0..8).flat_map(|index| [(index, false), (index, true)]) {
+        let ((cluster, mut keys), prefix) =
+            (kill_owner_with_checkpoint().await, format!("data-{prefix_index}/"));
+        let successor = cluster.start_node().await;
+        if is_damaged {
+            keys.retain(|key| key.starts_with(&prefix));
+            for key in &keys {
+                cluster.store.put_object(key, vec!["damaged".into()]).await.unwrap();
+            }
+            let errors = dunlin_indexer::verify_store(&cluster.store).await.unwrap().errors;
+            assert_eq!(errors.len(), keys.len(), "{errors:?}");
+        } else {
+            let rule = move |_, key: &str| {
+                key.starts_with(&prefix).then_some(Fault::Delay(Duration::from_secs(600)))
+            };
+            cluster.get_node(successor).backend.set_rule(rule);
+        }
+        let start_time = cluster.get_time();
+        cluster.assign_all_shards(successor);
+        cluster.wait_until_served().await;
+        assert!(cluster.get_time() - start_time < Duration::from_secs(5));
+        cluster.get_node(successor).backend.clear_rule();
+        for uuid in 1..=INDEX_COUNT {
+            cluster.assert_lines(&create_index(uuid, 1), ROUND_COUNT).await;
+        }
+    }
+}
