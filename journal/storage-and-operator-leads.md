@@ -17,3 +17,5 @@ Two independent models' tests left these suspicions untried.
 | A corrupt head stops every log sweep | Intended, since that head may name any stream |
 | A searcher outlives a restore; `/_autoscaling` fails in an election; the chart; credential refresh | Not tried again. They now have `surviving_searcher_serves_old_bucket.py`, `rolling_update_fails_autoscaling_request.py`, `test_helm_chart.py` and a unit test. |
 | Ejection; a wait for the catalog is missing from the search metrics | Not tried |
+| A kept-alive connection gets 400 on its session token after a log is given up | Does not occur: its node restarts, which closes it. In three runs, none of 572 searches got a 400, also with `--max-connection-age-seconds=600` and with a restarted coordinator. |
+| The health is red while one data prefix stalls | Occurred only with a takeover: [fixed](bug-slow-data-prefix-blocks-takeover.md) |
