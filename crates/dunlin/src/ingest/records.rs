@@ -71,6 +71,8 @@ struct OpenRecord {
     last_number: u64,
     /// The time that the last line stated.
     last_time: Option<Timestamp>,
+    /// The first line is plain text with a time, so the next record would have one too.
+    is_dated_text: bool,
     first_read_time: Instant,
     last_read_time: Instant,
     json_prefix: String,
@@ -87,6 +89,8 @@ pub struct RecordReader {
     receiver: mpsc::Receiver<InputLine>,
     /// Ends the input after the lines that are queued in `receiver`.
     pub stop_notification: Arc<Notify>,
+    /// The index may read the day of `@timestamp` before its month, so no tie is rewritten.
+    pub keeps_tied_timestamps: bool,
     parser: TimeParser,
     times: TimeSequence,
     joins_traces: bool,
@@ -120,7 +124,7 @@ impl OpenRecord {
         } else if let Some(state) = self.trace_state
             && byte_count < MAX_TRACE_BYTES
             && is_within(MAX_TRACE_GAP)
-            && !has_padded_level(text)
+            && (!has_padded_level(text) || self.is_dated_text && has_problem_level(text))
             && let Some(state) = if text.is_empty() { Some(state) } else { state.accept_line(text) }
         {
             // Blank lines are not received, but leave a gap in the numbers.
@@ -134,6 +138,11 @@ impl OpenRecord {
         self.message_json = None;
         true
     }
+}
+
+/// Whether `line` starts with a level that an event's details may quote, as in ` ERROR: duplicate key`.
+fn has_problem_level(line: &str) -> bool {
+    ["ERROR", "FATAL", "WARNING"].iter().any(|level| line.trim_start().starts_with(level))
 }
 
 /// The JSON text at `path`, whose dots may be part of a key.
@@ -189,6 +198,7 @@ impl RecordReader {
         Self {
             receiver,
             stop_notification: Arc::default(),
+            keeps_tied_timestamps: false,
             parser,
             times: TimeSequence::default(),
             joins_traces,
@@ -437,7 +447,8 @@ impl RecordReader {
         // The mapping's `format` may read any other spelling differently, so a tie alone must not replace one.
         let starts_with_year =
             matches!(value.as_bytes(), [b'"', b'0'..=b'9', _, b'0'..=b'9', _, b'-' | b'/', ..]);
-        let is_replaced = own_time != server_time || starts_with_year && time != own_time;
+        let is_replaced =
+            own_time != server_time || starts_with_year && !self.keeps_tied_timestamps && time != own_time;
         self.times.unordered_count += u64::from(!is_replaced && time != own_time);
         Some((own_time, is_replaced.then(|| format_timestamp_value(time, value))))
     }
@@ -466,9 +477,9 @@ impl RecordReader {
         }
         let text = line.message.trim_end_matches(['\r', '\n']);
         let text = if has_padded_level(text) { text.trim_start() } else { text };
+        let is_dated_text = line.source == Source::Plain && line.time.is_some();
         // A file may indent every line.
-        let may_start_trace = self.joins_traces
-            && (line.source == Source::Plain && line.time.is_some() || !text.starts_with([' ', '\t']));
+        let may_start_trace = self.joins_traces && (is_dated_text || !text.starts_with([' ', '\t']));
         let json_prefix = match line.json_prefix.trim_start().starts_with('{') {
             true => line.json_prefix.to_owned(),
             false => format!("{{\"@timestamp\":\"{}\",{}", self.assign_time(line.time), line.json_prefix),
@@ -477,6 +488,7 @@ impl RecordReader {
             first_number: number,
             last_number: number,
             last_time: line.time,
+            is_dated_text,
             first_read_time: read_time,
             last_read_time: read_time,
             json_prefix,

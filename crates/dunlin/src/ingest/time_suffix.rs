@@ -14,6 +14,21 @@ const OTHER_ABBREVIATIONS: [&str; 38] = [
 /// Another number after a syslog time is more likely a process id.
 const PLAUSIBLE_YEARS: std::ops::Range<i16> = 1_970..2_100;
 
+const POSTGRESQL_SEVERITIES: [&str; 12] = [
+    "CONTEXT",
+    "DEBUG",
+    "DETAIL",
+    "ERROR",
+    "FATAL",
+    "HINT",
+    "INFO",
+    "LOG",
+    "NOTICE",
+    "PANIC",
+    "STATEMENT",
+    "WARNING",
+];
+
 enum Zone<'a> {
     Offset(Offset),
     IanaName(&'a str),
@@ -29,6 +44,16 @@ fn continues_word(rest: &str) -> bool {
     rest.strip_prefix(['-', '.'])
         .unwrap_or(rest)
         .starts_with(|next: char| next.is_alphanumeric() || next == '_')
+}
+
+/// Whether `rest` is the end of PostgreSQL's `log_line_prefix`, as in `-512` or `-postgres-LOG: `.
+fn is_postgresql_prefix(rest: &str) -> bool {
+    let Some(rest) = rest.strip_prefix('-') else { return false };
+    rest.starts_with(|first: char| first.is_ascii_digit())
+        || rest.split_once(": ").is_some_and(|(prefix, message)| {
+            (!prefix.contains(' ') || message.starts_with(' '))
+                && POSTGRESQL_SEVERITIES.iter().any(|severity| prefix.ends_with(severity))
+        })
 }
 
 /// Returns the text after the fraction, if there is one. A number between two commas is a column of CSV.
@@ -49,13 +74,13 @@ pub fn read_time_suffix<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Optio
     // Syslog has neither a year nor a weekday, and a host name follows its time.
     let may_have_host = fields.year().is_none() && fields.weekday().is_none();
     let text = read_meridiem(fields, text, may_have_host).unwrap_or(text);
-    // After a space, `EST-web01` and `-1200.50` start the message. PostgreSQL appends a process id, as in `EST-512`.
+    // After a space, `EST-web01` and `-1200.50` start the message.
     let is_whole_word = |(_, rest): &(Zone, &str)| {
         let is_offset_before_hyphen = text.trim_start().starts_with(['+', '-']) && rest.starts_with('-');
         !text.starts_with(' ')
             || !continues_word(rest)
             || is_offset_before_hyphen
-            || matches!(rest.as_bytes(), [b'-', b'0'..=b'9', ..])
+            || is_postgresql_prefix(rest)
     };
     let zone = read_zone(text).filter(is_whole_word).or_else(|| {
         // `date` prints any abbreviation before the year.
@@ -63,6 +88,11 @@ pub fn read_time_suffix<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Optio
             text.strip_prefix(' ').filter(|_| fields.year().is_none() && !may_have_host)?.split_once(' ')?;
         let is_abbreviation = !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_uppercase());
         (is_abbreviation && read_year(rest).is_some()).then_some((Zone::Abbreviation(name), rest))
+    });
+    // An abbreviation before any other hyphen is ambiguous, so `--time-zone` decides and a note counts the line.
+    let zone = zone.or_else(|| {
+        let (_, rest) = read_zone(text).filter(|(_, rest)| rest.starts_with('-'))?;
+        Some((Zone::Abbreviation(text[..text.len() - rest.len()].trim_start()), rest))
     });
     let rest = zone.as_ref().map_or(text, |(_, rest)| rest);
     if fields.year().is_none() {
