@@ -16,10 +16,17 @@ import { addFilter, readState } from "./state.js";
 const MESSAGE_FIELDS = ["message", "msg", "body.text", "log", "MESSAGE"];
 /**
  * Names such as `host.name` and `kubernetes.pod_name`, which tell the writers of an index apart.
- * Under another prefix, as in `db.host`, a name describes a peer. The groups are the kind and the id suffix.
+ * The groups are the prefix, the kind and the id suffix. `dunlin search` has the same rules in `origin.rs`.
  */
-const ORIGIN_FIELD =
-  /^(?:(?:resource(?:\.attributes)?|kubernetes|k8s|docker|agent|beat|fields|(?:log\.)?syslog)[._])*_?(host|pod|container)(?:[._]?(?:name|hostname|(u?id)))?$/i;
+const ORIGIN_FIELD = /^(.*?[._])??_?(host|pod|container)(?:[._]?(?:name|hostname|(u?id)))?$/i;
+/** Objects in which shippers describe the writer of a line. */
+const WRITER_PREFIX =
+  /^(?:(?:agent|attributes|beat|container|docker|fields|host|journald|k8s|kubernetes|log|pod|resource|syslog)[._])*$/i;
+/** Objects that describe a request or its other party. */
+const REMOTE_PREFIX =
+  /(?:^|\.)(?:backend|client|database|db|dest|destination|dns|dst|err|error|exception|headers?|http|net|peer|proxy|redis|remote|req|request|res|response|target|upstream|uri|url)\./i;
+/** For each kind, the fields of the lowest rank identify the writer. An id changes when a container restarts. */
+const [NAME_RANK, ID_RANK, NESTED_NAME_RANK] = [0, 1, 2];
 /** The sizes of the requests for one side's neighbours. A `text` field also matches other hosts' lines. */
 const CONTEXT_PAGE_SIZES = [10, 200, 2000, 2000];
 const CONTEXT_LINE_COUNT = 10;
@@ -91,31 +98,39 @@ async function addMatchingFilter(hit, filter) {
   throw new Error(`The mapping of ${filter.field} does not index this value.`);
 }
 
+/** @typedef {{name: string, value: string, kind: string, rank: number}} OriginValue */
+
 /**
  * @param {Hit} hit
- * @returns {{name: string, value: string, kind: string, isId: boolean}[]} The values that name its writer.
+ * @returns {OriginValue[]} The values that may name its writer.
  */
 function listOriginValues(hit) {
   return flattenSource(hit.sourceText).flatMap(([name, json]) => {
     const match = ORIGIN_FIELD.exec(name);
     if (!match) return [];
-    const [kind, isId] = [match[1].toLowerCase(), match[2] !== undefined];
+    const [prefix, kind, isId] = [match[1] ?? "", match[2].toLowerCase(), match[3] !== undefined];
+    const isNested = !WRITER_PREFIX.test(prefix);
+    if (isNested && (isId || !prefix.endsWith(".") || REMOTE_PREFIX.test(prefix))) return [];
+    const rank = isNested ? NESTED_NAME_RANK : isId ? ID_RANK : NAME_RANK;
     return (json.startsWith("[") ? splitJson(json) : [json])
       .filter((element) => !/^(null$|""$|[[{])/.test(element))
-      .map((element) => ({ name, value: formatValue(element), kind, isId }));
+      .map((element) => ({ name, value: formatValue(element), kind, rank }));
   });
 }
 
-/**
- * The lines before and after `hit` from its host, pod and container, whatever the query is.
- * @param {Hit} hit
- * @param {Map<string, string>} fields
- */
-async function createContext(hit, fields) {
-  // A name takes precedence over an id, which changes when a container restarts.
-  const origin = listOriginValues(hit).filter(
-    ({ kind, isId }, _, values) => !isId || values.every((other) => other.kind !== kind || other.isId),
+/** @param {Hit} hit */
+function selectOriginValues(hit) {
+  return listOriginValues(hit).filter(({ kind, rank }, _, values) =>
+    values.every((other) => other.kind !== kind || other.rank >= rank),
   );
+}
+
+/**
+ * The lines with the values of `origin` before and after `hit`, nearest first, and notes that describe them.
+ * @param {Hit} hit
+ * @param {OriginValue[]} origin
+ */
+async function fetchContext(hit, origin) {
   const filter = (await Promise.all(origin.map((value) => findOriginFilters(hit, value)))).flat();
   /** @param {Hit} line */
   const hasSameOrigin = (line) => {
@@ -143,6 +158,30 @@ async function createContext(hit, fields) {
     return neighbours;
   };
   const [earlier, later] = await Promise.all([findNeighbours("desc"), findNeighbours("asc")]);
+  return { earlier, later, notes };
+}
+
+/**
+ * The lines before and after `hit` from its host, pod and container, whatever the query is.
+ * @param {Hit} hit
+ * @param {Map<string, string>} fields
+ */
+async function createContext(hit, fields) {
+  const values = selectOriginValues(hit);
+  const unambiguousValues = values.filter(({ rank }) => rank !== NESTED_NAME_RANK);
+  const context = await fetchContext(hit, unambiguousValues);
+  const sample = [...context.earlier, ...context.later].filter((line) =>
+    selectOriginValues(line).every(
+      ({ name, rank }) => rank === NESTED_NAME_RANK || unambiguousValues.some((other) => other.name === name),
+    ),
+  );
+  // A field of the writer is on most lines, and one of a peer only on those about it.
+  const origin = values.filter(({ name }) => {
+    const matches = sample.filter((line) => listOriginValues(line).some((other) => other.name === name));
+    return 2 * matches.length >= sample.length;
+  });
+  const { earlier, later, notes } =
+    origin.length > unambiguousValues.length ? await fetchContext(hit, origin) : context;
   const lines = [...earlier.reverse(), hit, ...later].map((line) => createLine(line, fields));
   lines[earlier.length].classList.add("current");
   const title = [hit._index, ...notes, "oldest first"].join(" · ");

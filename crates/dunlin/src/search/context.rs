@@ -94,10 +94,15 @@ pub async fn write_contexts(
         let mut origin_values = list_origin_values(hit.source.get());
         // A field of the writer is on most lines, and one of a peer only on those about it.
         if origin_values.iter().any(|(path, _)| is_ambiguous_path(path)) {
-            let (earlier, later) = fetch_context(point_in_time, hit, &[], SAMPLE_LINE_COUNT).await?;
+            let mut unambiguous_values = origin_values.clone();
+            unambiguous_values.retain(|(path, _)| !is_ambiguous_path(path));
+            let (earlier, later) =
+                fetch_context(point_in_time, hit, &unambiguous_values, SAMPLE_LINE_COUNT).await?;
             let mut sample = Vec::from_iter(earlier.into_iter().chain(later));
             sample.retain(|line| {
-                list_origin_values(line.source.get()).iter().all(|(path, _)| is_ambiguous_path(path))
+                list_origin_values(line.source.get())
+                    .iter()
+                    .all(|value| is_ambiguous_path(&value.0) || unambiguous_values.contains(value))
             });
             origin_values.retain(|(path, _)| {
                 let has_path =

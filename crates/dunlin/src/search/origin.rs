@@ -61,10 +61,9 @@ fn list_ranked_values(source: &str) -> Vec<((FieldRank, &'static str), String, S
 pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
     let ranked_values = list_ranked_values(source);
     let ranks = BTreeSet::from_iter(ranked_values.iter().map(|(rank, ..)| *rank));
-    // A nested name counts only if the line has no other field.
-    let selected_values = ranked_values.into_iter().filter(|&((rank, kind), ..)| {
-        !ranks.iter().any(|other| other.0 < rank && (other.1 == kind || rank == FieldRank::NestedName))
-    });
+    let selected_values = ranked_values
+        .into_iter()
+        .filter(|&((rank, kind), ..)| !ranks.iter().any(|other| other.0 < rank && other.1 == kind));
     selected_values.map(|(_, path, value)| (path, value)).collect()
 }
 
@@ -95,6 +94,7 @@ mod tests {
                 "_HOSTNAME=a kubernetes.pod_name=p",
             ),
             (r#"{"resource":{"attributes":{"k8s.pod.name":"p"}}}"#, "resource.attributes.k8s.pod.name=p"),
+            (r#"{"host":"a","labels":{"pod":"p"}}"#, "host=a labels.pod=p"),
             (r#"{"host":null,"container_id":"1"}"#, "container_id=1"),
             (r#"{"host":"a","container_id":"1"}"#, "host=a container_id=1"),
             (r#"{"host":["a", 2, null]}"#, "host=a host=2"),
