@@ -266,5 +266,11 @@ async fn write_pages(
         0 => writer.write_hits(&hits)?,
         line_count => context::write_contexts(point_in_time, &hits, line_count, writer).await?,
     }
+    // A point in time that replaces a lost one may have fewer matches.
+    let expected_count = arguments.get_limit().min(total["value"].as_u64().unwrap_or(0) as usize);
+    ensure!(
+        hit_count >= expected_count,
+        "the output is incomplete: only {hit_count} of {expected_count} matches remained"
+    );
     Ok((hit_count, total))
 }

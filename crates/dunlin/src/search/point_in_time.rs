@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 
 use super::{SearchResponse, fetch_page};
@@ -19,12 +20,23 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct PointInTime {
     pub client: Arc<ClusterClient>,
-    id: String,
+    index: String,
+    /// It changes when a lost point in time is replaced.
+    id: Arc<Mutex<String>>,
 }
 
 #[derive(Deserialize)]
 struct OpenResponse {
     id: String,
+}
+
+async fn open_point_in_time(client: &ClusterClient, index: &str) -> Result<String> {
+    let parameters = format!("keep_alive={KEEP_ALIVE}");
+    let OpenResponse { id } = client
+        .post_json(&[index, "_pit"], &parameters, String::new())
+        .await
+        .context("cannot open a point in time")?;
+    Ok(id)
 }
 
 impl PointInTime {
@@ -34,17 +46,13 @@ impl PointInTime {
         index: &str,
         read: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<T> {
-        let parameters = format!("keep_alive={KEEP_ALIVE}");
-        let OpenResponse { id } = client
-            .post_json(&[index, "_pit"], &parameters, String::new())
-            .await
-            .context("cannot open a point in time")?;
-        let point_in_time = Self { client: Arc::new(client), id };
+        let id = Arc::new(Mutex::new(open_point_in_time(&client, index).await?));
+        let point_in_time = Self { client: Arc::new(client), index: index.to_owned(), id };
         let renewal_task = point_in_time.clone().spawn_renewal();
         let result = read(&point_in_time).await;
         renewal_task.abort();
         // After a failure, the point in time expires with `KEEP_ALIVE`.
-        let body = json!({"id": point_in_time.id});
+        let body = json!({"id": *point_in_time.id.lock().await});
         let _ = point_in_time.client.send_json_once(Method::DELETE, &["_pit"], &body).await;
         result
     }
@@ -60,18 +68,42 @@ impl PointInTime {
         })
     }
 
-    fn attach_id(&self, request: &mut Value) {
-        request["pit"] = json!({"id": self.id, "keep_alive": KEEP_ALIVE});
+    async fn attach_id(&self, request: &mut Value) {
+        request["pit"] = json!({"id": *self.id.lock().await, "keep_alive": KEEP_ALIVE});
+    }
+
+    /// If `error` says that the point in time of `request` is lost, gives `request` a new one. Returns any other `error`.
+    async fn replace_lost_id(&self, request: &mut Value, error: anyhow::Error) -> Result<()> {
+        if !error.to_string().contains("No search context found") {
+            return Err(error);
+        }
+        let mut id = self.id.lock().await;
+        if request["pit"]["id"] == *id {
+            *id = open_point_in_time(&self.client, &self.index).await?;
+            eprintln!(
+                "note: the point in time was lost, so the remaining output includes later writes and deletions"
+            );
+        }
+        request["pit"]["id"] = id.as_str().into();
+        Ok(())
     }
 
     /// May lower the `size` of `request`.
     pub async fn fetch_page(&self, request: &mut Value) -> Result<SearchResponse> {
-        self.attach_id(request);
+        self.attach_id(request).await;
+        match fetch_page(&self.client, &["_search"], "", request).await {
+            Err(error) => self.replace_lost_id(request, error).await?,
+            response => return response,
+        }
         fetch_page(&self.client, &["_search"], "", request).await
     }
 
     pub async fn send_search(&self, mut request: Value) -> Result<SearchResponse> {
-        self.attach_id(&mut request);
+        self.attach_id(&mut request).await;
+        match self.client.post_json(&["_search"], "", request.to_string()).await {
+            Err(error) => self.replace_lost_id(&mut request, error).await?,
+            response => return response,
+        }
         self.client.post_json(&["_search"], "", request.to_string()).await
     }
 }
