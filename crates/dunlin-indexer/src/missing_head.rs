@@ -8,6 +8,7 @@
 //! shard has its marker, which is written only after those of all shards in the log. Afterwards a node searches it once,
 //! for shards that have lost their marker too. The cluster state shows any ownership that starts later.
 //! Only a shard that the leader has just added is claimed if that search fails, so that it needs no particular log prefix.
+//! It also skips a data prefix that does not answer probes.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -80,7 +81,14 @@ async fn find_trace(node: &Node, shard: ShardId) -> Result<Option<String>> {
     let (store, is_catalog) = (&node.store, shard == ShardId::CATALOG);
     let list_data = |prefix: String| async move {
         let prefix = if is_catalog { format!("{}/", layout::get_rate_prefix(&prefix)) } else { prefix };
-        store.list_page(&prefix, None).await
+        let listing = async { Ok(store.list_page(&prefix, None).await?.objects) };
+        if !node.membership.get_state().is_new_shard(shard) {
+            return listing.await;
+        }
+        match store.run_unless_slow(&prefix, listing).await {
+            Err(_) if store.is_prefix_avoided(&prefix) => Ok(Vec::new()),
+            result => result,
+        }
     };
     let listings = try_join_all(layout::list_data_prefixes(shard).into_iter().map(list_data));
     let find_marker_or_record = async {
@@ -97,7 +105,7 @@ async fn find_trace(node: &Node, shard: ShardId) -> Result<Option<String>> {
         Ok(logged_shards.find(|&logged| is_catalog || logged == shard).map(describe_log_trace))
     };
     let (trace, pages) = try_join(find_marker_or_record, listings).await?;
-    let mut keys = pages.into_iter().flat_map(|page| page.objects).map(|object| object.key);
+    let mut keys = pages.into_iter().flatten().map(|object| object.key);
     Ok(trace.or_else(|| keys.find(|key| matches!(layout::parse_key(key), Some(ParsedKey::Data { .. })))))
 }
 

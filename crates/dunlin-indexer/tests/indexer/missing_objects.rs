@@ -58,7 +58,7 @@ async fn log_shows_a_shard_without_head_and_claim_marker_unless_it_is_discarded(
 
 #[tokio::test(start_paused = true)]
 async fn stalled_log_prefix_blocks_a_shard_without_head_unless_the_leader_has_added_it() {
-    for is_added in [false, true] {
+    for (is_added, prefix) in [(false, "log-0"), (true, "log-0"), (false, "data-0"), (true, "data-0")] {
         let (cluster, shard) = (Cluster::start(1, 2, create_short_config()).await, ShardId(1));
         cluster.sleep_seconds(3.0).await;
         cluster.kill_node(0);
@@ -68,7 +68,7 @@ async fn stalled_log_prefix_blocks_a_shard_without_head_unless_the_leader_has_ad
         cluster
             .get_node(1)
             .backend
-            .set_rule(move |_, key| key.starts_with("log-0").then_some(Fault::Delay(delay)));
+            .set_rule(move |_, key| key.starts_with(prefix).then_some(Fault::Delay(delay)));
         cluster.change_state(|state| state.first_added_shard = Some(ShardId(if is_added { 1 } else { 2 })));
         cluster.assign_shard(shard, 1);
         cluster.sleep_seconds(30.0).await;
