@@ -179,10 +179,10 @@ async fn deposed_collector_shows_the_counts_of_its_successor() {
     let (cluster, ..) = start_cluster(1, 3).await;
     cluster.nodes[2].record_lines(0..3);
     wait_for_rounds(&cluster, 3).await;
+    // The rest precedes the next round of node 0.
+    cluster.nodes[2].environment.sleep(COLLECTION_INTERVAL / 10).await;
     (1..3).for_each(|index| cluster.publish_state(index, 1));
     cluster.nodes[2].record_lines(0..2);
-    while cluster.nodes[2].fetch_key_usage().await.total.line_count < 5 {
-        cluster.nodes[2].environment.sleep(std::time::Duration::from_millis(10)).await;
-    }
+    cluster.nodes[2].usage.flush_usage().await.unwrap();
     assert_eq!(cluster.nodes[0].fetch_key_usage().await.total.line_count, 5);
 }
