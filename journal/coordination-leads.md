@@ -9,7 +9,7 @@ Independent models' tests of fc6d7ea left these suspicions untried. Each run bel
 | A disconnected `_delete_by_query` keeps its context | After six disconnects, a key with a limit of 2 opened two points in time. |
 | Listing or opening points in time while their holders are paused deletes their records | Both records were there afterwards, and the limit held. |
 | Concurrent repeats of a scroll's second page close it | In 20 scrolls, four concurrent requests through three nodes got that page, and the third page followed. |
-| A kill of the node that invalidates a key leaves it listed as invalidated, but working | Six kills after 20 to 300 ms: four keys stayed valid and listed so, and two were refused. Updates of keys were not run. |
+| A kill of the node that invalidates a key leaves it listed as invalidated, but working | Six kills after 20 to 300 ms: four keys stayed valid and listed so, and two were refused. [Updates of keys](storage-and-operator-leads.md#leads-on-lost-data-run-again) were whole too. |
 | A page of a point in time takes 15 s to fail in a store outage | It got 503 after 8.0 s. |
 | Gets and deletes wait 8 s after a takeover, as they once did in the [prefix check](independent-check.md) | 12 kills of one of three indexers, with 200,000 client ids. None of 2,876 gets, 566 bulks of deletes and 1,161 of overwrites failed, and the slowest took 3.1 s. The original run, with its other faults and large requests, was not repeated, so that wait is still unexplained. |
 

@@ -19,3 +19,16 @@ Two independent models' tests left these suspicions untried.
 | Ejection; a wait for the catalog is missing from the search metrics | Not tried |
 | A kept-alive connection gets 400 on its session token after a log is given up | Does not occur: its node restarts, which closes it. In three runs, none of 572 searches got a 400, also with `--max-connection-age-seconds=600` and with a restarted coordinator. |
 | The health is red while one data prefix stalls | Occurred only with a takeover: [fixed](bug-slow-data-prefix-blocks-takeover.md) |
+| A resumed indexer accepts two old copies of three stores | Occurred: [fixed](bug-paused-indexer-uses-two-old-copies.md) |
+| A reset of `index.retention` shortens a stream of 0.3.0 whose template has since changed | By reading only: it does, and nothing stored tells that stream's `data_retention` from a set `index.retention` |
+| A searcher lists an outdated copy of a store; a truncated blob file of `usage/final/` or of a generation | Not tried |
+
+## Leads on lost data, run again
+
+| Lead | Result on real processes |
+|---|---|
+| `_aliases` with only a missing alias, or no action | 404 and 400 |
+| `_delete_by_query` with two `max_docs`, with `include_lower`, or with a negated text on numbers | 400, and nothing was deleted |
+| A delete phase without `min_age` after a cold phase at 90 days; then without that phase, or the policy | 90 days; then no expiry |
+| `PUT /_data_stream/logs-*/_lifecycle` skips a stream that a write created | It got the 400 days |
+| A kill of the node that updates a key leaves the update half applied | Of ten kills after 0 to 300 ms, seven keys were listed as changed and had expired, and three were unchanged and valid |

@@ -26,19 +26,25 @@ INDEXES = [f"logs-{number}" for number in range(12)]
 ARGUMENTS = ["--shards-per-indexer=4"]
 
 
-def check_behaviour(is_control: bool, other_store_delay_ms: int = 0) -> tuple[dict[str, int], dict[str, int]]:
+def check_behaviour(
+    is_control: bool, other_store_delay_ms: int = 0, prefixes: str = "ab"
+) -> tuple[dict[str, int], dict[str, int]]:
     with ManualCluster() as cluster:
-        first, second, copy = (Bucket(cluster.store.port, prefix) for prefix in ("a", "b", "copy"))
-        store_url = f"{first.url},{second.url}"
+        buckets = {prefix: Bucket(cluster.store.port, prefix) for prefix in prefixes}
+        store_url = ",".join(bucket.url for bucket in buckets.values())
         coordinator, searcher, paused_indexer = cluster.start_cluster(store_url, arguments=ARGUMENTS)
         acknowledged = write_documents(paused_indexer.port, [(index, "initial") for index in INDEXES])
         paused_indexer.process.send_signal(signal.SIGSTOP)
         coordinator.stop_process()
         searcher.stop_process()
-        original, other_prefix = (first, "b") if first.get_object("meta/coordinator") else (second, "a")
-        if not is_control:
-            original.copy_to(copy)
-            store_url = store_url.replace(original.url, copy.url)
+        other_prefix = next(
+            prefix for prefix in prefixes if not buckets[prefix].get_object("meta/coordinator")
+        )
+        for prefix, original in buckets.items():
+            if prefix != other_prefix and not is_control:
+                copy = Bucket(cluster.store.port, f"moved-{prefix}")
+                original.copy_to(copy)
+                store_url = store_url.replace(original.url, copy.url)
         _, searcher, indexer = cluster.start_cluster(store_url, arguments=ARGUMENTS)
         if other_store_delay_ms:
             cluster.set_store_faults({"slow_prefixes": {other_prefix: other_store_delay_ms}})

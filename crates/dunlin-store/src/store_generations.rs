@@ -61,6 +61,8 @@ struct AccessState {
     error: Option<Error>,
     /// Whether the last read of the generation failed, although the record's store had just answered.
     is_unreachable: bool,
+    /// Whether it was reachable before a pause, and has not been checked since. All other stores may have been moved.
+    is_check_required: bool,
 }
 
 struct Endpoint {
@@ -109,7 +111,9 @@ impl StoreGenerations {
 
     /// The access to the store at `index`, and the error that keeps it from being raised, if any.
     pub fn get_access(&self, index: usize) -> (StoreAccess, Option<Error>) {
-        if index == self.record_index && self.record_interruption_time.lock().is_some() {
+        if index == self.record_index && self.record_interruption_time.lock().is_some()
+            || self.endpoints.iter().any(|endpoint| endpoint.state.lock().is_check_required)
+        {
             return (StoreAccess::None, None);
         }
         let state = self.endpoints.get(index).map(|endpoint| endpoint.state.lock());
@@ -134,6 +138,7 @@ impl StoreGenerations {
         let mut state = endpoint.state.lock();
         if let Some(count) = state.interruption_count {
             (state.access, state.interruption_count) = (StoreAccess::None, Some(count + 1));
+            state.is_check_required |= is_pause && !state.is_unreachable;
             endpoint.interrupted.notify_one();
         }
     }
@@ -179,7 +184,7 @@ impl StoreGenerations {
         let grant_access = |access| {
             let mut state = state.lock();
             if state.interruption_count == Some(interruption_count) {
-                state.access = state.access.max(access);
+                (state.access, state.is_check_required) = (state.access.max(access), false);
             }
         };
         let mut pair = self.read_generations(index).await?;
