@@ -6,3 +6,5 @@
 - **Fix.** An indexer writes the seal markers of each stream of its own that ends.
 - **Cost.** Four PUTs for each such stream.
 - **Test.** `successor_awaits_no_release_from_an_owner_that_has_ended_its_stream` in `dunlin-indexer`.
+- **Twin**, found by another seed. If a stream ended while it was replacing one with a slow prefix, the replaced stream ended too, without markers. It now gets them:
+  `successor_awaits_no_release_from_an_owner_that_was_sealed_while_replacing_its_stream`.

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use dunlin_cluster::{ClusterState, LoadReport, MemberStatus, Role, ShardLoad};
-use dunlin_core::{MonotonicTime, ShardId, TaskGuard};
+use dunlin_core::{MonotonicTime, ShardId, StreamId, TaskGuard};
 use dunlin_log::{LogPosition, LogWriter};
 
 use crate::admission::STORE_OUTAGE_THRESHOLD;
@@ -57,6 +57,8 @@ struct Supervisor {
     tasks: BTreeMap<ShardId, ShardTask>,
     /// The ownerships of the stream that `log` has replaced.
     previous_tasks: Vec<ShardTask>,
+    /// Their stream, until they have ended.
+    previous_stream: Option<StreamId>,
     /// The stripe that has lagged in every pass since the time.
     lagging_stripe: Option<(usize, MonotonicTime)>,
     next_replacement_time: MonotonicTime,
@@ -85,7 +87,7 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
     let upload_monitor = Arc::new(UploadMonitor::default());
     let supervise_streams = async {
         let mut has_failing_uploads = false;
-        let mut _seal_task = None;
+        let mut seal_tasks = Vec::new();
         loop {
             let log = LogWriter::start(
                 &node.environment,
@@ -102,9 +104,16 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
                 return stream;
             }
             // A head may name the ended stream, and its successor would wait for this live node's release.
+            let mut ended_streams = Vec::from_iter(supervisor.previous_stream);
             if supervisor.log.get_durable_position() >= FIRST_RECORD_POSITION {
-                let (task_node, ended_stream) = (node.clone(), supervisor.log.get_stream_id());
-                _seal_task = Some(node.environment.spawn_guarded_task(async move {
+                ended_streams.push(supervisor.log.get_stream_id());
+            }
+            if !ended_streams.is_empty() {
+                seal_tasks.clear();
+            }
+            for ended_stream in ended_streams {
+                let task_node = node.clone();
+                seal_tasks.push(node.environment.spawn_guarded_task(async move {
                     if let Err(error) = dunlin_log::put_seal_markers(&task_node.store, ended_stream).await {
                         task_node.report_error("sealing an ended log stream", &error);
                     }
@@ -156,6 +165,7 @@ impl Supervisor {
             start_time,
             tasks: BTreeMap::new(),
             previous_tasks: Vec::new(),
+            previous_stream: None,
             lagging_stripe: None,
             next_replacement_time: start_time,
             previous_cluster: Arc::default(),
@@ -209,6 +219,7 @@ impl Supervisor {
     fn replace_slow_stream(&mut self) {
         let (node, now) = (&self.node, self.node.get_time());
         self.previous_tasks.retain(ShardTask::is_running);
+        self.previous_stream.take_if(|_| self.previous_tasks.is_empty());
         let continue_lag =
             |stripe| self.lagging_stripe.filter(|lag| lag.0 == stripe).unwrap_or((stripe, now));
         self.lagging_stripe = self.log.find_lagging_stripe().map(continue_lag);
@@ -221,6 +232,7 @@ impl Supervisor {
         {
             tracing::warn!(stream = %self.log.get_stream_id(), stripe, "replacing a log stream with a slow prefix");
             self.previous_tasks.extend(std::mem::take(&mut self.tasks).into_values());
+            self.previous_stream = Some(self.log.get_stream_id());
             self.log = self.log.start_replacement(stripe);
             (self.start_time, self.blanked_position) = (now, FIRST_RECORD_POSITION);
             self.next_replacement_time = now + STREAM_REPLACEMENT_INTERVAL;

@@ -274,6 +274,31 @@ async fn successor_awaits_no_release_from_an_owner_that_has_ended_its_stream() {
     assert!(duration < Duration::from_secs(10), "the takeover took {duration:?}");
 }
 
+/// The owner cannot commit, so the head names only the replaced stream when the new one is sealed.
+#[tokio::test(start_paused = true)]
+async fn successor_awaits_no_release_from_an_owner_that_was_sealed_while_replacing_its_stream() {
+    let index = create_index(1, 1);
+    let (cluster, stream) = start_with_one_line(&index).await;
+    let stall_prefixes = |prefixes: Vec<String>| {
+        cluster.get_node(0).backend.set_rule(move |_, key| {
+            let is_stalled = prefixes.iter().any(|prefix| key.starts_with(prefix));
+            is_stalled.then_some(Fault::Delay(Duration::from_secs(600)))
+        })
+    };
+    stall_prefixes(vec!["data-".to_owned(), layout::format_stripe_prefix(stream, 0)]);
+    cluster.write_documents(&index, &create_lines(1..2)).await;
+    cluster.sleep_seconds(5.0).await;
+    stall_prefixes(vec!["data-".to_owned()]);
+    let listings = dunlin_log::list_streams(&cluster.store).await.unwrap();
+    let replacement = listings.iter().find(|listing| listing.stream != stream).unwrap().stream;
+    cluster.assign_all_shards(1);
+    dunlin_log::put_seal_markers(&cluster.store, replacement).await.unwrap();
+    let start_time = cluster.get_time();
+    cluster.assert_lines(&index, 2).await;
+    let duration = cluster.get_time() - start_time;
+    assert!(duration < Duration::from_secs(10), "the takeover took {duration:?}");
+}
+
 /// The owner's uploads are too slow for an offer, so the successor polls the head and the seal markers.
 #[tokio::test(start_paused = true)]
 async fn slow_log_prefix_does_not_delay_the_claim_of_a_released_shard() {
