@@ -23,6 +23,7 @@ mod fencing;
 mod format;
 mod metrics;
 mod pacing;
+mod prefixes;
 mod probe;
 mod replay;
 mod state;

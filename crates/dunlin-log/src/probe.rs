@@ -8,6 +8,7 @@ use dunlin_core::MonotonicTime;
 use dunlin_store::{BackendError, layout};
 use futures::stream::{FuturesUnordered, StreamExt};
 
+use crate::prefixes::find_avoidable_store;
 use crate::writer::Stream;
 
 /// Bounds the requests that a stream of gets causes.
@@ -25,6 +26,7 @@ pub(crate) fn is_probe_overdue(stream: &Stream, start_time: Option<MonotonicTime
 pub(crate) async fn run_probes(stream: &Stream) {
     let environment = &stream.environment;
     let mut probes = FuturesUnordered::new();
+    let mut store_probes = FuturesUnordered::new();
     let mut last_start_time = MonotonicTime::default();
     let mut stripe = 0;
     loop {
@@ -50,6 +52,13 @@ pub(crate) async fn run_probes(stream: &Stream) {
                 if !state.is_lagging(stripe) {
                     break;
                 }
+                // Its result shows the next stream whether to avoid the whole store.
+                let store_index =
+                    find_avoidable_store(&stream.store, layout::get_log_prefix_index(stream.id, stripe));
+                if let Some(index) = store_index.filter(|_| store_probes.is_empty()) {
+                    store_probes
+                        .push(environment.run_with_timeout(PROBE_TIMEOUT, stream.store.probe_store(index)));
+                }
             }
             state.ownership_waiters.remove_abandoned();
             state.durability_waiters.remove_abandoned();
@@ -58,6 +67,7 @@ pub(crate) async fn run_probes(stream: &Stream) {
         tokio::select! {
             biased;
             Some(_) = probes.next() => {}
+            Some(_) = store_probes.next() => {}
             () = stream.probe_signal.notified() => {}
             () = environment.sleep_until(start_time) => {}
         }

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use crate::format::ShardTail;
 use crate::pacing::CONGESTED_UPLOAD_DURATION;
+use crate::prefixes::generate_stream_id;
 use crate::state::WriterState;
 use crate::{LogMetrics, LogPayload, LogPosition, probe, truncation, upload};
 
@@ -136,7 +137,7 @@ pub struct LogWriter {
 impl LogWriter {
     /// Starts a new stream. It writes nothing until a record or barrier is appended.
     pub fn start(environment: &Environment, store: &Store, config: LogConfig, metrics: LogMetrics) -> Self {
-        let id = layout::create_stream_id(environment.generate_random_u64());
+        let id = generate_stream_id(environment, store, None);
         Self::start_stream(id, environment, store, config, metrics)
     }
 
@@ -167,14 +168,8 @@ impl LogWriter {
     pub fn start_replacement(&self, slow_stripe: usize) -> Self {
         let Stream { id, environment, store, config, metrics, .. } = &*self.stream;
         let slow_prefix_index = layout::get_log_prefix_index(*id, slow_stripe);
-        loop {
-            let id = layout::create_stream_id(environment.generate_random_u64());
-            if layout::list_stripes(id)
-                .all(|stripe| layout::get_log_prefix_index(id, stripe) != slow_prefix_index)
-            {
-                return Self::start_stream(id, environment, store, config.clone(), metrics.clone());
-            }
-        }
+        let id = generate_stream_id(environment, store, Some(slow_prefix_index));
+        Self::start_stream(id, environment, store, config.clone(), metrics.clone())
     }
 
     fn start_stream(

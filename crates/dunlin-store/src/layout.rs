@@ -101,6 +101,18 @@ pub fn create_stream_id(random: u64) -> StreamId {
     StreamId(1 << 64 | u128::from(random))
 }
 
+/// As [`create_stream_id`], with stripes in prefixes whose index satisfies `is_usable`. They are adjacent if possible,
+/// since those are in different stores. The bits above the low 64 hold their distance.
+pub fn choose_stream_id(random: u64, is_usable: impl Fn(u64) -> bool) -> Option<StreamId> {
+    [1, 2].into_iter().find_map(|distance: u128| {
+        let ids: Vec<_> = (0..LOG_PREFIX_COUNT)
+            .map(|offset| StreamId(distance << 64 | u128::from(random.wrapping_add(offset))))
+            .filter(|&id| list_stripes(id).all(|stripe| is_usable(get_log_prefix_index(id, stripe))))
+            .collect();
+        Some(ids[((random >> 32) as usize).checked_rem(ids.len())?])
+    })
+}
+
 /// Streams of release 0.1.0 have ids of 64 bits, and one stripe.
 pub fn list_stripes(stream: StreamId) -> std::ops::Range<usize> {
     0..if stream.0 >> 64 == 0 { 1 } else { STRIPE_COUNT }
@@ -112,7 +124,8 @@ pub fn get_stripe(stream: StreamId, slot: u64) -> usize {
 
 /// Below `LOG_PREFIX_COUNT`.
 pub fn get_log_prefix_index(stream: StreamId, stripe: usize) -> u64 {
-    (stream.0 as u64).wrapping_add(stripe as u64) % LOG_PREFIX_COUNT
+    let distance = (stream.0 >> 64) as u64;
+    (stream.0 as u64).wrapping_add(distance.wrapping_mul(stripe as u64)) % LOG_PREFIX_COUNT
 }
 
 /// The list prefix of one stripe's slots and seal marker.

@@ -399,3 +399,19 @@ async fn late_reads_of_a_scan_leave_hedges_for_the_stalled_ones() {
     }
     assert!(stalled_counts[1] * 5 < stalled_counts[0], "{stalled_counts:?}");
 }
+
+#[test]
+fn stream_uses_any_two_usable_prefixes_and_prefers_adjacent_ones() {
+    use dunlin_store::layout::*;
+    for (mask, random) in (0..16_u8).flat_map(|mask| [0, 1 << 32, 6, u64::MAX].map(|random| (mask, random))) {
+        let stream = choose_stream_id(random, |index| mask >> index & 1 == 1);
+        assert_eq!(stream.is_some(), mask.count_ones() >= 2);
+        let Some(stream) = stream else { continue };
+        let used_mask: u8 =
+            list_stripes(stream).map(|stripe| 1 << get_log_prefix_index(stream, stripe)).sum();
+        assert_eq!((used_mask & mask).count_ones(), 2);
+        assert_eq!(stream.0 >> 64 == 2, [0b0101, 0b1010].contains(&mask));
+        assert_eq!(parse_key(&format_slot_key(stream, 3)), Some(ParsedKey::Slot { stream, slot: 3 }));
+        assert_eq!(parse_key(&format_seal_key(stream, 1)), Some(ParsedKey::Seal { stream, stripe: 1 }));
+    }
+}

@@ -19,9 +19,9 @@ use super::entry::Change;
 use super::redundancy::{add_redundancy, select_record};
 
 /// Raise the version with that of any object that a head can reference, so that earlier releases refuse the shard.
-const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 5 };
+const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 6 };
 /// Version 1 lacks `ownership_lease`, which version 2 appends. Version 4 appends `arrival_history`, and version 5
-/// `pre_upgrade_epoch`.
+/// `pre_upgrade_epoch`. Version 6 may name a stream whose prefixes are not adjacent.
 const VERSION_1_OWNERSHIP_LEASE: Duration = Duration::from_secs(1);
 pub(crate) const CONCURRENT_READ_COUNT: usize = 64;
 
@@ -79,7 +79,7 @@ impl Head {
     pub(crate) fn decode(shard: ShardId, bytes: Option<&Bytes>) -> Result<Self> {
         let Some(bytes) = bytes else { return Ok(Self { shard, ..Self::default() }) };
         let (key, (bytes, _)) = (layout::format_head_key(shard), select_record(shard, bytes));
-        let decoded = HEAD_FORMAT.decode_record(bytes).or_else(|error| {
+        let decoded = HEAD_FORMAT.decode_compatible_record(5, bytes).or_else(|error| {
             if let Ok((head, ownership_lease, arrival_history)) =
                 (RecordFormat { version: 4, ..HEAD_FORMAT }).decode_record(bytes)
             {

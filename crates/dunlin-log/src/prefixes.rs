@@ -1,0 +1,35 @@
+//! Chooses the prefixes of a new stream. A takeover needs both, so they avoid a store of `--store` that is down.
+
+use std::time::Duration;
+
+use dunlin_core::{Environment, StreamId};
+use dunlin_store::{KeySelection, Store, layout};
+
+/// A store is down once it has answered no request for this long.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
+
+/// The index of the store that holds the whole log prefix at `prefix_index`. `None` for the store that holds `meta/`,
+/// without which no shard can be taken over anyway.
+pub(crate) fn find_avoidable_store(store: &Store, prefix_index: u64) -> Option<usize> {
+    let prefix = &layout::list_log_prefixes()[prefix_index as usize];
+    match store.get_backend().locate_endpoints(KeySelection::Prefix(prefix))[..] {
+        [index] if index != store.get_record_store_index() => Some(index),
+        _ => None,
+    }
+}
+
+pub(crate) fn generate_stream_id(
+    environment: &Environment,
+    store: &Store,
+    slow_prefix_index: Option<u64>,
+) -> StreamId {
+    let random = environment.generate_random_u64();
+    let is_fast = |index| Some(index) != slow_prefix_index;
+    let is_available = |index| {
+        find_avoidable_store(store, index)
+            .is_none_or(|index| store.get_store_silence_duration(index) < MIN_OUTAGE_DURATION)
+    };
+    layout::choose_stream_id(random, |index| is_fast(index) && is_available(index))
+        .or_else(|| layout::choose_stream_id(random, is_fast))
+        .unwrap_or_else(|| layout::create_stream_id(random))
+}
