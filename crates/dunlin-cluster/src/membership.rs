@@ -86,6 +86,8 @@ struct LocalState {
     unreachable_indexers: Vec<NodeId>,
     /// By index in `--store`.
     unreachable_stores: BTreeSet<usize>,
+    /// Those that answer neither this node nor its witness. They move no work, but every shard has objects in them.
+    unavailable_stores: BTreeSet<usize>,
     /// Whether some store gave no answer in the proof with which this node joined.
     has_unproved_store: bool,
     /// Of `Link::state`, which is replaced only under this lock.
@@ -184,6 +186,7 @@ impl Membership {
                 load: LoadReport::default(),
                 unreachable_indexers: Vec::new(),
                 unreachable_stores: BTreeSet::new(),
+                unavailable_stores: BTreeSet::new(),
                 has_unproved_store: false,
                 log: UpdateLog::default(),
                 relay_retry_time: MonotonicTime::default(),
@@ -286,9 +289,10 @@ impl Membership {
     }
 
     /// The number of shards that are loaded and served by an indexer that reaches the store, as last reported by
-    /// a leader. It may be of any age unless [`Self::has_leader_contact`] holds.
+    /// a leader. It may be of any age unless [`Self::has_leader_contact`] holds. It is 0 in an outage of one of several stores.
     pub fn get_active_shard_count(&self) -> usize {
-        self.link.local.lock().active_shard_count
+        let local = self.link.local.lock();
+        if local.unavailable_stores.is_empty() { local.active_shard_count } else { 0 }
     }
 
     /// [`LoadReport::is_store_unreachable`] of this node's last report.

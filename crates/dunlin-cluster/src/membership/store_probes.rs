@@ -40,11 +40,11 @@ impl Link {
             let member_count = self.state.read().members.len() as u32;
             let interval = IDLE_PROBE_INTERVAL + IDLE_PROBE_INTERVAL_PER_MEMBER * member_count;
             let now = self.environment.get_monotonic_time();
-            let mut is_unreachable = false;
+            let (mut is_silent, mut is_unreachable) = (false, false);
             if store.get_store_silence_duration(store_index) >= PROBE_DELAY || now - probe_time >= interval {
                 probe_time = now;
                 self.environment.run_with_timeout(PROBE_TIMEOUT, store.probe_store(store_index)).await;
-                let is_silent = store.get_store_silence_duration(store_index) >= min_silence;
+                is_silent = store.get_store_silence_duration(store_index) >= min_silence;
                 if is_silent
                     && needs_witness
                     && self.is_store_read_by_witness(store_index, &mut witness_index).await
@@ -53,11 +53,13 @@ impl Link {
                 }
                 is_unreachable = is_silent && (!needs_witness || now < witness_deadline);
             }
-            let stores = &mut self.local.lock().unreachable_stores;
+            let local = &mut *self.local.lock();
+            local.unreachable_stores.remove(&store_index);
+            local.unavailable_stores.remove(&store_index);
             if is_unreachable {
-                stores.insert(store_index);
-            } else {
-                stores.remove(&store_index);
+                local.unreachable_stores.insert(store_index);
+            } else if is_silent {
+                local.unavailable_stores.insert(store_index);
             }
         }
     }
