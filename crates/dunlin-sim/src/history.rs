@@ -164,6 +164,8 @@ pub struct History {
     pub gets: Vec<Get>,
     pub searches: Vec<Search>,
     pub index_deletions: Vec<IndexDeletion>,
+    /// The temporary indexes that the catalog has listed, each with the start time of that request.
+    pub listed_indexes: Vec<(IndexUuid, Duration)>,
 }
 
 impl Key {

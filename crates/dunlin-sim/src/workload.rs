@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use dunlin_catalog::{AutoCreate, IndexDefinition, IndexSettings, ResolveOptions, Retention};
-use dunlin_core::{DocumentId, ErrorKind, Result, SessionToken, format_error};
+use dunlin_core::{DocumentId, ErrorKind, IndexUuid, Result, SessionToken, format_error};
 use dunlin_node::NodeClients;
 use dunlin_protocol::WriteCondition;
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem};
@@ -566,12 +566,11 @@ impl Workload {
                 SearchOptions::default(),
                 self.choose_hit_limit(),
             );
-            self.run_search(
-                RequestKind::SearchPointInTime(span.start, temporary_index),
-                search.clone(),
-                call,
-            )
-            .await;
+            let kind = RequestKind::SearchPointInTime(span.start, temporary_index);
+            if self.run_search(kind, search.clone(), call).await.is_none() && temporary_index.is_some() {
+                // `check_progress` accepts a deletion as the cause only if it has taken effect by now.
+                self.list_temporary_indexes().await;
+            }
         }
         let close =
             |clients: NodeClients| async move { clients.search.close_point_in_time(&opened.id).await };
@@ -583,15 +582,22 @@ impl Workload {
         self.send_request(RequestKind::Administration, close, |_| None).await;
     }
 
-    async fn delete_temporary_index(&self) {
+    async fn list_temporary_indexes(&self) -> Vec<IndexUuid> {
         let describe = |clients: NodeClients| async move {
             clients.catalog.describe_indexes("temp*", ResolveOptions::default()).await
         };
-        let (_, Some(Ok(indexes))) = self.send_request(RequestKind::Administration, describe, |_| None).await
+        let (span, Some(Ok(indexes))) =
+            self.send_request(RequestKind::Administration, describe, |_| None).await
         else {
-            return;
+            return Vec::new();
         };
-        let Some(index) = indexes.first().map(|index| index.metadata.uuid) else { return };
+        let uuids: Vec<_> = indexes.iter().map(|index| index.metadata.uuid).collect();
+        self.history.lock().listed_indexes.extend(uuids.iter().map(|uuid| (*uuid, span.start)));
+        uuids
+    }
+
+    async fn delete_temporary_index(&self) {
+        let Some(&index) = self.list_temporary_indexes().await.first() else { return };
         let deletion_index = {
             let deletions = &mut self.history.lock().index_deletions;
             deletions.push(IndexDeletion {

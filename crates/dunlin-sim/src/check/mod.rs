@@ -125,8 +125,8 @@ pub fn check_history(history: &History, settings: &Settings, has_corruption: boo
     checker.violations
 }
 
-/// Whether a deletion of `index` took effect by `time`: one had started, and no later request found the index. Every
-/// run ends with a search of all indexes.
+/// Whether a deletion of `index` took effect by `time`: one had started, and no later request found the index. The
+/// catalog is listed at once after each failed search of a point in time, and every run ends with a search of all indexes.
 fn is_index_gone(history: &History, index: IndexUuid, time: Duration) -> bool {
     let is_searched = |search: &Search| {
         // A partial result can name an index by a cached catalog entry that no shard has checked.
@@ -141,6 +141,8 @@ fn is_index_gone(history: &History, index: IndexUuid, time: Duration) -> bool {
     history.index_deletions.iter().any(|deletion| deletion.index == index && deletion.span.start < time)
         && !history.searches.iter().any(is_searched)
         && !history.writes.iter().any(is_written)
+        && !history.gets.iter().any(|get| get.index == index && get.span.start > time && get.row.is_some())
+        && !history.listed_indexes.iter().any(|&(uuid, start_time)| uuid == index && start_time >= time)
 }
 
 /// Every request that was sent within `span` must have succeeded, except on a point in time from before it, and
@@ -259,6 +261,10 @@ mod tests {
             is_acknowledged: false,
         });
         assert_eq!(count_violations(&history), 0);
+        // The deletion took effect only after the failure.
+        history.listed_indexes.push((index, Duration::from_secs(4)));
+        assert_eq!(count_violations(&history), 1);
+        history.listed_indexes.clear();
         let position =
             Position { index, shard: ShardId(1), sequence: SequenceNumber(1), epoch: Epoch(1), version: 1 };
         history.writes.push(Write {
