@@ -14,6 +14,27 @@
 - **Cost.** Coordinators send five heartbeats a second instead of two.
 - **Tests.** `tests/reproductions/leader_and_indexer_pause_exceeds_4_seconds.py`, `indexer_that_is_silent_for_less_than_its_timeout_during_an_election_keeps_its_shards`,
   `tests/reproductions/leader_and_indexer_loss_waits_twice.py`, `indexer_that_fails_with_the_leader_is_replaced_without_both_timeouts`, and the `owner-and-leader-*` scenarios.
-- **Open.** If that machine loses its peers but keeps the store, searches wait about 6 s: `leader_and_indexer_partition_exceeds_4_seconds.py`. The leader keeps renewing, and reports its isolation after 3 s.
-  Replacing it sooner is the first failed attempt above.
-  The pause also exceeded 4 s once on real processes, by under 0.1 s, so its script is an expected failure that depends on timing.
+
+## A machine that loses its peers but keeps the store
+
+Searches waited about 6 s, and after a pause sometimes over 4 s. A takeover needs 2.3 s, so the shards must be reassigned within about 1.5 s.
+
+| Cause | Change |
+|---|---|
+| The standby waited for a missed renewal, which a running leader never gives | If most indexers confirm the failure and some are silent, requests are waiting, so it claims at once. A leader that is cut off alone keeps its grace. |
+| Renewals made its swap fail: 8 of 20 reassignments took 1.6 to 2.5 s | A leader that has lost most indexers and a standby defers its renewals for 1.2 s. The slowest took 1.6 s. |
+| The sealed indexer claimed its shards again under the old leader, which cost 1 s | That leader tells its members that it may have been replaced. |
+| The read of the record, the probes, a second read and the swap ran in series | The probes overlap the first read, and a swap the second. A claim is sent twice, against stalls. |
+| The new leader waited 250 ms for a newer state | It stops once every other indexer has reported. |
+| The indexer's timeout counted from the probe, which is not held like a heartbeat | It starts 200 ms earlier. |
+
+| Slowest search, median and worst | Real processes, 20 runs | Simulated time, 100 seeds |
+|---|---|---|
+| Partition | 3.6, 3.7 s | 3.2, 3.7 s |
+| Pause; power loss in the simulation | 3.4, 3.6 s | 3.3, 3.8 s |
+
+The simulation's slowest bulks took 2.5 s in the median and 4.8 s at worst, against 2.2 and 4.3 s for a pause of the indexer alone. Its workload deletes and recreates indexes; those bulks were not traced.
+
+- **Cost.** Up to five more PUTs for each election. If the leader and a minority of the indexers are cut off for about 1 s, the leader changes.
+- **Limit.** With exactly half of the indexers on each side, the standby still waits for a missed renewal, since both sides would fence each other.
+- **Tests.** `leader_and_indexer_partition_exceeds_4_seconds.py`, the scenario `owner-and-leader-partitioned`, and `indexer_on_the_machine_of_the_leader_is_replaced_within_the_budget_of_a_failover`.

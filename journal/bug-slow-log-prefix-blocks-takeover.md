@@ -5,6 +5,9 @@
 - **Cause.** One upload to either prefix acknowledges a write, so a successor must fence and list both.
 - **Why no takeover can fix it.** Suppose that the last slot went to the silent prefix, was acknowledged, and the writer then died. The other prefix holds the same objects as if
   that slot had never been sent. A successor that proceeds loses an acknowledged write in the first case, and cannot tell it from the second.
+- **The model** confirms it. With the defect `ListOneStripe`, `removing_any_rule_violates_a_property` in `dunlin-model` finds a violation, although that successor still seals both prefixes.
+- **What would not.** Acknowledging only after both prefixes have a slot lets a successor use either, but then one slow prefix stops all writes. If the writer may continue after marking a prefix as retired in the
+  other, the same holds for the marker: it may be in the silent prefix, so the one that answers may lack acknowledged writes. With two prefixes, either writes or takeovers need both.
 - **What would.** Write and read quorums that overlap without needing any one prefix: each slot in two of three. That at least doubles the log's uploads, makes
   each acknowledgement wait for the slower of two, and changes the stored format and the fencing rules. It was not attempted.
 - **Test.** `tests/reproductions/slow_log_prefix_blocks_takeover.py`, an expected failure.

@@ -4,8 +4,6 @@ Trigger: the leader and one of three indexers are cut off from the other nodes, 
 Control: the standby is cut off in place of the leader.
 """
 
-# Expected failure: depends on timing
-
 import time
 
 from local_cluster import encode_bulk, send_request, send_with_retries

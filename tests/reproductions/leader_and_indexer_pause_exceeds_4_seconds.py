@@ -4,8 +4,6 @@ Trigger: the leader and one of three indexers get SIGSTOP together, on a store w
 Control: the standby is paused in place of the leader.
 """
 
-# Expected failure: depends on timing
-
 import signal
 import time
 

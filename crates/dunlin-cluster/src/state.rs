@@ -115,13 +115,15 @@ pub struct ClusterState {
     pub shard_owners: Vec<Option<NodeId>>,
     /// The highest epoch that each shard has been served in. A head with a lower one was restored from an older version.
     pub shard_epochs: BTreeMap<ShardId, Epoch>,
-    /// This shard and all higher ones did not exist at the start of the leader's term.
+    /// This shard and all higher ones did not exist at the start of the leader's term, or of an earlier term after which
+    /// every indexer has outlived each election.
     pub first_added_shard: Option<ShardId>,
     pub assignment: Arc<AssignmentTable>,
     /// The autoscaling signal for searchers and for indexers, from which the next leader continues. `None` while the
     /// first members join.
     pub desired_counts: Option<(u32, u32)>,
-    /// The leaders know that no searcher has left without draining for [`Self::SEARCHER_ABSENCE_TIMEOUT`].
+    /// The leaders know that no searcher has left without draining for [`Self::SEARCHER_ABSENCE_TIMEOUT`], and have
+    /// been reachable throughout.
     pub is_search_tier_complete: bool,
 }
 
@@ -155,7 +157,7 @@ impl ClusterState {
         self.shard_owners.len()
     }
 
-    /// Whether the leader has added `shard` in its term, and no node has reported serving it.
+    /// Whether `shard` is at least `first_added_shard`, and no node has reported serving it.
     pub fn is_new_shard(&self, shard: ShardId) -> bool {
         self.first_added_shard.is_some_and(|first| shard >= first) && !self.shard_epochs.contains_key(&shard)
     }

@@ -111,9 +111,12 @@ async fn find_trace(node: &Node, shard: ShardId) -> Result<Option<String>> {
 
 /// An added shard is searched for too, since a leader without a record can underestimate the number of shards.
 async fn was_shard_logged(node: &Node, shard: ShardId) -> Result<bool> {
-    let search = node.logged_shards.get_or_try_init(|| list_logged_shards(&node.store));
-    if !node.membership.get_state().is_new_shard(shard) {
-        return Ok(search.await?.contains(&shard));
+    let mut search = std::pin::pin!(node.logged_shards.get_or_try_init(|| list_logged_shards(&node.store)));
+    // A new leader confirms its predecessor's added shards only after every indexer has reconnected.
+    tokio::select! {
+        biased;
+        _ = node.membership.wait_until(|state| state.is_new_shard(shard)) => {}
+        result = &mut search => return Ok(result?.contains(&shard)),
     }
     let result = node.environment.run_with_timeout(NEW_SHARD_SEARCH_TIMEOUT, search).await;
     Ok(matches!(result, Some(Ok(shards)) if shards.contains(&shard)))

@@ -18,8 +18,8 @@ const MAX_LOST_POINT_IN_TIME_COUNT: usize = 4_096;
 
 #[derive(Default)]
 struct Departures {
-    /// The last state that was compared, and the time of the first.
-    known_state: Option<(Arc<ClusterState>, MonotonicTime)>,
+    /// The last state that was compared.
+    known_state: Option<Arc<ClusterState>>,
     absent_searchers: BTreeMap<NodeId, (Arc<Member>, MonotonicTime)>,
     /// The points in time that this node has reported as lost or closed.
     lost_numbers: BTreeSet<u64>,
@@ -38,7 +38,7 @@ impl Departures {
         if state.version == 0 {
             return;
         }
-        let (known_state, _) = self.known_state.get_or_insert_with(|| (state.clone(), now));
+        let known_state = self.known_state.get_or_insert_with(|| state.clone());
         if known_state.topology_version == state.topology_version {
             return;
         }
@@ -93,6 +93,11 @@ impl DepartureTracker {
         departures.absent_searchers.values().any(|(_, time)| now - *time < ABSENCE_TIMEOUT)
     }
 
+    /// Whether neither this node nor the leader expects a searcher to rejoin.
+    pub(crate) fn is_tier_complete(&self) -> bool {
+        self.peers.membership.get_state().is_search_tier_complete && !self.has_recent_departure()
+    }
+
     /// Closes point in time `number` on each absent searcher that rejoins.
     pub(crate) fn close_on_rejoin(&self, number: u64) {
         self.departures.lock().record_loss(number);
@@ -103,14 +108,12 @@ impl DepartureTracker {
     pub(crate) fn declare_loss(&self, number: u64) -> bool {
         let (now, departures) = (self.peers.environment.get_monotonic_time(), &mut *self.departures.lock());
         departures.update_members(&self.peers);
-        let Some((_, start_time)) = departures.known_state else { return false };
-        // Only the leader knows whether a searcher left just before this node joined.
-        let start_time = (!self.peers.membership.get_state().is_search_tier_complete).then_some(start_time);
-        let departure_times = departures.absent_searchers.values().map(|(_, time)| *time);
+        let mut departure_times = departures.absent_searchers.values().map(|(_, time)| *time);
         // Without a leader no searcher can rejoin, or this node does not learn of it.
         let Some(contact_time) = self.peers.membership.get_contact_start_time() else { return false };
-        let is_lost =
-            departure_times.chain(start_time).all(|time| now - time.max(contact_time) >= ABSENCE_TIMEOUT);
+        // Only the leader knows whether a searcher left before this node joined, or whether both are isolated.
+        let is_lost = self.peers.membership.get_state().is_search_tier_complete
+            && departure_times.all(|time| now - time.max(contact_time) >= ABSENCE_TIMEOUT);
         if is_lost {
             departures.record_loss(number);
         }

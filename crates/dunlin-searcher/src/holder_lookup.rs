@@ -45,6 +45,7 @@ impl SearchClient {
     pub(crate) async fn find_holders(&self, id: &PointInTimeId) -> HolderLookup {
         let (request, members) =
             (FindPointInTimeRequest { number: id.number }, self.list_possible_holders(id));
+        let was_tier_complete = self.departures.is_tier_complete();
         let (mut has_ended, mut has_silent_member) = (false, false);
         // In a large tier, changes of the membership can move a holder out of the first batch.
         for batch in members.chunks(id.holders.len() + MAX_SUCCESSOR_COUNT) {
@@ -71,7 +72,8 @@ impl SearchClient {
         }
         let has_asked_first_holders =
             id.holders.iter().all(|holder| members.iter().any(|member| member.id == *holder));
-        match (has_silent_member, has_ended || has_asked_first_holders) {
+        // A replacement may have outlived the copies of the members, and then left the membership.
+        match (has_silent_member, was_tier_complete && (has_ended || has_asked_first_holders)) {
             (true, _) => HolderLookup::Unanswered,
             (false, true) => HolderLookup::Ended,
             (false, false) => HolderLookup::Absent,

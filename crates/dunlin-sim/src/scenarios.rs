@@ -33,6 +33,8 @@ pub enum Scenario {
     OwnerAndLeaderKilled,
     /// Both lose power, so that no peer is told.
     OwnerAndLeaderPoweredOff,
+    /// Both are cut off from every other node, but not from the store or each other, for 30 s.
+    OwnerAndLeaderPartitioned,
     /// The owner of the catalog's shard is paused for 30 s.
     OwnerPaused,
     /// The owner of the catalog's shard is cut off from every node, but not from the store, for 30 s.
@@ -133,6 +135,18 @@ impl Scenario {
                     run.exempt_process(process.id, Duration::ZERO);
                     cluster.kill_node(&process);
                 }
+            }
+            Self::OwnerAndLeaderPartitioned => {
+                let machines =
+                    [cluster.find_shard_owner(ShardId::CATALOG), find_leader(cluster)].map(|process| {
+                        let process =
+                            process.expect("a calm cluster has a leader, and an owner for every shard");
+                        run.exempt_process(process.id, PAUSE_DURATION + RECONNECTION_DURATION);
+                        process.machine
+                    });
+                let peers: Vec<_> =
+                    (0..cluster.count_machines()).filter(|peer| !machines.contains(peer)).collect();
+                block_links(cluster, &machines, &peers, [true, true], PAUSE_DURATION).await;
             }
             Self::PausedInCommit => pause_at_step(run, Step::HeadPut).await,
             Self::PausedInMerge => pause_at_step(run, Step::BackgroundJob).await,

@@ -11,12 +11,12 @@ use std::time::Duration;
 use dunlin_core::{MonotonicTime, NodeId, Result};
 use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{ETag, SwapOutcome};
-use futures::future::join_all;
+use futures::future::{join_all, select_all, select_ok};
 use futures::{FutureExt, StreamExt};
 
 use super::SharedState;
 use super::leader::{Leader, TICK_INTERVAL};
-use super::standby::Standby;
+use super::standby::{LeaderFailure, Standby};
 use crate::Address;
 use crate::leader_record::{LeaderLocation, LeaderRecord};
 use crate::messages::{AnnounceLeaderRequest, PROBE_TIMEOUT, ProbeAddressRequest};
@@ -29,6 +29,8 @@ const ELECTION_TIMEOUT: Duration = Duration::from_millis(2_500);
 const REACHABLE_ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slower read means that the store stalled, which may have held up the leader's renewal too.
 const STALLED_READ_DURATION: Duration = Duration::from_secs(2);
+/// A claim of a running leader's record may lose to a renewal.
+const MAX_CLAIM_ATTEMPT_COUNT: usize = 2;
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_ANNOUNCEMENTS: usize = 512;
 
@@ -42,6 +44,11 @@ impl Drop for LeadershipGuard<'_> {
         self.0.state_published.notify_waiters();
         self.0.record_renewed.notify_waiters();
     }
+}
+
+/// Returns the first success of two concurrent requests, so that one stall does not delay a failover.
+async fn send_twice<T, F: Future<Output = Result<T>>>(send_request: impl Fn() -> F) -> Result<T> {
+    Ok(select_ok([send_request(), send_request()].map(Box::pin)).await?.0)
 }
 
 impl SharedState {
@@ -87,8 +94,10 @@ impl SharedState {
         observation: &mut Option<(ETag, MonotonicTime)>,
     ) -> Result<Option<(LeaderRecord, ETag)>> {
         let start_time = self.environment.get_monotonic_time();
-        let mut current = self.membership.get_lineage().read_record(&self.store).await?;
-        let end_time = self.environment.get_monotonic_time();
+        let read = self.membership.get_lineage().read_record(&self.store);
+        let timed_read = read.map(|result| (result, self.environment.get_monotonic_time()));
+        let ((result, end_time), ()) = futures::join!(timed_read, standby.probe_overdue_leader());
+        let current = result?;
         // The running nodes would follow this leader, which would then admit the indexers that list its copy.
         if self.membership.get_lineage().has_copied_store() {
             return Ok(None);
@@ -105,24 +114,54 @@ impl SharedState {
             };
             // Another process with this node's address was replaced by it, unless that process has deposed it.
             let is_abandoned = record.is_resigned
-                || record.location.address.as_str() == self.get_address().as_str()
-                    && !standby.has_led()
+                || record.location.address.as_str() == self.get_address().as_str() && !standby.has_led()
                 || record.leader == self.membership.get_node_id()
-                || unchanged_duration >= timeout
-                // The swap fails if the leader renews the record during the probes.
-                || standby.has_leader_failed(record, change_time + RENEWAL_INTERVAL).await;
+                || unchanged_duration >= timeout;
             if !is_abandoned {
-                if !unchanged_duration.is_zero() || !standby.has_higher_reach(record).await {
-                    return Ok(None);
-                }
-                tracing::warn!(reach = ?record.reach, "the leader reaches too few workers, so this coordinator claims its record");
-                let term = record.location.term;
-                current = self.membership.get_lineage().read_record(&self.store).await?;
-                if current.as_ref().is_none_or(|(record, _)| record.location.term != term) {
-                    return Ok(None);
+                match standby.find_leader_failure(record, change_time + RENEWAL_INTERVAL).await {
+                    // The swap fails if the leader has renewed the record during the probes.
+                    Some(LeaderFailure::Exited | LeaderFailure::Silent) => {}
+                    Some(LeaderFailure::SilentWithIndexers) => {
+                        // At most one succeeds, since both replace a record of the same term.
+                        let claims =
+                            [self.claim_record(current.clone()).boxed(), self.depose_leader(record).boxed()];
+                        let (result, _, mut other_claims) = select_all(claims).await;
+                        return if matches!(result, Ok(Some(_))) {
+                            result
+                        } else {
+                            other_claims.remove(0).await
+                        };
+                    }
+                    None if unchanged_duration.is_zero() && standby.has_higher_reach(record).await => {
+                        tracing::warn!(reach = ?record.reach, "the leader reaches too few workers, so this coordinator claims its record");
+                        return self.depose_leader(record).await;
+                    }
+                    None => return Ok(None),
                 }
             }
         }
+        self.claim_record(current).await
+    }
+
+    /// Claims the term after that of `record`, even if its leader has renewed it since.
+    async fn depose_leader(&self, record: &LeaderRecord) -> Result<Option<(LeaderRecord, ETag)>> {
+        for _ in 0..MAX_CLAIM_ATTEMPT_COUNT {
+            let current = send_twice(|| self.membership.get_lineage().read_record(&self.store)).await?;
+            if current.as_ref().is_none_or(|(current, _)| current.location.term != record.location.term) {
+                break;
+            }
+            if let Some(claim) = self.claim_record(current).await? {
+                return Ok(Some(claim));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if the record is no longer `current`.
+    async fn claim_record(
+        &self,
+        current: Option<(LeaderRecord, ETag)>,
+    ) -> Result<Option<(LeaderRecord, ETag)>> {
         let mut claim = LeaderRecord {
             location: LeaderLocation { term: 1, address: self.get_address().clone() },
             leader: self.membership.get_node_id(),
@@ -139,7 +178,10 @@ impl SharedState {
             // The record was lost, and the bucket is not new.
             claim.shard_count = claim.shard_count.max(last_shard.0.saturating_add(1));
         }
-        Ok(self.swap_record(current.map(|(_, etag)| etag), &claim).await?.map(|etag| (claim, etag)))
+        // Each copy recognises the other's success.
+        let expected = current.map(|(_, etag)| etag);
+        let etag = send_twice(|| self.swap_record(expected.clone(), &claim)).await?;
+        Ok(etag.map(|etag| (claim, etag)))
     }
 
     /// Returns `None` if another writer changed the record.
@@ -191,6 +233,9 @@ impl SharedState {
     async fn renew_record(&self, mut record: LeaderRecord, mut etag: ETag) {
         loop {
             self.environment.run_with_timeout(RENEWAL_INTERVAL, self.renewal_needed.notified()).await;
+            while self.with_leader(|leader| leader.should_defer_renewal()) == Ok(true) {
+                self.environment.sleep(TICK_INTERVAL).await;
+            }
             let content = self.with_leader(|leader| (leader.get_desired_shard_count(), leader.get_reach()));
             let Ok((shard_count, reach)) = content else { return };
             (record.counter, record.shard_count, record.reach) = (record.counter + 1, shard_count, reach);
@@ -233,6 +278,9 @@ impl SharedState {
             probes.extend(
                 outcome.probe_targets.into_iter().map(|member| self.probe_indexer(record, member).boxed()),
             );
+            for indexer in outcome.ping_targets {
+                probes.push(self.ping_indexer(record, indexer).boxed());
+            }
             for standby in outcome.handover_candidates {
                 probes.push(self.probe_from_standby(standby, outcome.silent_indexers.clone()).boxed());
             }
@@ -253,10 +301,21 @@ impl SharedState {
         let call = client.call(&indexer.rpc_address, &request, 2 * PROBE_TIMEOUT);
         if let Some(Err(error)) = self.environment.run_with_timeout(PROBE_TIMEOUT, call).await
             && error.kind == dunlin_core::ErrorKind::Unavailable
+            // The call may have shared the connection attempt of a ping, which has timed out.
+            && self.environment.run_with_timeout(PROBE_TIMEOUT, client.probe_address(&indexer.rpc_address)).await == Some(false)
         {
             let _ = self.with_leader(|leader| leader.handle_refused_connection(indexer.id));
         }
         client.close_idle_connection(&indexer.rpc_address);
+    }
+
+    async fn ping_indexer(&self, record: &LeaderRecord, indexer: Arc<crate::Member>) {
+        let (client, request) = (self.membership.get_rpc_client(), AnnounceLeaderRequest(record.clone()));
+        let send_time = self.environment.get_monotonic_time();
+        if client.call(&indexer.rpc_address, &request, super::silence::MAX_TIMEOUT).await.is_ok() {
+            let now = self.environment.get_monotonic_time();
+            let _ = self.with_leader(|leader| leader.handle_ping_response(indexer.id, send_time, now));
+        }
     }
 
     /// Tells the leader if `indexer` can connect to `searcher`.
@@ -302,7 +361,7 @@ impl SharedState {
         let leader = self.leader.lock();
         let (searcher_count, indexer_count) =
             leader.as_ref().map(Leader::get_desired_counts).unwrap_or_default();
-        self.metrics.is_leader.set(i64::from(leader.is_some()));
+        self.metrics.is_leader.set(i64::from(leader.as_ref().is_some_and(Leader::is_record_fresh)));
         self.metrics.member_count.set(leader.as_ref().map_or(0, Leader::get_member_count) as i64);
         self.metrics.desired_searcher_count.set(i64::from(searcher_count));
         self.metrics.desired_indexer_count.set(i64::from(indexer_count));

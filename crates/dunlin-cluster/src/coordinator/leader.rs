@@ -4,7 +4,7 @@
 //! Silence counts against a member only while the leader was itself running and hearing from others. Shards
 //! leave their owner only while the leader's own record is fresh, since it may otherwise be deposed, and
 //! during a store outage no successor could take them. A silent indexer without a successor stays a member, unless its
-//! peers cannot reach it either.
+//! peers cannot reach it either. So does a searcher that has fallen silent together with every indexer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,6 +48,8 @@ const INDEXER_GRACE_PER_MEMBER: Duration = Duration::from_millis(5);
 const MINORITY_SILENCE: Duration = Duration::from_millis(500);
 /// A heartbeat that is this much later than a silent indexer's last one shows that its sender lacks that fault.
 const SUCCESSOR_HEARTBEAT_MARGIN: Duration = Duration::from_millis(250);
+/// A searcher whose last heartbeat is at most this much later than every indexer's may share their fault.
+const SHARED_FAULT_MARGIN: Duration = Duration::from_secs(1);
 /// How long a new leader with no state waits for a member to offer one.
 const RECOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// How long a new leader with a state waits for a newer one.
@@ -185,6 +187,8 @@ pub(super) struct TickOutcome {
     pub announcement_targets: Vec<Address>,
     /// Newly suspected indexers, whose process may have exited.
     pub probe_targets: Vec<Arc<Member>>,
+    /// Indexers whose heartbeats may be late.
+    pub ping_targets: Vec<Arc<Member>>,
     /// Silent searchers, each after the indexer that should probe it.
     pub searcher_probes: Vec<(Address, Member)>,
 }
@@ -221,8 +225,10 @@ pub(super) struct Leader {
     searcher_scaler: TierScaler,
     indexer_scaler: TierScaler,
     persisted_shard_count: u16,
-    /// At the start of the term.
+    /// At the start of the term, or `inherited_added_shard` once that is confirmed.
     initial_shard_count: u16,
+    /// The previous term's [`ClusterState::first_added_shard`], and its indexers that have not yet reported their epochs.
+    inherited_added_shard: Option<(ShardId, BTreeSet<NodeId>)>,
     shard_count_policy: ShardCountPolicy,
     /// `None` until every shard is active or `RECONNECTION_GRACE` has passed since `election_time`.
     active_shard_count: Option<usize>,
@@ -258,7 +264,8 @@ pub(super) struct Leader {
     relay_grace_deadline: MonotonicTime,
     /// No indexer is isolated for its uploads before this time.
     upload_grace_deadline: MonotonicTime,
-    /// Until then, a searcher that is no member may rejoin with its points in time.
+    /// Until then, a searcher that is no member may rejoin with its points in time. It is postponed while this
+    /// leader is paused or lacks an indexer, since that searcher may be unable to reach it.
     searcher_absence_deadline: MonotonicTime,
     /// No shard is moved for balance before this time.
     probation_deadline: MonotonicTime,
@@ -299,6 +306,7 @@ impl Leader {
             indexer_scaler: TierScaler::new(5 * config.scale_in_delay),
             persisted_shard_count: record.shard_count,
             initial_shard_count: record.shard_count,
+            inherited_added_shard: None,
             shard_count_policy: ShardCountPolicy::new(record.shard_count),
             active_shard_count: None,
             added_shard_deadlines: BTreeMap::new(),
@@ -349,6 +357,11 @@ impl Leader {
             });
         }
         self.placer.adopt_indexers(self.state.list_members(Role::Indexer).map(|member| member.id).collect());
+        let indexer_ids: BTreeSet<_> =
+            self.state.list_members(Role::Indexer).map(|member| member.id).collect();
+        self.inherited_added_shard = (self.state.first_added_shard.take())
+            .filter(|_| self.history.get_stamp().term + 1 == self.term && !indexer_ids.is_empty())
+            .map(|shard| (shard, indexer_ids));
         if let Some((searcher_count, indexer_count)) = self.state.desired_counts {
             self.searcher_scaler.inherit_count(searcher_count, now);
             self.indexer_scaler.inherit_count(indexer_count, now);
@@ -370,8 +383,19 @@ impl Leader {
     /// Starts the timeout of the indexer `id` at `request_time`, so that it overlaps the election.
     pub fn record_earlier_silence(&mut self, id: NodeId, request_time: MonotonicTime) {
         if let Some(tracker) = self.trackers.get_mut(&id) {
-            (tracker.heartbeat_time, tracker.was_silent_before_election) = (request_time, true);
+            // The timeout includes the hold time of the last heartbeat, during which no message is expected.
+            let start_time = MonotonicTime(request_time.0.saturating_sub(Role::Indexer.get_hold_time()));
+            (tracker.heartbeat_time, tracker.was_silent_before_election) = (start_time, true);
         }
+    }
+
+    /// Whether requests wait for the replacement of an indexer, and no other indexer has a newer state.
+    fn can_skip_adoption(&self) -> bool {
+        let list_indexers = || self.list_trackers(Role::Indexer);
+        self.snapshot_request.0 <= self.history.get_stamp()
+            && list_indexers().any(|tracker| tracker.was_silent_before_election)
+            && list_indexers().any(|tracker| tracker.has_heartbeat)
+            && list_indexers().all(|tracker| tracker.has_heartbeat || tracker.was_silent_before_election)
     }
 
     fn is_in_election_grace(&self, indexer: &Tracker, now: MonotonicTime) -> bool {
@@ -395,6 +419,12 @@ impl Leader {
                 self.worker_contact_time = now;
             }
         }
+        // The workers of a partition reconnect in turn, and the first must not replace the others.
+        if !self.retained_indexers.is_empty()
+            && self.trackers.get(&member.id).is_some_and(|tracker| self.has_timed_out(tracker, now))
+        {
+            self.grace_deadline = now + RECONNECTION_GRACE;
+        }
         if member.role == Role::Indexer {
             let is_busy = cpu_utilization.max(load.queue_pressure) > BUSY_UTILIZATION;
             self.indexer_silence.record_heartbeat(member.id, is_busy, now);
@@ -403,6 +433,9 @@ impl Leader {
             let highest_epoch = self.state.shard_epochs.entry(shard).or_default();
             self.has_unpublished_changes |= epoch > *highest_epoch;
             *highest_epoch = epoch.max(*highest_epoch);
+        }
+        if let Some((_, indexer_ids)) = &mut self.inherited_added_shard {
+            indexer_ids.remove(&member.id);
         }
         if !self.departure_times.contains_key(&member.id) && !self.is_replaced(&member, known_stamp) {
             if self.state.get_member(member.id).is_none_or(|listed| listed.status != member.status) {
@@ -488,7 +521,10 @@ impl Leader {
             updates,
             expected_shards,
             departing_shards: self.planned_moves.list_departing_shards(id),
-            is_record_fresh: can_update && self.is_record_fresh(),
+            // A sealed indexer would otherwise claim its shards again while the next leader's successors take them over.
+            is_record_fresh: can_update
+                && self.is_record_fresh()
+                && !(self.reach_monitor.is_handover_expected(self.tick_time) && self.has_silent_standby()),
             is_assignment_current: can_update && self.is_assignment_current,
             active_shard_count: self.active_shard_count,
             record_version: Some(self.record_version),
@@ -496,7 +532,7 @@ impl Leader {
         })
     }
 
-    fn is_record_fresh(&self) -> bool {
+    pub fn is_record_fresh(&self) -> bool {
         self.tick_time - self.renewal_time < RECORD_LIFETIME
     }
 
@@ -521,6 +557,10 @@ impl Leader {
         self.indexer_silence.record_refused_connection(id);
     }
 
+    pub fn handle_ping_response(&mut self, id: NodeId, send_time: MonotonicTime, now: MonotonicTime) {
+        self.indexer_silence.record_ping_response(id, send_time, now);
+    }
+
     pub fn handle_leave(&mut self, id: NodeId) {
         self.departure_times.insert(id, self.tick_time);
     }
@@ -530,6 +570,17 @@ impl Leader {
         (self.renewal_time, self.persisted_shard_count) = (start_time, record.shard_count);
         self.record_version = record.get_version();
         self.persisted_indexer_count = record.reach.as_ref().map(|reach| reach.counts.indexer_count);
+    }
+
+    /// Whether a silent standby may be claiming the record for the silent majority of the indexers. A renewal would make
+    /// that swap fail.
+    pub fn should_defer_renewal(&self) -> bool {
+        self.reach_monitor.is_claim_expected(self.tick_time) && self.has_silent_standby()
+    }
+
+    fn has_silent_standby(&self) -> bool {
+        self.list_trackers(Role::Coordinator)
+            .any(|tracker| self.tick_time - tracker.heartbeat_time > FAST_RENEWAL_SILENCE)
     }
 
     pub fn get_reach(&self) -> Option<LeaderReach> {
@@ -660,6 +711,9 @@ impl Leader {
                 outcome.probe_targets.push(member);
             }
         }
+        if self.recovery_deadline.is_some() && self.can_skip_adoption() {
+            (self.recovery_deadline, self.grace_deadline) = (None, now);
+        }
         self.discount_own_silence(now);
         outcome.needs_renewal = (FAST_RENEWAL_SILENCE..ISOLATION_TIMEOUT)
             .contains(&(now - self.contact_time))
@@ -671,6 +725,8 @@ impl Leader {
             self.state.leader = Some(self.node_id);
             self.detect_minority(now, &mut outcome);
             outcome.searcher_probes = self.plan_searcher_probes(now);
+            let pinged_ids = self.indexer_silence.start_pings(now).into_iter();
+            outcome.ping_targets = pinged_ids.filter_map(|id| self.state.get_member(id).cloned()).collect();
             self.remove_silent_members(now, is_record_fresh);
             self.admit_changed_nodes(wall_time);
             let is_complete = now >= self.searcher_absence_deadline;
@@ -734,6 +790,14 @@ impl Leader {
 
     fn discount_own_silence(&mut self, now: MonotonicTime) {
         let gap = now - std::mem::replace(&mut self.tick_time, now);
+        // The removal of the last indexers does not end an isolation.
+        let lacks_indexers = self.list_trackers(Role::Indexer).next().is_none();
+        if gap >= ASSIGNMENT_LIFETIME
+            || !self.has_contact_with_all_indexers(now)
+            || lacks_indexers && now < self.searcher_absence_deadline
+        {
+            self.searcher_absence_deadline = now + ClusterState::SEARCHER_ABSENCE_TIMEOUT;
+        }
         if gap > STARVED_TICK_GAP {
             (self.contact_time, self.worker_contact_time) = (now, now);
             // Twice the gap lets the queued heartbeats be read and the next ones arrive.
@@ -776,7 +840,10 @@ impl Leader {
             || [Role::Indexer, Role::Searcher].into_iter().any(|role| {
                 let reporters = list_peers(role)
                     .filter(|tracker| tracker.unreachable_indexers.contains(&indexer.member.id));
-                2 * reporters.count() > list_peers(role).count().min(WITNESS_COUNT)
+                let peer_count = list_peers(role).count();
+                // A minority of the searchers may be isolated together with this leader.
+                2 * reporters.count() > peer_count.min(WITNESS_COUNT)
+                    && (role == Role::Indexer || 2 * peer_count > self.list_trackers(role).count())
             })
     }
 
@@ -806,7 +873,16 @@ impl Leader {
                 self.trackers.values().filter(|tracker| is_silent(tracker, 1)).collect();
             let is_mass_silence =
                 silent_trackers.len() >= MASS_SILENCE_RATIO.max(self.trackers.len() / MASS_SILENCE_RATIO);
+            let indexer_contact_time =
+                self.list_trackers(Role::Indexer).map(|tracker| tracker.heartbeat_time).max();
+            let is_silent_with_all_indexers = |tracker: &Tracker| {
+                indexer_contact_time.is_some_and(|time| {
+                    now - time > SUSPICION_TIMEOUT && tracker.heartbeat_time <= time + SHARED_FAULT_MARGIN
+                })
+            };
             let is_failed = |tracker: &&Tracker| match tracker.member.role {
+                // It may be serving on the indexers' side of a partition.
+                Role::Searcher if is_silent_with_all_indexers(tracker) => false,
                 Role::Indexer => {
                     is_record_fresh
                         && !self.is_in_election_grace(tracker, now)
@@ -997,6 +1073,11 @@ impl Leader {
 
     /// Returns whether the planned moves have changed.
     fn place_shards(&mut self, now: MonotonicTime, is_sample_due: bool, needs_shards: bool) -> bool {
+        if let Some((shard, _)) =
+            self.inherited_added_shard.take_if(|(_, indexer_ids)| indexer_ids.is_empty())
+        {
+            self.initial_shard_count = shard.0;
+        }
         self.state.first_added_shard = Some(ShardId(self.initial_shard_count));
         let owners = &mut self.state.shard_owners;
         if !owners.is_empty() && self.active_shard_count == Some(owners.len()) {

@@ -99,7 +99,10 @@ impl Coordinator {
     ) -> Self {
         let register_gauge = |name, help| environment.register_metric(name, help, Gauge::default());
         let metrics = Metrics {
-            is_leader: register_gauge("coordinator_is_leader", "1 on the leading coordinator"),
+            is_leader: register_gauge(
+                "coordinator_is_leader",
+                "1 on the leading coordinator while it can renew its record",
+            ),
             member_count: register_gauge("coordinator_members", "Members of the cluster; 0 on a standby"),
             desired_searcher_count: register_gauge(
                 "desired_searchers",

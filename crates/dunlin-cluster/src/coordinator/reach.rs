@@ -13,6 +13,8 @@ use crate::{Address, Member, Role};
 
 /// Allows for a renewal, a standby's poll, its probes and two attempts at the swap.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
+/// Allows for the probes and the swap of a standby that has lost the leader too, and so needs no renewal.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(1_200);
 /// Standbys probe a removed worker for this long.
 const REMOVAL_RETENTION: Duration = Duration::from_secs(600);
 
@@ -60,6 +62,10 @@ impl ReachMonitor {
 
     pub fn remove_candidate(&mut self, standby: &Address) {
         self.candidates.retain(|address| address != standby);
+    }
+
+    pub fn is_claim_expected(&self, now: MonotonicTime) -> bool {
+        self.is_handover_expected(now + (HANDOVER_TIMEOUT - CLAIM_TIMEOUT))
     }
 
     pub fn is_handover_expected(&self, now: MonotonicTime) -> bool {

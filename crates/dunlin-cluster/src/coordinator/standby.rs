@@ -48,6 +48,16 @@ async fn send_probe_request(
     result.ok()
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LeaderFailure {
+    /// It refuses connections.
+    Exited,
+    /// It may be cut off only briefly, and no request waits for it.
+    Silent,
+    /// A minority of the indexers is silent too, so requests wait for the next leader.
+    SilentWithIndexers,
+}
+
 /// Lasts from the end of one leadership to the start of the next.
 pub(super) struct Standby<'a> {
     environment: &'a Environment,
@@ -61,9 +71,13 @@ pub(super) struct Standby<'a> {
     link_failure_times: BTreeMap<Worker, MonotonicTime>,
     /// Since when the record has listed no indexer.
     empty_time: Option<MonotonicTime>,
-    /// Whether a claim has waited for a renewal since the leader last answered this node. If that claim failed, the
+    /// Whether this node has claimed the record of a silent leader since that last answered it. If that claim failed, the
     /// leader is running, and another wait would delay the comparison of their reach.
     has_awaited_renewal: bool,
+    /// Whether workers have probed the leader since it last answered this node.
+    has_probed_leader: bool,
+    /// The result of [`Self::probe_overdue_leader`] in the current attempt at an election, with the probed leader.
+    early_result: Option<(NodeId, Option<LeaderFailure>)>,
     /// The requests of the current attempt at an election, with their start times.
     indexer_probes: Vec<(NodeId, MonotonicTime, ProbeCall<'a>)>,
 }
@@ -79,6 +93,8 @@ impl<'a> Standby<'a> {
             link_failure_times: BTreeMap::new(),
             empty_time: None,
             has_awaited_renewal: false,
+            has_probed_leader: false,
+            early_result: None,
             indexer_probes: Vec::new(),
         }
     }
@@ -106,19 +122,51 @@ impl<'a> Standby<'a> {
         probes.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 
-    /// Whether the leader of `record` has stopped answering this node and at least half of the indexers that are asked,
-    /// and answers no witness. Unless it refuses connections, a true result waits until `renewal_time`, when its next
-    /// renewal is due.
-    pub async fn has_leader_failed(&mut self, record: &LeaderRecord, renewal_time: MonotonicTime) -> bool {
-        let (state, leader) = (self.membership.get_state(), &record.location.address);
+    /// Runs the first probes of [`Self::find_leader_failure`], so that they need not wait for a read of the record.
+    pub async fn probe_overdue_leader(&mut self) {
+        let (state, is_overdue) = (self.membership.get_state(), self.membership.is_heartbeat_overdue());
+        self.has_probed_leader &= is_overdue;
+        self.early_result = match state.leader.and_then(|id| state.get_member(id)) {
+            Some(leader)
+                if is_overdue && !self.has_probed_leader && leader.id != self.membership.get_node_id() =>
+            {
+                Some((leader.id, self.probe_leader(&leader.rpc_address).await))
+            }
+            _ => None,
+        };
+    }
+
+    /// Returns `Silent` only at `renewal_time`, when the next renewal of `record` is due.
+    pub async fn find_leader_failure(
+        &mut self,
+        record: &LeaderRecord,
+        renewal_time: MonotonicTime,
+    ) -> Option<LeaderFailure> {
         // The two sides of a partition would otherwise claim the record from each other.
-        if state.leader != Some(record.leader) || !self.membership.is_heartbeat_overdue() {
+        if self.membership.get_state().leader != Some(record.leader)
+            || !self.membership.is_heartbeat_overdue()
+        {
             self.has_awaited_renewal = false;
-            return false;
+            return None;
         }
         if self.has_awaited_renewal && self.environment.get_monotonic_time() < renewal_time {
-            return false;
+            return None;
         }
+        let failure = match self.early_result.take() {
+            Some((leader, failure)) if leader == record.leader => failure?,
+            _ => self.probe_leader(&record.location.address).await?,
+        };
+        self.has_awaited_renewal |= failure != LeaderFailure::Exited;
+        if failure == LeaderFailure::Silent {
+            self.environment.sleep_until(renewal_time).await;
+        }
+        self.membership.is_heartbeat_overdue().then_some(failure)
+    }
+
+    /// Returns a failure if at least half of the indexers that are asked cannot connect to `leader`, and no worker can.
+    async fn probe_leader(&mut self, leader: &Address) -> Option<LeaderFailure> {
+        self.has_probed_leader = true;
+        let state = self.membership.get_state();
         let (environment, client) = (self.environment, self.membership.get_rpc_client());
         let start_probe = |indexer: &Arc<Member>| {
             let (address, leader) = (indexer.rpc_address.clone(), leader.clone());
@@ -142,16 +190,17 @@ impl<'a> Standby<'a> {
             || indexer_results.contains(&Some(true))
             || searcher_results.contains(&Some(true))
         {
-            return false;
+            None
+        } else if own_result == Some(false) {
+            Some(LeaderFailure::Exited)
+        } else if (1..failure_count).contains(&(indexer_results.len() - failure_count)) {
+            Some(LeaderFailure::SilentWithIndexers)
+        } else {
+            Some(LeaderFailure::Silent)
         }
-        if own_result != Some(false) {
-            self.has_awaited_renewal = true;
-            environment.sleep_until(renewal_time).await;
-        }
-        self.membership.is_heartbeat_overdue()
     }
 
-    /// The indexers that have still not answered [`Self::has_leader_failed`], each with the time of the request.
+    /// The indexers that have still not answered [`Self::find_leader_failure`], each with the time of the request.
     pub fn take_silent_indexers(&mut self) -> Vec<(NodeId, MonotonicTime)> {
         (self.indexer_probes.drain(..))
             .filter_map(|(id, time, call)| call.now_or_never().flatten().is_none().then_some((id, time)))

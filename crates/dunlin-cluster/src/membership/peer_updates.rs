@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is partitioned once neither the leader nor a peer that reaches it has answered for this long.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(8);
 /// The leader replaces a failed owner in fewer polls than this.
-const MAX_UNREACHABLE_OWNER_POLL_COUNT: u32 = 5;
+const MAX_UNREACHABLE_OWNER_POLL_COUNT: u32 = 4;
 /// A leader is running if its record changed within this time before the last read.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -85,11 +85,14 @@ impl Link {
         });
     }
 
-    /// A random other member of each role.
+    /// A random other member of each role, except the unreachable indexers.
     fn choose_peers(&self, leader: &Address) -> Vec<Address> {
+        let unreachable_indexers = self.local.lock().unreachable_indexers.clone();
         let state = self.state.read();
         let choose_peer = |role| {
-            let addresses = state.list_members(role).map(|member| &member.rpc_address);
+            let members =
+                state.list_members(role).filter(|member| !unreachable_indexers.contains(&member.id));
+            let addresses = members.map(|member| &member.rpc_address);
             let peers: Vec<_> = addresses
                 .filter(|address| ![leader, self.client.get_local_address()].contains(address))
                 .collect();
@@ -100,9 +103,11 @@ impl Link {
     }
 
     pub(super) async fn fetch_peer_updates(self: Arc<Self>) {
+        let mut poll_time = self.environment.get_monotonic_time();
         loop {
-            self.environment.sleep(POLL_INTERVAL).await;
+            self.environment.sleep_until(poll_time + POLL_INTERVAL).await;
             let now = self.environment.get_monotonic_time();
+            poll_time = now;
             let is_silent = self.local.lock().is_leader_silent(now);
             let state = self.state.read().clone();
             let is_owner = |id: &_| state.shard_owners.contains(&Some(*id));

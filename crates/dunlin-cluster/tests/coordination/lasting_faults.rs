@@ -155,3 +155,22 @@ async fn node_that_loses_the_leader_and_an_owner_is_cut_off_only_while_the_leade
     cluster.advance_time(20.0).await;
     assert!(!searcher.membership.is_cut_off());
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_that_loses_the_leader_and_an_owner_is_cut_off_after_about_8_seconds() {
+    for phase_index in 0..8 {
+        let (cluster, mut nodes) = start_cluster().await;
+        nodes.coordinators.retain(TestNode::is_leader);
+        nodes.indexers.truncate(2);
+        nodes.searchers.truncate(1);
+        cluster.advance_time(10.0 + 0.37 * f64::from(phase_index)).await;
+        let searcher = &nodes.searchers[0];
+        cluster.network.block_link(searcher.server.get_address(), nodes.coordinators[0].server.get_address());
+        fail_link(&cluster, searcher, &nodes.indexers[0]).await;
+        cluster.advance_time(8.0).await;
+        for _ in 0..30 {
+            assert!(searcher.membership.is_cut_off(), "phase_index={phase_index}");
+            cluster.advance_time(1.0).await;
+        }
+    }
+}

@@ -1,8 +1,10 @@
 //! Which coordinator leads when links fail, and how soon failed indexers are replaced around an election.
 
+use std::time::Duration;
+
 use dunlin_cluster::Role;
-use dunlin_core::NodeId;
 use dunlin_core::codec::RecordFormat;
+use dunlin_core::{Epoch, NodeId, ShardId};
 use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{PutCondition, StoreBackend};
 
@@ -48,8 +50,14 @@ async fn record_elections(cluster: &TestCluster, coordinators: &[TestNode], seco
 
 /// Returns the seconds until `observer` sees no shard assigned to `id`.
 async fn measure_reassignment(cluster: &TestCluster, observer: &TestNode, id: NodeId) -> f64 {
+    let reassignment =
+        observer.membership.wait_until(|state| state.list_assigned_shards(id).next().is_none());
+    measure_seconds(cluster, reassignment).await
+}
+
+async fn measure_seconds(cluster: &TestCluster, action: impl Future) -> f64 {
     let start_time = cluster.environment.get_monotonic_time();
-    observer.membership.wait_until(|state| state.list_assigned_shards(id).next().is_none()).await;
+    action.await;
     (cluster.environment.get_monotonic_time() - start_time).as_secs_f64()
 }
 
@@ -274,4 +282,126 @@ async fn searchers_that_lose_every_indexer_together_with_the_leader_are_cut_off(
     cluster.network.restore_links();
     cluster.advance_time(20.0).await;
     assert!(!searchers.iter().any(|node| node.membership.is_cut_off()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_tier_stays_incomplete_for_30_seconds_after_the_isolation_or_pause_of_the_leader() {
+    // `None` pauses every node.
+    for companion_count in [None, Some(0), Some(1), Some(4)] {
+        let (cluster, Nodes { coordinators, indexers, mut searchers }) = start_ordered_cluster(1).await;
+        searchers.pop();
+        cluster.advance_time(4.0).await;
+        if let Some(companion_count) = companion_count {
+            let leader_side = Vec::from_iter(coordinators.iter().chain(&searchers[..companion_count]));
+            partition_nodes(&cluster, &leader_side, indexers.iter().chain(&searchers[companion_count..]));
+            cluster.advance_time(60.0).await;
+            cluster.network.restore_links();
+        } else {
+            tokio::time::advance(Duration::from_secs(60)).await;
+        }
+        let completion = coordinators[0].membership.wait_until(|state| state.is_search_tier_complete);
+        let seconds = measure_seconds(&cluster, completion).await;
+        assert!((29.0..36.0).contains(&seconds), "companion_count={companion_count:?}: {seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searchers_that_are_isolated_with_the_only_coordinator_are_cut_off_and_no_member_is_removed() {
+    for (searcher_count, isolated_count) in [(2, 1), (6, 1), (6, 3)] {
+        let (cluster, Nodes { coordinators, indexers, mut searchers }) = start_ordered_cluster(1).await;
+        searchers.truncate(searcher_count);
+        cluster.advance_time(10.0).await;
+        let (isolated_searchers, other_searchers) = searchers.split_at(isolated_count);
+        let other_side = || indexers.iter().chain(other_searchers);
+        let action = async {
+            partition_nodes(
+                &cluster,
+                &Vec::from_iter(coordinators.iter().chain(isolated_searchers)),
+                other_side(),
+            );
+            for seconds in [12.0, 100.0] {
+                cluster.advance_time(seconds).await;
+                assert!(isolated_searchers.iter().all(|node| node.membership.is_cut_off()));
+                assert!(!other_side().any(|node| node.membership.is_cut_off()));
+            }
+            cluster.network.restore_links();
+            cluster.advance_time(15.0).await;
+            assert!(!searchers.iter().any(|node| node.membership.is_cut_off()));
+        };
+        Nodes::assert_layout_is_stable(&indexers, &searchers, action).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searchers_that_exit_with_every_indexer_are_removed_once_an_indexer_runs() {
+    let (mut cluster, mut nodes) = start_ordered_cluster(1).await;
+    nodes.indexers.clear();
+    nodes.searchers.truncate(1);
+    cluster.advance_time(20.0).await;
+    let indexers = cluster.start_nodes(Role::Indexer, 1).await;
+    cluster.advance_time(5.0).await;
+    let searcher = &nodes.searchers[0];
+    assert_eq!((searcher.count_shards(&indexers), searcher.get_layout().1), (vec![24], vec![searcher.id]));
+    assert!(!searcher.membership.is_cut_off());
+}
+
+#[tokio::test(start_paused = true)]
+async fn indexer_on_the_machine_of_the_leader_is_replaced_within_the_budget_of_a_failover() {
+    for is_paused in [false, true] {
+        let mut durations = Vec::new();
+        for phase_index in 0..20 {
+            let (cluster, Nodes { mut coordinators, indexers, searchers }) = start_ordered_cluster(2).await;
+            cluster.advance_time(0.37 * f64::from(phase_index)).await;
+            let other_side = coordinators[1..].iter().chain(&indexers[1..]).chain(&searchers);
+            partition_nodes(&cluster, &[&coordinators[0], &indexers[0]], other_side);
+            coordinators[0].coordinator.take_if(|_| is_paused);
+            durations.push(measure_reassignment(&cluster, &searchers[0], indexers[0].id).await);
+            assert!(!indexers[0].membership.has_leader_contact() || is_paused);
+            assert!(record_elections(&cluster, &coordinators, 20).await.is_empty());
+            assert_eq!(searchers[0].count_shards(&indexers), [0, 12, 12]);
+            assert_eq!(indexers[0].count_shards(&indexers), [8, 8, 8]);
+        }
+        durations.sort_by(f64::total_cmp);
+        // A takeover needs 2.3 s more. One store request in 100 stalls for 1 s.
+        assert!(durations[10] < 1.25 && durations[17] < 1.5, "is_paused={is_paused}: {durations:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_of_a_busy_indexer_with_late_heartbeats_is_detected_in_time_if_its_peers_have_capacity() {
+    for busy_count in [1, 3] {
+        let (cluster, nodes) = start_ordered_cluster(1).await;
+        let victim = &nodes.indexers[0];
+        nodes.indexers[..busy_count].iter().for_each(|node| node.load.lock().queue_pressure = 0.9);
+        let delay_heartbeats = async {
+            for _ in 0..30 {
+                cluster.network.isolate_address(victim.server.get_address());
+                cluster.advance_time(0.75).await;
+                cluster.network.restore_links();
+                cluster.advance_time(0.5).await;
+            }
+        };
+        Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, delay_heartbeats).await;
+        cluster.network.isolate_address(victim.server.get_address());
+        let seconds = measure_reassignment(&cluster, &nodes.searchers[0], victim.id).await;
+        assert_eq!(seconds < 1.3, busy_count == 1, "busy_count={busy_count}: {seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_shard_stays_new_across_an_election_only_if_every_indexer_reports_its_epochs() {
+    for has_owner_exited in [false, true] {
+        let (mut cluster, mut nodes) = start_cluster().await;
+        nodes.indexers.push(cluster.start_node(Role::Indexer).await);
+        cluster.advance_time(4.0).await;
+        let is_new = |shard| nodes.searchers[0].membership.get_state().is_new_shard(ShardId(shard));
+        assert!(is_new(30) && is_new(31));
+        nodes.indexers[3].load.lock().shard_epochs = vec![(ShardId(30), Epoch(1))];
+        nodes.indexers.truncate(4 - usize::from(has_owner_exited));
+        for _ in 0..2 {
+            nodes.coordinators.retain(|node| !node.is_leader());
+            cluster.advance_time(8.0).await;
+            assert_eq!([0, 30, 31].map(is_new), [false, false, !has_owner_exited]);
+        }
+    }
 }

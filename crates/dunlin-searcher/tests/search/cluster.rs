@@ -213,6 +213,7 @@ impl TestCluster {
             members,
             assignment: Arc::new(self.assignment.clone()),
             shard_owners: vec![Some(owner); 4],
+            is_search_tier_complete: true,
             ..ClusterState::default()
         };
         self.nodes.iter().for_each(|node| node.membership.replace_state(state.clone()));

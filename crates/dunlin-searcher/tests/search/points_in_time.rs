@@ -231,8 +231,19 @@ async fn is_unavailable_while_its_holders_may_rejoin_and_stays_lost_afterwards()
     cluster.publish_state(NodeId(0));
     assert_eq!(search_for_error_kind(&cluster, &ids[0]).await, Some(ErrorKind::Unavailable));
     assert_eq!(cluster.client.close_point_in_time(&ids[1]).await.unwrap_err().kind, ErrorKind::Unavailable);
-    cluster.sleep_millis(30_000).await;
-    assert_eq!(search_for_error_kind(&cluster, &ids[0]).await, Some(ErrorKind::NotFound));
+    for (is_search_tier_complete, millis, expected) in [
+        (true, 0, ErrorKind::Unavailable),
+        (false, 30_000, ErrorKind::Unavailable),
+        (true, 0, ErrorKind::NotFound),
+    ] {
+        for node in &cluster.nodes {
+            let mut state = (*node.membership.get_state()).clone();
+            state.is_search_tier_complete = is_search_tier_complete;
+            node.membership.replace_state(state);
+        }
+        cluster.sleep_millis(millis).await;
+        assert_eq!(search_for_error_kind(&cluster, &ids[0]).await, Some(expected));
+    }
     cluster.nodes.extend(holders);
     cluster.publish_state(NodeId(0));
     cluster.sleep_millis(100).await;

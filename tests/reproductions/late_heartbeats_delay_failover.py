@@ -1,0 +1,10 @@
+"""When an indexer pauses, requests wait at most 4 s, also if its heartbeats have been late.
+
+Trigger: one of three indexers is paused for 0.7 s, runs for 0.6 s, and then gets a lasting SIGSTOP.
+Control: only the lasting SIGSTOP.
+"""
+
+from heartbeat_support import check_failover
+from script_support import run_reproduction
+
+run_reproduction(lambda is_control: check_failover(0 if is_control else 1))
