@@ -9,7 +9,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use dunlin_core::{Result, ShardId, format_error};
+use dunlin_core::{Error, Result, ShardId, format_error};
 use dunlin_log::LogPosition;
 use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{ETag, ReadOptions, Store, SwapOutcome};
@@ -125,13 +125,31 @@ pub(crate) async fn read_newer_copy(store: &Store, head: &Head) -> Result<Option
     }
 }
 
+pub(crate) fn create_older_head_error(copy: &Head) -> Error {
+    format_error!(
+        Corrupt,
+        "{} is older than {}; overwrite it with that copy, or give up the copy's writes by deleting every object under {}",
+        layout::format_head_key(copy.shard),
+        layout::format_head_copy_key(copy.shard, copy.swap_count),
+        layout::format_head_copy_prefix(copy.shard)
+    )
+}
+
 /// Replaces the head, if it still is `head` with `etag`, by a newer copy. Returns whether there is such a copy.
+/// If that copy cannot descend from `head`, it only raises the head's swap count. Fails if that cannot be decided.
 pub(crate) async fn repair_head(node: &Node, head: &Head, etag: Option<&ETag>) -> Result<bool> {
     let Some(etag) = etag else { return Ok(false) };
     let Some(mut copy) = read_newer_copy(&node.store, head).await? else { return Ok(false) };
+    let served_epoch = node.membership.get_state().shard_epochs.get(&head.shard).copied();
+    // Releases up to 0.3.0 ignore the copies, so one may have continued a restored backup.
+    if head.pre_upgrade_epoch > copy.pre_upgrade_epoch {
+        copy = Head { swap_count: copy.swap_count, ..head.clone() };
+    } else if head.pre_upgrade_epoch == head.epoch && served_epoch <= Some(copy.pre_upgrade_epoch) {
+        return Err(create_older_head_error(&copy));
+    }
     copy.swap_count += SKIPPED_SWAP_COUNT;
     if let SwapOutcome::Swapped(_) = node.swap_head(head.shard, Some(etag), copy.encode()?).await {
-        tracing::warn!(shard = %head.shard, "replaced an older version of a head by its newest copy");
+        tracing::warn!(shard = %head.shard, "repaired a head whose swap count was below its newest copy's");
     }
     Ok(true)
 }

@@ -354,3 +354,36 @@ async fn log_is_kept_until_the_head_is_copied() {
     cluster.restart_all_nodes().await;
     cluster.assert_lines(&index, 3).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_replaces_a_head_of_an_earlier_release_only_if_the_cluster_has_served_it() {
+    // Empty and released, with a swap count of 1.
+    let encode_old_head = |epoch: u8| {
+        let format = dunlin_core::codec::RecordFormat { name: "shard head", magic: *b"DLHD", version: 2 };
+        bytes::Bytes::from(format.encode_record(&[1, 1, 1, epoch, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0]).unwrap())
+    };
+    for (epoch, is_served, expected_line_count) in [(6, false, Some(0)), (5, false, None), (5, true, Some(3))]
+    {
+        let (cluster, index) = (Cluster::start(12, 1, create_short_config()).await, create_index(1, 1));
+        let key = layout::format_head_key(ShardId(1));
+        cluster.get_node(0).indexer.drain().await;
+        cluster.store.delete_objects(&cluster.list_keys("meta/head-copies/")).await.unwrap();
+        cluster.store.put_object(&key, vec![encode_old_head(5)]).await.unwrap();
+        let owner = cluster.restart_all_nodes().await;
+        cluster.write_documents(&index, &create_lines(0..3)).await;
+        cluster.get_node(owner).indexer.drain().await;
+        cluster.store.put_object(&key, vec![encode_old_head(epoch)]).await.unwrap();
+        cluster.change_state(|state| {
+            state.shard_epochs.extend(is_served.then_some((ShardId(1), dunlin_core::Epoch(6))))
+        });
+        cluster.assign_all_shards(cluster.start_node().await);
+        cluster.sleep_seconds(30.0).await;
+        let Some(line_count) = expected_line_count else {
+            assert_eq!(cluster.store.get_object(&key).await.unwrap().unwrap().bytes, encode_old_head(epoch));
+            continue;
+        };
+        cluster.write_documents(&index, &create_lines(line_count..line_count + 1)).await;
+        cluster.restart_all_nodes().await;
+        cluster.assert_lines(&index, line_count + 1).await;
+    }
+}
