@@ -28,3 +28,5 @@ Independent models' tests of fc6d7ea left these suspicions untried. Each run bel
 - A searcher that misses an announcement among 1,500 members.
 - Large messages on slow links, and faults with TLS.
 - Streamed responses, retention, damaged objects and added indexers in the recorded workload.
+- From the code: while some searcher is lost at least every 30 s, a lost or expired scroll gets 503 and never 404. No record says which searchers have held it.
+- Seen twice, and not traced: a scroll request got no response for 45 s from a node that was cut off from one indexer and not ready.
