@@ -1,9 +1,10 @@
-# A word of over 255 characters was split at other offsets than in Lucene
+# A word of over 255 characters is split at other offsets than in Lucene (open)
 
 - **Found by** an independent model's test of queries.
 - **Symptom.** 255 letters followed by `.request17` were not found by `request17`, since the token was `.request17`.
 - **Cause.** The analyzer cut a word after every 255th character. Lucene scans a window of 255 UTF-16 code units, and restarts after each token.
-- **Fix.** The analyzer does the same. Segments store tokens, so they have format version 5. An older column is checked on its first read, and tokenized again if it has such a word.
-- **Check.** 2,750 random long words from 11 alphabets get OpenSearch 3.5's offsets. A twelfth, of Hebrew letters with both kinds of quote, differs in short words too.
-- **Cost.** In older segments, a searcher's first search for a token reads the searched columns of every row group in its time range, and merges regroup instead of copying ([details](../docs/segment-format.md#version-4)). Neither was measured.
-- **Test.** `crates/dunlin-segment/tests/segment/long_words.rs`, with a stored segment of version 4, and `splits_long_words_as_lucene_does`.
+- **Failed attempt** (3a4096f). The analyzer did the same, and 2,750 random long words from 11 alphabets got OpenSearch 3.5's offsets. A twelfth, of Hebrew letters with both kinds of quote, differs in short words too.
+  But segments store tokens, and an older footer does not show whether a column has such a word. So no older token filter could be trusted.
+  An independent model's test measured the result on 1.5 M lines that 0.3.0 stored: a cold search for one id fetched 69 MB instead of 1.7 MB.
+- **Undone**, since that would affect every new searcher until all older segments expire, which is worse than the bug. Trusting the older filters would make results depend on merges.
+- **Test.** `tests/reproductions/names_and_long_words_differ.py`, an expected failure.

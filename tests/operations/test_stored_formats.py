@@ -24,8 +24,6 @@ RELEASED_FIXTURE_HASHES = {
     "bucket-v3.zip": "8d16ecd74c8a483e781bca96dd4a48604c84513c66bd30a56f356e38ef62dfce",
     "bucket-v4.zip": "03e434561eb5d0ae7b2e2e356bc5a7683fa6697ffd5c385f271fd2de4bb85e1d",
     "segment-v4.bin": "6f3b67975106ba6131995a0fe1cc12a6f47750345d5aa9e93870f95b115546b4",
-    "segment-v4-long-words.bin": "48ba9186aa407f7a9cbcc48abd99ca5baa21702e1f9343faaa1cd2d5ef49e61e",
-    "segment-v5.bin": "0e95b5419d48037e6652caf8770add8715ddad17828cd7da00433ca7e14605a3",
     "bucket-v5.zip": "62039b7cb9e9aea3b6bafea66e5d2e1429a214630d93c9218b2a37381537cfb5",
 }
 

@@ -4,6 +4,8 @@ Triggers: `.keyword` below a declared field, and punctuation at the split of a w
 The control avoids each.
 """
 
+# Expected failure: always
+
 from collections.abc import Iterator
 from typing import Any
 

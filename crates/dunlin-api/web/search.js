@@ -15,12 +15,6 @@ const MAX_PAGE_SIZE = 2000;
 const KEEP_ALIVE = "10m";
 export const LEVEL_FIELDS = ["level", "log.level", "severity_text", "severity"];
 
-/**
- * By index expression, the fields that are text in one index and have another type, without a `.keyword`, in another.
- * @type {Map<string, Set<string>>}
- */
-const partlyTextFields = new Map();
-
 /** @param {string} text Such as `15m`. */
 function parseDuration(text) {
   return Number.parseInt(text, 10) * UNIT_MS[text.replace(/^\d+/, "")];
@@ -94,26 +88,13 @@ export function createHistogramRequest(state, levelFields) {
   return { interval, intervalMs: parseDuration(interval), aggregation };
 }
 
-/**
- * @param {string} index
- * @param {string} field
- * @param {string} value
- */
-function createValueFilter(index, field, value) {
-  const name = field.replace(/\.keyword$/, "");
-  if (!partlyTextFields.get(index)?.has(name)) return { match_phrase: { [field]: value } };
-  const filter = { match: { [name]: { query: value, operator: "and", lenient: true } } };
-  const typedFilter = { bool: { filter, must_not: { exists: { field: `${name}.keyword` } } } };
-  return { bool: { should: [{ match_phrase: { [`${name}.keyword`]: value } }, typedFilter] } };
-}
-
 /** @param {State} state */
 export function createQuery(state) {
   /** @param {boolean} isExcluded */
   const listClauses = (isExcluded) =>
     state.filters
       .filter((filter) => filter.isExcluded === isExcluded)
-      .map(({ field, value }) => createValueFilter(state.index, field, value));
+      .map(({ field, value }) => ({ match_phrase: { [field]: value } }));
   const range = { range: { "@timestamp": { gte: createBound(state.from), lt: createBound(state.to) } } };
   const options = { query: state.query, default_operator: "AND", match_fragments: true };
   const text = state.query.trim() ? [{ query_string: options }] : [];
@@ -225,15 +206,7 @@ export async function fetchFields(index, signal) {
   /** @param {string} name */
   const isAggregatable = (name) =>
     name !== "@timestamp" && Object.values(fields[name]).every((type) => type.aggregatable);
-  const conflictingNames = Object.keys(fields).filter(
-    (name) => fields[`${name}.keyword`] && Object.keys(fields[name]).length > 1,
-  );
-  partlyTextFields.set(index, new Set(conflictingNames));
   // `name.keyword` sorts after `name`, so it replaces that entry.
   const names = Object.keys(fields).sort();
-  const aggregatedNames = new Map(
-    names.map((name) => [name.replace(/\.keyword$/, ""), isAggregatable(name) ? name : ""]),
-  );
-  for (const name of conflictingNames) aggregatedNames.set(name, name);
-  return aggregatedNames;
+  return new Map(names.map((name) => [name.replace(/\.keyword$/, ""), isAggregatable(name) ? name : ""]));
 }

@@ -14,10 +14,8 @@ use icu_properties::{CodePointMapData, CodePointSetData};
 use unicode_segmentation::UnicodeSegmentation;
 use wide::u8x16;
 
-/// In UTF-16 code units. A longer word is split.
+/// A longer word is split.
 pub const MAX_TOKEN_CHARACTERS: usize = 255;
-/// The token before a split leaves out a surrogate pair that does not fit, and then a final joiner.
-pub(crate) const MIN_SPLIT_TOKEN_BYTES: usize = MAX_TOKEN_CHARACTERS - 2;
 
 const ESCAPE: u8 = 0x1b;
 /// The ASCII punctuation that a token can contain.
@@ -33,10 +31,19 @@ pub fn tokenize(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
 
 /// As [`tokenize`], but a word of over 255 characters is one token.
 pub fn tokenize_unsplit(text: &str, mut visit: impl FnMut(&str, Range<usize>)) {
-    let mut buffer = String::new();
-    visit_word_spans(text.as_bytes(), |span, _| {
-        visit(convert_to_lowercase(&text.as_bytes()[span.clone()], &mut buffer), span)
+    let (mut spans, mut may_continue) = (Vec::<Range<usize>>::new(), false);
+    visit_token_spans(text.as_bytes(), |span, _| {
+        let is_full = text[span.clone()].chars().count() == MAX_TOKEN_CHARACTERS;
+        match spans.last_mut() {
+            Some(last) if may_continue && last.end == span.start => last.end = span.end,
+            _ => spans.push(span),
+        }
+        may_continue = is_full;
     });
+    let mut buffer = String::new();
+    for span in spans {
+        visit(convert_to_lowercase(&text.as_bytes()[span.clone()], &mut buffer), span)
+    }
 }
 
 /// Appends `text` lowercased as the analyzer does it, for prefix and wildcard patterns.
@@ -87,22 +94,9 @@ pub(crate) fn has_digit(bytes: &[u8]) -> bool {
     bytes.iter().any(u8::is_ascii_digit)
 }
 
-/// Calls `visit(byte range, whether it has an ASCII digit)` for each token. Returns whether a word was split.
+/// Calls `visit(byte range, whether it has an ASCII digit)` for each token.
 #[inline]
-pub(crate) fn visit_token_spans(text: &[u8], mut visit: impl FnMut(Range<usize>, bool)) -> bool {
-    let mut has_split_word = false;
-    visit_word_spans(text, |span, has_digit| {
-        if span.len() <= MAX_TOKEN_CHARACTERS {
-            visit(span, has_digit)
-        } else {
-            has_split_word |= split_long_word(convert_to_str(&text[span.clone()]), span.start, &mut visit)
-        }
-    });
-    has_split_word
-}
-
-#[inline]
-fn visit_word_spans(text: &[u8], mut visit: impl FnMut(Range<usize>, bool)) {
+pub(crate) fn visit_token_spans(text: &[u8], mut visit: impl FnMut(Range<usize>, bool)) {
     if has_escape(text) {
         visit_spans_between_escapes(convert_to_str(text), &mut visit)
     } else if text.is_ascii() {
@@ -223,7 +217,7 @@ fn visit_long_ascii_word(text: &[u8], start: usize, visit: &mut dyn FnMut(Range<
         end += 1;
     }
     if text[start..end].iter().any(u8::is_ascii_alphanumeric) {
-        visit(start..end, has_digit(&text[start..end]));
+        visit_word(convert_to_str(&text[start..end]), start, visit);
     }
     end
 }
@@ -261,49 +255,18 @@ fn visit_unicode_spans(text: &str, offset: usize, visit: &mut dyn FnMut(Range<us
             }
         }
         if is_token(&text[start..end]) {
-            visit(offset + start..offset + end, has_digit(&text.as_bytes()[start..end]));
+            visit_word(&text[start..end], offset + start, visit);
         }
     }
 }
 
-/// The byte length of as many of `characters` as a token can hold.
-fn measure_token_window(characters: impl Iterator<Item = char>) -> usize {
-    let mut unit_count = 0;
-    let fits_window = |character: &char| {
-        unit_count += character.len_utf16();
-        unit_count <= MAX_TOKEN_CHARACTERS
-    };
-    characters.take_while(fits_window).map(char::len_utf8).sum()
-}
-
-/// As Lucene's scanner, takes the token at the start of a window of `MAX_TOKEN_CHARACTERS`, and starts the next window
-/// after it. A joiner at either edge of a window is therefore in no token. Returns whether `word` exceeds one window.
-#[cold]
-fn split_long_word(word: &str, offset: usize, visit: &mut dyn FnMut(Range<usize>, bool)) -> bool {
-    let mut start = 0;
-    while start < word.len() {
-        let window = &word[start..start + measure_token_window(word[start..].chars())];
-        let mut first_token = None;
-        visit_mixed_spans(window, &mut |span, has_digit| _ = first_token.get_or_insert((span, has_digit)));
-        start = match first_token {
-            Some((span, _)) if span.start > 0 => start + span.start,
-            Some((span, has_digit)) => {
-                visit(offset + start..offset + start + span.end, has_digit);
-                start + span.end
-            }
-            // Lucene skips one character at a time, until a window ends with a letter or a digit.
-            None => {
-                let end = start + window.len();
-                let is_token_character = |character: char| is_token(character.encode_utf8(&mut [0; 4]));
-                let Some((distance, character)) = word[end..].match_indices(is_token_character).next() else {
-                    break;
-                };
-                let next_end = end + distance + character.len();
-                next_end - measure_token_window(word[..next_end].chars().rev())
-            }
-        };
+fn visit_word(mut word: &str, mut offset: usize, visit: &mut dyn FnMut(Range<usize>, bool)) {
+    while !word.is_empty() {
+        let length = word.char_indices().nth(MAX_TOKEN_CHARACTERS).map_or(word.len(), |(index, _)| index);
+        visit(offset..offset + length, has_digit(&word.as_bytes()[..length]));
+        word = &word[length..];
+        offset += length;
     }
-    measure_token_window(word.chars()) < word.len()
 }
 
 /// The name that Lucene's standard tokenizer gives to the type of `token`.

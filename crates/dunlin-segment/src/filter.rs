@@ -121,20 +121,17 @@ pub struct FilterProbe {
     pub(crate) is_client_id: bool,
     /// The tokens are those of a fragment, so a value with a split word may match without having them.
     pub(crate) has_fragment: bool,
-    /// The keys are those of a whole value without a split word, so every format version's filter has them.
-    pub(crate) is_unsplit_value: bool,
 }
 
 impl FilterProbe {
     /// Each hash may cost a request, and two are selective enough.
     const MAX_HASH_COUNT: usize = 2;
 
-    /// For rows that have a string, in any field, equal to `text`.
+    /// For rows that have a string, in any field, equal to `text` or with every token of `text`.
     pub fn from_text(text: &str) -> Self {
         let mut tokens = Vec::new();
         crate::tokenize(text, |token, _| tokens.push(token.to_owned()));
-        let probe = Self::from_tokens(tokens.iter().map(|token| (token.as_str(), false)));
-        Self { is_unsplit_value: text.len() <= crate::MAX_TOKEN_CHARACTERS, ..probe }
+        Self::from_tokens(tokens.iter().map(|token| (token.as_str(), false)))
     }
 
     /// For rows that have every one of `tokens`, which are analyzer output, in strings of any field.
@@ -152,7 +149,7 @@ impl FilterProbe {
             })
         };
         let keys = tokens.into_iter().filter_map(create_key).take(Self::MAX_HASH_COUNT).collect();
-        Self { keys, is_client_id: false, has_fragment, is_unsplit_value: false }
+        Self { keys, is_client_id: false, has_fragment }
     }
 
     /// For rows with this client id.
@@ -161,7 +158,6 @@ impl FilterProbe {
             keys: vec![ProbeKey { hash: hash_client_id(client_id), fragment: None, is_part: false }],
             is_client_id: true,
             has_fragment: false,
-            is_unsplit_value: true,
         }
     }
 

@@ -15,7 +15,7 @@ use crate::filter::MAX_PARTITION_COUNT;
 use crate::section::{VarintReader, report_malformed, write_varint};
 
 const MAGIC: [u8; 4] = *b"DLSG";
-const FORMAT_VERSION: u16 = 5;
+const FORMAT_VERSION: u16 = 4;
 /// A flag in a column's type code.
 const HAS_ONLY_DATES: u32 = 8;
 /// A path omits the prefix that it shares with the preceding path, but stores at least one byte in this many. The
@@ -116,8 +116,6 @@ pub(crate) struct Footer {
     pub part_sketches: Vec<(usize, OnceLock<PartSketch>)>,
     /// Format version 1 tokenized escape sequences as text, in templates and in the identifier filter.
     pub may_have_stale_tokens: bool,
-    /// `StringColumn::has_stale_splits` for each of `column_locations`, set by its first read. Empty from format version 5.
-    pub stale_split_flags: Vec<OnceLock<bool>>,
 }
 
 impl SectionLocation {
@@ -163,7 +161,6 @@ impl Footer {
             + size_of_val(&self.columns[..])
             + size_of_val(&self.groups[..])
             + size_of_val(&self.column_locations[..])
-            + size_of_val(&self.stale_split_flags[..])
             + self.part_sketches.iter().map(estimate_sketch_size).sum::<usize>()
     }
 
@@ -298,9 +295,6 @@ impl Footer {
         footer.column_locations.reserve_exact(read_count(reader)?);
         for _ in 0..group_count {
             footer.decode_group(reader, version)?;
-        }
-        if version < 5 {
-            footer.stale_split_flags = vec![OnceLock::new(); footer.column_locations.len()];
         }
         if summary.filter_chunk_count > 0 {
             // The sketches of version 3, which end the body, do not show split words. They are computed again.

@@ -236,14 +236,8 @@ impl SegmentReader {
                 let group = self.get_group(index as usize, source);
                 columns.iter().any(|&column| group.may_have_split_fragments(column))
             };
-            let may_lack_token = |index: u32| {
-                let group = self.get_group(index as usize, source);
-                group.may_have_stale_tokens()
-                    && columns.iter().any(|&column| group.may_have_stale_splits(column))
-            };
             candidates.retain(|index| {
                 find_group_block(index).is_some_and(|block| may_contain(block, key.hash))
-                    || !probe.is_unsplit_value && may_lack_token(index)
                     || probe.has_fragment && !self.footer.lacks_split_fragments && may_be_split(index)
                     || key.fragment.as_ref().is_some_and(|fragment| may_be_inside_token(index, fragment))
             });

@@ -8,9 +8,7 @@ use std::hash::Hash;
 
 use dunlin_core::{Error, Mapping, Result, ValueOptions, format_error, matches_wildcard};
 
-use super::Compiler;
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
-use super::node::{BoolNode, Node};
 use super::pattern::split_boost;
 use super::predicate::{compile_predicate, list_equal_values, resembles_date, resolve_template_bounds};
 use super::tokenless::{format_field_key, resolve_clauses};
@@ -271,20 +269,6 @@ fn resolve_all_clauses(
         }
         Query::Clauses(_) => *query = resolve_clauses(std::mem::take(query), resolver, stringless_fields),
         Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } | Query::Field(_) => {}
-    }
-}
-
-impl Compiler<'_> {
-    /// A deletion is first compiled with `adds_missing_keywords`, since a negated clause on a missing `.keyword` matches
-    /// every row. This limits that `root` to the rows that also match `query` as a search reads it.
-    pub(super) fn restrict_to_existing_keywords(&mut self, root: Node, query: &Query) -> Result<Node> {
-        if !(self.resolver.adds_missing_keywords && self.resolver.has_missing_keyword) {
-            return Ok(root);
-        }
-        (self.resolver.adds_missing_keywords, self.leaf_count) = (false, 0);
-        let filter = vec![root, self.compile_query(query)?];
-        self.resolver.adds_missing_keywords = true;
-        Ok(BoolNode { filter, ..BoolNode::default() }.simplify())
     }
 }
 

@@ -135,15 +135,11 @@ pub(crate) struct FieldResolver<'a> {
     mapping: &'a Mapping,
     /// Receives every declaration that was used, for the cache key.
     pub hasher: Xxh3Default,
-    /// Gives a `.keyword` to the typed paths that have none, as release 0.3.0 did.
-    pub adds_missing_keywords: bool,
-    /// A resolved name was the `.keyword` of such a path.
-    pub has_missing_keyword: bool,
 }
 
 impl<'a> FieldResolver<'a> {
     pub fn new(mapping: &'a Mapping) -> Self {
-        Self { mapping, hasher: Xxh3Default::new(), adds_missing_keywords: false, has_missing_keyword: false }
+        Self { mapping, hasher: Xxh3Default::new() }
     }
 
     pub fn get_mapping(&self) -> &'a Mapping {
@@ -270,25 +266,8 @@ impl<'a> FieldResolver<'a> {
         };
         let keyword = name
             .strip_suffix(KEYWORD_SUFFIX)
-            .filter(|path| multi_field.is_none() && self.resolve_implicit_keyword(path))
             .map(|path| (Source::Columns(path.to_owned()), FieldClass::Typed(KEYWORD)));
         Ok(multi_field.or(keyword).into_iter().chain([part]).collect())
-    }
-
-    /// Whether `path` has a `.keyword` that the mapping does not declare. Text keeps it, since only it finds a value
-    /// without a word.
-    fn resolve_implicit_keyword(&mut self, path: &str) -> bool {
-        let (mapping, is_text) = (self.mapping, |field: &FieldMapping| field.field_type == FieldType::Text);
-        let has_keyword = mapping.find_field(path).is_none_or(is_text)
-            || match mapping.fields.contains_key(path) {
-                true => mapping.needs_tokens(path),
-                false => mapping
-                    .find_template(path)
-                    .is_some_and(|template| template.multi_fields.values().any(is_text)),
-            };
-        has_keyword.hash(&mut self.hasher);
-        self.has_missing_keyword |= !has_keyword;
-        has_keyword || self.adds_missing_keywords
     }
 
     pub fn resolve_values(&mut self, name: &str, usage: Usage) -> Result<ValueField> {

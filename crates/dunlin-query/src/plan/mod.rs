@@ -180,7 +180,6 @@ impl SearchPlan {
         };
         let mut request = request.clone();
         if request.is_deletion {
-            compiler.resolver.adds_missing_keywords = true;
             request.query = request.create_deletion_query(&mut compiler.resolver)?;
         }
         let time_range =
@@ -199,12 +198,11 @@ impl SearchPlan {
             let usage = InspectedPath { needs_dates: request.is_deletion, ..InspectedPath::default() };
             compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, usage)));
         }
-        let root = compiler.compile_query(&request.query)?;
+        let mut root = compiler.compile_query(&request.query)?;
         if request.kind == RequestKind::InspectTemplates {
             inspected_mapping.clone_from(mapping);
             inspected_mapping.hash(&mut compiler.resolver.hasher);
         }
-        let mut root = compiler.restrict_to_existing_keywords(root, &request.query)?;
         if request.is_deletion && !(request.scalar_paths.is_empty() && request.keyword_paths.is_empty()) {
             // Other rows decide these lists, which widen a negated clause. A deleted row must also match without them.
             (compiler.scalar_paths, compiler.keyword_paths, compiler.leaf_count) = (&[], &[], 0);

@@ -28,20 +28,6 @@ fn splits_as_the_standard_analyzer() {
 }
 
 #[test]
-fn splits_long_words_as_lucene_does() {
-    for (repeated, count, suffix, expected_lengths) in [
-        ("a", 254, ".bc", &[254, 2][..]),
-        ("a", 255, ".bc", &[255, 2]),
-        ("a", 255, "__", &[255]),
-        ("_", 100_000, "ab", &[255, 1]),
-        ("\u{1d41a}", 128, "", &[127, 1]),
-    ] {
-        let tokens = list_tokens(&(repeated.repeat(count) + suffix));
-        assert_eq!(Vec::from_iter(tokens.iter().map(|token| token.chars().count())), expected_lengths);
-    }
-}
-
-#[test]
 fn fast_paths_agree_with_unicode_path() {
     let mut rng = fastrand::Rng::with_seed(4);
     let alphabets = [
@@ -57,7 +43,7 @@ fn fast_paths_agree_with_unicode_path() {
     for alphabet in alphabets.iter().cycle().take(12_000) {
         let text: String = (0..rng.usize(..330)).map(|_| alphabet[rng.usize(..alphabet.len())]).collect();
         let (mut actual, mut expected) = (Vec::new(), Vec::new());
-        visit_word_spans(text.as_bytes(), |span, has_digit| actual.push((span, has_digit)));
+        visit_token_spans(text.as_bytes(), |span, has_digit| actual.push((span, has_digit)));
         visit_unicode_spans(&text, 0, &mut |span, has_digit| expected.push((span, has_digit)));
         assert_eq!(actual, expected, "{text:?}");
     }

@@ -13,9 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::strings::Entries;
 use crate::StringColumn;
-use crate::analyzer::{
-    MAX_TOKEN_CHARACTERS, MIN_SPLIT_TOKEN_BYTES, convert_to_lowercase_bytes, visit_token_spans,
-};
+use crate::analyzer::{MAX_TOKEN_CHARACTERS, convert_to_lowercase_bytes, visit_token_spans};
 use crate::packed::StringTable;
 
 /// Parts with a digit are too many to hash, so their class is their length, up to this, and whether they have a letter.
@@ -70,7 +68,7 @@ impl StringColumn<'_> {
     /// False if no fragment can start inside a token and continue after that token's split. `self` has its variables.
     pub(crate) fn may_have_split_fragments(&self) -> bool {
         let is_split = |token: &[u8]| {
-            token.len() >= MIN_SPLIT_TOKEN_BYTES && !token.iter().all(u8::is_ascii_alphanumeric)
+            token.len() >= MAX_TOKEN_CHARACTERS && !token.iter().all(u8::is_ascii_alphanumeric)
         };
         let has_split_token = |text: &[u8]| {
             let mut is_found = false;
@@ -82,7 +80,10 @@ impl StringColumn<'_> {
         match &self.entries {
             Entries::Hex(_) => false,
             Entries::Plain(table) => (0..table.len()).any(|ordinal| has_split_token(table.get(ordinal))),
-            Entries::Text(text) => text.list_tokens().any(is_split),
+            Entries::Text(text) => {
+                (0..text.get_word_count()).any(|piece| is_split(text.split_word(piece).1))
+                    || (0..text.variables.len()).any(|variable| is_split(text.variables.get(variable)))
+            }
             Entries::StaleText(_) => {
                 let entry = &mut Vec::new();
                 (0..self.get_entry_count())
@@ -114,7 +115,7 @@ impl PartSketch {
                 if has_digit {
                     add_token(&text[span]);
                 }
-            });
+            })
         };
         match &column.entries {
             Entries::Hex(_) => {}

@@ -10,7 +10,7 @@ use super::substring::{find_substring_candidates, search_substring};
 use super::text::TextEntries;
 use super::text_search::{CompiledPhrase, TextMatches};
 use super::token_matcher::{PhraseCounter, is_ascii_token};
-use crate::analyzer::{MAX_TOKEN_CHARACTERS, convert_to_str, has_escape, visit_token_spans};
+use crate::analyzer::{convert_to_str, has_escape};
 use crate::interner::has_prefix;
 use crate::packed::{StringTable, find_partition_point, find_partition_point_near};
 use crate::section::{Section, report_malformed};
@@ -33,8 +33,8 @@ pub(super) enum Entries<'a> {
     Plain(StringTable<'a>),
     Hex(HexEntries<'a>),
     Text(TextEntries<'a>),
-    /// Text of format version 1 with escape sequences, or of versions 1 to 4 with a word that is now split at
-    /// other offsets. Its stored tokens are wrong, so a search rebuilds and tokenizes each entry.
+    /// Text of format version 1 with escape sequences. Its stored tokens include parts of them, so a search
+    /// rebuilds and tokenizes each entry.
     StaleText(TextEntries<'a>),
 }
 
@@ -105,33 +105,6 @@ impl<'a> StringColumn<'a> {
 
     pub fn is_sorted(&self) -> bool {
         matches!(self.entries, Entries::Plain(_) | Entries::Hex(_))
-    }
-
-    /// For a column of format versions 1 to 4, which split a word after every 255th character: whether its stored tokens,
-    /// or those in the identifier filter, may differ from the analyzer's. `self` has its variables.
-    pub(crate) fn has_stale_splits(&self) -> bool {
-        let is_one_token = |token: &[u8]| {
-            let mut is_whole = false;
-            visit_token_spans(token, |span, _| is_whole = span.len() == token.len());
-            is_whole
-        };
-        match &self.entries {
-            Entries::Hex(_) => false,
-            Entries::Plain(table) => (0..table.len())
-                .map(|ordinal| table.get(ordinal))
-                .any(|entry| entry.len() > MAX_TOKEN_CHARACTERS && visit_token_spans(entry, |_, _| {})),
-            Entries::Text(text) => {
-                text.list_tokens().any(|token| token.len() >= MAX_TOKEN_CHARACTERS)
-                    && !text.list_tokens().all(is_one_token)
-            }
-            Entries::StaleText(_) => true,
-        }
-    }
-
-    pub(crate) fn mark_tokens_stale(&mut self) {
-        if let Entries::Text(text) = self.entries {
-            self.entries = Entries::StaleText(text);
-        }
     }
 
     pub(crate) fn has_stale_tokens(&self) -> bool {

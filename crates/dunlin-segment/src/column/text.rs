@@ -38,12 +38,6 @@ pub(super) struct TextEntries<'a> {
 }
 
 impl<'a> TextEntries<'a> {
-    /// The token of each word piece, then each variable.
-    pub fn list_tokens(&self) -> impl Iterator<Item = &'a [u8]> {
-        let words = (0..self.get_word_count()).map(|piece| self.split_word(piece).1);
-        words.chain((0..self.variables.len()).map(|variable| self.variables.get(variable)))
-    }
-
     #[inline]
     pub fn read(reader: &mut SectionReader<'a>, variables_section: Section<'a>) -> Result<Self> {
         let mut text = Self {

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use super::text::TextEntries;
-use crate::analyzer::{convert_to_lowercase_bytes, is_lowercase_ascii, visit_token_spans};
+use crate::analyzer::{
+    MAX_TOKEN_CHARACTERS, convert_to_lowercase_bytes, is_lowercase_ascii, visit_token_spans,
+};
 use crate::filter::hash_identifier;
 use crate::interner::{BATCH_LENGTH, Interner, StringList, invert_permutation, translate_ids};
 use crate::packed::append_range;
@@ -168,9 +170,10 @@ impl TextBuilder {
 
     /// Returns the id of a new entry for `text`.
     pub fn add_entry(&mut self, text: &[u8]) -> u32 {
-        let mut position = 0;
+        let (mut position, mut has_split_word) = (0, false);
         self.pattern_buffer.clear();
-        let has_split_word = visit_token_spans(text, |span, has_digit| {
+        visit_token_spans(text, |span, has_digit| {
+            has_split_word |= span.len() >= MAX_TOKEN_CHARACTERS;
             if has_digit {
                 append_range(text, position..span.start, &mut self.pattern_buffer);
                 self.pattern_buffer.push(VARIABLE_MARKER);

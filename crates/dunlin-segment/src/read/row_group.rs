@@ -219,7 +219,7 @@ impl<'a> RowGroup<'a> {
     }
 
     pub(super) fn open_client_ids(&self, section: Section<'a>) -> Result<Option<StringColumn<'a>>> {
-        (!section.is_absent()).then(|| self.open_strings(None, section, Section::default())).transpose()
+        (!section.is_absent()).then(|| self.open_strings(section, Section::default())).transpose()
     }
 
     /// The index of `column` in [`Self::get_column_locations`].
@@ -303,51 +303,21 @@ impl<'a> RowGroup<'a> {
     }
 
     pub(crate) fn may_have_stale_tokens(&self) -> bool {
-        self.reader.footer.may_have_stale_tokens || !self.reader.footer.stale_split_flags.is_empty()
+        self.reader.footer.may_have_stale_tokens
     }
 
-    fn find_stale_split_flag(&self, position: usize) -> Option<&'a OnceLock<bool>> {
-        self.reader.footer.stale_split_flags.get(self.entry.columns.start + position)
-    }
-
-    /// [`StringColumn::has_stale_splits`] for the string `column`, and true if that is not yet known. Reads no chunk.
-    pub(super) fn may_have_stale_splits(&self, column: ColumnId) -> bool {
-        let flag = self.find_position(column).and_then(|position| self.find_stale_split_flag(position));
-        flag.is_some_and(|flag| flag.get() != Some(&false))
-    }
-
-    /// `position` is `None` for the client ids. `variables` may be omitted unless the column may have stale splits.
     #[inline]
-    fn open_strings(
-        &self,
-        position: Option<usize>,
-        main: Section<'a>,
-        variables: Section<'a>,
-    ) -> Result<StringColumn<'a>> {
-        let mut strings = StringColumn::read(
-            main,
-            variables,
-            self.get_row_count(),
-            self.reader.footer.may_have_stale_tokens,
-        )?;
-        let flag = position.and_then(|position| self.find_stale_split_flag(position));
-        if flag.is_some_and(|flag| *flag.get_or_init(|| strings.has_stale_splits())) {
-            strings.mark_tokens_stale();
-        }
-        Ok(strings)
+    fn open_strings(&self, main: Section<'a>, variables: Section<'a>) -> Result<StringColumn<'a>> {
+        StringColumn::read(main, variables, self.get_row_count(), self.may_have_stale_tokens())
     }
 
-    fn read_string_sections(
-        &self,
-        column: ColumnId,
-        [main, variables]: [SectionLocation; 2],
-    ) -> ReadResult<StringColumn<'a>> {
+    fn read_string_sections(&self, [main, variables]: [SectionLocation; 2]) -> ReadResult<StringColumn<'a>> {
         match (self.read_section(main), self.read_section(variables)) {
             (Err(ReadError::NeedChunks(mut ranges)), Err(ReadError::NeedChunks(more))) => {
                 ranges.extend(more.into_iter().filter(|_| main.chunk != variables.chunk));
                 Err(ReadError::NeedChunks(ranges))
             }
-            (main, variables) => Ok(self.open_strings(self.find_position(column), main?, variables?)?),
+            (main, variables) => Ok(self.open_strings(main?, variables?)?),
         }
     }
 
@@ -364,7 +334,7 @@ impl<'a> RowGroup<'a> {
         [main, variables]: [Section<'a>; 2],
     ) -> Result<Column<'a>> {
         match self.reader.footer.columns[self.get_column_locations()[position].column as usize].value_type {
-            ValueType::String => self.open_strings(Some(position), main, variables).map(Column::Strings),
+            ValueType::String => self.open_strings(main, variables).map(Column::Strings),
             value_type => NumberColumn::read(main, value_type, self.get_row_count()).map(Column::Numbers),
         }
     }
@@ -383,7 +353,7 @@ impl<'a> RowGroup<'a> {
 
     pub fn read_strings(&self, column: ColumnId) -> ReadResult<Option<StringColumn<'a>>> {
         let Some((location, ValueType::String)) = self.find_column(column) else { return Ok(None) };
-        self.read_string_sections(column, [location.sections[0], location.sections[1]]).map(Some)
+        self.read_string_sections([location.sections[0], location.sections[1]]).map(Some)
     }
 
     /// `None` if the group has none for `column`. They can be read in the same round as the column.
@@ -418,15 +388,14 @@ impl<'a> RowGroup<'a> {
             narrowed_phrase = phrase.iter().map(|matcher| matcher.narrow_fragment(sketch)).collect();
             phrase = &narrowed_phrase;
         }
-        let variables =
-            if phrase.iter().any(TokenMatcher::may_match_variable) || self.may_have_stale_splits(column) {
-                variables
-            } else {
-                SectionLocation::default()
-            };
-        let mut strings = self.read_string_sections(column, [main, variables])?;
+        let variables = if phrase.iter().any(TokenMatcher::may_match_variable) {
+            variables
+        } else {
+            SectionLocation::default()
+        };
+        let mut strings = self.read_string_sections([main, variables])?;
         if strings.has_stale_tokens() {
-            strings = self.read_string_sections(column, [main, location.sections[1]])?;
+            strings = self.read_string_sections([main, location.sections[1]])?;
         }
         Ok(Some(strings.select_phrase(postings, phrase)))
     }

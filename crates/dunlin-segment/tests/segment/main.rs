@@ -4,7 +4,6 @@ mod corruption;
 mod escape_sequences;
 mod fixture;
 mod generator;
-mod long_words;
 mod oracle;
 mod reads;
 mod round_trip;

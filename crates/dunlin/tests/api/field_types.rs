@@ -17,7 +17,7 @@ async fn reads_values_as_their_fields_do() {
         counts_or_refuses_range_aggregations,
         returns_numeric_dates_as_queries_read_them,
         applies_earlier_typed_templates,
-        gives_no_keyword_subfield_to_typed_fields,
+        keeps_keyword_subfield_of_declared_fields,
         reads_patterns_as_named_fields,
         leaves_only_dates_to_an_earlier_template,
         resolves_aliases_across_mappings,
@@ -205,7 +205,8 @@ async fn applies_earlier_typed_templates(client: Client) {
     check_hits(&client, "typed", json!({"range": {"labels.build": {"gte": 50}}}), &[0]).await;
 }
 
-async fn gives_no_keyword_subfield_to_typed_fields(client: Client) {
+/// Stored alias filters depend on it.
+async fn keeps_keyword_subfield_of_declared_fields(client: Client) {
     let mappings = json!({
         "properties": {"level": {"type": "keyword"}, "user": {"type": "text"}},
         "dynamic_templates": [{"tags": {"match": "tag", "mapping": {"type": "keyword"}}}],
@@ -213,15 +214,11 @@ async fn gives_no_keyword_subfield_to_typed_fields(client: Client) {
     let sources = ["error", "info"].map(|text| json!({"level": text, "user": text, "tag": text}));
     create_index(&client, "subfields", mappings, &sources).await;
     let create_term = |name| json!({"term": {format!("{name}.keyword"): "error"}});
-    check_hits(&client, "subfields", create_term("level"), &[]).await;
-    check_hits(&client, "subfields", create_term("tag"), &[]).await;
-    check_hits(&client, "subfields", create_term("user"), &[0]).await;
-    let negation = json!({"bool": {"must_not": create_term("level")}});
-    for (query, expected_count) in [(create_term("level"), 0), (negation, 1)] {
-        let response =
-            client.fetch_json("POST /subfields/_delete_by_query?refresh", json!({"query": query})).await;
-        assert_eq!(response["deleted"], expected_count, "{query}");
+    for name in ["level", "tag", "user"] {
+        check_hits(&client, "subfields", create_term(name), &[0]).await;
     }
+    let body = json!({"query": {"bool": {"must_not": create_term("level")}}});
+    assert_eq!(client.fetch_json("POST /subfields/_delete_by_query?refresh", body).await["deleted"], 1);
     check_hits(&client, "subfields", json!({"match_all": {}}), &[0]).await;
 }
 
