@@ -2,13 +2,10 @@
 
 Trigger: one bulk updates 2,000 documents of 10 KB while the store's upload bandwidth is 400 KB/s, so over 17 s pass
 between two of its records.
-Cause: dunlin-log starts further copies of a slow slot, which share the bandwidth, so the bulk reaches
-`MAX_WRITE_DURATION`. One copy of its records would take about a minute.
 Control: the bandwidth is unlimited.
 """
 
-# Expected failure: depends on timing
-# Duration: 320 s
+# Duration: 170 s
 
 import random
 import time

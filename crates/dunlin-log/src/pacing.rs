@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use dunlin_core::MonotonicTime;
+use futures::future::AbortHandle;
 
 use crate::LogConfig;
 use crate::state::WriterState;
@@ -13,7 +14,7 @@ use crate::state::WriterState;
 /// The least time between attempts while the window is full, and after which a large upload counts as stalled.
 const STALL_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_STALL_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const MAX_STALL_INTERVAL: Duration = Duration::from_secs(5);
 /// Uploads that take longer than this on average miss the latency target anyway, and suggest a saturated network.
 pub(crate) const CONGESTED_UPLOAD_DURATION: Duration = Duration::from_millis(270);
 
@@ -22,6 +23,10 @@ pub(crate) struct PendingAttempt {
     pub stripe: usize,
     pub byte_count: u64,
     pub start_time: MonotonicTime,
+    /// Zero unless the previous upload was a slow transfer. The attempt is not repeated earlier.
+    pub expected_duration: Duration,
+    /// Cancels the request. The attempt remains pending until its timeout, like one that gets no response.
+    pub request: AbortHandle,
 }
 
 /// A moving average of the durations of successful uploads.
@@ -96,6 +101,7 @@ pub(crate) fn compute_upload_interval(
         if unconfirmed_duration > CONGESTED_UPLOAD_DURATION {
             interval = interval.max(unconfirmed_duration);
         }
+        interval = interval.max(newest.expected_duration);
     }
     if !state.has_unsent_positions() {
         interval = interval.max(config.repeat_interval);

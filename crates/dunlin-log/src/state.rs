@@ -100,6 +100,8 @@ pub(crate) struct WriterState {
     pub oldest_attempt_time: Option<MonotonicTime>,
     /// Whether an upload that has timed out is still running.
     pub has_overdue_upload: bool,
+    /// The highest slot whose upload was slow although its prefix answered a probe.
+    pub slow_slot: u64,
     pub confirmed_bytes: RecentBytes,
     /// The start of the first successful probe after the last outage. Earlier uploads count as lost.
     pub outage_end_time: MonotonicTime,

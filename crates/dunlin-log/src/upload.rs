@@ -4,16 +4,19 @@
 //! is each stripe's highest slot sent again.
 //!
 //! Attempts share the bandwidth, so all may time out although one alone would finish. The first to time out therefore
-//! continues, outside the pacing, until its records are confirmed.
+//! continues, outside the pacing, until its records are confirmed. Of several large, slow transfers only the oldest keeps
+//! running beside a new attempt, and its success cancels the others, which repeat its records. The next upload
+//! runs alone for as long as that transfer's rate suggests.
 
 use std::time::Duration;
 
 use dunlin_core::MonotonicTime;
 use dunlin_store::{BackendError, PutCondition, layout};
+use futures::future::{abortable, pending};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::format::is_marker;
-use crate::pacing::{PendingAttempt, compute_upload_interval};
+use crate::pacing::{MAX_STALL_INTERVAL, PendingAttempt, compute_upload_interval};
 use crate::state::SlotUpload;
 use crate::upload_health::UploadOutcome;
 use crate::writer::Stream;
@@ -24,12 +27,28 @@ const TIMEOUT_RATE: f64 = 100e3;
 /// The same for the one upload that continues: 32 KiB/s, shared with up to five attempts.
 const OVERDUE_TIMEOUT_RATE: f64 = 32_768.0 / 6.0;
 
+/// An upload of this length that runs for `PROBE_DELAY` is judged by `probe_stripe`, and not by its first timeout.
+const MIN_PROBED_BYTES: u64 = 64 << 10;
+const PROBE_DELAY: Duration = Duration::from_secs(3);
+/// The duration of a smaller upload is attributed to latency, which concurrent attempts do not raise.
+const MIN_SLOW_TRANSFER_BYTES: u64 = 1_000_000;
+/// Socket buffers hold most of a smaller upload, so cancelling it would free little bandwidth.
+const MIN_CANCELLED_BYTES: u64 = 8_000_000;
+/// Multiplies the duration that the last slow transfer predicts, since a commit may take half of the bandwidth.
+const EXPECTED_DURATION_FACTOR: f64 = 2.5;
+
+/// Whether `attempt` may be limited by bandwidth.
+fn is_slow_transfer(attempt: &PendingAttempt, now: MonotonicTime) -> bool {
+    attempt.byte_count >= MIN_SLOW_TRANSFER_BYTES && now - attempt.start_time >= MAX_STALL_INTERVAL
+}
+
 pub(crate) async fn run_uploads(stream: &Stream) {
     let environment = &stream.environment;
     let mut attempts = FuturesUnordered::new();
     let mut pending_attempts = Vec::<PendingAttempt>::new();
     let (mut overdue_uploads, mut overdue_slot) = (FuturesUnordered::new(), 0);
     let mut last_start_time = MonotonicTime::default();
+    let mut expected_seconds_per_byte = 0.0;
     loop {
         let now = environment.get_monotonic_time();
         let interval = {
@@ -52,30 +71,77 @@ pub(crate) async fn run_uploads(stream: &Stream) {
             let (slot, byte_count) = (upload.extent.slot, upload.extent.get_byte_count());
             let timeout = ATTEMPT_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / TIMEOUT_RATE);
             last_start_time = now;
+            let confirmed_slot = stream.state.lock().confirmed.slot;
+            let slow_transfers = pending_attempts.iter().filter(|attempt| {
+                attempt.slot > confirmed_slot
+                    && is_slow_transfer(attempt, now)
+                    && !attempt.request.is_aborted()
+            });
+            slow_transfers
+                .skip(1)
+                .filter(|attempt| attempt.byte_count >= MIN_CANCELLED_BYTES)
+                .for_each(|attempt| attempt.request.abort());
+            let (request, abort_handle) = abortable(upload_slot(stream, upload));
             pending_attempts.push(PendingAttempt {
                 slot,
                 stripe: layout::get_stripe(stream.id, slot),
                 byte_count,
                 start_time: now,
+                expected_duration: Duration::from_secs_f64(
+                    std::mem::take(&mut expected_seconds_per_byte) * byte_count as f64,
+                ),
+                request: abort_handle,
             });
             attempts.push(async move {
-                let mut request = Box::pin(upload_slot(stream, upload));
-                let outcome = environment.run_with_timeout(timeout, &mut request).await;
-                record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
+                let mut request = Box::pin(async {
+                    match request.await {
+                        Ok(outcome) => outcome,
+                        Err(_) => pending().await,
+                    }
+                });
+                let mut is_probed = false;
+                let probe = async {
+                    environment.sleep(PROBE_DELAY).await;
+                    Box::pin(probe_stripe(stream, slot, now)).await;
+                    is_probed = true;
+                    pending().await
+                };
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = environment.run_with_timeout(timeout, &mut request) => outcome,
+                    outcome = probe, if byte_count >= MIN_PROBED_BYTES => outcome,
+                };
+                if outcome.is_some() || !is_probed {
+                    record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
+                }
                 let continue_upload = async move {
                     let timeout = Duration::from_secs_f64(byte_count as f64 / OVERDUE_TIMEOUT_RATE);
-                    if let Some(outcome) = environment.run_with_timeout(timeout, request).await {
-                        record_outcome(stream, slot, now, outcome);
+                    let outcome = environment.run_with_timeout(timeout, request).await;
+                    if outcome.is_some() || is_probed {
+                        record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
                     }
                 };
-                (now, slot, outcome.is_none().then_some(continue_upload))
+                (now, slot, outcome, outcome.is_none().then_some(continue_upload))
             });
             continue;
         }
         tokio::select! {
             biased;
-            Some((start_time, slot, overdue_upload)) = attempts.next() => {
-                pending_attempts.retain(|attempt| attempt.start_time != start_time);
+            Some((start_time, slot, outcome, overdue_upload)) = attempts.next() => {
+                let attempt = pending_attempts.extract_if(.., |attempt| attempt.start_time == start_time).next();
+                let Some(attempt) = attempt.filter(|attempt| !attempt.request.is_aborted()) else { continue };
+                let (state, now) = (stream.state.lock(), environment.get_monotonic_time());
+                let is_rate_sample = outcome == Some(UploadOutcome::Succeeded)
+                    && is_slow_transfer(&attempt, now)
+                    && state.confirmed.slot == slot
+                    && start_time >= state.outage_end_time;
+                drop(state);
+                if is_rate_sample {
+                    expected_seconds_per_byte =
+                        EXPECTED_DURATION_FACTOR * (now - start_time).as_secs_f64() / attempt.byte_count as f64;
+                    let repeats = pending_attempts.extract_if(.., |attempt| attempt.byte_count >= MIN_CANCELLED_BYTES);
+                    repeats.for_each(|attempt| attempt.request.abort());
+                }
                 if let Some(upload) = overdue_upload.filter(|_| overdue_uploads.is_empty()) {
                     overdue_slot = slot;
                     overdue_uploads.push(upload);
@@ -86,6 +152,16 @@ pub(crate) async fn run_uploads(stream: &Stream) {
             () = async { environment.sleep_until(start_time.unwrap_or(now)).await }, if start_time.is_some() => {}
         }
     }
+}
+
+/// Tells whether the running upload of `slot` is slow or hung, by a small upload to its prefix.
+async fn probe_stripe(stream: &Stream, slot: u64, start_time: MonotonicTime) {
+    let prefix_index = layout::get_log_prefix_index(stream.id, layout::get_stripe(stream.id, slot));
+    if !stream.store.probe_upload(format!("log-{prefix_index}/probe"), ATTEMPT_TIMEOUT).await {
+        return record_outcome(stream, slot, start_time, UploadOutcome::Failed);
+    }
+    let mut state = stream.state.lock();
+    state.slow_slot = state.slow_slot.max(slot);
 }
 
 fn record_outcome(stream: &Stream, slot: u64, start_time: MonotonicTime, outcome: UploadOutcome) {

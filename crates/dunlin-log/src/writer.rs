@@ -159,6 +159,12 @@ impl LogWriter {
         self.stream.state.lock().has_overdue_upload
     }
 
+    /// Whether the unconfirmed records wait for bandwidth: their upload is slow, and a small one has succeeded.
+    pub fn has_slow_upload(&self) -> bool {
+        let state = self.stream.state.lock();
+        state.slow_slot > state.confirmed.slot && !state.upload_health.is_stream_failing()
+    }
+
     /// Whether the last upload to some stripe has failed. Further uploads would show whether that lasts.
     pub fn has_recent_upload_failure(&self) -> bool {
         self.stream.state.lock().upload_health.has_recent_failure()

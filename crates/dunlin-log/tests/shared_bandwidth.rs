@@ -43,24 +43,63 @@ impl StoreBackend for SharedLinkBackend {
     }
 }
 
+async fn start_writer(bytes_per_second: f64) -> (Environment, LogWriter) {
+    let environment = Environment::create_seeded(1);
+    let backend = SharedLinkBackend {
+        environment: environment.clone(),
+        memory: MemoryBackend::new(),
+        packet_duration: Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second),
+        link: Default::default(),
+    };
+    let store = Store::new(environment.clone(), Arc::new(backend));
+    let writer = LogWriter::start(&environment, &store, LogConfig::default(), LogMetrics::default());
+    environment.sleep(Duration::from_secs(5)).await;
+    (environment, writer)
+}
+
 #[tokio::test(start_paused = true)]
 async fn confirms_a_large_record_at_a_low_bandwidth() {
     for (bytes_per_second, timeout_seconds) in [(200e3, 122), (32_768.0, 700)] {
-        let environment = Environment::create_seeded(1);
-        let backend = SharedLinkBackend {
-            environment: environment.clone(),
-            memory: MemoryBackend::new(),
-            packet_duration: Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second),
-            link: Default::default(),
-        };
-        let store = Store::new(environment.clone(), Arc::new(backend));
-        let writer = LogWriter::start(&environment, &store, LogConfig::default(), LogMetrics::default());
-        environment.sleep(Duration::from_secs(5)).await;
+        let (environment, writer) = start_writer(bytes_per_second).await;
         let start_time = environment.get_monotonic_time();
         let position = writer.append(ShardId(1), Epoch(1), vec![0; 4_000_000], LogPayload::default());
         let timeout = Duration::from_secs(timeout_seconds);
         let result = environment.run_with_timeout(timeout, writer.wait_until_durable(position)).await;
         println!("{bytes_per_second} B/s: {:?}", environment.get_monotonic_time() - start_time);
         assert_eq!(result, Some(Ok(())), "{bytes_per_second} B/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_hung_uploads_within_25_seconds_and_slow_ones_never() {
+    for (bytes_per_second, is_hung) in [(1.0, true), (170e3, false), (32_768.0, false)] {
+        let (environment, writer) = start_writer(bytes_per_second).await;
+        writer.append(ShardId(1), Epoch(1), vec![0; 4_000_000], LogPayload::default());
+        let mut has_failed = false;
+        for _ in 0..if is_hung { 25 } else { 400 } {
+            environment.sleep(Duration::from_secs(1)).await;
+            has_failed |= writer.has_failing_uploads();
+        }
+        assert_eq!(has_failed, is_hung, "{bytes_per_second} B/s");
+    }
+}
+
+/// Two records are unconfirmed at a time, as in a bulk of updates.
+#[tokio::test(start_paused = true)]
+async fn repeats_of_large_records_use_at_most_half_of_the_bandwidth() {
+    for (bytes_per_second, record_bytes) in [(400e3, 8_000_000), (250e3, 4_000_000)] {
+        let (environment, writer) = start_writer(bytes_per_second).await;
+        let start_time = environment.get_monotonic_time();
+        let append_record =
+            || writer.append(ShardId(1), Epoch(1), vec![0; record_bytes], LogPayload::default());
+        let mut position = append_record();
+        for _ in 0..3 {
+            environment.sleep(Duration::from_millis(200)).await;
+            writer.wait_until_durable(std::mem::replace(&mut position, append_record())).await.unwrap();
+        }
+        writer.wait_until_durable(position).await.unwrap();
+        let duration = environment.get_monotonic_time() - start_time;
+        println!("{bytes_per_second} B/s: {duration:?}");
+        assert!(duration.as_secs_f64() <= 2.0 * 4.0 * record_bytes as f64 / bytes_per_second);
     }
 }

@@ -39,6 +39,8 @@ use crate::state::{ShardState, UncommittedRecord};
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
 /// An upload reports no progress, so one that has not failed is assumed to advance at this rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
+/// A slow upload shares that rate among at most this many attempts.
+const MAX_CONCURRENT_UPLOAD_COUNT: u32 = 6;
 
 enum LoggedBatch {
     Applied(Arc<BatchOutcome>, LogPosition),
@@ -404,7 +406,8 @@ impl Shard {
         let may_be_uploading = || {
             let max_duration =
                 Duration::from_secs(self.log.get_unconfirmed_bytes() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
-            self.node.get_time() + WRITE_TIMEOUT < start_time + max_duration
+            let upload_count = if self.log.has_slow_upload() { MAX_CONCURRENT_UPLOAD_COUNT } else { 1 };
+            self.node.get_time() + WRITE_TIMEOUT < start_time + max_duration * upload_count
                 && (!self.log.has_failing_uploads() || self.log.has_overdue_upload())
         };
         loop {

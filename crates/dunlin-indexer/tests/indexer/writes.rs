@@ -451,3 +451,18 @@ async fn logs_each_document_of_interleaved_updates_once() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn waits_for_an_upload_that_shares_a_low_bandwidth_with_its_repeats() {
+    let (cluster, index) = (Cluster::start(22, 1, IndexerConfig::default()).await, create_index(1, 1));
+    cluster.write_document(&index, create_put("a", &format_large_source(""))).await.unwrap();
+    // The record has 1 MiB, which alone would take 32 s at the minimum rate.
+    cluster.get_node(0).backend.set_rule(|method, key| {
+        (method == Method::Put && key.starts_with("log-") && !key.ends_with("probe"))
+            .then_some(Fault::Delay(std::time::Duration::from_secs(90)))
+    });
+    let batch = cluster.create_batch(&index, &[create_update("a", r#"{"n":1}"#)]);
+    let address = &cluster.get_node(0).member.rpc_address;
+    let response = cluster.rpc_client.call(address, &batch, dunlin_core::limits::MAX_WRITE_DURATION).await;
+    assert!(matches!(response.unwrap(), BatchResponse::Applied(..)));
+}
