@@ -63,26 +63,37 @@ fn select_aliases<'a>(
 
 impl Transaction<'_> {
     /// Another request may have moved the alias to an index that was created after the caller resolved `wildcards`.
-    /// Those past the work budget keep the caller's resolution.
     pub fn extend_removals(
         &self,
         actions: &[AliasAction],
         wildcards: &[RemovalWildcard],
-    ) -> Vec<AliasAction> {
-        let (mut actions, budget) = (actions.to_vec(), WorkBudget::create_shared(1));
+    ) -> Result<Vec<AliasAction>> {
+        let budget = WorkBudget::create_for_removals(actions.iter().map(|action| action.indexes.len()).sum());
+        let (state, mut actions) = (self.get_state(), actions.to_vec());
         let options =
             ResolveOptions { ignore_unavailable: true, allow_aliases: false, ..ResolveOptions::default() };
         for RemovalWildcard { action_index, expression, scope } in wildcards {
-            if let Some(action) = actions.get_mut(*action_index)
-                && let Ok(matches) =
-                    self.get_state().resolve_expression(expression, options, scope.as_deref(), &budget)
-            {
-                action.indexes.extend(matches.iter().map(|(record, _)| record.identity.uuid));
-                action.indexes.sort_unstable();
-                action.indexes.dedup();
+            let Some(AliasAction { indexes, change: AliasChange::Remove { patterns, .. } }) =
+                actions.get_mut(*action_index)
+            else {
+                continue;
+            };
+            indexes.sort_unstable();
+            // No resolution can add to a removal that lists every index of its aliases.
+            let is_covered = |alias: &String| {
+                !alias.contains('*')
+                    && state.list_alias_indexes(alias).all(|record| {
+                        budget.charge_steps(1) && indexes.binary_search(&record.identity.uuid).is_ok()
+                    })
+            };
+            if !patterns.iter().all(is_covered) {
+                let matches = state.resolve_expression(expression, options, scope.as_deref(), &budget)?;
+                indexes.extend(matches.iter().map(|(record, _)| record.identity.uuid));
+                indexes.sort_unstable();
+                indexes.dedup();
             }
         }
-        actions
+        Ok(actions)
     }
 
     /// Fails with `NotFound` if `actions` are only removals and none matches an alias.

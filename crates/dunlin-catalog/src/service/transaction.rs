@@ -217,7 +217,7 @@ impl Transaction<'_> {
                 self.grow_index(*index, *known_shard_count, *is_newest_shard_hot)
             }
             Mutation::UpdateAliases { actions, wildcards, scope } => {
-                self.update_aliases(&self.extend_removals(actions, wildcards), scope.as_deref(), quota)
+                self.update_aliases(&self.extend_removals(actions, wildcards)?, scope.as_deref(), quota)
             }
             Mutation::PutTemplate { template, required_components, must_be_new } => {
                 self.put_template(template, required_components, *must_be_new)

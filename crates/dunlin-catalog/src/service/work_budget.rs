@@ -6,7 +6,7 @@ use std::cell::Cell;
 
 use dunlin_core::{Result, format_error};
 
-use crate::limits::MAX_EXPRESSION_STEP_COUNT;
+use crate::limits::{MAX_ALIAS_COMPARISON_COUNT, MAX_EXPRESSION_STEP_COUNT};
 
 /// Scanning one name is one step, plus its [`SubstringSearchCost`]. Selecting an index takes this many more.
 pub(super) const STEPS_PER_MATCH: usize = 8;
@@ -61,6 +61,11 @@ impl WorkBudget {
     /// For an expression that has its own request, and runs on the CPU pool.
     pub fn create_exclusive() -> Self {
         Self::new(MAX_EXPRESSION_STEP_COUNT, usize::MAX)
+    }
+
+    /// For the wildcards of one transaction's alias removals, which already list `match_count` indexes.
+    pub fn create_for_removals(match_count: usize) -> Self {
+        Self::new(MAX_ALIAS_COMPARISON_COUNT + match_count * (1 + STEPS_PER_MATCH), usize::MAX)
     }
 
     /// For work that no request's input determines.

@@ -73,3 +73,27 @@ async fn template_and_deletion_of_its_component_exclude_each_other() {
         tokio::join!(client.delete_templates(TemplateKind::Component, "base"), creation);
     assert_eq!([deletion, creation].map(get_error_kind), [None, Some(ErrorKind::InvalidArgument)]);
 }
+
+/// Resolving the wildcards of all the removals takes over 2^20 steps.
+#[tokio::test(start_paused = true)]
+async fn last_of_many_removals_applies_to_a_new_index() {
+    let fixture = Fixture::start().await;
+    let names = Vec::from_iter((0..300).map(|number| format!("logs-{number}")));
+    fixture.create_indexes(&Vec::from_iter(names.iter().map(String::as_str))).await;
+    for pattern in ["current", "current*"] {
+        let mut actions =
+            vec![remove_aliases(&fixture, "logs-*", &[&format!("old-{pattern}")], false).await; 500];
+        actions.push(remove_aliases(&fixture, "logs-*", &[pattern], false).await);
+        let create_wildcard =
+            |action_index| RemovalWildcard { action_index, expression: "logs-*".into(), scope: None };
+        let wildcards = (0..actions.len()).map(create_wildcard).collect();
+        actions.push(add_alias(&fixture, "logs-0", "current", None, None).await);
+
+        let new_name = format!("logs-new-{}", pattern.len());
+        fixture.create_indexes(&[&new_name]).await;
+        let addition = add_alias(&fixture, &new_name, "current", None, None).await;
+        fixture.client.update_aliases(vec![addition]).await.unwrap();
+        fixture.client.update_aliases_with_wildcards(actions, wildcards).await.unwrap();
+        assert_eq!(fixture.format_resolution("current", ResolveOptions::default()).await, "logs-0");
+    }
+}
