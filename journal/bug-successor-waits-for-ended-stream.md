@@ -8,3 +8,5 @@
 - **Test.** `successor_awaits_no_release_from_an_owner_that_has_ended_its_stream` in `dunlin-indexer`.
 - **Twin**, found by another seed. If a stream ended while it was replacing one with a slow prefix, the replaced stream ended too, without markers. It now gets them:
   `successor_awaits_no_release_from_an_owner_that_was_sealed_while_replacing_its_stream`.
+- **Twin**, found by an independent model's reading. The end of the next stream cancelled markers that were still being retried, and the takeover took 32 s.
+  The last 64 seals now keep running: `end_of_the_next_stream_cancels_no_seal`.

@@ -6,7 +6,7 @@
 //! A takeover needs both prefixes of a stream. So when one is slow or refuses uploads, the node starts a stream without it, and hands its
 //! shards over to itself as in a planned move. The old stream is not truncated meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -33,6 +33,9 @@ const STREAM_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
 const UPLOAD_TEST_INTERVAL: Duration = Duration::from_millis(400);
 /// Uploads are tested once an assigned shard has not been served for this long, since a claim needs them.
 const CLAIM_SUSPICION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The seal of an ended stream is cancelled once this many later streams have ended.
+const MAX_SEAL_TASK_COUNT: usize = 64;
 
 /// Position 0 is the empty slot that precedes a stream's first claim.
 const FIRST_RECORD_POSITION: LogPosition = LogPosition(1);
@@ -87,7 +90,7 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
     let upload_monitor = Arc::new(UploadMonitor::default());
     let supervise_streams = async {
         let mut has_failing_uploads = false;
-        let mut seal_tasks = Vec::new();
+        let mut seal_tasks = VecDeque::new();
         loop {
             let log = LogWriter::start(
                 &node.environment,
@@ -108,17 +111,15 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
             if supervisor.log.get_durable_position() >= FIRST_RECORD_POSITION {
                 ended_streams.push(supervisor.log.get_stream_id());
             }
-            if !ended_streams.is_empty() {
-                seal_tasks.clear();
-            }
             for ended_stream in ended_streams {
                 let task_node = node.clone();
-                seal_tasks.push(node.environment.spawn_guarded_task(async move {
+                seal_tasks.push_front(node.environment.spawn_guarded_task(async move {
                     if let Err(error) = dunlin_log::put_seal_markers(&task_node.store, ended_stream).await {
                         task_node.report_error("sealing an ended log stream", &error);
                     }
                 }));
             }
+            seal_tasks.truncate(MAX_SEAL_TASK_COUNT);
         }
     };
     let stream = tokio::select! {

@@ -254,8 +254,23 @@ async fn successor_awaits_no_release_from_an_owner_with_one_seal_marker() {
 /// The owner's commit fails, which ends its stream. It can take no shard over, which would seal that stream.
 #[tokio::test(start_paused = true)]
 async fn successor_awaits_no_release_from_an_owner_that_has_ended_its_stream() {
+    check_takeover_of_ended_stream(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn end_of_the_next_stream_cancels_no_seal() {
+    check_takeover_of_ended_stream(true).await;
+}
+
+/// With `ends_next_stream`, the owner's next stream ends while it still retries the seal markers of the first.
+async fn check_takeover_of_ended_stream(ends_next_stream: bool) {
     let index = create_index(1, 1);
-    let (cluster, _) = start_with_one_line(&index).await;
+    let (cluster, stream) = start_with_one_line(&index).await;
+    cluster.get_node(0).backend.set_rule(move |method, key| {
+        let is_marker =
+            layout::list_stripes(stream).any(|stripe| key == layout::format_seal_key(stream, stripe));
+        (ends_next_stream && method == Method::Put && is_marker).then_some(Fault::Lose)
+    });
     let mut heads = Vec::new();
     for key in cluster.list_keys("meta/shards/").into_iter().filter(|key| key.ends_with("/head")) {
         let head = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
@@ -264,7 +279,15 @@ async fn successor_awaits_no_release_from_an_owner_that_has_ended_its_stream() {
     }
     cluster.sleep_seconds(15.0).await;
     cluster.assign_all_shards(1);
+    if ends_next_stream {
+        for listing in dunlin_log::list_streams(&cluster.store).await.unwrap() {
+            if listing.stream != stream {
+                dunlin_log::put_seal_markers(&cluster.store, listing.stream).await.unwrap();
+            }
+        }
+    }
     cluster.sleep_seconds(2.0).await;
+    cluster.get_node(0).backend.set_rule(|_, _| None);
     for (key, head) in heads {
         cluster.store.put_object(&key, vec![head]).await.unwrap();
     }
