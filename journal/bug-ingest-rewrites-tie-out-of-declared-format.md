@@ -5,5 +5,6 @@
 - **Cause.** A tie that starts with the year was rewritten as if the month followed.
 - **Fix.** The command reads the index's mapping, or else the templates, and leaves ties unchanged if it finds such a format.
 - **Cost.** One to four more requests at the start.
-- **Limit.** If the key may read neither, or they take over 2 s, ties are still rewritten. Keeping them would lose the order of `2026-01-02 03:04:05` for every write-only key. `--no-parse-time` keeps every value.
+- **Later fix.** If the key may read neither, or they take over 2 s, only ties with one reading are rewritten: ISO 8601 with a `T`, and a day that is over 12 or equals the month. The others stay unchanged, as in 0.3.0, so their order is not kept, and a note counts them.
+- **Limit.** With such a key, a format that starts with `yyyy-dd-MM'T'` is still taken for ISO 8601. Excluding it would lose the order of RFC 3339 ties on 132 days of the year. `--no-parse-time` keeps every value.
 - **Test.** `tests/reproductions/ingest_rewrites_tie_out_of_declared_format.py`.

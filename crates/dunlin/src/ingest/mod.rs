@@ -117,7 +117,7 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let client = ClusterClient::new(&arguments.cluster)?;
     let (input, modification_time, progress) = open_input(file).with_context(describe_input)?;
     client.fetch_text(&[], "").await?;
-    let has_day_first_format = declared_format::detect_day_first_format(&client, index).await;
+    let date_order = declared_format::detect_date_order(&client, index).await;
 
     let mut shutdown = ShutdownSignal::install()?;
     let (sender, receiver) = mpsc::channel(QUEUED_LINE_COUNT);
@@ -128,7 +128,7 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let parser = TimeParser::new(arguments.time.clone(), modification_time);
     let mut records =
         RecordReader::new(receiver, parser, !arguments.no_multiline, modification_time.is_none());
-    records.keeps_tied_timestamps = has_day_first_format;
+    records.date_order = date_order;
     let (stop_notification, is_interrupted) = (records.stop_notification.clone(), Cell::new(false));
     let wait_for_second_signal = async {
         shutdown.wait_for_signal().await;

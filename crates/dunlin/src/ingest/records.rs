@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use super::container::{
     Stream, find_part_tag, format_source_key, is_partial_log, parse_cri_prefix, parse_stream,
 };
+use super::declared_format::DateOrder;
 use super::input::{InputLine, LineContent};
 use super::line_time::{TIME_FIELDS, TimeParser, format_timestamp_value, has_padded_level};
 use super::stack_trace::TraceState;
@@ -89,8 +90,8 @@ pub struct RecordReader {
     receiver: mpsc::Receiver<InputLine>,
     /// Ends the input after the lines that are queued in `receiver`.
     pub stop_notification: Arc<Notify>,
-    /// The index may read the day of `@timestamp` before its month, so no tie is rewritten.
-    pub keeps_tied_timestamps: bool,
+    /// Decides which ties of `@timestamp` are rewritten.
+    pub date_order: DateOrder,
     parser: TimeParser,
     times: TimeSequence,
     joins_traces: bool,
@@ -198,7 +199,7 @@ impl RecordReader {
         Self {
             receiver,
             stop_notification: Arc::default(),
-            keeps_tied_timestamps: false,
+            date_order: DateOrder::MonthFirst,
             parser,
             times: TimeSequence::default(),
             joins_traces,
@@ -445,10 +446,8 @@ impl RecordReader {
         let time =
             if self.parser.arguments.no_parse_time { own_time } else { self.assign_time(Some(own_time)) };
         // The mapping's `format` may read any other spelling differently, so a tie alone must not replace one.
-        let starts_with_year =
-            matches!(value.as_bytes(), [b'"', b'0'..=b'9', _, b'0'..=b'9', _, b'-' | b'/', ..]);
         let is_replaced =
-            own_time != server_time || starts_with_year && !self.keeps_tied_timestamps && time != own_time;
+            own_time != server_time || time != own_time && self.date_order.reads_same_day(value);
         self.times.unordered_count += u64::from(!is_replaced && time != own_time);
         Some((own_time, is_replaced.then(|| format_timestamp_value(time, value))))
     }
