@@ -14,7 +14,7 @@ struct Subpattern {
     multiplier: Option<f64>,
 }
 
-/// `None` if `pattern` has an unmatched quote, or digits in a suffix.
+/// `None` if `pattern` has an unmatched quote, a currency sign, two multipliers, or digits or separators in a suffix.
 fn split_subpatterns(pattern: &str) -> Option<Vec<Subpattern>> {
     let (mut parts, mut is_quoted) = (vec![Subpattern::default()], false);
     let mut characters = pattern.chars().peekable();
@@ -28,8 +28,10 @@ fn split_subpatterns(pattern: &str) -> Option<Vec<Subpattern>> {
                 parts.push(Subpattern::default());
                 continue;
             }
-            '#' | '0' if !part.suffix.is_empty() => return None,
-            'E' if part.digits.is_empty() || characters.peek() != Some(&'0') => {}
+            '#' | '0' | ',' | '.' if !part.suffix.is_empty() => return None,
+            '%' | '‰' if part.multiplier.is_some() => return None,
+            '¤' => return None,
+            'E' if part.digits.is_empty() => {}
             '#' | '0' | ',' | '.' | 'E' if part.suffix.is_empty() => {
                 part.digits.push(character);
                 is_literal = false;
@@ -44,6 +46,10 @@ fn split_subpatterns(pattern: &str) -> Option<Vec<Subpattern>> {
     (!is_quoted).then_some(parts)
 }
 
+fn count_fraction_digits(number: &str) -> usize {
+    number.split_once('.').map_or(0, |(_, rest)| rest.bytes().take_while(u8::is_ascii_digit).count())
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct NumberFormat {
     /// The positive subpattern, and the negative one if it differs.
@@ -53,12 +59,17 @@ pub(crate) struct NumberFormat {
     min_fraction_digits: usize,
     max_fraction_digits: usize,
     group_size: Option<usize>,
+    /// The pattern's digits end with the decimal point.
+    always_writes_point: bool,
 }
 
 impl NumberFormat {
     pub fn parse(pattern: &str) -> Option<Self> {
         let mut subpatterns =
             split_subpatterns(Some(pattern).filter(|text| text.len() <= MAX_PATTERN_BYTES)?)?;
+        if subpatterns.len() > 2 {
+            return None;
+        }
         subpatterns.dedup_by(|negative, positive| {
             negative.digits.is_empty() && negative.prefix.is_empty()
                 || (&negative.prefix, &negative.suffix) == (&positive.prefix, &positive.suffix)
@@ -66,35 +77,53 @@ impl NumberFormat {
         let number = &subpatterns[0].digits;
         let (digits, exponent) = number.split_once('E').unwrap_or((number, ""));
         let (integer, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-        if subpatterns.len() > 2
-            || !digits.contains(['#', '0'])
+        if !digits.contains(['#', '0'])
+            || number.ends_with('E')
+            || integer.ends_with(',')
+            || integer.trim_start_matches(['#', ',']).contains('#')
+            || fraction.contains("#0")
             || fraction.contains(['.', ','])
             || !exponent.is_empty()
                 && (integer.is_empty() || integer.chars().chain(exponent.chars()).any(|digit| digit != '0'))
         {
             return None;
         }
-        let min_fraction_digits = fraction.matches('0').count();
+        let min_fraction_digits = fraction.matches('0').count().max(usize::from(integer.is_empty()));
         Some(Self {
             min_exponent_digits: Some(exponent.len()).filter(|&count| count > 0),
             min_integer_digits: integer.matches('0').count().max(usize::from(min_fraction_digits == 0)),
             min_fraction_digits,
             max_fraction_digits: fraction.len(),
-            group_size: integer.rsplit_once(',').map(|(_, group)| group.len()).filter(|&size| size > 0),
+            group_size: integer.rsplit_once(',').map(|(_, group)| group.len()),
+            always_writes_point: digits.ends_with('.'),
             subpatterns,
         })
     }
 
-    /// The digits of `magnitude` with their decimal point, and the text of the exponent.
+    /// Java reads a `pattern` without a digit or a separator, such as `epoch_millis`, as the prefix of an integer.
+    pub fn parse_prefix(pattern: &str) -> Option<Self> {
+        Self::parse(&format!("{pattern:.MAX_PATTERN_BYTES$}0"))
+            .filter(|format| format.subpatterns[0].digits == "0")
+    }
+
+    /// The digits of `magnitude` with their decimal point, and the text of the exponent. As in Java, no digit follows
+    /// the shortest text that identifies `magnitude`.
     fn round_magnitude(&self, magnitude: f64) -> (String, String) {
         let Some(width) = self.min_exponent_digits else {
+            let shortest = magnitude.to_string();
+            if count_fraction_digits(&shortest) <= self.max_fraction_digits {
+                return (shortest, String::new());
+            }
             return (format!("{magnitude:.*}", self.max_fraction_digits), String::new());
         };
         let shift = self.min_integer_digits - 1;
-        let scientific = format!("{magnitude:.*e}", self.max_fraction_digits + shift);
+        let mut scientific = format!("{magnitude:e}");
+        if count_fraction_digits(&scientific) > self.max_fraction_digits + shift {
+            scientific = format!("{magnitude:.*e}", self.max_fraction_digits + shift);
+        }
         let (mantissa, exponent) = scientific.split_once('e').unwrap_or((&scientific, "0"));
         let exponent = if magnitude == 0.0 { 0 } else { exponent.parse().unwrap_or(0) - shift as i32 };
-        let mut digits = mantissa.replace('.', "");
+        let mut digits = format!("{:0<1$}", mantissa.replace('.', ""), self.min_integer_digits);
         digits.insert(self.min_integer_digits, '.');
         (digits, format!("E{}{:0width$}", if exponent < 0 { "-" } else { "" }, i32::abs(exponent)))
     }
@@ -105,10 +134,24 @@ impl NumberFormat {
             return format_double(value);
         }
         let (rounded, exponent) = self.round_magnitude(magnitude);
-        let (integer, fraction) = rounded.split_once('.').unwrap_or((&rounded, ""));
+        self.format_digits(value.is_sign_negative(), &rounded, &exponent)
+    }
+
+    /// Without an exponent, it keeps the digits that a conversion of `value` to `f64` would lose.
+    pub fn format_integer(&self, value: i64) -> String {
+        if self.min_exponent_digits.is_some() {
+            return self.format_number(value as f64);
+        }
+        let magnitude =
+            u128::from(value.unsigned_abs()) * self.subpatterns[0].multiplier.unwrap_or(1.0) as u128;
+        self.format_digits(value < 0, &magnitude.to_string(), "")
+    }
+
+    fn format_digits(&self, is_negative: bool, digits: &str, exponent: &str) -> String {
+        let (integer, fraction) = digits.split_once('.').unwrap_or((digits, ""));
         let integer = format!("{:0>1$}", integer.trim_start_matches('0'), self.min_integer_digits);
         let fraction = format!("{:0<1$}", fraction.trim_end_matches('0'), self.min_fraction_digits);
-        let (sign, subpattern) = match self.subpatterns.get(usize::from(value < 0.0)) {
+        let (sign, subpattern) = match self.subpatterns.get(usize::from(is_negative)) {
             Some(subpattern) => ("", subpattern),
             None => ("-", &self.subpatterns[0]),
         };
@@ -119,7 +162,7 @@ impl NumberFormat {
             text.extend(starts_group.then_some(','));
             text.push(digit);
         }
-        text.extend((!fraction.is_empty()).then_some('.'));
-        text + &fraction + &exponent + &subpattern.suffix
+        text.extend((self.always_writes_point || !fraction.is_empty()).then_some('.'));
+        text + &fraction + exponent + &subpattern.suffix
     }
 }

@@ -18,18 +18,28 @@ pub(crate) struct ValueFormat {
     pub field: String,
     pub date_format: Option<DateFormat>,
     pub number_format: Option<NumberFormat>,
+    /// How a metric of numbers reads a date pattern.
+    pub prefix_format: Option<Box<NumberFormat>>,
     pub zone: TimeZone,
 }
 
-/// Outside quotes, a date pattern has no `#`, and no `0` before its first letter.
+/// Outside quotes, a date pattern has no `#`. If a `0` precedes its first letter, it has `yy`, `MM` or `dd`.
 fn is_number_pattern(pattern: &str) -> bool {
     let unquoted: String = pattern.split('\'').step_by(2).collect();
-    unquoted.contains('#') || unquoted.chars().find(char::is_ascii_alphanumeric) == Some('0')
+    unquoted.contains('#')
+        || unquoted.chars().find(char::is_ascii_alphanumeric) == Some('0')
+            && !["yy", "MM", "dd"].iter().any(|part| unquoted.contains(part))
 }
 
 impl ValueFormat {
     pub fn new(field: &str) -> Self {
-        Self { field: field.to_owned(), date_format: None, number_format: None, zone: TimeZone::UTC }
+        Self {
+            field: field.to_owned(),
+            date_format: None,
+            number_format: None,
+            prefix_format: None,
+            zone: TimeZone::UTC,
+        }
     }
 
     /// Reads `format`, which must be valid for dates or for numbers.
@@ -42,6 +52,9 @@ impl ValueFormat {
                 return Err(
                     node.create_unsupported_error(format_args!("the number format [{}]", node.read_text()?))
                 );
+            }
+            if self.number_format.is_none() {
+                self.prefix_format = NumberFormat::parse_prefix(node.read_text()?).map(Box::new);
             }
             self.date_format = match node.locate_error(DateFormat::parse(node.read_text()?)) {
                 Err(_) if self.number_format.is_some() => None,

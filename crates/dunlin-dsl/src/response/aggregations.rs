@@ -244,7 +244,7 @@ fn format_key_value(
     match (value, number_format) {
         (Value::Date(time) | Value::DateNanos(time), _) => date_format.write_date(text, *time, zone),
         (Value::Boolean(value), _) => text.push_str(if *value { "true" } else { "false" }),
-        (Value::Integer(value), Some(format)) => *text = format.format_number(*value as f64),
+        (Value::Integer(value), Some(format)) => *text = format.format_integer(*value),
         (Value::Float(value), Some(format)) => *text = format.format_number(*value),
         _ => {
             match value {

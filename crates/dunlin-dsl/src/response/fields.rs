@@ -368,7 +368,7 @@ impl Selection<'_> {
                 self.date_format.write_date(date_text, *time, &TimeZone::UTC);
                 json.write_string(date_text)
             }
-            (Value::Integer(value), Some(format)) => json.write_string(&format.format_number(*value as f64)),
+            (Value::Integer(value), Some(format)) => json.write_string(&format.format_integer(*value)),
             (Value::Float(value), Some(format)) => json.write_string(&format.format_number(*value)),
             (Value::Float(value), None)
                 if matches!(self.get_type(), Some(FieldType::Float | FieldType::HalfFloat))

@@ -101,6 +101,10 @@ impl ResponseWriter<'_> {
                 text
             } else if let Some(number_format) = &format.number_format {
                 number_format.format_number(value)
+            } else if let Some(prefix_format) = &format.prefix_format
+                && !self.is_date_field(&format.field)
+            {
+                prefix_format.format_number(value)
             } else {
                 return;
             };

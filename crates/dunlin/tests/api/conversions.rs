@@ -24,7 +24,13 @@ async fn converts_and_formats_values() {
 }
 
 async fn formats_numbers(client: Client) {
-    create_index(&client, "formats", json!({}), &[json!({"size": -1234})]).await;
+    create_index(
+        &client,
+        "formats",
+        json!({"properties": {"day": {"type": "date"}}}),
+        &[json!({"size": -1234, "ratio": 0.1, "id": i64::MAX, "day": "2027-01-08"})],
+    )
+    .await;
     let create_aggregation = |format| json!({"min": {"field": "size", "format": format}});
     for (format, expected) in [
         ("0.0'%'", "-1234.0%"),
@@ -33,12 +39,26 @@ async fn formats_numbers(client: Client) {
         ("00.0E00", "-12.3E02"),
         ("0.00;(0.00)", "(1234.00)"),
         ("'#'0 o''c", "-#1234 o'c"),
+        ("0.", "-1234."),
+        (".#", "-1234.0"),
+        ("epoch_millis", "-epoch_millis1234"),
     ] {
         let result = run_aggregation(&client, "formats", create_aggregation(format)).await;
         assert_eq!(result["value_as_string"], expected);
     }
-    for format in ["##0.#E0", "0,0.[000]", "0.0.0", "0.0e+0"] {
+    for format in ["##0.#E0", "0,0.[000]", "0.0.0", "0.0e+0", "0#", "0.#0", "0,", "0E", "0%%", "¤0", "0 s."]
+    {
         assert_refusal(&client, "formats", create_aggregation(format), "is not supported").await;
+    }
+    for (field, format, expected) in [
+        ("ratio", "0.00000000000000000000", "0.10000000000000000000"),
+        ("ratio", "0.####################E0", "1E-1"),
+        ("id", "#,###", "9,223,372,036,854,775,807"),
+        ("day", "00:00 dd.MM", "00:00 08.01"),
+    ] {
+        let result =
+            run_aggregation(&client, "formats", json!({"terms": {"field": field, "format": format}})).await;
+        assert_eq!(result["buckets"][0]["key_as_string"], expected);
     }
 }
 
