@@ -174,8 +174,11 @@ impl SharedState {
         if let Some((record, _)) = &current {
             (claim.location.term, claim.earlier_terms) = (record.location.term + 1, record.list_terms());
             (claim.counter, claim.shard_count) = (record.counter + 1, record.shard_count);
-        } else if let Some(last_shard) = self.store.list_claimed_shards().await?.last() {
-            // The record was lost, and the bucket is not new.
+        }
+        // A node that has followed no leader cannot tell whether the record was lost or restored.
+        if self.membership.get_lineage().get_known_version().is_none()
+            && let Some(last_shard) = self.store.list_claimed_shards().await?.last()
+        {
             claim.shard_count = claim.shard_count.max(last_shard.0.saturating_add(1));
         }
         // Each copy recognises the other's success.

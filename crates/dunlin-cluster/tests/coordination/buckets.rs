@@ -157,3 +157,16 @@ async fn guarded_backend_sends_nothing_to_a_bucket_that_was_restored_during_a_pa
     assert_eq!(bucket.get_object("after-restore", None).await, Err(BackendError::NotFound));
     assert!(has_diverged(indexer));
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_leader_counts_the_shards_that_a_restored_record_lacks() {
+    let (mut cluster, nodes) = start_cluster().await;
+    drop(nodes);
+    switch_to_copy(&mut cluster).await;
+    let key = dunlin_store::layout::format_head_key(dunlin_core::ShardId(99));
+    cluster.backend.put_object(&key, Vec::new(), PutCondition::None).await.unwrap();
+    let indexers = cluster.start_nodes(Role::Indexer, 1).await;
+    let coordinator = cluster.start_node(Role::Coordinator).await;
+    cluster.advance_time(20.0).await;
+    assert_eq!(coordinator.count_shards(&indexers), [100]);
+}
