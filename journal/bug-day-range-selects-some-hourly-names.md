@@ -5,5 +5,5 @@
 - **Cause.** `Conversion::Date` and the footer read them as UTC offsets, and a range with date bounds compared no keyword as text.
 - **Fix.** Outside `@timestamp` they are no dates. Bounds without date math compare the keywords that start like a date as text. A deletion finds dates in the rows, so old and new segments answer alike.
 - **Rejected.** Comparing every other keyword as text would let `created:<2026-01-01` delete the rows with `-` in a field of dates.
-- **Cost.** A deletion reads one row group of a date column in each segment. On an undeclared field of such names it gets 400 for a date bound, as it did once an hour above 18 existed. `_field_caps` lists `date` while only old segments with the hours 00 to 18 hold the field.
+- **Cost.** A deletion reads one row group of a date column in each segment. On an undeclared field of such names it gets 400 for a date bound, as it did once an hour above 18 existed.
 - **Test.** `tests/reproductions/day_range_selects_some_hourly_names.py`.

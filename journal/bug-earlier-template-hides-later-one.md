@@ -5,5 +5,5 @@
 - **Cause.** A path's template was chosen by the path alone. Elasticsearch also uses its first value.
 - **Fix.** If such templates may overlap, the root first finds the kinds of live values at their paths, in the search's snapshot and time range. It declares each field that a later template takes, in a copy of the mapping. 63 requests on three such mappings then equalled OpenSearch's answers.
 - **Rejected.** Choosing for each value would make the 2 among floats a keyword. Refusing the path was built first, but also refused paths of strings.
-- **Cost.** With such a mapping, every search takes one more pass, which reads the footers in its time range and can read a row group of each such column. It never runs shard by shard. Not timed. A field of floats is a keyword in a time range with only integers. A word among epoch numbers is absent, as in a declared date.
+- **Cost.** A search that reads such a path takes more passes, and never runs shard by shard. The first version [depended on the search](bug-template-choice-depends-on-search.md).
 - **Test.** `float_template_disables_keyword_template.py` and `string_template_hides_later_template_for_numbers.py` in `tests/reproductions`.

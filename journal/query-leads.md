@@ -15,5 +15,3 @@ Independent models' tests of 0.3.0 left these without a script. They were run ag
 
 - 1e39 in a `float` or `half_float` reads as the largest 32-bit float (`overflowing_float_stays_searchable.py`). Ranges, sorts and metrics rely on a conversion that is total and monotonic. Omitting the value would take every declared float off those paths, and was not built.
 - Lucene splits some Hebrew words that have both `'` and `"`.
-- By the code, range buckets are ordered without the field's date format, so bounds such as `01/02/2026` keep the request's order. Not run.
-- Under a template's date format, `term` of an invalid date and a bound such as `zzz` match no date, where OpenSearch returns 400. A deletion refuses that bound.

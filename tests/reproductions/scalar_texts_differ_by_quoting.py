@@ -39,7 +39,7 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     yield "the collapse keys", [["-5"], ["ok"]], [values.get("status.keyword") for values in fields]
     yield "`fields` of 1234-05", ["1234-05"], fields[0]["order"]
     client.create_index(
-        "codes", [{"status": 502}, {"status": 502 if is_control else "502"}, {"message": "502 Bad Gateway"}]
+        "codes", [{"status": 502}, {"status": 404 if is_control else "404"}, {"message": "502 Bad Gateway"}]
     )
     yield (
         "5* without a field",

@@ -25,8 +25,9 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     messages = ["a a b a", "a b a b a a", ["b a", "a b"], ["a b b", "b a a b"], ["a", "b"], "b a x a"]
     client.create_index("logs", [{"message": message} for message in messages])
     for text, slop, expected in CASES[:1] if is_control else CASES:
-        body = {"query": {"match_phrase": {"message": {"query": text, "slop": slop}}}}
-        yield f'"{text}"~{slop}', expected, client.run_search("logs", body, read_relative_scores)
+        for kind in ("match_phrase", "match_phrase_prefix"):
+            body = {"query": {kind: {"message": {"query": text, "slop": slop}}}}
+            yield f'{kind} "{text}"~{slop}', expected, client.run_search("logs", body, read_relative_scores)
 
 
 run_checks(list_checks)

@@ -18,12 +18,15 @@ TEMPLATES = [
             "mapping": {"type": "date", "format": "epoch_second||strict_date_optional_time"},
         }
     },
+    {"milliseconds": {"match": "*_ms", "mapping": {"type": "date", "format": "epoch_millis"}}},
 ]
 
 
 def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
     # 2026-01-02 and 2019-09-01.
-    documents = [{"done_at": 1_767_323_045}, {"done_at": 1_567_323_045}]
+    documents = [
+        {"done_at": seconds, "done_ms": 1000 * seconds} for seconds in (1_767_323_045, 1_567_323_045)
+    ]
     client.create_index(
         "logs", documents, mappings={"dynamic_templates": TEMPLATES[:: -1 if is_control else 1]}
     )
@@ -32,6 +35,8 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
         [0],
         client.list_ids("logs", {"query": {"range": {"done_at": {"gte": "2026-01-01"}}}}),
     )
+    body = {"query": {"range": {"done_ms": {"gte": "2026-01-01"}}}}
+    yield "ids after 2025 in milliseconds", [0], client.list_ids("logs", body)
     query = {"range": {"done_at": {"lt": 1_640_995_200_000, "format": "epoch_millis"}}}
     result = client.require_success("POST", "/logs/_delete_by_query", {"query": query})
     yield "documents deleted before 2022", 1, result["deleted"]

@@ -11,6 +11,8 @@ use crate::{HashSet, Mapping, PathRule, RuleEffect};
 /// `ignore_malformed: false`.
 pub const STRICT_OPTION: &str = "";
 pub const LENIENT_OPTION: &str = "ignore_malformed: true";
+/// Its `paths` are prefixes: an object's path and a period, or nothing for the root.
+pub const NO_SUBOBJECTS_OPTION: &str = "subobjects: false";
 /// Precedes the name of a declared type that `FieldType` does not identify.
 pub const TYPE_OPTION_PREFIX: &str = "type: ";
 pub const JSON_TYPES: [&str; 6] = ["string", "long", "double", "boolean", "date", "object"];

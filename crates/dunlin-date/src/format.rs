@@ -75,6 +75,15 @@ impl DateFormat {
         self.parse_nanoseconds(text, zone, round_up).map(convert_from_nanoseconds)
     }
 
+    /// Whether `text` fits a pattern that does not also read ISO 8601 times.
+    pub fn reads_without_iso_8601(&self, text: &str) -> bool {
+        self.alternatives.iter().any(|alternative| {
+            let Alternative::Pattern(items) = alternative else { return false };
+            let is_date = |text| read::read_date(items, text, &TimeZone::UTC, false).is_some();
+            is_date(text) && !is_date("2000-01-01T00")
+        })
+    }
+
     /// Evaluates a date, `now-1h/m` or `2026-01-02||+1M/d`. With `round_up`, rounding gives the last
     /// nanosecond of the unit.
     pub fn evaluate_date_math(

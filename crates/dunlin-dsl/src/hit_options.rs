@@ -118,6 +118,11 @@ impl HitOptions {
         self.source.is_enabled() || !self.highlights.is_empty() || self.reads_fields_from_source()
     }
 
+    pub fn list_field_patterns(&self) -> impl Iterator<Item = String> {
+        let highlights = self.highlights.iter().map(|highlight| &highlight.pattern);
+        self.fields.iter().map(|field| &field.format.field).chain(highlights).cloned()
+    }
+
     /// Also for `@timestamp`, which a mapping may declare as an alias of another field.
     pub fn reads_fields_from_source(&self) -> bool {
         !self.fields.is_empty()

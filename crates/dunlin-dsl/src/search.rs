@@ -58,6 +58,13 @@ pub struct ParsedSearch {
 }
 
 impl ParsedSearch {
+    /// The names and patterns of the `fields` and highlights of any hit of the response.
+    pub fn list_hit_field_patterns(&self) -> Vec<String> {
+        let mut patterns = Vec::from_iter(self.hit_options.list_field_patterns());
+        self.aggregations.iter().for_each(|format| format.collect_hit_field_patterns(&mut patterns));
+        patterns
+    }
+
     /// What the searcher has to fetch for each hit.
     pub fn get_hit_content(&self) -> HitContent {
         if !self.hit_options.highlights.is_empty()

@@ -88,10 +88,11 @@ pub(crate) fn parse_iso_date(text: &str) -> Option<Timestamp> {
 /// Reads `text` in the `format` of a dynamic template for dates. A string that spells a number is no date. As without a
 /// template, neither is `1234-05` if `format` reads it as an abbreviated ISO 8601 time.
 pub fn parse_template_date(format: &DateFormat, text: &str) -> Option<Timestamp> {
-    let parse_date = |text| format.parse_date(text, &TimeZone::UTC, false);
     let is_abbreviated =
-        || matches!(text.as_bytes(), [_, _, _, _, b'-', _, _]) && parse_date("2000-01-01T00").is_some();
-    parse_date(text).filter(|_| Value::parse_number(text).is_none() && !is_abbreviated())
+        || matches!(text.as_bytes(), [_, _, _, _, b'-', _, _]) && !format.reads_without_iso_8601(text);
+    format
+        .parse_date(text, &TimeZone::UTC, false)
+        .filter(|_| Value::parse_number(text).is_none() && !is_abbreviated())
 }
 
 /// `text` with every digit replaced by 1, which is valid in each part of a date.

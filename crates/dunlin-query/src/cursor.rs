@@ -13,6 +13,7 @@ use dunlin_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::conversion::Conversion;
+use crate::histogram_bounds::order_formatted_ranges;
 use crate::plan::aggregation::convert_to_sort_value;
 use crate::plan::field::{FieldClass, FieldResolver, KEYWORD, Usage};
 use crate::*;
@@ -331,6 +332,9 @@ fn unify_aggregations(
         match &mut aggregation.kind {
             AggregationKind::TopHits { sort, .. } => unify_sort(sort, mappings, conflicts),
             AggregationKind::DateHistogram(histogram) => histogram.apply_declared_format(mappings),
+            AggregationKind::Range { source, range_type, ranges, bucket_order } => {
+                *bucket_order = order_formatted_ranges(&source.field, *range_type, ranges, mappings)
+            }
             AggregationKind::Composite(composite) => {
                 for source in &composite.sources {
                     let key = CursorKey::from_composite_source(source, mappings);

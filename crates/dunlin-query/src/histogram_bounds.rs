@@ -1,10 +1,12 @@
-//! The `extended_bounds` and `hard_bounds` of a date histogram, whose text may be in the field's declared format.
+//! The bounds of date histograms and range aggregations, whose text may be in the field's declared format.
 
-use dunlin_core::{Mapping, Result, Timestamp, format_error};
+use std::cell::LazyCell;
+
+use dunlin_core::{Mapping, Result, TimeRange, Timestamp, format_error};
 
 use crate::conversion::Conversion;
 use crate::plan::field::{FieldClass, FieldResolver};
-use crate::{DateHistogramAggregation, HistogramBounds, Literal};
+use crate::{BucketRange, DateHistogramAggregation, HistogramBounds, Literal, RangeType, Value};
 
 fn read_bounds(key: &str, bounds: &HistogramBounds<Literal>) -> Result<[Option<Timestamp>; 2]> {
     let read_bound = |literal: &Literal| {
@@ -39,21 +41,71 @@ impl DateHistogramAggregation {
     pub(crate) fn apply_declared_format(&mut self, mappings: &[&Mapping]) {
         let bounds = [&mut self.extended_bounds, &mut self.hard_bounds];
         let literals = bounds.into_iter().flat_map(|bounds| bounds.min.iter_mut().chain(&mut bounds.max));
+        let conversions = LazyCell::new(|| list_date_conversions(&self.source.field, mappings));
         for literal in literals.filter(|literal| literal.default_format_zone.is_some()) {
-            let unparsed = Literal { time_range: None, ..literal.clone() };
-            let declared_range = mappings.iter().find_map(|mapping| {
-                // Compilation reports a field that cannot be resolved.
-                let mut resolver = FieldResolver::new(mapping);
-                match resolver.resolve_name(&self.source.field).ok()?.first()? {
-                    (_, FieldClass::Typed(conversion @ Conversion::Date { .. })) => {
-                        conversion.read_time_range(&unparsed).ok()
-                    }
-                    (_, class) => {
-                        resolver.resolve_class_template(class).ok()??.read_time_range(&unparsed).ok()
-                    }
-                }
-            });
-            literal.time_range = declared_range.or(literal.time_range);
+            literal.time_range = read_declared_range(literal, &conversions).or(literal.time_range);
         }
     }
+}
+
+/// The distinct conversions that declarations and dynamic templates in `mappings` give to the dates of the field `name`.
+fn list_date_conversions(name: &str, mappings: &[&Mapping]) -> Vec<Conversion> {
+    let find_conversion = |run: &[&Mapping]| {
+        // Compilation reports a field that cannot be resolved.
+        let mut resolver = FieldResolver::new(run[0]);
+        match resolver.resolve_name(name).ok()?.first()? {
+            (_, FieldClass::Typed(conversion @ Conversion::Date { .. })) => Some(conversion.clone()),
+            (_, class) => resolver.resolve_class_template(class).ok()?,
+        }
+    };
+    let mut conversions = Vec::new();
+    for conversion in mappings.chunk_by(|left, right| std::ptr::eq(*left, *right)).filter_map(find_conversion)
+    {
+        if !conversions.contains(&conversion) {
+            conversions.push(conversion);
+        }
+    }
+    conversions
+}
+
+/// `literal` in the first format of `conversions` that fits it, unless the request has its own format.
+fn read_declared_range(literal: &Literal, conversions: &[Conversion]) -> Option<TimeRange> {
+    let unparsed = Literal { time_range: None, ..literal.clone() };
+    conversions.iter().find_map(|conversion| conversion.read_time_range(&unparsed).ok())
+}
+
+/// The indexes of `ranges`, ascending by their bounds. Empty unless a bound is in the date format of the field `name`.
+pub(crate) fn order_formatted_ranges(
+    name: &str,
+    range_type: RangeType,
+    ranges: &[BucketRange],
+    mappings: &[&Mapping],
+) -> Vec<u32> {
+    let conversions = list_date_conversions(name, mappings);
+    let is_declared =
+        !conversions.is_empty() && mappings.iter().any(|mapping| mapping.fields.contains_key(name));
+    let find_formatted_time = |bound: &Literal| {
+        // In `range`, no format applies to a JSON number, nor to a quoted one if the field may hold numbers.
+        let is_formatted = range_type == RangeType::Date
+            || range_type == RangeType::Number
+                && bound.is_string
+                && (is_declared || Value::parse_number(&bound.text).is_none());
+        read_declared_range(bound, &conversions).filter(|_| is_formatted)
+    };
+    let mut bounds = ranges.iter().flat_map(|range| range.from.iter().chain(&range.to));
+    if bounds.all(|bound| find_formatted_time(bound).is_none()) {
+        return Vec::new();
+    }
+    let mut order = Vec::from_iter(0..ranges.len() as u32);
+    order.sort_by_cached_key(|&index| {
+        let BucketRange { from, to } = &ranges[index as usize];
+        let [from, to] = [from, to].map(|bound| {
+            bound
+                .as_ref()
+                .and_then(|bound| find_formatted_time(bound).or(bound.time_range))
+                .map(|range| range.start)
+        });
+        (from, to.is_none(), to)
+    });
+    order
 }

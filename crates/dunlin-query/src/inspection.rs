@@ -20,7 +20,7 @@ pub struct InspectedPath {
     pub(crate) affects_strings: bool,
     /// If the field is mixed, the request reads its plain numbers and booleans differently.
     pub(crate) affects_scalars: bool,
-    /// If the field has words, the request compares its dates as keywords.
+    /// If the field has words, the request reads its dates as strings.
     pub(crate) affects_dates: bool,
     /// An index declares the field as a number or a boolean, so each of its values there counts as a plain one.
     pub(crate) is_declared_scalar: bool,
@@ -32,7 +32,9 @@ pub struct InspectedPath {
     pub(crate) has_quoted_literal: bool,
     /// The request has a cursor or a `missing` that spells both a number and a date in the format of the field's template.
     pub(crate) has_numeric_date_literal: bool,
-    /// A live row has a date. Set only by [`RequestKind::InspectRows`], with `has_numeric_date_literal`.
+    /// The request is invalid if the field has dates, and no word or number. Implies `affects_dates`.
+    pub(crate) has_invalid_date_literal: bool,
+    /// A live row has a date. Set only by [`RequestKind::InspectRows`], for one of those two kinds of literal.
     pub(crate) has_live_dates: bool,
     /// As `has_live_dates`, for a plain or quoted number.
     pub(crate) has_live_numbers: bool,
@@ -55,6 +57,7 @@ impl InspectedPath {
         self.is_ambiguous |= other.is_ambiguous;
         self.has_quoted_literal |= other.has_quoted_literal;
         self.has_numeric_date_literal |= other.has_numeric_date_literal;
+        self.has_invalid_date_literal |= other.has_invalid_date_literal;
         self.has_live_dates |= other.has_live_dates;
         self.has_live_numbers |= other.has_live_numbers;
         self.needs_dates |= other.needs_dates;
@@ -87,6 +90,7 @@ impl InspectedPath {
         self.is_mixed()
             || self.affects_dates && self.kinds.has_strings
             || self.has_numeric_date_literal && (self.kinds.has_strings || self.kinds.has_dates)
+            || self.has_invalid_date_literal && self.kinds.has_dates
             || self.may_be_absent() && self.kinds != ValueKinds::default()
     }
 }

@@ -40,5 +40,5 @@ pub use plan::pattern::selects_scalar_texts;
 pub use request::*;
 pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};
 pub use result::*;
-pub use template_choice::{choose_template, declare_chosen_fields, has_template_choices};
+pub use template_choice::{TemplateChoices, choose_template, has_template_choices};
 pub use value::Value;

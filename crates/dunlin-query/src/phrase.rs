@@ -144,7 +144,7 @@ impl Phrase {
 
     /// The number of tokens of `text`, and the phrase's frequency in it, which is 0 exactly if it has no occurrence.
     pub fn measure_frequency(&self, text: &str) -> (u32, f32) {
-        if self.has_exact_sloppy_tests() {
+        if self.slop > 0 {
             let (lists, token_count) = self.list_matching_tokens(text);
             return (token_count, self.sum_window_weights(&lists));
         }
@@ -152,10 +152,6 @@ impl Phrase {
         let token_count =
             self.visit_occurrences(text, |_, distance| frequency += 1.0 / (1.0 + distance as f32));
         (token_count, frequency)
-    }
-
-    pub fn has_exact_sloppy_tests(&self) -> bool {
-        self.slop > 0 && self.tests.iter().all(|test| test.get_exact_token().is_some())
     }
 
     /// Appends `text`, the next value of a row, to `positions`.
@@ -171,13 +167,14 @@ impl Phrase {
         positions.token_count += token_count;
     }
 
-    /// The frequency in a row with several values. Requires [`Self::has_exact_sloppy_tests`].
+    /// The frequency in a row with several values. Requires a `slop` above 0.
     pub fn measure_row_frequency(&self, positions: &PhrasePositions) -> f32 {
         self.sum_window_weights(&positions.lists)
     }
 
     /// Lucene's `SloppyPhraseMatcher`. It advances the leftmost word until it passes the next one, and counts only the
-    /// narrowest of those windows. A word that reaches the token of its next repetition advances that too.
+    /// narrowest of those windows. A word that reaches the token of its next repetition advances that too. A final
+    /// prefix likewise skips each token at which another word is.
     fn sum_window_weights(&self, lists: &TokenLists) -> f32 {
         // `position - index in phrase` of the token at `offset` in the list of the test at `index`.
         let get_start = |index: usize, offset: usize| {
@@ -192,18 +189,35 @@ impl Phrase {
             let Some(start) = get_start(index, offsets[index]) else { return 0.0 };
             cursors.insert((start, index));
         }
+        let prefix_index = self.tests.len() - 1;
+        let matches_prefix = |&index: &usize| {
+            matches!(&self.tests[prefix_index], TokenTest::Pattern(matcher)
+                if self.tests[index].get_exact_token().is_some_and(|token| matcher.matches_term(token)))
+        };
+        let prefixed_indexes = Vec::from_iter((0..prefix_index).filter(matches_prefix));
+        let find_colliding_prefix = |offsets: &[usize]| {
+            let get_position = |index: usize| Some(get_start(index, offsets[index])? + index as i64);
+            let collides = |&index: &usize| get_position(index) == get_position(prefix_index);
+            prefixed_indexes.iter().any(collides).then_some(prefix_index)
+        };
+        let initial_collision = find_colliding_prefix(&offsets);
         // Returns the new start of the test at `first_index`, or `None` if a list is exhausted.
         let mut advance_cursor = |cursors: &mut BTreeSet<(i64, usize)>, first_index: usize| {
             let mut pending_index = Some(first_index);
             while let Some(index) = pending_index {
                 cursors.remove(&(get_start(index, offsets[index])?, index));
                 offsets[index] += 1;
-                cursors
-                    .insert((get_start(index, offsets[index]).filter(|_| !is_step_interrupted(1))?, index));
-                pending_index = next_repetitions[index].filter(|&next| offsets[next] == offsets[index]);
+                let start = get_start(index, offsets[index]);
+                cursors.insert((start.filter(|_| !is_step_interrupted(1 + prefixed_indexes.len()))?, index));
+                pending_index = next_repetitions[index]
+                    .filter(|&next| offsets[next] == offsets[index])
+                    .or_else(|| find_colliding_prefix(&offsets));
             }
             get_start(first_index, offsets[first_index])
         };
+        if initial_collision.is_some_and(|index| advance_cursor(&mut cursors, index).is_none()) {
+            return 0.0;
+        }
         let (mut frequency, mut is_exhausted) = (0.0, false);
         while !is_exhausted
             && let (Some(&(mut start, index)), Some(&(second_start, _))) =

@@ -70,6 +70,8 @@ pub struct SearchOptions {
     /// Tenants get equal shares of a busy node. If it is `None`, each set of indexes counts as a tenant.
     pub tenant: Option<String>,
     pub hit_content: HitContent,
+    /// The names and patterns for which the caller writes `fields` or highlights, which depend on a field's type.
+    pub hit_field_patterns: Vec<String>,
     /// If the sources of the hits have more bytes, the search fails with `BodyTooLarge`.
     pub max_source_bytes: Option<usize>,
     /// Hits of an earlier search of the same point in time. They are appended to the result, and so are fetched.

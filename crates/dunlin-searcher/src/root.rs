@@ -55,8 +55,9 @@ struct RootSearch<'a> {
     request: &'a Arc<SearchRequest>,
     options: &'a SearchOptions,
     unit: Option<UnitKey>,
-    /// If the snapshot's values choose between dynamic templates, `request` before the mappings were applied to it.
-    unbound_request: Option<&'a Arc<SearchRequest>>,
+    /// If the snapshot's values choose between dynamic templates, `request` before the mappings were applied to it,
+    /// and the patterns of those fields.
+    unbound_request: Option<(&'a Arc<SearchRequest>, &'a [String])>,
     /// The snapshot's values in these fields decide what `request` means.
     possibly_stringless_fields: &'a [StringlessField],
     time_range: TimeRange,
@@ -119,9 +120,8 @@ impl SearcherNode {
         request: &Arc<SearchRequest>,
         snapshot: Option<&Snapshot>,
     ) -> Result<Resolved<RootResponse>> {
-        let chooses_templates =
-            call.options.known_hits.is_empty() && field_kinds::needs_template_choice(request, indexes);
-        let unbound_request = chooses_templates.then_some(request);
+        let template_patterns = &field_kinds::list_template_patterns(request, &call.options, indexes)[..];
+        let unbound_request = (!template_patterns.is_empty()).then_some((request, template_patterns));
         let (request, possibly_stringless_fields) = &field_kinds::bind_request(request, indexes);
         let (options, start_time) = (&call.options, ticket.arrival_time);
         self.metrics.searches.inc();
@@ -193,7 +193,7 @@ impl RootSearch<'_> {
             let request = SnapshotRequest {
                 indexes: self.indexes,
                 start_time: match self.possibly_stringless_fields {
-                    [] => self.time_range.start,
+                    [] if self.unbound_request.is_none() => self.time_range.start,
                     _ => TimeRange::ALL.start,
                 },
                 session: &self.options.session,
@@ -234,7 +234,9 @@ impl RootSearch<'_> {
     /// With `may_restart`, fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
     async fn search_snapshot(&self, snapshot: &Snapshot, may_restart: bool) -> Result<(SearchResponse, u32)> {
         match self.unbound_request {
-            Some(request) => Box::pin(self.choose_templates_and_search(request, snapshot, may_restart)).await,
+            Some((request, patterns)) => {
+                Box::pin(self.choose_templates_and_search(request, patterns, snapshot, may_restart)).await
+            }
             None => self.search_with_mappings(snapshot, may_restart).await,
         }
     }

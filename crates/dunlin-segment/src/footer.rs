@@ -116,6 +116,8 @@ pub(crate) struct Footer {
     pub part_sketches: Vec<(usize, OnceLock<PartSketch>)>,
     /// Format version 1 tokenized escape sequences as text, in templates and in the identifier filter.
     pub may_have_stale_tokens: bool,
+    /// True before format version 4. See [`crate::has_day_suffix`].
+    pub counts_day_suffixes_as_dates: bool,
 }
 
 impl SectionLocation {
@@ -282,7 +284,11 @@ impl Footer {
     pub fn decode(summary: &SegmentSummary, chunk: &[u8]) -> Result<Self> {
         let (body, version) = Self::find_body(summary, chunk)?;
         let reader = &mut VarintReader(body);
-        let mut footer = Self { may_have_stale_tokens: version == 1, ..Self::default() };
+        let mut footer = Self {
+            may_have_stale_tokens: version == 1,
+            counts_day_suffixes_as_dates: version < 4,
+            ..Self::default()
+        };
         let mut offset = 0;
         for _ in 0..read_count(reader)? {
             let length = reader.read_u32()?;

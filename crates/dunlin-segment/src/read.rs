@@ -94,6 +94,11 @@ impl SegmentReader {
         self.footer.chunks.iter().copied().chain(filter_chunks).chain([self.summary.footer]).collect()
     }
 
+    /// Whether `ColumnInfo::has_only_dates` may count `2026-01-02-13` as a date.
+    pub fn counts_day_suffixes_as_dates(&self) -> bool {
+        self.footer.counts_day_suffixes_as_dates
+    }
+
     pub(crate) fn get_column_info(&self, column: u32) -> ColumnInfo<'_> {
         let name = &self.footer.columns[column as usize];
         ColumnInfo {

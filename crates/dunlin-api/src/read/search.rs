@@ -59,13 +59,14 @@ impl ResponseOrigin {
         Self { target: call.target.clone(), allow_partial_results: false, applies_timeout: false }
     }
 
-    /// Finds the mixed fields among `paths`, at which the hits of `response` have strings. Except on a point in time, it may
+    /// Inspects the values at `paths`, at which the hits of `response` have strings. Except on a point in time, it may
     /// read a newer snapshot than `response`.
     fn create_inspection_call(
         &self,
         request: &Request,
         search: &ParsedSearch,
         response: &SearchResponse,
+        kind: RequestKind,
         paths: BTreeSet<String>,
     ) -> SearchCall {
         let mut options = SearchOptions {
@@ -75,7 +76,7 @@ impl ResponseOrigin {
         };
         options.session.merge_token(&response.session);
         let request = SearchRequest {
-            kind: RequestKind::InspectScalars,
+            kind,
             size: 0,
             query: search.request.query.clone(),
             aliased_indexes: search.request.aliased_indexes.clone(),
@@ -127,6 +128,7 @@ impl Request<'_> {
             allow_partial_results: read_flag(parameters, "allow_partial_search_results")?,
             timeout: search.timeout,
             hit_content: search.get_hit_content(),
+            hit_field_patterns: search.list_hit_field_patterns(),
             ..self.create_search_options()
         };
         Ok(SearchCall {
@@ -220,7 +222,7 @@ impl Request<'_> {
     }
 
     /// Writes the response, on the CPU pool if it is large. Only the flags of `metadata` are used. If its `fields` have
-    /// quoted values of a mixed field, writes it again.
+    /// quoted values of a mixed field without a word, writes it again.
     pub(super) async fn write_search_body(
         &self,
         search: impl Into<Arc<ParsedSearch>>,
@@ -236,8 +238,22 @@ impl Request<'_> {
         let ((body, unresolved), memory) = write(response, Vec::new()).await?;
         let unresolved = unresolved.filter(|(response, _)| !response.timed_out);
         let Some((mut response, paths)) = unresolved else { return Ok((body, memory)) };
-        let inspection =
-            Box::pin(self.run_search(origin.create_inspection_call(self, &search, &response, paths))).await?;
+        let inspect_paths = |kind, paths| {
+            Box::pin(self.run_search(origin.create_inspection_call(self, &search, &response, kind, paths)))
+        };
+        let mut inspection = inspect_paths(RequestKind::InspectScalars, paths).await?;
+        if !inspection.result.fields.is_empty() {
+            let paths = inspection.result.fields.keys().cloned().collect();
+            let listing = inspect_paths(RequestKind::ListFields, paths).await?;
+            // In a field with a word, `"0012"` and `"12e3"` may be identifiers.
+            for (path, kinds) in listing.result.into_index_fields().into_values().flatten() {
+                if kinds.has_strings {
+                    inspection.result.fields.remove(&path);
+                }
+            }
+            inspection.timed_out |= listing.timed_out;
+            inspection.failures.extend(listing.failures);
+        }
         if inspection.result.fields.is_empty() && inspection.failures.is_empty() && !inspection.timed_out {
             return Ok((body, memory));
         }

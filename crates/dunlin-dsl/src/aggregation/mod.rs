@@ -84,6 +84,13 @@ impl AggregationFormat {
         matches!(&self.layout, Layout::TopHits(options) if options.needs_source())
             || self.children.iter().any(Self::needs_source)
     }
+
+    pub fn collect_hit_field_patterns(&self, patterns: &mut Vec<String>) {
+        if let Layout::TopHits(options) = &self.layout {
+            patterns.extend(options.list_field_patterns());
+        }
+        self.children.iter().for_each(|child| child.collect_hit_field_patterns(patterns));
+    }
 }
 
 /// Reads the body of one aggregation.

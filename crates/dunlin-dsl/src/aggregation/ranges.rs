@@ -32,6 +32,7 @@ impl AggregationReader<'_, '_> {
             source,
             range_type,
             ranges: ranges.iter().map(|range| range.bounds.clone()).collect(),
+            bucket_order: Vec::new(),
         };
         Ok((kind, Layout::Ranges { range_type, is_keyed: self.object.take_flag("keyed")?, ranges }))
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use dunlin_core::codec::measure_message;
-use dunlin_core::write_options::{LENIENT_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX};
+use dunlin_core::write_options::{LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX};
 use dunlin_core::{ErrorKind, FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, Result, RuleEffect};
 use dunlin_date::DateFormat;
 
@@ -163,8 +163,13 @@ impl<'a> MappingParser<'a> {
 
     /// `prefix` is the object's path and a period, or empty for the root.
     fn take_object_options(&mut self, object: &mut ObjectReader, prefix: String) -> Result<()> {
-        // A dotted name and an object are the same path either way.
-        object.ignore_keys(&["subobjects", "disable_objects", "synthetic_source_keep"]);
+        object.ignore_keys(&["synthetic_source_keep"]);
+        // A search reads a dotted name and an object as the same path either way.
+        let [subobjects, disable_objects] =
+            ["subobjects", "disable_objects"].map(|key| object.take_node(key).and_then(Node::find_text));
+        if matches!(subobjects, Some("false" | "auto")) || disable_objects == Some("true") {
+            self.get_or_add_write_option(NO_SUBOBJECTS_OPTION).paths.push(prefix.clone());
+        }
         if let Some(is_enabled) = object.take_value("enabled", Node::read_boolean)? {
             self.add_object_rule(prefix.clone(), RuleEffect::Enabled(is_enabled));
         }

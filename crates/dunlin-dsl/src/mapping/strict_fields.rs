@@ -7,13 +7,14 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use dunlin_core::write_options::{
-    JSON_TYPES_OPTION_PREFIX, LENIENT_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX, format_template_key,
-    list_implied_types,
+    JSON_TYPES_OPTION_PREFIX, LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX,
+    format_template_key, list_implied_types,
 };
 use dunlin_core::{
     FieldMapping, FieldType, HashMap, Mapping, PathRule, Result, RuleEffect, TIMESTAMP_FIELD, format_error,
 };
 use dunlin_query::ValueCheck;
+use dunlin_segment::parse_large_integer_part;
 
 use super::parse::MAX_PATH_BYTES;
 use crate::response::fields::is_detected_date;
@@ -28,6 +29,7 @@ struct FieldOptions {
     is_strict: Option<bool>,
     type_name: Option<Arc<str>>,
     json_types: Option<Arc<str>>,
+    has_no_subobjects: bool,
 }
 
 struct FieldCheck {
@@ -55,8 +57,11 @@ impl FieldCheck {
         let parse_magnitude = || text.trim().parse().map(f32::abs);
         let overflows = match self.field_type {
             FieldType::Long => {
-                let integer =
-                    text.trim().parse().or_else(|_| text.trim().parse().map(|float: f64| float as i128));
+                let text = text.trim();
+                let truncate_float = |float| {
+                    parse_large_integer_part(text, float).map_or(float as i128, |(integer, _)| integer)
+                };
+                let integer = text.parse().or_else(|_| text.parse().map(truncate_float));
                 integer.is_ok_and(|integer| !(min..=max).contains(&integer))
             }
             FieldType::Float => parse_magnitude().is_ok_and(f32::is_infinite),
@@ -95,6 +100,7 @@ fn group_options(mapping: &Mapping, get_keys: fn(&PathRule) -> &[String]) -> Has
             let options = groups.entry(key.clone()).or_default();
             match &*rule.name {
                 STRICT_OPTION | LENIENT_OPTION => options.is_strict = Some(rule.name == STRICT_OPTION),
+                NO_SUBOBJECTS_OPTION => options.has_no_subobjects = true,
                 _ if type_name.is_some() => options.type_name.clone_from(&type_name),
                 _ => options.json_types.clone_from(&json_types),
             }
@@ -189,6 +195,12 @@ impl StrictFields {
             || ends.any(|end| find_type(&path[..end]).is_some_and(|name| name != "object"))
     }
 
+    /// Whether an enclosing object has `subobjects: false`, so that an object at `path` is only a prefix of names.
+    fn is_name_prefix(&self, path: &str) -> bool {
+        let mut ends = path.match_indices('.').map(|(offset, _)| offset + 1).chain([0]);
+        ends.any(|end| self.field_options.get(&path[..end]).is_some_and(|options| options.has_no_subobjects))
+    }
+
     fn list_subfields(&self, path: &str) -> impl Iterator<Item = (&String, &FieldMapping)> {
         self.mapping.fields.range(format!("{path}.")..format!("{path}/"))
     }
@@ -232,7 +244,12 @@ impl StrictFields {
         visit_values(source, |path, value| {
             // A dotted key implies an object for each period, so the limit keeps the cost linear in the key's length.
             let is_checked = value.is_some() || (1..=MAX_PATH_BYTES).contains(&path.len());
-            if result.is_ok() && is_checked && path != TIMESTAMP_FIELD && !self.accepts_value(path, value) {
+            if result.is_ok()
+                && is_checked
+                && path != TIMESTAMP_FIELD
+                && !self.accepts_value(path, value)
+                && (value.is_some() || !self.is_name_prefix(path))
+            {
                 let description =
                     value.map_or("an object".to_owned(), |value| format!("[{:.100}]", value.text));
                 result = Err(format_error!(

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use dunlin_core::{FieldType, Result, matches_wildcard};
+use dunlin_core::{FieldType, Result, TIMESTAMP_FIELD, matches_wildcard};
 use dunlin_date::DateFormat;
 use dunlin_segment::{ChunkSource, ColumnInfo, RowGroup, SegmentReader, ValueType};
 
@@ -87,7 +87,8 @@ impl<'a> SegmentInspector<'a, '_> {
                 }
             }
             let mut entry = InspectedPath { kinds, has_live_values, has_words, ..*usage };
-            for column in self.reader.segment.find_columns(path).filter(|_| usage.has_numeric_date_literal) {
+            let needs_dates = usage.has_numeric_date_literal || usage.has_invalid_date_literal && !has_words;
+            for column in self.reader.segment.find_columns(path).filter(|_| needs_dates) {
                 entry.has_live_dates |= self.has_live_date(column, self.plan.inspected_formats.get(path))?;
                 entry.has_live_numbers |= self.has_live_value(column, Conversion::Numbers)?;
             }
@@ -99,11 +100,13 @@ impl<'a> SegmentInspector<'a, '_> {
     /// For [`crate::RequestKind::InspectTemplates`].
     pub fn inspect_template_paths(&mut self, result: &mut PartialResult) -> Result<()> {
         let mapping = &self.plan.inspected_mapping;
-        for column in self.reader.segment.list_columns() {
+        let (segment, patterns) = (self.reader.segment, self.plan.inspected_paths.keys());
+        for column in patterns.flat_map(|pattern| select_columns(segment, pattern)) {
             dunlin_core::check_step(mapping.rules.len())?;
             if has_template_choice(mapping, column.path) {
                 let kinds = self.find_live_kinds([column].into_iter())?;
-                result.fields.entry(column.path.to_owned()).or_default().merge(kinds);
+                let key = format_field_key(self.reader.context.index_name, column.path);
+                result.fields.entry(key).or_default().merge(kinds);
             }
         }
         Ok(())
@@ -187,6 +190,24 @@ impl<'a> SegmentInspector<'a, '_> {
     fn has_live_date(&mut self, column: ColumnInfo<'a>, format: Option<&DateFormat>) -> Result<bool> {
         Ok(column.value_type == ValueType::String
             && self.has_live_value(column, Conversion::IsoDates.apply_format(format))?)
+    }
+
+    /// For [`crate::RequestKind::ListFields`] without candidate paths. It reads chunks only of an old segment's dates.
+    pub fn list_fields(&mut self, result: &mut PartialResult) -> Result<()> {
+        let (segment, index_name) = (self.reader.segment, self.reader.context.index_name);
+        result.fields.entry(format_field_key(index_name, TIMESTAMP_FIELD)).or_default().has_dates = true;
+        for mut column in segment.list_columns() {
+            if column.value_type == ValueType::String
+                && column.has_only_dates
+                && column.path != TIMESTAMP_FIELD
+                && segment.counts_day_suffixes_as_dates()
+            {
+                column.has_only_dates =
+                    self.has_live_date(column, None)? || !self.has_live_value(column, Conversion::Raw)?;
+            }
+            result.fields.entry(format_field_key(index_name, column.path)).or_default().add_column(column);
+        }
+        Ok(())
     }
 
     /// For [`crate::RequestKind::ListFields`] with candidate paths.

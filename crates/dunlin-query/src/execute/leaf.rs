@@ -237,7 +237,7 @@ pub(crate) fn visit_sloppy_frequencies(
         let get_class = column.get_token_classifier(matchers);
         rows.visit_ones(|row| {
             let value_indexes = column.get_value_index().get_value_range(row);
-            if value_indexes.len() > 1 && phrase.has_exact_sloppy_tests() {
+            if value_indexes.len() > 1 && phrase.slop > 0 {
                 let mut positions = PhrasePositions::default();
                 for value_index in value_indexes {
                     phrase.append_positions(

@@ -40,7 +40,6 @@ use crate::partial::get_list_heap_size;
 use crate::plan::Scoring;
 use crate::plan::aggregation::DOC_COUNT_FIELD;
 use crate::plan::node::{BoundField, Node};
-use crate::plan::tokenless::format_field_key;
 use crate::request::nested_terms::ROOT_PATH_HASH;
 use crate::*;
 
@@ -208,13 +207,7 @@ impl SearchPlan {
             RequestKind::ListFields if !self.inspected_paths.is_empty() => {
                 inspector.list_paths_with_words(&mut result)?
             }
-            RequestKind::ListFields => {
-                let format_key = |path| format_field_key(reader.context.index_name, path);
-                result.fields.entry(format_key(TIMESTAMP_FIELD)).or_default().has_dates = true;
-                for column in segment.list_columns() {
-                    result.fields.entry(format_key(column.path)).or_default().add_column(column);
-                }
-            }
+            RequestKind::ListFields => inspector.list_fields(&mut result)?,
         }
         reader.missing.into_result().map(|()| result)
     }

@@ -421,6 +421,9 @@ fn apply_hard_bounds<'a>(
 fn list_keys(kind: &AggregationKind, buckets: &[PartialBucket]) -> Result<Option<Vec<BucketKey>>> {
     let list_indexes = |count: usize| (0..count as u32).map(BucketKey::Index).collect();
     Ok(Some(match kind {
+        AggregationKind::Range { bucket_order, .. } if !bucket_order.is_empty() => {
+            bucket_order.iter().copied().map(BucketKey::Index).collect()
+        }
         AggregationKind::Range { ranges, .. } => list_indexes(ranges.len()),
         AggregationKind::Filters { filters, has_other_bucket } => {
             list_indexes(filters.len() + usize::from(*has_other_bucket))

@@ -546,7 +546,7 @@ impl Compiler<'_> {
                 create_filters(vec![Node::None])
             }
             AggregationKind::Missing(source) => create_filters(vec![self.compile_missing(&source.field)?]),
-            AggregationKind::Range { source, range_type, ranges } => create_filters(
+            AggregationKind::Range { source, range_type, ranges, .. } => create_filters(
                 ranges
                     .iter()
                     .map(|range| self.compile_range(source, *range_type, range))

@@ -151,6 +151,18 @@ fn check_conversion(predicate: &Predicate, conversion: Conversion) -> Result<()>
     compile_predicate(predicate, &FieldClass::Typed(conversion)).map(drop)
 }
 
+/// Whether one of the mapping's dynamic templates for dates reads every literal of `predicate`.
+fn fits_any_date_template(predicate: &Predicate, resolver: &mut FieldResolver) -> Result<bool> {
+    for position in 0..resolver.get_mapping().list_date_templates().count() {
+        let options = ValueOptions { date_template: Some(position), ..ValueOptions::default() };
+        let template = resolver.resolve_date_template(&options)?;
+        if template.is_some_and(|template| check_conversion(predicate, template).is_ok()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Fails unless `range`, whose bounds are `literals`, fits the numbers and also the dates among `kinds`.
 fn check_range(
     range: &Predicate,
@@ -336,10 +348,18 @@ impl SearchRequest {
     ) -> Result<Fit> {
         let template = resolver.resolve_class_template(&field.class)?;
         let predicate = &*resolve_template_bounds(predicate, template.as_ref());
-        compile_predicate(predicate, &field.class)?;
-        let Some(path) = &field.inspected_path else { return Ok(Fit::Whole) };
+        let compilation = compile_predicate(predicate, &field.class);
+        let Some(path) = &field.inspected_path else { return compilation.map(|_| Fit::Whole) };
         let inspected = self.stringless_fields.iter().find(|field| field.pattern == *path);
         let mut kinds = inspected.map(|field| field.kinds).unwrap_or_default();
+        if let Err(error) = compilation {
+            // The paths of a pattern that have dates in a template's format are checked separately.
+            let is_unused_pattern = path.contains('*') && kinds == ValueKinds::default();
+            return match is_unused_pattern && fits_any_date_template(predicate, resolver)? {
+                true => Ok(Fit::Absent),
+                false => Err(error),
+            };
+        }
         if matches!(field.class, FieldClass::Undeclared { options, .. } if options.has_text_scalars)
             && kinds.has_scalars()
         {

@@ -14,8 +14,9 @@ use super::Compiler;
 use super::field::{FieldClass, KEYWORD, Source, Usage, ValueField};
 use super::node::{BoolNode, Leaf, Node, PatternFields};
 use super::predicate::{
-    analyze_text, compares_numbers_as_text, compile_mixed_range, count_required_tokens,
-    create_phrase_values_node, create_values_node, list_equal_dates, list_equal_values,
+    analyze_text, check_template_literals, compares_numbers_as_text, compile_mixed_range,
+    count_required_tokens, create_phrase_values_node, create_values_node, list_equal_dates,
+    list_equal_values,
 };
 use crate::conversion::{Conversion, round_number};
 use crate::{
@@ -66,18 +67,6 @@ fn find_scalar_words(predicate: &Predicate) -> Result<Option<(&MatchOptions, Vec
     }
     let tokens = analyze_text(&value.text)?;
     Ok(tokens.iter().any(|token| Value::parse_scalar(token).is_some()).then_some((options, tokens)))
-}
-
-/// If `predicate` compares the keywords of a field of `class` as dates, the class that compares them as text.
-fn find_text_date_class(predicate: &Predicate, class: &FieldClass) -> Option<FieldClass> {
-    let FieldClass::Undeclared { has_keyword_strings: true, is_named, options } = *class else { return None };
-    (!options.has_text_dates && list_equal_dates(predicate, is_named).next().is_some()).then_some(
-        FieldClass::Undeclared {
-            has_keyword_strings: true,
-            is_named,
-            options: ValueOptions { has_text_dates: true, ..options },
-        },
-    )
 }
 
 /// What a predicate matches in a mixed field and not in another.
@@ -178,8 +167,10 @@ impl Compiler<'_> {
             }
             for (pattern, usage) in &patterns {
                 match self.find_selected_options(pattern, path) {
-                    Some((false, _)) if usage.affects_scalars => {
-                        self.inspect_path(path).affects_scalars = true
+                    Some((false, _)) if usage.affects_scalars || usage.affects_dates => {
+                        let entry = self.inspect_path(path);
+                        entry.affects_scalars |= usage.affects_scalars;
+                        entry.affects_dates |= usage.affects_dates;
                     }
                     Some((true, _)) if usage.affects_strings || usage.affects_dates => {
                         let entry = self.inspect_path(path);
@@ -241,9 +232,16 @@ impl Compiler<'_> {
         let affects_text = is_affected(false)?;
         let has_keywords = fields.rules.rules.iter().any(|rule| rule.has_keyword_strings());
         let affects_keywords = has_keywords && is_affected(true)?;
-        let affects_dates = has_keywords
-            && !fields.rules.has_text_dates()
-            && find_text_date_class(predicate, &create_class(true, ValueOptions::default())).is_some();
+        let positions = (0..fields.rules.list_date_templates().count()).map(Some).chain([None]);
+        let mut affects_dates = false;
+        for (has_keyword_strings, date_template) in
+            positions.map(|position| (false, position)).chain(has_keywords.then_some((true, None)))
+        {
+            let has_text_dates = fields.rules.has_text_dates();
+            let options = ValueOptions { date_template, has_text_dates, ..ValueOptions::default() };
+            affects_dates |=
+                self.find_text_date_class(predicate, &create_class(has_keyword_strings, options))?.is_some();
+        }
         if !affects_text && !affects_keywords && !affects_dates {
             return Ok(());
         }
@@ -263,7 +261,7 @@ impl Compiler<'_> {
             };
             let memberships =
                 [self.scalar_paths, self.keyword_paths].map(|paths| paths.binary_search(path).is_ok());
-            // As in a field of plain numbers, a pattern of digits matches no value and no `.keyword`.
+            // A pattern of digits matches only the field's strings, as it does if the field is not mixed.
             if selects_all
                 && memberships[0]
                 && matches!(
@@ -271,15 +269,14 @@ impl Compiler<'_> {
                     Some(MixedReading::NumberText)
                 )
             {
-                fields.declared_names.insert(path.clone());
                 continue;
             }
             let node = match nodes.entry((key, is_mixed, memberships)) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     let class = create_class(key.0, key.1);
+                    let class = self.find_word_field_class(path, predicate, &class)?.unwrap_or(class);
                     let mut node = self.compile_counted(predicate, &class, true)?;
-                    node = self.adapt_to_keyword_field(path, predicate, &class, node)?;
                     if is_mixed && let Some(reading) = MixedReading::from_predicate(predicate, &class)? {
                         node = self.compile_mixed_reading(reading, path, predicate, &class, node, true)?;
                     }
@@ -362,20 +359,53 @@ impl Compiler<'_> {
         Ok(field)
     }
 
-    /// Replaces `node`, which is `predicate` compiled for `class`, if the dates at `path` are keywords.
-    fn adapt_to_keyword_field(
+    /// If `predicate` reads the dates of a field of `class` as text once that field has a word, the class that does so.
+    fn find_text_date_class(
+        &mut self,
+        predicate: &Predicate,
+        class: &FieldClass,
+    ) -> Result<Option<FieldClass>> {
+        let FieldClass::Undeclared { has_keyword_strings, is_named, options } = *class else {
+            return Ok(None);
+        };
+        let is_affected = if has_keyword_strings {
+            list_equal_dates(predicate, is_named).next().is_some()
+        } else {
+            let template = self.resolver.resolve_class_template(class)?;
+            self.find_date_tokens(predicate).may_have_date_among_words(template.as_ref())
+        };
+        Ok((is_affected && !options.has_text_dates).then_some(FieldClass::Undeclared {
+            has_keyword_strings,
+            is_named,
+            options: ValueOptions { has_text_dates: true, ..options },
+        }))
+    }
+
+    /// The result of [`Self::find_text_date_class`], if `path` is known to have a word.
+    fn find_word_field_class(
         &mut self,
         path: &String,
         predicate: &Predicate,
         class: &FieldClass,
-        node: Node,
-    ) -> Result<Node> {
-        match find_text_date_class(predicate, class) {
-            Some(class) if self.keyword_paths.binary_search(path).is_ok() => {
-                self.compile_counted(predicate, &class, true)
-            }
-            _ => Ok(node),
+    ) -> Result<Option<FieldClass>> {
+        match self.keyword_paths.binary_search(path) {
+            Ok(_) => self.find_text_date_class(predicate, class),
+            Err(_) => Ok(None),
         }
+    }
+
+    /// Fails if `predicate` has an invalid date, and the undeclared field at `path` has dates but no word or number.
+    fn check_date_literals(
+        &mut self,
+        path: &String,
+        predicate: &Predicate,
+        class: &FieldClass,
+    ) -> Result<()> {
+        let template = self.resolver.resolve_class_template(class)?;
+        let Err(error) = check_template_literals(predicate, template.as_ref()) else { return Ok(()) };
+        let usage = self.inspect_path(path);
+        (usage.has_invalid_date_literal, usage.affects_dates) = (true, true);
+        if self.date_paths.contains(path) && !self.keyword_paths.contains(path) { Err(error) } else { Ok(()) }
     }
 
     /// Adapts `node`, which is `predicate` compiled for the undeclared field at `path`, to the kinds of that field's values.
@@ -387,10 +417,17 @@ impl Compiler<'_> {
         node: Node,
         is_lenient: bool,
     ) -> Result<Node> {
-        if find_text_date_class(predicate, class).is_some() {
+        if !is_lenient {
+            self.check_date_literals(path, predicate, class)?;
+        }
+        if self.find_text_date_class(predicate, class)?.is_some() {
             self.inspect_path(path).affects_dates = true;
         }
-        let node = self.adapt_to_keyword_field(path, predicate, class, node)?;
+        let word_field_class = self.find_word_field_class(path, predicate, class)?;
+        let (class, node) = match &word_field_class {
+            Some(class) => (class, self.compile_counted(predicate, class, true)?),
+            None => (class, node),
+        };
         if let Predicate::Phrase { fragment: Some(FragmentScope::TextOrClause(_)), .. } = predicate {
             self.inspect_path(path).is_ambiguous = true;
         }

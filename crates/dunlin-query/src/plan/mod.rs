@@ -200,6 +200,8 @@ impl SearchPlan {
         }
         let mut root = compiler.compile_query(&request.query)?;
         if request.kind == RequestKind::InspectTemplates {
+            let patterns = request.candidate_paths.iter().cloned();
+            compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, InspectedPath::default())));
             inspected_mapping.clone_from(mapping);
             inspected_mapping.hash(&mut compiler.resolver.hasher);
         }

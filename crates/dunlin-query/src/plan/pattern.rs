@@ -37,7 +37,7 @@ pub(crate) fn have_equal_literals(left: impl Iterator<Item = u8>, right: impl It
 }
 
 /// False only if no path matches both `pattern` and `rule`.
-fn may_overlap(pattern: &str, rule: &PathRule) -> bool {
+pub(crate) fn may_overlap(pattern: &str, rule: &PathRule) -> bool {
     let has_same_prefix = |other: &String| have_equal_literals(pattern.bytes(), other.bytes());
     !pattern.is_empty() && (rule.paths.is_empty() || rule.paths.iter().any(has_same_prefix))
 }

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Bound;
+use std::sync::Arc;
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{Result, ValueOptions, format_error};
@@ -330,16 +331,18 @@ fn create_string_conversions(template: Option<&Conversion>) -> [Conversion; 2] {
 }
 
 /// Whether the text of a `match` contains a date. Its tokens match in any order, so they must not match stored dates.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct DateTokens {
     has_iso_date: bool,
     /// The text has at least two runs of digits, so it may contain a date in any format.
     has_digit_runs: bool,
+    /// The text, if it may have other words beside a date.
+    longer_text: Option<Arc<Literal>>,
 }
 
 impl DateTokens {
     pub fn from_predicate(predicate: &Predicate) -> Self {
-        let Predicate::Match(MatchOptions { value: Literal { text, .. }, .. }) = predicate else {
+        let Predicate::Match(MatchOptions { value: literal @ Literal { text, .. }, .. }) = predicate else {
             return Self::default();
         };
         let is_day = |bytes: &[u8]| {
@@ -347,15 +350,22 @@ impl DateTokens {
         };
         let mut digit_runs =
             text.as_bytes().split(|byte| !byte.is_ascii_digit()).filter(|run| !run.is_empty());
-        Self {
-            has_iso_date: list_equal_dates(predicate, false).next().is_some()
-                || text.as_bytes().windows("yyyy-mm-dd".len()).any(is_day),
-            has_digit_runs: digit_runs.nth(1).is_some(),
-        }
+        let has_iso_date = list_equal_dates(predicate, false).next().is_some()
+            || text.as_bytes().windows("yyyy-mm-dd".len()).any(is_day);
+        let has_digit_runs = digit_runs.nth(1).is_some();
+        let is_longer = literal.time_range.is_none()
+            && (has_iso_date || has_digit_runs && text.contains(char::is_whitespace));
+        Self { has_iso_date, has_digit_runs, longer_text: is_longer.then(|| Arc::new(literal.clone())) }
+    }
+
+    /// As [`Self::may_contain_date`], but false if the whole text is a date.
+    pub fn may_have_date_among_words(&self, template: Option<&Conversion>) -> bool {
+        let is_date = |text| template.is_some_and(|template| template.read_time_range(text).is_ok());
+        self.may_contain_date(template) && self.longer_text.as_ref().is_some_and(|text| !is_date(text))
     }
 
     /// `template` is the conversion of the field's dynamic template for dates.
-    pub fn may_contain_date(self, template: Option<&Conversion>) -> bool {
+    pub fn may_contain_date(&self, template: Option<&Conversion>) -> bool {
         self.has_iso_date || self.has_digit_runs && template.is_some_and(Conversion::has_date_format)
     }
 }
@@ -642,6 +652,18 @@ pub(super) fn check_template_bounds(predicate: &Predicate, template: Option<&Con
         |literal: &&Literal| parse_template_date(format, &replace_digits(&literal.text)).is_some();
     list_bounds(predicate)
         .filter(has_date_syntax)
+        .try_for_each(|literal| template.read_time_range(literal).map(drop))
+}
+
+/// Fails if the format of `template` does not read a bound of `predicate`, or a value in a list of which one resembles a date.
+pub(super) fn check_template_literals(predicate: &Predicate, template: Option<&Conversion>) -> Result<()> {
+    let Some(template @ Conversion::Date { format: Some(format), .. }) = template else { return Ok(()) };
+    let values = list_equal_values(predicate).filter(|values| {
+        values.iter().any(|value| parse_template_date(format, &replace_digits(&value.text)).is_some())
+    });
+    let bounds = list_bounds(predicate).filter(|_| matches!(predicate, Predicate::Range { .. }));
+    bounds
+        .chain(values.unwrap_or_default())
         .try_for_each(|literal| template.read_time_range(literal).map(drop))
 }
 

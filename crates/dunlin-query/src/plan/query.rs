@@ -98,7 +98,7 @@ impl Compiler<'_> {
 
     /// Describes the text of `predicate`, or the longer text of which it is one token.
     pub(super) fn find_date_tokens(&self, predicate: &Predicate) -> DateTokens {
-        self.split_text_tokens.unwrap_or_else(|| DateTokens::from_predicate(predicate))
+        self.split_text_tokens.clone().unwrap_or_else(|| DateTokens::from_predicate(predicate))
     }
 
     /// Calls `compile_token` for each of the `tokens` of `predicate`.

@@ -30,11 +30,13 @@ pub enum AggregationKind {
     DateHistogram(DateHistogramAggregation),
     /// `Buckets` with `Float` keys.
     Histogram(HistogramAggregation),
-    /// `range`, `date_range` and `ip_range`: `Buckets`, one for each of `ranges` in the same order.
+    /// `range`, `date_range` and `ip_range`: `Buckets`, one for each of `ranges`.
     Range {
         source: ValueSource,
         range_type: RangeType,
         ranges: Vec<BucketRange>,
+        /// The index in `ranges` of each bucket, or empty if the orders are equal. The root fills it.
+        bucket_order: Vec<u32>,
     },
     /// `SingleBucket`.
     Filter(Query),

@@ -78,6 +78,54 @@ impl SearchRequest {
         });
     }
 
+    /// Visits the names and patterns of the fields that the request reads.
+    pub(crate) fn visit_field_names(&self, visit: &mut dyn FnMut(&str)) {
+        self.visit_queries(&mut |query| {
+            query.visit_field_queries(&mut |query| {
+                if query.get_ambiguous_clause().is_some() {
+                    visit(DEFAULT_FIELDS_PATTERN);
+                }
+                for field in &query.fields {
+                    visit(&field.pattern);
+                    if query.predicate == Predicate::Exists {
+                        visit(&format!("{}.*", field.pattern));
+                    }
+                }
+            })
+        });
+        let (mut names, mut sort_fields) = (Vec::from_iter(&self.collapse_field), Vec::from_iter(&self.sort));
+        visit_aggregations(&self.aggregations, &mut |kind| match kind {
+            AggregationKind::Terms(terms) => {
+                names.extend(terms.extra_sources.iter().chain([&terms.source]).map(|source| &source.field))
+            }
+            AggregationKind::DateHistogram(DateHistogramAggregation { source, .. })
+            | AggregationKind::Histogram(HistogramAggregation { source, .. })
+            | AggregationKind::Range { source, .. }
+            | AggregationKind::Missing(source)
+            | AggregationKind::Metric { source, .. }
+            | AggregationKind::Cardinality(source)
+            | AggregationKind::Percentiles { source, .. }
+            | AggregationKind::PercentileRanks { source, .. }
+            | AggregationKind::Rate { source: Some(source), .. } => names.push(&source.field),
+            AggregationKind::Composite(composite) => {
+                names.extend(composite.sources.iter().map(|source| &source.field))
+            }
+            AggregationKind::TopHits { sort, metric_fields, .. } => {
+                names.extend(metric_fields);
+                sort_fields.extend(sort);
+            }
+            AggregationKind::Filter(_)
+            | AggregationKind::Filters { .. }
+            | AggregationKind::Rate { source: None, .. }
+            | AggregationKind::Pipeline(_) => {}
+        });
+        names.extend(sort_fields.into_iter().filter_map(|field| match &field.key {
+            SortKey::Field(name) => Some(name),
+            SortKey::Score | SortKey::Doc => None,
+        }));
+        names.into_iter().for_each(|name| visit(name));
+    }
+
     /// Whether visiting segments oldest first lets later ones be skipped. Otherwise newest first does.
     pub fn prefers_oldest_first(&self) -> bool {
         HitOrder::new(&self.sort).get_scan_order() == SortOrder::Ascending

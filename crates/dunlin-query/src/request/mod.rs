@@ -49,14 +49,15 @@ pub struct SearchRequest {
     pub mixed_paths: Vec<String>,
     /// Those of `mixed_paths` that have no words, ascending. A lenient query does not match their values in a longer text.
     pub scalar_paths: Vec<String>,
-    /// The undeclared keyword fields that have words, ascending. A test of equality compares their dates as text.
+    /// The undeclared fields that have words, ascending. Their dates are text to a test of equality on keywords, and to a
+    /// `match` of a date among other words.
     pub keyword_paths: Vec<String>,
     /// The undeclared fields that have dates and no plain or quoted number. A cursor or a `missing` that spells a number
     /// is read in the `format` of their dynamic template.
     pub date_paths: Vec<String>,
     /// The undeclared names in [`FragmentScope::TextOrClause`] clauses that no live row in the time range has.
     pub absent_paths: Vec<String>,
-    /// The paths that [`RequestKind::InspectRows`], [`RequestKind::InspectScalars`] or [`RequestKind::ListFields`] reads.
+    /// The paths that an inspection reads. See [`RequestKind`].
     pub candidate_paths: Vec<String>,
     /// Those of [`SearchRequest::list_possibly_stringless_fields`] in which no live row has a string.
     /// A deletion also has the others: see [`crate::SearchResult::list_text_fields`].
@@ -100,7 +101,8 @@ pub enum RequestKind {
     /// Fills only `SearchResult::fields`, by path alone: those of `candidate_paths` that are undeclared and have a plain
     /// number or boolean in a live row in the query's time range.
     InspectScalars,
-    /// Fills only `SearchResult::fields`, by path alone: the kinds of the live values that decide a path's dynamic template.
+    /// As `ListFields`, but from live rows, and only where the values decide the dynamic template of a path that matches one of
+    /// `candidate_paths`.
     InspectTemplates,
 }
 

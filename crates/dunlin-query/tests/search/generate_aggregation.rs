@@ -123,7 +123,7 @@ impl RequestGenerator<'_> {
                     to: generate_bound(this),
                 });
                 let range_type = if source.field == "address" { RangeType::Ip } else { RangeType::Number };
-                AggregationKind::Range { source, range_type, ranges }
+                AggregationKind::Range { source, range_type, ranges, bucket_order: Vec::new() }
             }
             7 => AggregationKind::Filter(self.generate_query(2, false)),
             8 => AggregationKind::Filters {

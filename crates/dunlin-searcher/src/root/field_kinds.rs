@@ -3,22 +3,21 @@
 //! Invariant: they read the same snapshot as the search.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use dunlin_core::{Error, HashMap, Result, ShardId, TimeRange, format_error};
+use dunlin_core::{Error, HashSet, Result, ShardId, TimeRange, format_error};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{
-    FieldInspection, RequestKind, SearchRequest, SearchResult, StringlessField, declare_chosen_fields,
+    FieldInspection, RequestKind, SearchRequest, SearchResult, StringlessField, TemplateChoices,
     has_template_choices,
 };
 use dunlin_scheduler::InlineSlot;
 use dunlin_views::Snapshot;
 
 use super::{Outcome, RootSearch, create_incomplete_error};
-use crate::SearchResponse;
 use crate::placement::Placement;
 use crate::routing::compute_time_range;
+use crate::{SearchOptions, SearchResponse};
 
 fn check_completeness(response: &SearchResponse) -> Result<()> {
     let timeout = response.timed_out.then(|| format_error!(Unavailable, "it exceeded its timeout"));
@@ -26,10 +25,28 @@ fn check_completeness(response: &SearchResponse) -> Result<()> {
     cause.map_or(Ok(()), |cause| Err(create_incomplete_error(cause)))
 }
 
-/// Whether the values in `indexes` may decide which dynamic template types a field of `request`.
-pub(super) fn needs_template_choice(request: &SearchRequest, indexes: &[Arc<IndexMetadata>]) -> bool {
-    let mut runs = indexes.chunk_by(|left, right| Arc::ptr_eq(&left.mapping, &right.mapping));
-    request.kind == RequestKind::Search && runs.any(|run| has_template_choices(&run[0].mapping))
+/// The fields of `request` for which the values in `indexes` may decide the dynamic template.
+pub(super) fn list_template_patterns(
+    request: &SearchRequest,
+    options: &SearchOptions,
+    indexes: &[Arc<IndexMetadata>],
+) -> Vec<String> {
+    if request.kind != RequestKind::Search || !options.known_hits.is_empty() {
+        return Vec::new();
+    }
+    let mut addresses = HashSet::default();
+    let runs = indexes.chunk_by(|left, right| Arc::ptr_eq(&left.mapping, &right.mapping));
+    let mappings = runs.map(|run| &*run[0].mapping).filter(|&mapping| {
+        !mapping.rules.is_empty()
+            && addresses.insert(std::ptr::from_ref(mapping))
+            && has_template_choices(mapping)
+    });
+    let mappings = Vec::from_iter(mappings);
+    if mappings.is_empty() {
+        Vec::new()
+    } else {
+        request.list_template_patterns(&options.hit_field_patterns, &mappings)
+    }
 }
 
 /// `request` with the key types of `indexes`, and its possibly stringless fields in them.
@@ -47,33 +64,63 @@ pub(super) fn bind_request(
 }
 
 impl RootSearch<'_> {
-    /// Declares the fields whose values choose a dynamic template, and then searches for `unbound_request`. The response has
+    /// Declares the fields of `patterns` whose values choose a dynamic template, and then searches for `unbound_request`. The response has
     /// the indexes with those declarations.
     pub(super) async fn choose_templates_and_search(
         &self,
         unbound_request: &Arc<SearchRequest>,
+        patterns: &[String],
         snapshot: &Snapshot,
         may_restart: bool,
     ) -> Result<(SearchResponse, u32)> {
-        let request = &Arc::new(SearchRequest::create_template_inspection(self.time_range));
-        let inspection =
-            RootSearch { request, unbound_request: None, possibly_stringless_fields: &[], ..*self };
-        let (inspected, _) = inspection.search_with_mappings(snapshot, may_restart).await?;
-        let (mut indexes, fields) = (self.indexes.to_vec(), inspected.result.fields);
-        let declare_fields = move || {
-            let mut mappings = HashMap::default();
-            for index in &mut indexes {
-                let mapping = match mappings.entry(Arc::as_ptr(&index.mapping).addr()) {
-                    Entry::Occupied(entry) => entry.into_mut(),
-                    Entry::Vacant(entry) => {
-                        entry.insert(declare_chosen_fields(&index.mapping, &fields)?.map(Arc::new))
-                    }
-                };
-                if let Some(mapping) = mapping {
-                    Arc::make_mut(index).mapping = mapping.clone();
-                }
+        let (mut failures, mut timed_out) = (Vec::new(), false);
+        let mut take_result = |(response, _): (SearchResponse, u32)| {
+            timed_out |= response.timed_out;
+            if failures.is_empty() {
+                failures = response.failures;
             }
-            Result::<_>::Ok(indexes)
+            response.result
+        };
+        let inspect_paths = |kind, candidate_paths: Vec<String>, time_range| async move {
+            if candidate_paths.is_empty() {
+                return Ok(Default::default());
+            }
+            let request =
+                &Arc::new(SearchRequest { kind, candidate_paths, size: 0, ..SearchRequest::default() });
+            let inspection = RootSearch {
+                request,
+                time_range,
+                unbound_request: None,
+                possibly_stringless_fields: &[],
+                ..*self
+            };
+            Box::pin(inspection.search_with_mappings(snapshot, may_restart)).await
+        };
+        let (patterns, time_range) = (patterns.to_vec(), self.time_range);
+        let result =
+            take_result(inspect_paths(RequestKind::InspectTemplates, patterns.clone(), time_range).await?);
+        let mut choices = TemplateChoices::new(self.indexes.to_vec());
+        let list_provisional_paths = move || {
+            choices.add_kinds(result);
+            let paths = if time_range == TimeRange::ALL {
+                Vec::new()
+            } else {
+                choices.list_provisional_paths(patterns)?
+            };
+            Result::<_>::Ok((paths, choices))
+        };
+        let (paths, mut choices) = self.ticket.run_pool_job(list_provisional_paths).await??;
+        let result = take_result(inspect_paths(RequestKind::InspectTemplates, paths, TimeRange::ALL).await?);
+        let list_epoch_conflicts = move || {
+            choices.add_kinds(result);
+            Result::<_>::Ok((choices.list_epoch_conflicts()?, choices))
+        };
+        let (paths, mut choices) = self.ticket.run_pool_job(list_epoch_conflicts).await??;
+        let result = take_result(inspect_paths(RequestKind::ListFields, paths, TimeRange::ALL).await?);
+        let refuses_words = unbound_request.checks_dates();
+        let declare_fields = move || {
+            choices.retain_words(result, refuses_words)?;
+            choices.declare_chosen_fields()
         };
         let indexes = &self.ticket.run_pool_job(declare_fields).await??;
         let (request, possibly_stringless_fields) = &bind_request(unbound_request, indexes);
@@ -88,9 +135,9 @@ impl RootSearch<'_> {
         };
         let (mut response, call_count) = search.search_with_mappings(snapshot, may_restart).await?;
         response.indexes.clone_from(indexes);
-        response.timed_out |= inspected.timed_out;
+        response.timed_out |= timed_out;
         if response.failures.is_empty() {
-            response.failures = inspected.failures;
+            response.failures = failures;
         }
         Ok((response, call_count))
     }
