@@ -284,7 +284,12 @@ impl Transaction<'_> {
             ));
         }
         record.change_version(self.working.min_version_number, |version| {
-            (version.retention_seconds, version.id_window_seconds) = (retention_seconds, id_window_seconds)
+            (version.retention_seconds, version.id_window_seconds) = (retention_seconds, id_window_seconds);
+            for shard in self.working.lost_placements.get(&uuid).into_iter().flatten() {
+                if !version.shards.contains(shard) {
+                    version.shards.push(*shard);
+                }
+            }
         });
         self.put_record_within_limits(record, quota)
     }

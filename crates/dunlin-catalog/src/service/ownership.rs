@@ -381,19 +381,7 @@ impl Ownership {
         &self,
         RedeliveryRequest { shard, versions }: RedeliveryRequest,
     ) -> Result<()> {
-        {
-            // A catalog whose head went back also lacks the epochs in which its lost versions were numbered.
-            let working = &mut self.writer.lock().working;
-            for &(uuid, version) in &versions {
-                if working
-                    .state
-                    .find_record(uuid)
-                    .is_some_and(|record| record.get_latest_version().number < version)
-                {
-                    working.min_version_number = working.min_version_number.max(version.saturating_add(1));
-                }
-            }
-        }
+        let comparison = self.writer.lock().working.record_lost_versions(shard, &versions);
         let create_plan = |state: &CatalogState| {
             let find_newer_record = |&(uuid, version): &(IndexUuid, u64)| {
                 state.find_record(uuid).filter(|record| record.current.number > version).cloned()
@@ -402,7 +390,7 @@ impl Ownership {
         };
         let mut plan = self.read_state(create_plan).await?;
         plan.retain(|id, _| *id == shard);
-        self.change_sender.send_changes(plan).await.1.map_or(Ok(()), Err)
+        self.change_sender.send_changes(plan).await.1.map_or(comparison, Err)
     }
 
     /// Settles each of `records` whose shards all log its change, and returns them all.

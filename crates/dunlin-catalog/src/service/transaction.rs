@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dunlin_cluster::ClusterState;
-use dunlin_core::{Environment, HashMap, IndexUuid, MonotonicTime, Result, format_error};
+use dunlin_core::{Environment, HashMap, IndexUuid, MonotonicTime, Result, ShardId, format_error};
 
 use super::placement::IndexPlacer;
 use super::quota::{QuotaChecker, check_definition_bytes, check_definition_growth};
@@ -35,6 +35,8 @@ pub(super) struct WorkingState {
     pub growth_times: HashMap<IndexUuid, (MonotonicTime, usize)>,
     /// Of a changed index. Shards may know versions of earlier epochs that the catalog lost with its log.
     pub min_version_number: u64,
+    /// Shards that hold an index which the catalog does not place on them. An update of its settings adds them.
+    pub lost_placements: HashMap<IndexUuid, BTreeSet<ShardId>>,
 }
 
 pub(super) struct Transaction<'a> {
@@ -53,6 +55,30 @@ impl WorkingState {
             min_version_number: epoch.saturating_sub(1) * VERSION_COUNT_PER_EPOCH,
             ..Self::default()
         }
+    }
+
+    /// Fails if one of `versions`, which `shard` holds, was lost by the catalog. The shard then expires nothing, and
+    /// repeats its report, so each owner of the catalog learns of it until an operator has updated the index.
+    pub fn record_lost_versions(&mut self, shard: ShardId, versions: &[(IndexUuid, u64)]) -> Result<()> {
+        let mut result = Ok(());
+        for &(uuid, number) in versions {
+            let Some(record) = self.state.find_record(uuid).filter(|record| !record.is_deleting) else {
+                continue;
+            };
+            let latest = record.get_latest_version();
+            if !latest.shards.contains(&shard) {
+                self.lost_placements.entry(uuid).or_default().insert(shard);
+            } else if latest.number >= number {
+                continue;
+            }
+            self.min_version_number = self.min_version_number.max(number.saturating_add(1));
+            result = Err(format_error!(
+                Corrupt,
+                "the catalog has lost settings of index [{}] that shard {shard} has; update its settings",
+                record.identity.name
+            ));
+        }
+        result
     }
 
     pub fn run_transaction<T>(

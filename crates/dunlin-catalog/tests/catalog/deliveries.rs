@@ -44,3 +44,23 @@ async fn sends_distinct_mappings_in_parts() {
     let mapping_counts = change_retention(12).await.into_iter().map(|length| length / MAPPING_BYTES);
     assert_eq!(Vec::from_iter(mapping_counts), [2; 6 * (SHARD_COUNT - 1)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn report_of_a_lost_version_or_placement_fails_until_the_settings_are_updated() {
+    for is_placed in [true, false] {
+        let fixture = Fixture::start().await;
+        let index = fixture.client.create_index("logs", IndexDefinition::default()).await.unwrap();
+        let mut shards = (1..SHARD_COUNT as u16).map(dunlin_core::ShardId);
+        let shard = shards.find(|shard| index.shards.contains(shard) == is_placed).unwrap();
+        let lost_version = if is_placed { 1 << 30 } else { index.version };
+        let request = RedeliveryRequest { shard, versions: vec![(index.uuid, lost_version)] };
+        for _ in 0..2 {
+            fixture.move_catalog();
+            assert!(fixture.request_redelivery(&request).await.unwrap_err().message.contains("[logs]"));
+        }
+        fixture.client.update_settings(vec![index.uuid], IndexSettings::default()).await.unwrap();
+        fixture.request_redelivery(&request).await.unwrap();
+        let index = fixture.create_client().get_index("logs").await.unwrap();
+        assert!(index.version > lost_version && index.shards.contains(&shard));
+    }
+}

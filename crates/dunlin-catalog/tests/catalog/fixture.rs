@@ -160,6 +160,11 @@ impl Fixture {
         self.nodes[epoch as usize % 2].2.attach_shard(Arc::new(shard));
     }
 
+    pub async fn request_redelivery(&self, request: &dunlin_catalog::RedeliveryRequest) -> Result<()> {
+        let deadline = self.environment.get_monotonic_time() + Duration::from_secs(10);
+        self.nodes[2].1.call_shard_owner(ShardId::CATALOG, request, deadline).await
+    }
+
     pub async fn advance_time(&self, duration: Duration) {
         self.environment.sleep(duration).await;
     }

@@ -115,9 +115,12 @@ impl LogReader<'_> {
                 (None, Some(index)) if !index.is_deleting => {
                     differences.push(format!("has deleted index [{}]; delete it again", index.name))
                 }
-                (Some(version), Some(index)) if version > index.latest_version && !index.is_deleting => {
+                (Some(version), Some(index))
+                    if (version > index.latest_version || !index.shards.contains(&shard))
+                        && !index.is_deleting =>
+                {
                     differences.push(format!(
-                        "has later settings or mappings of index [{}]; change them again",
+                        "has later settings or mappings of index [{}]; update its settings",
                         index.name
                     ));
                 }
