@@ -11,8 +11,9 @@
   in an outage of `meta/`. One copy under a fixed key: a restore of the whole bucket replaces it too.
 - **Failed attempt.** A commit at first waited for its copy. A [hot index](bug-hot-index-refused-after-start.md) was then refused after its first 5 s in 14 of 36 simulated runs.
   With the copy in the background it was in none of 21, as without copies.
+  An independent model's review then showed that garbage collection deleted the objects of a copy whose successor stalled. Its waits now stop meanwhile.
 - **Limit.** Deleting the copies, as emptying the prefix does, still takes a shard back. Without copies, `verify` passes an older head of the same epoch whose log is complete or was swept.
 - **Cost,** by design: one PUT of the head's size for each commit and release, and one listing and deletion per 15 s for a shard that commits. A claim waits for one more PUT and GET,
   which a planned move adds to its wait. An older head no longer takes a shard back by itself.
-- **Tests.** `objects_replaced_under_running_indexer.py`, `test_backup_that_overwrites_a_running_cluster_loses_no_write`, and `older_versions_of_all_objects_lose_no_write` with the four tests after it in `dunlin-indexer`.
+- **Tests.** `objects_replaced_under_running_indexer.py`, `test_backup_that_overwrites_a_running_cluster_loses_no_write`, and `older_versions_of_all_objects_lose_no_write` with the tests after it in `dunlin-indexer`.
   Four tests that need an older head to take effect now delete its copies too.

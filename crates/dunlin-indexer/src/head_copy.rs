@@ -9,7 +9,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use dunlin_core::{Error, Result, ShardId, format_error};
+use dunlin_core::{Error, MonotonicTime, Result, ShardId, format_error};
 use dunlin_log::LogPosition;
 use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{ETag, ReadOptions, Store, SwapOutcome};
@@ -51,6 +51,8 @@ pub(crate) struct HeadCopier {
 /// Each position is the first that the log must keep until that copy is durable.
 #[derive(Default)]
 struct CopierState {
+    /// Of the running copy.
+    start_time: Option<MonotonicTime>,
     running_position: Option<LogPosition>,
     queued_position: Option<LogPosition>,
     /// A later head replaces it.
@@ -71,6 +73,11 @@ impl HeadCopier {
         state.running_position.or(state.queued_position)
     }
 
+    /// The newest copy may then reference garbage, so the waits for its deletion stop.
+    pub(crate) fn is_stalled(&self, node: &Node) -> bool {
+        self.state.lock().start_time.is_some_and(|time| node.get_time() - time > node.config.commit_interval)
+    }
+
     pub(crate) async fn run_copies(&self, node: &Node) {
         loop {
             self.signal.notified().await;
@@ -80,8 +87,12 @@ impl HeadCopier {
                 state.queued_head.take()
             };
             let Some((head, content)) = queued_head else { continue };
+            self.state.lock().start_time = Some(node.get_time());
             write_head_copy(node, &head, content).await;
-            self.state.lock().running_position = None;
+            {
+                let mut state = self.state.lock();
+                (state.start_time, state.running_position) = (None, None);
+            }
             self.has_older_copies.store(true, Ordering::Relaxed);
             node.assignment_signal.notify_one();
         }

@@ -151,7 +151,7 @@ async fn find_older_heads(store: &Store, heads: &[Head], objects: &[ObjectMetada
     }
     let check_head = async |head: &Head| {
         let (shard, key) = (head.shard, layout::format_head_key(head.shard));
-        let copy = read_newer_copy(store, head).await?;
+        let copy = read_newer_copy(store, &Head { shard, ..Head::default() }).await?;
         // It is read last, since a running cluster swaps a head before it writes either.
         let head = Head::decode(shard, store.get_object(&key).await?.map(|stored| stored.bytes).as_ref())?;
         match (copy, newest_objects.get(&shard)) {

@@ -44,6 +44,8 @@ pub(crate) async fn fetch_intact_object(
     let key = format_object_key(shard, object);
     let Some(stored) = store.get_object(&key).await? else { return Ok(None) };
     strip_checksum(select_record(shard, &stored.bytes).0)
+        // Four zero bytes are the checksum of no content.
+        .and_then(|content| content.first().ok_or("is empty"))
         .map_err(|cause| format_error!(Corrupt, "{key} {cause}"))?;
     Ok(Some(stored.bytes))
 }

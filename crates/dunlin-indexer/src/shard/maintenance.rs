@@ -163,7 +163,8 @@ impl GarbageCollector<'_> {
             node.environment.sleep(node.config.view_lease / TICKS_PER_VIEW_LEASE).await;
             let now = node.get_time();
             let can_renew_leases = self.shard.check_lease(now).is_ok();
-            self.history.objects.lock().advance_served_time(now, can_renew_leases);
+            let is_copy_stalled = self.shard.commits.head_copier.is_stalled(node);
+            self.history.objects.lock().advance_served_time(now, can_renew_leases && !is_copy_stalled);
         }
     }
 

@@ -387,3 +387,26 @@ async fn copy_replaces_a_head_of_an_earlier_release_only_if_the_cluster_has_serv
         cluster.assert_lines(&index, line_count + 1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn objects_of_the_newest_head_copy_are_kept_and_verified() {
+    let (cluster, index) = (Cluster::start(13, 1, create_short_config()).await, create_index(1, 1));
+    let key = layout::format_head_key(ShardId(1));
+    let head = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+    for number in 0..10 {
+        cluster.write_documents(&index, &create_lines(number..number + 1)).await;
+        cluster.sleep_seconds(60.0).await;
+        cluster
+            .get_node(0)
+            .backend
+            .set_rule(|_, key| key.starts_with("meta/head-copies/").then_some(Fault::Lose));
+    }
+    cluster.store.put_object(&key, vec![head]).await.unwrap();
+    let owner = cluster.restart_all_nodes().await;
+    cluster.verify_bucket().await;
+    cluster.assert_lines(&index, 10).await;
+    cluster.get_node(owner).indexer.drain().await;
+    let copy_key = cluster.list_keys("meta/head-copies/").pop().unwrap();
+    cluster.store.put_object(&copy_key, vec!["damaged".into()]).await.unwrap();
+    assert!(verify_store(&cluster.store).await.unwrap().errors[0].message.contains(&copy_key));
+}

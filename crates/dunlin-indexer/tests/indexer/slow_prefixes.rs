@@ -104,7 +104,7 @@ async fn takeover_needs_no_page_or_checkpoint_of_one_slow_or_damaged_prefix() {
         if is_damaged {
             keys.retain(|key| key.starts_with(&prefix));
             for key in &keys {
-                cluster.store.put_object(key, vec!["damaged".into()]).await.unwrap();
+                cluster.store.put_object(key, vec![vec![0; 4 + prefix_index % 2].into()]).await.unwrap();
             }
             let errors = dunlin_indexer::verify_store(&cluster.store).await.unwrap().errors;
             assert_eq!(errors.len(), keys.len(), "{errors:?}");
