@@ -31,6 +31,12 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     hits = client.require_success("POST", "/numbers/_search", body)["hits"]["hits"]
     yield "the order by ratio", "021" if is_control else "012", "".join(hit["_id"] for hit in hits)
     yield "`fields` of an integer", [["8080"]] * 3, [hit["fields"]["labels.port"] for hit in hits]
+    labels = {"path_match": "labels.*", "mapping": {"type": "keyword", "fields": {"text": {"type": "text"}}}}
+    client.create_index(
+        "multi", documents, mappings={"dynamic_templates": [FLOAT_TEMPLATE, {"labels": labels}]}
+    )
+    for text, expected in [(r"labels.r\*:<5", [0, 1]), ("labels.port.text:8080", [0, 1, 2])]:
+        yield text, expected, sorted(client.list_ids("multi", {"query": {"query_string": {"query": text}}}))
 
 
 run_checks(list_checks)

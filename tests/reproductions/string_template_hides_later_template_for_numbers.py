@@ -2,7 +2,8 @@
 
 Trigger: `strings_as_keyword` precedes a template from `*_at` to `date` with `epoch_second`. The seconds are then read as
 milliseconds, so a range selects the wrong lines and `_delete_by_query` deletes a line of 2026 as older than 2022.
-The control reverses the templates. The expected values are those of OpenSearch.
+The control reverses the templates. The expected values are those of OpenSearch, except that it refuses an ISO 8601
+bound under `epoch_millis`, and compares `rack-1` with a date bound as text.
 """
 
 from collections.abc import Iterator

@@ -136,7 +136,7 @@ impl PathRule {
     }
 
     /// The type that this rule gives to integers, or to other numbers.
-    fn get_number_type(&self, is_integer: bool) -> Option<FieldType> {
+    pub fn get_number_type(&self, is_integer: bool) -> Option<FieldType> {
         let RuleEffect::Numbers { field_type, selects_integers, selects_floats } = self.effect else {
             return None;
         };

@@ -26,6 +26,11 @@ fn get_typing_template(rule: &PathRule) -> Option<&FieldTemplate> {
     (!template.is_for_strings_only && template.field.unsupported_option.is_none()).then_some(template)
 }
 
+/// The type that `rule` names, if it is a template for numbers.
+fn get_number_type(rule: &PathRule) -> Option<FieldType> {
+    rule.get_number_type(true).or(rule.get_number_type(false))
+}
+
 /// Whether `rule` selects only strings or only numbers, and leaves a field undeclared.
 fn is_partial_template(rule: &PathRule) -> bool {
     match &rule.effect {
@@ -104,10 +109,19 @@ pub fn choose_template(mapping: &Mapping, path: &str, kinds: ValueKinds) -> Opti
             .position(|rule| rule.is_dynamic_template() && rule.selects_path(path) && selects_value(rule))
     };
     let get_field_type = |index: &usize| Some(get_typing_template(&mapping.rules[*index])?.field.field_type);
+    // An undeclared field of numbers would get the multi-fields of a later template.
+    let hides_multi_fields = |index: &usize| {
+        let fits_values = |field_type| field_type != FieldType::Long || !kinds.has_floats;
+        get_number_type(&mapping.rules[*index]).is_some_and(fits_values)
+            && !(kinds.has_strings || kinds.has_dates || kinds.has_booleans)
+            && mapping.find_template(path).is_some_and(|template| !template.multi_fields.is_empty())
+    };
     // A string that is a date must not turn a field's epoch seconds into milliseconds.
     find_index(ValueKinds { has_dates: false, has_booleans: false, ..kinds })
         .filter(|index| matches!(get_field_type(index), Some(FieldType::Date | FieldType::DateNanos)))
-        .or_else(|| find_index(kinds).filter(|index| get_field_type(index).is_some()))
+        .or_else(|| {
+            find_index(kinds).filter(|index| get_field_type(index).is_some() || hides_multi_fields(index))
+        })
 }
 
 /// Whether the numbers at `path` would be dates if it had no strings. Only a word then prevents that.
@@ -147,7 +161,10 @@ fn declare_fields<'a>(
     let mut declarations = BTreeMap::new();
     for (path, rule_index) in choices {
         check_job_cancellation()?;
-        let Some(template) = mapping.rules[rule_index].get_template() else { continue };
+        let rule = &mapping.rules[rule_index];
+        declarations
+            .extend(get_number_type(rule).map(|field_type| (path.clone(), FieldMapping::new(field_type))));
+        let Some(template) = rule.get_template() else { continue };
         declarations.insert(path.clone(), template.field.clone());
         for (suffix, field) in &template.multi_fields {
             let field = FieldMapping { source_path: Some(path.clone()), ..field.clone() };

@@ -1,0 +1,19 @@
+"""A pattern of digits without a field skips a field whose first value was a plain number.
+
+Trigger: a later value is a quoted number. The control does not quote it. The expected values are those of OpenSearch.
+"""
+
+# Expected failure: always
+
+from collections.abc import Iterator
+from typing import Any
+
+from queries_support import SearchClient, run_checks
+
+
+def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
+    client.create_index("codes", [{"status": 200}, {"status": 502 if is_control else "502"}])
+    yield "ids of 5*", [], client.list_ids("codes", {"query": {"simple_query_string": {"query": "5*"}}})
+
+
+run_checks(list_checks)
