@@ -8,3 +8,5 @@
 - **Later fix.** If the key may read neither, or they take over 2 s, only ties with one reading are rewritten: ISO 8601 with a `T`, and a day that is over 12 or equals the month. The others stay unchanged, as in 0.3.0, so their order is not kept, and a note counts them.
 - **Limit.** With such a key, a format that starts with `yyyy-dd-MM'T'` is still taken for ISO 8601. Excluding it would lose the order of RFC 3339 ties on 132 days of the year. `--no-parse-time` keeps every value.
 - **Test.** `tests/reproductions/ingest_rewrites_tie_out_of_declared_format.py`.
+- **Twins**, found by an independent model's review. `--time-zone` also swapped the day and month. Under such a format it now leaves the value unchanged, with a note: `ingest_time_zone_swaps_declared_day_and_month.py`.
+  It still converts if the key cannot read the format. Quoted separators are now detected, and only the index's own templates count.

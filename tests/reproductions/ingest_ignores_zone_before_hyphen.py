@@ -17,13 +17,15 @@ def compute_results(is_control: bool) -> tuple[Any, Any]:
     separator, indentation = (" ", "\t") if is_control else ("-", " ")
     trace = f"2026-01-05 08:00:00 insert failed\n{indentation}ERROR: duplicate key\n\tat a.B.run(B.java:1)\n"
     with LocalCluster() as cluster:
-        ingest_content(
-            cluster, "zone", f"2026-01-05 08:00:00 CET{separator}postgres-LOG: ready\n"
-        ).check_returncode()
+        suffixes = [f"CET{separator}postgres-{text}" for text in ["LOG: ready", "QUERY:  a", "LOCATION:  b"]]
+        suffixes.append("EST-web01:ERROR: c")
+        content = "".join(f"2026-01-05 08:00:0{number} {text}\n" for number, text in enumerate(suffixes))
+        ingest_content(cluster, "zone", content).check_returncode()
         ingest_content(cluster, "trace", trace).check_returncode()
         port = get_api_port(cluster)
-        actual = (search_documents(port, "zone")[0]["@timestamp"], len(search_documents(port, "trace")))
-    return ("2026-01-05T07:00:00Z", 1), actual
+        times = sorted(document["@timestamp"] for document in search_documents(port, "zone"))
+        actual = (times, len(search_documents(port, "trace")))
+    return ([f"2026-01-05T{time}Z" for time in ["07:00:00", "07:00:01", "07:00:02", "08:00:03"]], 1), actual
 
 
 run_script(compute_results)

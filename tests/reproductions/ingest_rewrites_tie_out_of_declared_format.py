@@ -17,6 +17,9 @@ DAY_FIRST_FORMAT = "yyyy-dd-MM HH:mm:ss"
 # Whether the key may only write, the declared format, the date's text, its day, and whether a tie is rewritten.
 CASES = {
     "day-first": (False, DAY_FIRST_FORMAT, "2026-05-01 ", "20260105", False),
+    "quoted": (False, "yyyy'-'dd'-'MM HH:mm:ss", "2026-05-01 ", "20260105", False),
+    "composed": (False, None, "2026-05-01 ", "20260105", False),
+    "legacy": (False, None, "2026-05-01 ", "20260105", False),
     "unreadable": (True, DAY_FIRST_FORMAT, "2026-05-01 ", "20260105", False),
     "symmetric": (True, DAY_FIRST_FORMAT, "2026-05-05 ", "20260505", True),
     "missing": (False, None, "2026-05-01 ", "20260501", True),
@@ -34,6 +37,15 @@ def compute_results(is_control: bool) -> tuple[Any, Any]:
         roles = {"shipper": {"indices": [{"names": ["*"], "privileges": ["write"]}]}}
         request = {"name": "shipper", "role_descriptors": roles}
         api_key = send_with_retries(port, "POST", "/_security/api_key", request).body["encoded"]
+        definition = {
+            "mappings": {"properties": {"@timestamp": {"type": "date", "format": DAY_FIRST_FORMAT}}}
+        }
+        for path, body in [
+            ("/_component_template/days", {"template": definition}),
+            ("/_index_template/days", {"index_patterns": "composed*", "composed_of": ["days"]}),
+            ("/_template/days", {"index_patterns": "legacy*", **definition}),
+        ]:
+            assert send_with_retries(port, "PUT", path, body).status == 200
         for index, (is_write_only, date_format, date_text, day, is_rewritten) in CASES.items():
             if date_format:
                 mappings = {"properties": {"@timestamp": {"type": "date", "format": date_format}}}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dunlin_core::TIMESTAMP_FIELD;
+use dunlin_core::{TIMESTAMP_FIELD, matches_wildcard};
 use serde_json::Value;
 
 use crate::client::ClusterClient;
@@ -13,6 +13,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Whether `value` declares, at any depth, an `@timestamp` whose `format` has the day right after the year.
 fn declares_day_first_format(value: &Value) -> bool {
     let format = value[TIMESTAMP_FIELD]["format"].as_str().unwrap_or_default();
+    let format = format.replace(['\'', '['], "");
     format.as_bytes().windows(3).any(|bytes| matches!(bytes, [b'y' | b'u' | b'Y', b'-' | b'/', b'd']))
         || value.as_object().is_some_and(|members| members.values().any(declares_day_first_format))
         || value.as_array().is_some_and(|elements| elements.iter().any(declares_day_first_format))
@@ -33,6 +34,11 @@ pub enum DateOrder {
 }
 
 impl DateOrder {
+    /// Whether the JSON `value` starts with a year, and the declared format has the day next.
+    pub fn swaps_day(self, value: &str) -> bool {
+        matches!(self, Self::DayFirst) && Self::MonthFirst.reads_same_day(value)
+    }
+
     /// Whether the JSON `value` starts with a year, and the index reads it as the day that `dunlin ingest` does.
     pub fn reads_same_day(self, value: &str) -> bool {
         let [b'"', b'0'..=b'9', _, b'0'..=b'9', _, b'-' | b'/', rest @ ..] = value.as_bytes() else {
@@ -50,18 +56,49 @@ impl DateOrder {
     }
 }
 
-/// Reads the mapping of `index`, or else every template.
+fn list_elements(value: &Value) -> impl Iterator<Item = &Value> {
+    value.as_array().into_iter().flatten()
+}
+
+/// The templates whose patterns match `index`, and their components. The arguments are the listings of each kind.
+fn select_templates<'a>(index: &str, [composable, components, legacy]: &'a [Value; 3]) -> Vec<&'a Value> {
+    let mut templates =
+        Vec::from_iter(list_elements(&composable["index_templates"]).map(|entry| &entry["index_template"]));
+    templates.extend(legacy.as_object().into_iter().flat_map(|members| members.values()));
+    templates.retain(|template| {
+        let patterns = &template["index_patterns"];
+        list_elements(patterns)
+            .chain([patterns])
+            .filter_map(Value::as_str)
+            .any(|pattern| matches_wildcard(pattern, index))
+    });
+    let names = Vec::from_iter(templates.iter().flat_map(|template| list_elements(&template["composed_of"])));
+    templates.extend(
+        list_elements(&components["component_templates"]).filter(|entry| names.contains(&&entry["name"])),
+    );
+    templates
+}
+
+/// Reads the mapping of `index`, or else its templates.
 pub async fn detect_date_order(client: &ClusterClient, index: &str) -> DateOrder {
-    let mut definitions =
-        vec![fetch_definition(client, &[index, "_mapping"], "ignore_unavailable=true").await];
-    if definitions[0].as_ref().and_then(Value::as_object).is_none_or(|indexes| indexes.is_empty()) {
-        let requests = ["_index_template", "_component_template", "_template"]
-            .map(async |path| fetch_definition(client, &[path], "").await);
-        definitions.extend(futures::future::join_all(requests).await);
+    let mapping = fetch_definition(client, &[index, "_mapping"], "ignore_unavailable=true").await;
+    let mut listings = [None, None, None];
+    let mut is_known = mapping.as_ref().and_then(Value::as_object).is_some_and(|indexes| !indexes.is_empty());
+    if !is_known {
+        let fetch_listing = async |path| fetch_definition(client, &[path], "").await;
+        listings = futures::join!(
+            fetch_listing("_index_template"),
+            fetch_listing("_component_template"),
+            fetch_listing("_template")
+        )
+        .into();
+        // Only the server evaluates the date math in a name such as `<logs-{now/d}>`.
+        is_known = mapping.is_some() && listings.iter().all(Option::is_some) && !index.starts_with('<');
     }
-    if definitions.iter().flatten().any(declares_day_first_format) {
+    let listings = listings.map(Option::unwrap_or_default);
+    if mapping.iter().chain(select_templates(index, &listings)).any(declares_day_first_format) {
         DateOrder::DayFirst
-    } else if definitions.iter().all(Option::is_some) {
+    } else if is_known {
         DateOrder::MonthFirst
     } else {
         DateOrder::Unknown

@@ -443,6 +443,11 @@ impl RecordReader {
             self.times.last_time = None;
             return None;
         };
+        if own_time != server_time && self.date_order.swaps_day(value) {
+            self.parser.history.unconverted_count += 1;
+            self.times.last_time = None;
+            return None;
+        }
         let time =
             if self.parser.arguments.no_parse_time { own_time } else { self.assign_time(Some(own_time)) };
         // The mapping's `format` may read any other spelling differently, so a tie alone must not replace one.

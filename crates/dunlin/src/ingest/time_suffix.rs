@@ -14,7 +14,7 @@ const OTHER_ABBREVIATIONS: [&str; 38] = [
 /// Another number after a syslog time is more likely a process id.
 const PLAUSIBLE_YEARS: std::ops::Range<i16> = 1_970..2_100;
 
-const POSTGRESQL_SEVERITIES: [&str; 12] = [
+const POSTGRESQL_SEVERITIES: [&str; 14] = [
     "CONTEXT",
     "DEBUG",
     "DETAIL",
@@ -22,9 +22,11 @@ const POSTGRESQL_SEVERITIES: [&str; 12] = [
     "FATAL",
     "HINT",
     "INFO",
+    "LOCATION",
     "LOG",
     "NOTICE",
     "PANIC",
+    "QUERY",
     "STATEMENT",
     "WARNING",
 ];
@@ -51,8 +53,12 @@ fn is_postgresql_prefix(rest: &str) -> bool {
     let Some(rest) = rest.strip_prefix('-') else { return false };
     rest.starts_with(|first: char| first.is_ascii_digit())
         || rest.split_once(": ").is_some_and(|(prefix, message)| {
-            (!prefix.contains(' ') || message.starts_with(' '))
-                && POSTGRESQL_SEVERITIES.iter().any(|severity| prefix.ends_with(severity))
+            // PostgreSQL itself writes two spaces after the severity.
+            let has_pattern =
+                |start: &str| message.starts_with(' ') || !start.contains(' ') && !start.ends_with(':');
+            POSTGRESQL_SEVERITIES
+                .iter()
+                .any(|severity| prefix.strip_suffix(severity).is_some_and(has_pattern))
         })
 }
 
