@@ -6,3 +6,4 @@
 - **Fix.** In both, it counts unless the line has a better field of the same kind, if at least half of the writer's nearby lines have it.
 - **Cost.** One more round of searches for such a line.
 - **Test.** `context_includes_other_pods_beside_host.py` and `web_context_ignores_nested_host.py` in `tests/reproductions`.
+- **Regression**, found by an independent model's review. `nginx.host` then split a pod's lines by site. A nested host no longer counts beside a pod or a container id: `context_filters_on_virtual_host_beside_pod.py`.

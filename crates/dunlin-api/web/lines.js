@@ -120,9 +120,14 @@ function listOriginValues(hit) {
 
 /** @param {Hit} hit */
 function selectOriginValues(hit) {
-  return listOriginValues(hit).filter(({ kind, rank }, _, values) =>
-    values.every((other) => other.kind !== kind || other.rank >= rank),
+  const values = listOriginValues(hit);
+  // A pod or a container's id implies its host, so a field such as `nginx.host` adds nothing.
+  const impliesHost = values.some(
+    ({ kind, rank }) => rank === ID_RANK || (kind === "pod" && rank === NAME_RANK),
   );
+  return values
+    .filter(({ kind, rank }) => values.every((other) => other.kind !== kind || other.rank >= rank))
+    .filter(({ kind, rank }) => !impliesHost || kind !== "host" || rank !== NESTED_NAME_RANK);
 }
 
 /**

@@ -61,9 +61,14 @@ fn list_ranked_values(source: &str) -> Vec<((FieldRank, &'static str), String, S
 pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
     let ranked_values = list_ranked_values(source);
     let ranks = BTreeSet::from_iter(ranked_values.iter().map(|(rank, ..)| *rank));
+    // A pod or a container's id implies its host, so a field such as `nginx.host` adds nothing.
+    let implies_host = ranks
+        .iter()
+        .any(|rank| matches!(rank, (FieldRank::Name, "pod") | (FieldRank::Id, "pod" | "container")));
     let selected_values = ranked_values
         .into_iter()
-        .filter(|&((rank, kind), ..)| !ranks.iter().any(|other| other.0 < rank && other.1 == kind));
+        .filter(|&((rank, kind), ..)| !ranks.iter().any(|other| other.0 < rank && other.1 == kind))
+        .filter(|(rank, ..)| !implies_host || *rank != (FieldRank::NestedName, "host"));
     selected_values.map(|(_, path, value)| (path, value)).collect()
 }
 
