@@ -6,3 +6,4 @@
 - **Fix.** It opens another, continues at its cursor and prints a note. It fails if it ends with fewer matches than it counted at the start.
 - **Cost.** After that note, a line that was overwritten meanwhile can be repeated or omitted.
 - **Test.** `tests/reproductions/search_all_fails_when_point_in_time_is_lost.py`.
+- **Later fix**, after an independent model's review. A request replaced a lost id only once, and now does so for `--retry-seconds`: `search_all_fails_during_repeated_index_deletions.py`.

@@ -85,8 +85,8 @@ impl std::fmt::Display for OversizedResponse {
 }
 
 pub struct FailedAttempt {
-    error: anyhow::Error,
-    is_temporary: bool,
+    pub error: anyhow::Error,
+    pub is_temporary: bool,
 }
 
 /// The exponential backoff of one request.

@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 
 use super::{SearchResponse, fetch_page};
-use crate::client::ClusterClient;
+use crate::client::{ClusterClient, FailedAttempt, RetrySchedule};
 
 /// How long the cluster holds the point in time of a command that was killed or suspended.
 const KEEP_ALIVE: &str = "10m";
@@ -73,9 +73,19 @@ impl PointInTime {
     }
 
     /// If `error` says that the point in time of `request` is lost, gives `request` a new one. Returns any other `error`.
-    async fn replace_lost_id(&self, request: &mut Value, error: anyhow::Error) -> Result<()> {
+    /// `schedule` starts at the first loss, and limits the later replacements.
+    async fn replace_lost_id(
+        &self,
+        request: &mut Value,
+        error: anyhow::Error,
+        schedule: &mut Option<RetrySchedule>,
+    ) -> Result<()> {
         if !error.to_string().contains("No search context found") {
             return Err(error);
+        }
+        match schedule {
+            Some(schedule) => schedule.wait_for_retry(FailedAttempt { error, is_temporary: true }).await?,
+            None => *schedule = Some(self.client.create_retry_schedule()),
         }
         let mut id = self.id.lock().await;
         if request["pit"]["id"] == *id {
@@ -91,19 +101,23 @@ impl PointInTime {
     /// May lower the `size` of `request`.
     pub async fn fetch_page(&self, request: &mut Value) -> Result<SearchResponse> {
         self.attach_id(request).await;
-        match fetch_page(&self.client, &["_search"], "", request).await {
-            Err(error) => self.replace_lost_id(request, error).await?,
-            response => return response,
+        let mut schedule = None;
+        loop {
+            match fetch_page(&self.client, &["_search"], "", request).await {
+                Err(error) => self.replace_lost_id(request, error, &mut schedule).await?,
+                response => return response,
+            }
         }
-        fetch_page(&self.client, &["_search"], "", request).await
     }
 
     pub async fn send_search(&self, mut request: Value) -> Result<SearchResponse> {
         self.attach_id(&mut request).await;
-        match self.client.post_json(&["_search"], "", request.to_string()).await {
-            Err(error) => self.replace_lost_id(&mut request, error).await?,
-            response => return response,
+        let mut schedule = None;
+        loop {
+            match self.client.post_json(&["_search"], "", request.to_string()).await {
+                Err(error) => self.replace_lost_id(&mut request, error, &mut schedule).await?,
+                response => return response,
+            }
         }
-        self.client.post_json(&["_search"], "", request.to_string()).await
     }
 }
