@@ -21,6 +21,7 @@ Two independent models' tests left these suspicions untried.
 | The health is red while one data prefix stalls | Occurred only with a takeover: [fixed](bug-slow-data-prefix-blocks-takeover.md) |
 | A resumed indexer accepts two old copies of three stores | Occurred: [fixed](bug-paused-indexer-uses-two-old-copies.md) |
 | A reset of `index.retention` shortens a stream of 0.3.0 whose template has since changed | By reading only: it does, and nothing stored tells that stream's `data_retention` from a set `index.retention` |
+| Recorded runs had two reads of deleted `usage/final/` objects | By reading: a former collector's background deletion can fall between its successor's listing and read. It deletes only what the ledger holds, the reader skips a missing object, and a swap of an older ledger fails, so no count is lost. |
 | A searcher lists an outdated copy of a store; a truncated blob file of `usage/final/` or of a generation | Not tried |
 
 ## Leads on lost data, run again

@@ -1,6 +1,7 @@
-"""Two uses that release 0.3.0 documented are read as OpenSearch 3.5 reads them.
+"""Uses that release 0.3.0 documented are read as OpenSearch 3.5 reads them.
 
-Triggers: the exclusion of an alias, and `.keyword` below a declared text field. The control avoids each.
+Triggers: the exclusion of an alias, `.keyword` below a declared text field, and a Hebrew word with two quotes, which
+Lucene splits at the second. The control avoids each.
 """
 
 # Expected failure: always
@@ -17,6 +18,9 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     yield "an excluded alias", [0], client.list_ids("logs*" if is_control else "logs*,-current", {})
     field = "user.raw" if is_control else "user.keyword"
     yield "an undeclared multi-field", [], client.list_ids("logs", {"query": {"term": {field: "alice"}}})
+    separator = " " if is_control else '"'
+    client.create_index("hebrew", [{"message": f'\u05d0"\u05d1{separator}\u05d2'}])
+    yield "a Hebrew word", [0], client.list_ids("hebrew", {"query": {"match": {"message": "\u05d2"}}})
 
 
 run_checks(list_checks)
