@@ -13,5 +13,4 @@ Independent models' tests of 0.3.0 left these without a script. They were run ag
 
 ## Open
 
-- 1e39 in a `float` or `half_float` reads as the largest 32-bit float (`overflowing_float_stays_searchable.py`). Ranges, sorts and metrics rely on a conversion that is total and monotonic. Omitting the value would take every declared float off those paths, and was not built.
-- Lucene splits some Hebrew words that have both `'` and `"`.
+- Lucene splits some Hebrew words with quotes elsewhere (`documented_names_differ.py`). Segments store token boundaries, so the analyzer stays.

@@ -1,9 +1,7 @@
-"""A number beyond the range of a 32-bit float is absent from a `float` or `half_float` field.
+"""A number beyond the range of a 32-bit float is absent from a `float` or `half_float` field, and widens no deletion.
 
-The control sends a string that is no number.
+The control sends null.
 """
-
-# Expected failure: always
 
 from collections.abc import Iterator
 from typing import Any
@@ -12,10 +10,40 @@ from queries_support import SearchClient, run_checks
 
 
 def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
-    for field_type in ["float", "half_float"]:
-        properties = {"load": {"type": field_type, "ignore_malformed": True}}
-        client.create_index(field_type, [{"load": "high" if is_control else 1e39}], properties)
-        yield field_type, [], client.list_ids(field_type, {"query": {"exists": {"field": "load"}}})
+    overflows = [None] * 3 if is_control else [1e39, -1e39, "1e39"]
+    documents = [{"load": value} for value in [*overflows, 0.1, [2, overflows[0]], 4]]
+    for index in ["float", "half_float"]:
+        client.create_index(index, documents, {"load": {"type": index, "ignore_malformed": True}})
+        for query, expected in [
+            ({"exists": {"field": "load"}}, [3, 4, 5]),
+            ({"range": {"load": {"gt": 3}}}, [5]),
+            ({"range": {"load": {"lt": 1e39}}}, [3, 4, 5]),
+            ({"query_string": {"query": ">3", "fields": ["lo*"]}}, [5]),
+        ]:
+            yield f"{index}: {query}", expected, client.list_ids(index, {"query": query, "sort": "_doc"})
+        for order, expected in [("asc", [3, 4, 5, 0, 1, 2]), ("desc", [5, 4, 3, 0, 1, 2])]:
+            ids = client.list_paged_ids(index, [{"load": order}, "_doc"], 1)
+            yield f"{index}: {order}", [f"{index}/{number}" for number in expected], ids
+        aggregations = {name: {name: {"field": "load"}} for name in ["max", "value_count", "terms"]}
+        body = {"aggs": aggregations, "fields": ["load"], "sort": "_doc", "size": 3}
+        result = client.require_success("POST", f"/{index}/_search", body)
+        yield f"{index}: fields", [None] * 3, [hit.get("fields") for hit in result["hits"]["hits"]]
+        yield f"{index}: max", 4, result["aggregations"]["max"]["value"]
+        yield f"{index}: value_count", 3, result["aggregations"]["value_count"]["value"]
+        yield f"{index}: terms", 3, len(result["aggregations"]["terms"]["buckets"])
+        deletions = [
+            ("load:0.1", 1),
+            ("load:>3", 1),
+            ("NOT load:>1", 4 if is_control else 2),
+            ("NOT lo\\*:>1", 4 if is_control else 2),
+            ("NOT load:1e39", 6 if is_control else 3),
+            ("NOT _exists_:load", 3 if is_control else 0),
+        ]
+        for text, deleted_count in deletions:
+            client.write_documents(index, documents)
+            body = {"query": {"query_string": {"query": text}}}
+            result = client.require_success("POST", f"/{index}/_delete_by_query", body)
+            yield f"{index}: a deletion by {text}", deleted_count, result["deleted"]
 
 
 run_checks(list_checks)

@@ -66,6 +66,9 @@ pub(crate) enum Conversion {
     Float,
     /// A `half_float` or a `scaled_float`. As in Lucene, a literal is rounded only in a test of equality.
     Rounded(FieldType),
+    /// As the 32-bit conversion inside, but a number beyond its range is absent, not clamped. Only
+    /// [`Self::exclude_overflows`] returns it, since it is neither total nor monotonic.
+    Finite(&'static Self),
     /// Without a format: ISO 8601 strings, and numbers as milliseconds.
     Date {
         format: Option<DateFormat>,
@@ -165,6 +168,20 @@ impl Conversion {
         }
     }
 
+    /// The conversion of a column that may hold a number beyond the range of `f32`.
+    pub fn exclude_overflows(&self) -> &Self {
+        match self {
+            Self::Float => &Self::Finite(&Self::Float),
+            Self::Rounded(FieldType::HalfFloat) => &Self::Finite(&Self::Rounded(FieldType::HalfFloat)),
+            _ => self,
+        }
+    }
+
+    /// The same conversion, which [`Self::exclude_overflows`] leaves unchanged.
+    pub fn keep_overflows(self) -> Self {
+        Self::Adjusted(Box::new(self), ValueOptions::default())
+    }
+
     pub fn has_date_format(&self) -> bool {
         matches!(self, Self::Date { format: Some(_), .. })
     }
@@ -218,6 +235,7 @@ impl Conversion {
             Self::Keyword { .. }
                 | Self::ScalarText
                 | Self::Weight
+                | Self::Finite(_)
                 | Self::Formatted(..)
                 | Self::Date { format: Some(_), .. }
         )
@@ -246,7 +264,7 @@ impl Conversion {
     /// The same conversion, with dates in nanoseconds or truncated to milliseconds.
     pub fn with_precision(&self, keeps_nanoseconds: bool) -> Self {
         if let Self::Adjusted(inner, options) = self {
-            return inner.with_precision(keeps_nanoseconds).apply_options(*options);
+            return Self::Adjusted(Box::new(inner.with_precision(keeps_nanoseconds)), *options);
         }
         let mut conversion = self.clone();
         if let Self::RawWithDates { has_nanoseconds }
@@ -324,6 +342,7 @@ impl Conversion {
             (Self::Long | Self::Numbers | Self::PlainNumbers | Self::Metric, _) => number,
             (Self::Weight, Value::Integer(1..=0x7fff_ffff)) => number,
             (Self::Double, _) => Value::Float(float),
+            (Self::Finite(inner), _) if (float as f32).is_finite() => inner.narrow_number(number),
             (Self::Rounded(field_type), _) => Value::Float(field_type.round_float(float)),
             (Self::Float, _) => Value::Float(round_to_f32(float)),
             (Self::Date { has_nanoseconds, .. }, _) => {
@@ -358,7 +377,7 @@ impl Conversion {
     pub fn convert_string(&self, text: &str, output: &mut Value) {
         let parse_date =
             |has_nanoseconds| Some(Value::from_timestamp(parse_iso_date(text)?, has_nanoseconds));
-        let parse_number = || Some(self.narrow_number(Value::parse_number(text)?));
+        let parse_number = |text| Some(self.narrow_number(Value::parse_number(text)?));
         let value = match self {
             Self::Keyword { ignore_above: Some(limit) }
                 if text.encode_utf16().nth(*limit as usize).is_some() =>
@@ -412,8 +431,9 @@ impl Conversion {
                 Some(round_number(std::mem::replace(output, Value::Missing), options, false))
             }
             Self::Scalars | Self::PlainNumbers | Self::ScalarText | Self::Timestamp { .. } => None,
-            Self::Numbers | Self::Weight | Self::Long | Self::Double | Self::Float | Self::Rounded(_) => {
-                parse_number()
+            Self::Numbers | Self::Weight => parse_number(text),
+            Self::Long | Self::Double | Self::Float | Self::Rounded(_) | Self::Finite(_) => {
+                parse_number(text.trim_ascii())
             }
             Self::Metric => parse_date(false).or_else(|| Value::parse_scalar(text)),
             Self::IsoDates => parse_date(true),
@@ -428,7 +448,7 @@ impl Conversion {
             }
             Self::Date { format: None, has_nanoseconds } => parse_iso_date(text)
                 .map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds))
-                .or_else(parse_number),
+                .or_else(|| parse_number(text)),
             Self::Date { format: Some(format), has_nanoseconds } => format
                 .parse_date(text, &TimeZone::UTC, false)
                 .map(|timestamp| Value::from_timestamp(timestamp, *has_nanoseconds)),

@@ -12,7 +12,7 @@ use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{
     MultiSearchItem, Parameters, ParsedSearch, ResponseMetadata, check_response_size, read_flag,
 };
-use dunlin_query::{AggregationResult, RequestKind, SearchRequest, ShardFailure};
+use dunlin_query::{AggregationResult, RequestKind, SearchRequest, SearchResult, ShardFailure, ValueKinds};
 use dunlin_searcher::{IndexExpression, SearchCall, SearchOptions, SearchResponse, SearchTarget};
 use futures::stream::{self, StreamExt};
 
@@ -37,6 +37,16 @@ pub(super) const QUERY_PARSING_WEIGHT: usize = 16;
 const RESPONSE_HEADER_BYTES: usize = 1 << 10;
 const RESPONSE_BYTES_PER_HIT: usize = 256;
 const RESPONSE_BYTES_PER_BUCKET: usize = 128;
+
+/// The pairs of an index name and a path in `result.fields` whose kinds pass `is_selected`.
+fn select_paths(result: SearchResult, is_selected: fn(&ValueKinds) -> bool) -> BTreeSet<(String, String)> {
+    let mut paths = BTreeSet::new();
+    for (index_name, fields) in result.into_index_fields() {
+        let selected = fields.into_iter().filter(|(_, kinds)| is_selected(kinds));
+        paths.extend(selected.map(|(path, _)| (index_name.clone(), path)));
+    }
+    paths
+}
 
 /// The target and the options of the search that gave a response.
 pub(super) struct ResponseOrigin {
@@ -242,19 +252,16 @@ impl Request<'_> {
             Box::pin(self.run_search(origin.create_inspection_call(self, &search, &response, kind, paths)))
         };
         let mut inspection = inspect_paths(RequestKind::InspectScalars, paths).await?;
-        if !inspection.result.fields.is_empty() {
-            let paths = inspection.result.fields.keys().cloned().collect();
+        let mut mixed_paths = select_paths(inspection.result, |_| true);
+        if !mixed_paths.is_empty() {
+            let paths = mixed_paths.iter().map(|(_, path)| path.clone()).collect();
             let listing = inspect_paths(RequestKind::ListFields, paths).await?;
             // In a field with a word, `"0012"` and `"12e3"` may be identifiers.
-            for (path, kinds) in listing.result.into_index_fields().into_values().flatten() {
-                if kinds.has_strings {
-                    inspection.result.fields.remove(&path);
-                }
-            }
+            mixed_paths = &mixed_paths - &select_paths(listing.result, |kinds| kinds.has_strings);
             inspection.timed_out |= listing.timed_out;
             inspection.failures.extend(listing.failures);
         }
-        if inspection.result.fields.is_empty() && inspection.failures.is_empty() && !inspection.timed_out {
+        if mixed_paths.is_empty() && inspection.failures.is_empty() && !inspection.timed_out {
             return Ok((body, memory));
         }
         drop((body, memory));
@@ -263,7 +270,7 @@ impl Request<'_> {
         let get_key = |failure: &ShardFailure| (failure.index_name.clone(), failure.shard);
         response.failures.sort_by_cached_key(get_key);
         response.failures.dedup_by_key(|failure| get_key(failure));
-        let ((body, _), memory) = write(response, inspection.result.fields.into_keys().collect()).await?;
+        let ((body, _), memory) = write(response, Vec::from_iter(mixed_paths)).await?;
         Ok((body, memory))
     }
 
@@ -274,7 +281,7 @@ impl Request<'_> {
         response: SearchResponse,
         scroll_id: Option<String>,
         metadata: ResponseMetadata<'static>,
-        mixed_paths: Vec<String>,
+        mixed_paths: Vec<(String, String)>,
     ) -> Result<((Vec<u8>, Option<(SearchResponse, BTreeSet<String>)>), MemoryReservation)> {
         let hit_bytes: usize =
             response.rows.iter().map(|row| row.source.len() + RESPONSE_BYTES_PER_HIT).sum();

@@ -4,7 +4,7 @@
 //! JSON type takes effect only where the path alone decides. Any other that changes a type is refused.
 
 use dunlin_core::write_options::{
-    JSON_TYPES, JSON_TYPES_OPTION_PREFIX, format_template_key, list_implied_types,
+    JSON_TYPES, JSON_TYPES_OPTION_PREFIX, NO_SUBOBJECTS_OPTION, format_template_key, list_implied_types,
 };
 use dunlin_core::{FieldMapping, FieldTemplate, FieldType, PathRule, Result, RuleEffect};
 
@@ -99,6 +99,9 @@ fn read_template_mapping(
     let definition = Json::Object(members.chain([type_member]).collect());
     let mut parsed = mapping.locate_error(parse_field(Node::from_root(&definition), FIELD_PATH))?;
     let Some(mut field) = parsed.fields.remove(FIELD_PATH) else {
+        if parsed.list_write_options().any(|rule| rule.name == NO_SUBOBJECTS_OPTION) {
+            add_option(NO_SUBOBJECTS_OPTION, "")?;
+        }
         return match parsed.find_excluding_option(&format!("{FIELD_PATH}.*"), false) {
             Some(option) => {
                 Err(mapping.create_unsupported_error(format_args!("[{option}] in a dynamic template")))

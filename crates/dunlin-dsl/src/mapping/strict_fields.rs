@@ -56,6 +56,8 @@ impl FieldCheck {
         let (min, max) = self.integer_bounds;
         let parse_magnitude = || text.trim().parse().map(f32::abs);
         let overflows = match self.field_type {
+            // Elasticsearch trims the text of every other numeric type.
+            FieldType::Long if max > i32::MAX.into() && text != text.trim() => return false,
             FieldType::Long => {
                 let text = text.trim();
                 let truncate_float = |float| {
@@ -88,6 +90,8 @@ pub struct StrictFields {
     declared_checks: RefCell<HashMap<String, Vec<FieldCheck>>>,
     /// The dynamic templates up to the last strict one.
     templates: Vec<TemplateChecks>,
+    /// The indexes in `mapping.rules` of the dynamic templates for objects with `subobjects: false`.
+    flat_rule_indexes: Vec<usize>,
 }
 
 /// The write options of `mapping`, by each entry of the list that `get_keys` selects.
@@ -118,6 +122,7 @@ impl StrictFields {
             field_options: group_options(mapping, |rule| &rule.paths),
             declared_checks: RefCell::default(),
             templates: Vec::new(),
+            flat_rule_indexes: Vec::new(),
         })?;
         let template_options = group_options(mapping, |rule| &rule.names);
         for (rule_index, rule) in
@@ -143,6 +148,9 @@ impl StrictFields {
                     Some(list) => list.split(',').map(str::to_owned).collect(),
                     None => list_implied_types(&rule.effect).iter().map(|&name| name.to_owned()).collect(),
                 };
+            if template_options.get(&rule.name).is_some_and(|options| options.has_no_subobjects) {
+                fields.flat_rule_indexes.push(rule_index);
+            }
             fields.templates.push(TemplateChecks { rule_index, json_types, checks });
         }
         while fields.templates.pop_if(|template| template.checks.is_empty()).is_some() {}
@@ -167,7 +175,7 @@ impl StrictFields {
 
     /// If so, the cost of a check grows with the mapping's patterns.
     pub fn has_templates(&self) -> bool {
-        !self.templates.is_empty()
+        !self.templates.is_empty() || !self.flat_rule_indexes.is_empty()
     }
 
     /// `value` is `None` for an object, here and in the next methods.
@@ -240,10 +248,19 @@ impl StrictFields {
 
     /// `source` is a valid document.
     pub fn check_document(&self, source: &[u8]) -> Result<()> {
-        let mut result = Ok(());
+        // `flat_prefix` is the path, with a period, of the last object that one of `flat_rule_indexes` selected.
+        let (mut result, mut flat_prefix) = (Ok(()), None::<String>);
         visit_values(source, |path, value| {
             // A dotted key implies an object for each period, so the limit keeps the cost linear in the key's length.
             let is_checked = value.is_some() || (1..=MAX_PATH_BYTES).contains(&path.len());
+            if is_checked && value.is_none() {
+                if flat_prefix.as_ref().is_some_and(|prefix| path.starts_with(prefix)) {
+                    return;
+                }
+                if self.flat_rule_indexes.iter().any(|&index| self.mapping.rules[index].selects_path(path)) {
+                    flat_prefix = Some(format!("{path}."));
+                }
+            }
             if result.is_ok()
                 && is_checked
                 && path != TIMESTAMP_FIELD

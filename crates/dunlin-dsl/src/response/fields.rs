@@ -35,14 +35,19 @@ struct Selection<'a> {
 
 /// The undeclared fields in which a hit has a string that a mixed field reads differently.
 pub(super) struct QuotedFields<'a> {
-    /// Ascending.
-    pub mixed_paths: &'a [String],
+    /// Pairs of an index name and a path, ascending.
+    pub mixed_paths: &'a [(String, String)],
     pub paths: BTreeSet<String>,
 }
 
 impl QuotedFields<'_> {
     /// In a mixed field, removes the quotes of a number or a boolean, and returns `None` for an empty string.
-    fn unquote_scalar<'s>(&mut self, field: &PathField, scalar: Scalar<'s>) -> Option<Scalar<'s>> {
+    fn unquote_scalar<'s>(
+        &mut self,
+        index_name: &str,
+        field: &PathField,
+        scalar: Scalar<'s>,
+    ) -> Option<Scalar<'s>> {
         let is_affected = scalar.is_string
             && field.declared.is_none()
             && !field.is_dynamic_keyword
@@ -55,7 +60,10 @@ impl QuotedFields<'_> {
         if !self.paths.contains(&field.name) {
             self.paths.insert(field.name.clone());
         }
-        let is_string = self.mixed_paths.binary_search(&field.name).is_err();
+        let is_string = self
+            .mixed_paths
+            .binary_search_by_key(&(index_name, &field.name), |(name, path)| (name, path))
+            .is_err();
         (is_string || !scalar.text.is_empty()).then_some(Scalar { is_string, ..scalar })
     }
 }
@@ -182,7 +190,7 @@ impl<'a> FieldWriter<'a> {
             };
             self.selections.visit_entries(path, create_selections, |selection| {
                 if !is_step_interrupted(1)
-                    && let Some(scalar) = quoted_fields.unquote_scalar(&selection.field, scalar)
+                    && let Some(scalar) = quoted_fields.unquote_scalar(&index.name, &selection.field, scalar)
                 {
                     self.values
                         .extend(selection.convert_scalar(scalar).map(|value| (selection.clone(), value)));
@@ -331,15 +339,17 @@ impl Selection<'_> {
                 text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text))
             }
             None | Some(FieldType::Text | FieldType::Keyword) => Some(Value::String(text.to_owned())),
-            Some(FieldType::Long) => match Value::parse_number(text)? {
+            Some(FieldType::Long) => match Value::parse_number(text.trim_ascii())? {
                 Value::Float(value) => Some(Value::Integer(value as i64)),
                 integer => Some(integer),
             },
             Some(field_type @ (FieldType::Double | FieldType::HalfFloat | FieldType::ScaledFloat { .. })) => {
-                let value = text.parse().ok().filter(|value: &f64| value.is_finite())?;
-                Some(Value::Float(field_type.round_float(value)))
+                let value = text.trim_ascii().parse().ok().filter(|value: &f64| value.is_finite())?;
+                (field_type != FieldType::HalfFloat || (value as f32).is_finite())
+                    .then(|| Value::Float(field_type.round_float(value)))
             }
             Some(FieldType::Float) => text
+                .trim_ascii()
                 .parse()
                 .ok()
                 .filter(|value: &f32| value.is_finite())

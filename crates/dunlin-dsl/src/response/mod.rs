@@ -38,8 +38,8 @@ pub struct ResponseMetadata<'a> {
     pub omits_start: bool,
     /// Leaves out what follows the hits.
     pub omits_end: bool,
-    /// The undeclared paths at which `fields` returns quoted numbers and booleans as plain ones. Ascending.
-    pub mixed_paths: &'a [String],
+    /// The index names and paths at which `fields` returns quoted numbers and booleans as plain ones. Ascending.
+    pub mixed_paths: &'a [(String, String)],
     /// Grows with the response.
     pub memory: Option<&'a MemoryReservation>,
 }

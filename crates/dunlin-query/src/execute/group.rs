@@ -53,6 +53,19 @@ pub(crate) enum StoredColumn<'a> {
     Constant(&'a str),
 }
 
+impl StoredColumn<'_> {
+    /// Whether `conversion` yields 32-bit floats, and a value may be beyond their range.
+    pub fn may_overflow(&self, conversion: &Conversion) -> bool {
+        conversion.has_32_bit_floats()
+            && match self {
+                Self::Numbers(column) => [0, column.get_max_key()]
+                    .into_iter()
+                    .any(|key| (column.decode_key(key).to_f64() as f32).is_infinite()),
+                _ => true,
+            }
+    }
+}
+
 /// A column with the conversion that gives its values their meaning.
 ///
 /// Each value has a code below `code_count`. Equal codes mean equal values, so work is done once per code.
@@ -241,6 +254,8 @@ pub(crate) fn gather_floats(
 
 impl<'a> ValueColumn<'a> {
     pub fn new(stored: StoredColumn<'a>, conversion: &'a Conversion) -> Self {
+        let conversion =
+            if stored.may_overflow(conversion) { conversion.exclude_overflows() } else { conversion };
         let (code_count, has_key_codes) = match &stored {
             StoredColumn::Constant(_) => (1, false),
             StoredColumn::Strings(column) => (column.get_entry_count(), false),

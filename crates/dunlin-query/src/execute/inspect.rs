@@ -119,7 +119,7 @@ impl<'a> SegmentInspector<'a, '_> {
             let kinds =
                 self.find_live_kinds(columns.filter(|column| column.value_type != ValueType::String))?;
             if kinds.has_scalars() {
-                result.fields.insert(path.clone(), kinds);
+                result.fields.insert(format_field_key(self.reader.context.index_name, path), kinds);
             }
         }
         Ok(())

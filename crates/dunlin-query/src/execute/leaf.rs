@@ -205,6 +205,7 @@ fn select_stored<'a>(
         }
         (StoredColumn::Numbers(numbers), Leaf::Values(conversion, values))
             if conversion.preserves_order()
+                && !stored.may_overflow(conversion)
                 && values.points.len() + values.ranges.len() <= MAX_SCAN_COUNT =>
         {
             select_number_ranges((numbers, postings), conversion, values, visit)
@@ -354,6 +355,11 @@ impl<'a> GroupReader<'a> {
     ) -> Result<bool> {
         let selection = match leaf {
             Leaf::Exists(conversion) if conversion.accepts_all(column.value_type) => {
+                if conversion.has_32_bit_floats()
+                    && self.read_column(column)?.is_some_and(|stored| stored.may_overflow(conversion))
+                {
+                    return Ok(false);
+                }
                 self.group.select_all(column.id)
             }
             Leaf::Exists(_) => return Ok(false),

@@ -126,6 +126,9 @@ impl ValueCheck {
     pub fn accepts_value(&self, text: &str) -> bool {
         let mut value = crate::Value::Missing;
         self.0.convert_string(text, &mut value);
+        if let crate::Value::DateNanos(timestamp) = value {
+            return (0..=dunlin_core::convert_from_nanoseconds(i64::MAX.into())).contains(&timestamp);
+        }
         // In a numeric field, Elasticsearch reads an empty string as null.
         !value.is_missing() || text.is_empty() && !self.0.is_date() && self.0 != Conversion::Ip
     }
@@ -135,11 +138,15 @@ pub(crate) struct FieldResolver<'a> {
     mapping: &'a Mapping,
     /// Receives every declaration that was used, for the cache key.
     pub hasher: Xxh3Default,
+    /// Whether a resolved field was a `float` or a `half_float`.
+    pub has_32_bit_floats: bool,
+    /// Makes those fields read a number beyond their range as the largest `f32`, as release 0.3.0 did.
+    pub keeps_overflows: bool,
 }
 
 impl<'a> FieldResolver<'a> {
     pub fn new(mapping: &'a Mapping) -> Self {
-        Self { mapping, hasher: Xxh3Default::new() }
+        Self { mapping, hasher: Xxh3Default::new(), has_32_bit_floats: false, keeps_overflows: false }
     }
 
     pub fn get_mapping(&self) -> &'a Mapping {
@@ -172,6 +179,11 @@ impl<'a> FieldResolver<'a> {
             }
             FieldType::Ip => Conversion::Ip,
             FieldType::Boolean => Conversion::Boolean,
+        };
+        self.has_32_bit_floats |= conversion.has_32_bit_floats();
+        let conversion = match self.keeps_overflows && conversion.has_32_bit_floats() {
+            true => conversion.keep_overflows(),
+            false => conversion,
         };
         Ok((Source::Columns(path.to_owned()), FieldClass::Typed(conversion)))
     }

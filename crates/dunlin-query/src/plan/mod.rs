@@ -205,6 +205,12 @@ impl SearchPlan {
             inspected_mapping.clone_from(mapping);
             inspected_mapping.hash(&mut compiler.resolver.hasher);
         }
+        if request.is_deletion && compiler.resolver.has_32_bit_floats {
+            // An absent overflow widens a negated clause. A deleted row must also match with its value clamped.
+            (compiler.resolver.keeps_overflows, compiler.leaf_count) = (true, 0);
+            let filter = vec![root, compiler.compile_query(&request.query)?];
+            root = BoolNode { filter, ..BoolNode::default() }.simplify();
+        }
         if request.is_deletion && !(request.scalar_paths.is_empty() && request.keyword_paths.is_empty()) {
             // Other rows decide these lists, which widen a negated clause. A deleted row must also match without them.
             (compiler.scalar_paths, compiler.keyword_paths, compiler.leaf_count) = (&[], &[], 0);

@@ -535,6 +535,11 @@ fn read_extent(conversion: &Conversion, literal: &Literal) -> Result<[Value; 2]>
 }
 
 fn read_equal_range(conversion: &Conversion, literal: &Literal) -> Result<ValueRange> {
+    if let Conversion::Adjusted(inner, _) = conversion
+        && inner.has_32_bit_floats()
+    {
+        return read_equal_range(inner, literal);
+    }
     // 0 and 1 are booleans only as sort values and bucket keys. A search for `1` must not find every `true`.
     if *conversion == Conversion::Boolean && matches!(&*literal.text, "0" | "1") {
         return Err(conversion.create_literal_error(literal));

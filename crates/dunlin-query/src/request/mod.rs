@@ -98,7 +98,7 @@ pub enum RequestKind {
     InspectFooters,
     /// As `InspectFooters`, but only for `candidate_paths`, and from the live rows in that range.
     InspectRows,
-    /// Fills only `SearchResult::fields`, by path alone: those of `candidate_paths` that are undeclared and have a plain
+    /// Fills only `SearchResult::fields`, as `ListFields` does: those of `candidate_paths` that are undeclared and have a plain
     /// number or boolean in a live row in the query's time range.
     InspectScalars,
     /// As `ListFields`, but from live rows, and only where the values decide the dynamic template of a path that matches one of

@@ -20,6 +20,8 @@ async fn converts_and_formats_values() {
         describes_quoted_numbers,
         applies_the_minimum_to_required_tokens,
         pages_past_half_floats_that_overflow,
+        reads_padded_numbers,
+        unquotes_fields_only_in_their_mixed_index,
     );
 }
 
@@ -155,4 +157,24 @@ async fn pages_past_half_floats_that_overflow(client: Client) {
     let page = client.fetch_json("POST /half/_search", json!({"sort": "load"})).await;
     let search = json!({"sort": "load", "search_after": page["hits"]["hits"][0]["sort"]});
     assert_eq!(client.fetch_json("POST /half/_search", search).await["hits"]["hits"], json!([]));
+}
+
+async fn reads_padded_numbers(client: Client) {
+    let mappings = json!({"properties": {"size": {"type": "byte", "ignore_malformed": false}}});
+    create_index(&client, "padded", mappings, &[json!({"size": " 1"})]).await;
+    let search = json!({"query": {"term": {"size": 1}}, "fields": ["size"]});
+    let page = client.fetch_json("POST /padded/_search", search).await;
+    assert_eq!(page["hits"]["hits"][0]["fields"]["size"], json!([1]));
+}
+
+async fn unquotes_fields_only_in_their_mixed_index(client: Client) {
+    let document = json!({"zip": "01234", "kind": "quoted"});
+    create_index(&client, "zips-a", json!({}), &[document.clone(), json!({"zip": 0})]).await;
+    create_index(&client, "zips-b", json!({}), &[document]).await;
+    let search = json!({"query": {"term": {"kind": "quoted"}}, "fields": ["zip"], "sort": "_index"});
+    let page = client.fetch_json("POST /zips-*/_search", search).await;
+    assert_eq!(
+        [0, 1].map(|index| &page["hits"]["hits"][index]["fields"]["zip"][0]),
+        [&json!(1234), &json!("01234")]
+    );
 }
