@@ -5,5 +5,6 @@
 - **Cause.** A copy with a higher swap count was taken to descend from the head, but earlier releases ignore the copies.
 - **Fix.** A copy records the last epoch before its upgrade. A head of an earlier release with a later epoch is kept. Any other such head is replaced only if the
   running cluster has served an epoch after the upgrade. Otherwise the shard waits, and the error names both remedies.
+  `verify` applies the first rule too. A second review had found that its advice would overwrite such a head.
 - **Cost.** A head of an earlier release that is restored into a stopped cluster needs that decision of the operator.
 - **Test.** `copy_replaces_a_head_of_an_earlier_release_only_if_the_cluster_has_served_it` in `dunlin-indexer`.

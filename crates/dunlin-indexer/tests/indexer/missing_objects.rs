@@ -373,6 +373,7 @@ async fn copy_replaces_a_head_of_an_earlier_release_only_if_the_cluster_has_serv
         cluster.write_documents(&index, &create_lines(0..3)).await;
         cluster.get_node(owner).indexer.drain().await;
         cluster.store.put_object(&key, vec![encode_old_head(epoch)]).await.unwrap();
+        assert_eq!(verify_store(&cluster.store).await.unwrap().errors.is_empty(), epoch == 6);
         cluster.change_state(|state| {
             state.shard_epochs.extend(is_served.then_some((ShardId(1), dunlin_core::Epoch(6))))
         });
