@@ -9,3 +9,10 @@
 - **Cost.** The protocol changed. On a saturated store, some searches get 429 that a client without a timeout would have had answered, and a search that times out no longer fills the cache afterwards.
 - **Not covered.** A searcher sees only its own reads, so it refuses no search that waits for a saturated parent in the fill tree.
 - **Tests.** `cold_search_overload_times_out.py`, `counts_each_search_once_and_leaves_capacity_for_other_tenants`.
+
+An independent model's test of that fix found two faults:
+
+| Symptom | Fix | Result |
+|---|---|---|
+| Of 100 identical searches, up to 76 got 429, which saved no read. | A search counts together with the one that started most of its pending loads. Deciding that at the start of the round failed 11 of 18 runs. | `identical_cold_searches_get_429.py` passed 30 of 30 runs. |
+| Admitted searches took up to 16 s, since the node's paced reads fell to about 3 a second. | While reads are paced, the limit is a third: 8 searches of one tenant. | In 32 runs, at least 40 searches were answered, all within 8 s. |

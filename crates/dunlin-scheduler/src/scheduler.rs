@@ -212,7 +212,7 @@ pub struct Ticket {
     /// Shared by a search and its leaf requests. Two searches rarely have the same.
     pub search_id: u64,
     /// Set by `admit_store_wait`.
-    is_store_waiter: AtomicBool,
+    store_waiter_id: OnceLock<u64>,
     is_finished: AtomicBool,
     blocked_phase_count: AtomicUsize,
     max_leaf_cpu_nanos: AtomicU64,
@@ -426,7 +426,7 @@ impl Scheduler {
             is_heavy: AtomicBool::new(false),
             work_class: OnceLock::new(),
             search_id: now.0.as_nanos() as u64 ^ state.admission_count.reverse_bits(),
-            is_store_waiter: AtomicBool::new(false),
+            store_waiter_id: OnceLock::new(),
             is_finished: AtomicBool::new(false),
             limits: Arc::new(RequestLimits::new(&self.environment, tenant, now + MAX_SEARCH_DURATION)),
             arrival_time: now,
@@ -543,11 +543,12 @@ impl Ticket {
     }
 
     /// Refuses the search if too many others wait for a saturated store. After a success, later calls succeed too.
-    pub fn admit_store_wait(&self) -> Result<()> {
+    /// It counts together with the search `loader_id`, whose loads it waits for.
+    pub fn admit_store_wait(&self, loader_id: u64, max_count: usize) -> Result<()> {
         let mut state = self.scheduler.state.lock();
-        if !self.is_store_waiter.load(Ordering::Relaxed) {
-            state.store_waiters.add_ticket(self.tenant, self.search_id)?;
-            self.is_store_waiter.store(true, Ordering::Relaxed);
+        if self.store_waiter_id.get().is_none() {
+            let mut add_ticket = |id| state.store_waiters.add_ticket(self.tenant, id, max_count).map(|()| id);
+            let _ = self.store_waiter_id.set(add_ticket(loader_id).or_else(|_| add_ticket(self.search_id))?);
         }
         Ok(())
     }
@@ -704,8 +705,8 @@ impl Drop for Ticket {
             let cost = self.is_finished.load(Ordering::Relaxed).then(|| self.get_used_time() + leaf_time);
             state.work.remove_search(class, cost, self.scheduler.environment.get_monotonic_time());
         }
-        if self.is_store_waiter.load(Ordering::Relaxed) {
-            state.store_waiters.remove_ticket(self.tenant, self.search_id);
+        if let Some(&id) = self.store_waiter_id.get() {
+            state.store_waiters.remove_ticket(self.tenant, id);
         }
         state.admitted_count -= 1;
         match state.admitted_counts.get_mut(&self.tenant) {

@@ -44,6 +44,9 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A longer round on a saturated store needs `Ticket::admit_store_wait`. It is longer than a stall of the store.
 const MAX_UNADMITTED_ROUND_DURATION: Duration = Duration::from_secs(2);
+/// Its limit on searches, and the lower one while `Store::are_reads_paced`.
+const MAX_STORE_WAITER_COUNT: usize = 48;
+const MAX_PACED_WAITER_COUNT: usize = 16;
 
 /// The bit in `Ticket::failed_prefixes` for the object of `entry`, or 0 if it has none.
 fn compute_prefix_bit(entry: &SegmentEntry) -> u64 {
@@ -264,12 +267,12 @@ impl SegmentReads {
             job_count += 1;
         }
         let jobs = &mut jobs[..job_count];
-        let sources = Vec::from_iter(jobs.iter().map(|job| job.source));
+        let reads = Vec::from_iter(jobs.iter().flat_map(SegmentJob::list_missing_reads));
         let round = async {
             let error = tokio::select! {
                 biased;
                 permit = self.load_missing_chunks(ticket, jobs, byte_count, cause) => return permit,
-                Err(error) = self.admit_long_round(ticket, &sources) => error,
+                Err(error) = self.admit_long_round(ticket, &reads) => error,
             };
             for job in jobs {
                 job.clear_missing_chunks();
@@ -281,13 +284,16 @@ impl SegmentReads {
     }
 
     /// Admission on arrival cannot refuse a burst of cold searches, since it precedes their reads.
-    async fn admit_long_round(&self, ticket: &Ticket, sources: &[SegmentSource]) -> Result<()> {
+    async fn admit_long_round(&self, ticket: &Ticket, reads: &[ChunkRead]) -> Result<()> {
         let environment = &self.loader.peers.environment;
         environment.sleep(MAX_UNADMITTED_ROUND_DURATION).await;
-        while !sources.iter().any(|source| self.loader.is_store_saturated(source)) {
+        let list_segments = || reads.chunk_by(|left, right| left.source == right.source);
+        while !list_segments().any(|reads| self.loader.is_store_saturated(&reads[0].source)) {
             environment.sleep(SATURATION_CHECK_INTERVAL).await;
         }
-        ticket.admit_store_wait()
+        let max_count =
+            if self.loader.store.are_reads_paced() { MAX_PACED_WAITER_COUNT } else { MAX_STORE_WAITER_COUNT };
+        ticket.admit_store_wait(self.loader.find_loading_search(reads).unwrap_or(ticket.search_id), max_count)
     }
 
     async fn load_missing_chunks(
@@ -315,7 +321,11 @@ impl SegmentReads {
             0 => (ticket.limits.get_remaining_time() / 2).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT),
             _ => MIN_STALL_TIMEOUT,
         });
-        let mut results = self.loader.load_chunks_until_stall(&reads, cause, stall_timeout).await.into_iter();
+        let mut results = self
+            .loader
+            .load_chunks_until_stall(&reads, cause, ticket.search_id, stall_timeout)
+            .await
+            .into_iter();
         for job in jobs {
             for (chunk, result) in std::mem::take(&mut job.missing).into_iter().zip(&mut results) {
                 match result {

@@ -209,11 +209,16 @@ impl Store {
 
     /// Whether this node's reads of the prefix of the data object `key` are being throttled or queued.
     pub fn are_reads_saturated(&self, key: &str) -> bool {
-        let Inner { retrier, budgets, pacer, .. } = &*self.0;
+        let Inner { retrier, budgets, .. } = &*self.0;
         let budget = budgets.get_budget(key);
         budget.is_throttled(retrier.environment.get_monotonic_time())
             || budget.has_waiters()
-            || pacer.has_waiters()
+            || self.are_reads_paced()
+    }
+
+    /// Whether data reads are queued because the store allows this node only a few dozen a second.
+    pub fn are_reads_paced(&self) -> bool {
+        self.0.pacer.has_waiters()
     }
 
     async fn read_object(

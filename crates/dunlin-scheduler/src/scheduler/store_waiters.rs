@@ -4,18 +4,16 @@
 
 use dunlin_core::{HashMap, Result, format_error};
 
-/// One tenant gets at most half of what the others leave.
-const MAX_SEARCH_COUNT: usize = 48;
-
 /// The number of tickets, by tenant and `Ticket::search_id`.
 #[derive(Default)]
 pub(super) struct StoreWaiters(HashMap<(u64, u64), usize>);
 
 impl StoreWaiters {
-    pub(super) fn add_ticket(&mut self, tenant: u64, search_id: u64) -> Result<()> {
+    /// One tenant gets at most half of what the others leave of `max_count`.
+    pub(super) fn add_ticket(&mut self, tenant: u64, search_id: u64, max_count: usize) -> Result<()> {
         let (search_count, key) = (self.0.len(), (tenant, search_id));
         let tenant_count = self.0.keys().filter(|key| key.0 == tenant).count();
-        if search_count + tenant_count >= MAX_SEARCH_COUNT && !self.0.contains_key(&key) {
+        if search_count + tenant_count >= max_count && !self.0.contains_key(&key) {
             return Err(format_error!(
                 Overloaded,
                 "the searcher has {search_count} searches waiting for a saturated object store, \
@@ -39,12 +37,12 @@ mod tests {
     #[test]
     fn counts_each_search_once_and_leaves_capacity_for_other_tenants() {
         let mut waiters = StoreWaiters::default();
-        assert!((0..100).all(|_| waiters.add_ticket(1, 0).is_ok()));
-        assert_eq!((1..100).filter(|&search_id| waiters.add_ticket(1, search_id).is_ok()).count(), 23);
+        assert!((0..100).all(|_| waiters.add_ticket(1, 0, 48).is_ok()));
+        assert_eq!((1..100).filter(|&search_id| waiters.add_ticket(1, search_id, 48).is_ok()).count(), 23);
         waiters.remove_ticket(1, 0);
-        assert!(waiters.add_ticket(1, 100).is_err());
+        assert!(waiters.add_ticket(1, 100, 48).is_err());
         waiters.remove_ticket(1, 1);
-        assert!(waiters.add_ticket(1, 100).is_ok());
-        assert!(waiters.add_ticket(2, 101).is_ok());
+        assert!(waiters.add_ticket(1, 100, 48).is_ok());
+        assert!(waiters.add_ticket(2, 101, 48).is_ok());
     }
 }

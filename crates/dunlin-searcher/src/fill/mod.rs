@@ -95,6 +95,19 @@ async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> 
 
 type LoadKey = (SegmentId, ChunkRange, u32, StoreAccess);
 
+struct RunningLoad {
+    /// `Ticket::search_id` of the search that started it, or 0.
+    search_id: u64,
+    /// One for each waiting search, which admission bounds.
+    senders: Vec<oneshot::Sender<Result<Bytes>>>,
+}
+
+/// The load that `read` starts or joins. A node that is not below the level of `read` skips its parent.
+fn create_load(tree: &mut FillTree<'_>, read: &ChunkRead) -> ChunkRead {
+    let level = tree.find_position(&read.source).map(|position| position.level);
+    ChunkRead { level: level.filter(|level| *level < read.level).unwrap_or(TOP_LEVEL), ..*read }
+}
+
 /// Why chunks are loaded.
 #[derive(Clone, Copy)]
 pub(crate) enum FillCause {
@@ -157,10 +170,9 @@ pub(crate) struct FillMetrics {
 
 pub(crate) struct ChunkLoader {
     pub peers: Arc<Peers>,
-    store: Store,
+    pub store: Store,
     pub cache: ByteCache,
-    /// One sender for each waiting search, which admission bounds.
-    loads: Mutex<HashMap<LoadKey, Vec<oneshot::Sender<Result<Bytes>>>>>,
+    loads: Mutex<HashMap<LoadKey, RunningLoad>>,
     /// Each has one permit, so that paced loads take turns.
     pacer: Semaphore,
     fetch_pacer: Semaphore,
@@ -222,7 +234,19 @@ impl ChunkLoader {
         reads: &[ChunkRead],
         cause: FillCause,
     ) -> Vec<Result<Bytes>> {
-        self.load_chunks_until_stall(reads, cause, None).await
+        self.load_chunks_until_stall(reads, cause, 0, None).await
+    }
+
+    /// The id of the search that started the most running loads of `reads`.
+    pub(crate) fn find_loading_search(&self, reads: &[ChunkRead]) -> Option<u64> {
+        let (mut tree, mut load_counts) = (self.create_tree(), BTreeMap::<u64, usize>::new());
+        for read in reads {
+            let key = create_load(&mut tree, read).get_load_key();
+            if let Some(load) = self.loads.lock().get(&key) {
+                *load_counts.entry(load.search_id).or_default() += 1;
+            }
+        }
+        load_counts.into_iter().max_by_key(|(_, count)| *count).map(|(search_id, _)| search_id)
     }
 
     /// Once it has waited `stall_timeout` for one chunk, all that have not arrived are `Unavailable`.
@@ -230,6 +254,7 @@ impl ChunkLoader {
         self: &Arc<Self>,
         reads: &[ChunkRead],
         cause: FillCause,
+        search_id: u64,
         stall_timeout: Option<Duration>,
     ) -> Vec<Result<Bytes>> {
         let mut tree = self.create_tree();
@@ -242,12 +267,12 @@ impl ChunkLoader {
             }
             let (sender, receiver) = oneshot::channel();
             waits.push(Either::Right(receiver));
-            // A node that is not below the level of `read` skips its parent.
-            let level = tree.find_position(&read.source).map(|position| position.level);
-            let level = level.filter(|level| *level < read.level).unwrap_or(TOP_LEVEL);
-            let load = ChunkRead { level, ..*read };
+            let load = create_load(&mut tree, read);
             let mut loads = self.loads.lock();
-            let senders = loads.entry(load.get_load_key()).or_default();
+            let senders = &mut loads
+                .entry(load.get_load_key())
+                .or_insert(RunningLoad { search_id, senders: Vec::new() })
+                .senders;
             if senders.is_empty() {
                 self.metrics
                     .missed_bytes
@@ -297,7 +322,7 @@ impl ChunkLoader {
     }
 
     fn complete_load(&self, load: &ChunkRead, result: Result<Bytes>) {
-        let senders = self.loads.lock().remove(&load.get_load_key());
+        let senders = self.loads.lock().remove(&load.get_load_key()).map(|load| load.senders);
         senders.into_iter().flatten().for_each(|sender| drop(sender.send(result.clone())));
     }
 
@@ -348,8 +373,10 @@ impl ChunkLoader {
         loop {
             self.peers.environment.sleep(SATURATION_CHECK_INTERVAL).await;
             let mut senders_by_load = self.loads.lock();
-            let mut senders =
-                loads.iter().filter_map(|load| senders_by_load.get(&load.get_load_key())).flatten();
+            let mut senders = loads
+                .iter()
+                .filter_map(|load| senders_by_load.get(&load.get_load_key()))
+                .flat_map(|load| &load.senders);
             if senders.all(oneshot::Sender::is_closed)
                 && loads.iter().any(|load| self.is_store_saturated(&load.source))
             {
