@@ -16,6 +16,9 @@ from local_cluster import LocalCluster, encode_bulk, read_metrics, send_request,
 from queries_support import NODE_ARGUMENTS
 from script_support import run_script
 
+# Updates that cycle through at most 64 MiB of documents fit one log record, and finish before the kill.
+DOCUMENT_COUNT = 80
+
 
 def count_operations(indexer: Any) -> float:
     return sum(value for name, value in read_metrics(indexer.port).items() if "operations" in name)
@@ -26,15 +29,15 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
     with LocalCluster(2, profile="cloud", role_arguments=role_arguments) as cluster:
         port = cluster.list_running_nodes("searcher")[0].port
         time.sleep(8)
-        for number in range(10):
+        for number in range(DOCUMENT_COUNT):
             assert (
                 send_with_retries(port, "PUT", f"/logs/_doc/{number}", {"padding": " " * 10**6}).status == 201
             )
         owner = max(cluster.list_running_nodes("indexer"), key=count_operations)
-        assert count_operations(owner) >= 10
+        assert count_operations(owner) >= DOCUMENT_COUNT
         lines: list[Any] = []
         for number in range(2_000):
-            lines += [{"update": {"_id": str(number % 10)}}, {"doc": {"count": number}}]
+            lines += [{"update": {"_id": str(number % DOCUMENT_COUNT)}}, {"doc": {"count": number}}]
         timer = threading.Timer(2.0 if is_control else 7.3, owner.stop_process)
         timer.start()
         response = send_request(
