@@ -27,3 +27,8 @@ The last four ran once each, with the default memory limit. The leads on OTLP bo
 ## Open
 
 `search_all_fields` of `memory_exceeds_limit.py` got 503 in two runs at a load average of about 80. The response was not recorded, and two later runs got the documented 400.
+
+## The REST suite on several shards
+
+CI runs it on one shard, so that ties have one order. On 73b8b87 it also passed with `--shards 5`. With every index forced onto 4 of those shards, 468 tests passed in each of two runs.
+Three failed on the number in `_shards`, and the other differences were the documented refusal of `routing`.
