@@ -5,6 +5,6 @@
 - **Cause.** After any interruption, the leader record's store waited for a check against another store.
 - **Fix.** It does not wait while every other store is unreachable, unless the process itself was paused.
 - **Failed attempt.** That was at first decided at the interruption, which missed a store that had hung for under 10 s.
-- **Limit.** After a pause in that state the indexer still waits, since a time limit there has lost writes.
+- **Limit.** After a pause in that state the indexer still waits, since a time limit there has lost writes. `pause_beside_store_outage_stops_indexer.py` shows that, as an expected failure.
 - **Cost.** An indexer that runs through a move of the record's store, and reaches no other store, does not notice the move. That now also holds after a partition from that store.
 - **Tests.** `stall_beside_store_outage_stops_writes.py`, and `only_a_pause_revokes_the_record_store_while_the_other_is_down` in `dunlin-store`.

@@ -13,16 +13,20 @@ Two independent models' tests left these suspicions untried.
 | A reordered `--store` list opens empty | Does not occur now: `reordered_store_list_drops_log.py` |
 | An older catalog passes `verify` | Does not occur now: `older_catalog_head_passes_verify.py` |
 | `verify` skips sequence continuity and catalog entries | By reading: it shares `decode_records` with the takeover, and decodes every entry |
-| An expunge skips its second round if its client leaves | By reading only: the promise starts when a request returns, and a repeated one runs both rounds |
+| An expunge skips its second round if its client leaves | With a client that left after 20 ms, the deleted row was still removed (one run, without a concurrent merge). The promise starts when a request returns, and a repeated one runs both rounds. |
 | A corrupt head stops every log sweep | Intended, since that head may name any stream |
 | A searcher outlives a restore; `/_autoscaling` fails in an election; the chart; credential refresh | Not tried again. They now have `surviving_searcher_serves_old_bucket.py`, `rolling_update_fails_autoscaling_request.py`, `test_helm_chart.py` and a unit test. |
 | Ejection; a wait for the catalog is missing from the search metrics | Not tried |
 | A kept-alive connection gets 400 on its session token after a log is given up | Does not occur: its node restarts, which closes it. In three runs, none of 572 searches got a 400, also with `--max-connection-age-seconds=600` and with a restarted coordinator. |
 | The health is red while one data prefix stalls | Occurred only with a takeover: [fixed](bug-slow-data-prefix-blocks-takeover.md) |
 | A resumed indexer accepts two old copies of three stores | Occurred: [fixed](bug-paused-indexer-uses-two-old-copies.md) |
-| A reset of `index.retention` shortens a stream of 0.3.0 whose template has since changed | By reading only: it does, and nothing stored tells that stream's `data_retention` from a set `index.retention` |
+| A reset of `index.retention` shortens a stream of 0.3.0 whose template has since changed | Occurred: [fixed for changes after the upgrade](bug-retention-reset-depends-on-present-template.md) |
 | Recorded runs had two reads of deleted `usage/final/` objects | By reading: a former collector's background deletion can fall between its successor's listing and read. It deletes only what the ledger holds, the reader skips a missing object, and a swap of an older ledger fails, so no count is lost. |
-| A searcher lists an outdated copy of a store; a truncated blob file of `usage/final/` or of a generation | Not tried |
+| A searcher lists an outdated copy of a store | Occurred: [fixed](bug-searcher-accepts-outdated-store-copy.md) |
+| A truncated blob file of `usage/final/` or of a generation | Occurred: [fixed](bug-truncated-file-stops-usage-collection.md) |
+| A page of 4 zero bytes hides its mirror | Does not occur now. With 11 such pages of the catalog, the cluster became green, and `verify` named each. |
+| `verify` passes when every head copy is damaged | Does not occur now. It failed, and named all 8. |
+| `DELETE /_dangling` accepts a tenant's key, or an existing index | Keys with `read`, `write`, `admin` or `all` on every index got 403. An existing index's UUID got 400, and its document stayed. |
 
 ## Leads on lost data, run again
 

@@ -86,10 +86,12 @@ pub async fn verify_store(store: &Store) -> Result<StoreReport> {
                 report.unreferenced_keys.push(object.key);
             }
             Some(ParsedKey::Coordinator | ParsedKey::UsageLedger | ParsedKey::FinalUsage { .. }) => {
-                let cause = store
-                    .get_object(&object.key)
-                    .await?
-                    .and_then(|stored| strip_checksum(&stored.bytes).err());
+                let cause = match store.get_object(&object.key).await {
+                    Err(error) if error.kind == dunlin_core::ErrorKind::Corrupt => {
+                        Some("has a damaged file in the store")
+                    }
+                    result => result?.and_then(|stored| strip_checksum(&stored.bytes).err()),
+                };
                 report.errors.extend(cause.map(|cause| format_error!(Corrupt, "{} {cause}", object.key)));
             }
             _ => {}

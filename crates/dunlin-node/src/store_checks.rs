@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use dunlin_cluster::{Membership, Role};
-use dunlin_core::{Environment, Result, TaskGuard, format_error};
+use dunlin_core::{Environment, ErrorKind, Result, TaskGuard, format_error};
 use dunlin_store::{GatedBackend, Store, StoreGenerations, StoreList};
 use futures::future::{try_join, try_join_all};
 
@@ -93,6 +93,11 @@ impl StoreChecks {
             try_join(try_join(check_id, self.store.check_store_writes(index)), prove_store).await?;
         } else {
             check_id.await?;
+            // A searcher needs no generation, so a damaged one does not prevent its start.
+            match self.generations.check_generation(index).await {
+                Err(error) if error.kind == ErrorKind::InvalidArgument => return Err(error),
+                _ => {}
+            }
         }
         self.gate.enable_store(index);
         Ok(())

@@ -124,6 +124,12 @@ pub fn choose_template(mapping: &Mapping, path: &str, kinds: ValueKinds) -> Opti
         })
 }
 
+/// The `format` of the template that makes dates of plain numbers at the undeclared `path`.
+pub(crate) fn find_epoch_template_format<'a>(mapping: &'a Mapping, path: &str) -> Option<&'a str> {
+    let kinds = ValueKinds { has_integers: true, ..ValueKinds::default() };
+    mapping.rules[choose_template(mapping, path, kinds)?].get_template()?.field.date_format.as_deref()
+}
+
 /// Whether the numbers at `path` would be dates if it had no strings. Only a word then prevents that.
 fn has_epoch_conflict(mapping: &Mapping, path: &str, kinds: ValueKinds) -> bool {
     let chooses_date = |kinds| {

@@ -266,15 +266,17 @@ impl StoreGenerations {
 
     /// `remedy` is appended to the error for a damaged object.
     async fn read_generation(&self, index: usize, key: &str, remedy: &str) -> Result<StoredGeneration> {
+        let create_error =
+            |kind, cause: &str| Error::new(kind, format!("{key}: {cause}. To recreate it, {remedy}"));
         self.run_request(key, async {
             match self.endpoints[index].backend.get_object(key, None).await {
                 Ok(object) => match GENERATION_FORMAT.decode_record(&object.bytes) {
                     Ok(generation) => Ok((generation, PutCondition::IfMatch(object.etag))),
-                    Err(error) => Err(Error::new(
-                        error.kind,
-                        format!("{key}: {}. To recreate it, {remedy}", error.message),
-                    )),
+                    Err(error) => Err(create_error(error.kind, &error.message)),
                 },
+                Err(error @ BackendError::Damaged) => {
+                    Err(create_error(ErrorKind::Corrupt, &error.to_string()))
+                }
                 Err(BackendError::NotFound) => Ok((Generation::default(), PutCondition::IfAbsent)),
                 Err(error) => Err(create_access_error(key, error)),
             }

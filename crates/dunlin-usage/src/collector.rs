@@ -9,11 +9,11 @@ use std::time::Duration;
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::{ClusterState, Member, RpcServer};
 use dunlin_core::{
-    Error, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, TaskGuard, format_error,
+    Error, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, TaskGuard, format_error,
 };
 use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, LEDGER_MARKER_KEY, ParsedKey, USAGE_LEDGER_KEY};
 use dunlin_store::{ETag, Store, StoredObject, SwapOutcome};
-use futures::future::{join, try_join_all};
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -343,17 +343,23 @@ impl Collector {
         nodes.truncate(MAX_FINAL_OBJECTS_PER_ROUND);
         for chunk in nodes.chunks(MAX_CONCURRENT_READS) {
             let keys = Vec::from_iter(chunk.iter().map(|&node| layout::format_final_usage_key(node)));
-            let contents = try_join_all(keys.iter().map(|key| self.store.get_object(key))).await?;
-            for (&node, object) in chunk.iter().zip(contents) {
+            let results = join_all(keys.iter().map(|key| self.store.get_object(key))).await;
+            for (&node, result) in chunk.iter().zip(results) {
+                let log_loss = move |error: Error| tracing::error!(%error, %node, "the last usage counts of a node are lost");
+                let object = match result {
+                    Err(error) if error.kind == ErrorKind::Corrupt => {
+                        log_loss(error);
+                        None
+                    }
+                    result => result?,
+                };
                 let Some(object) = object else { continue };
                 let (stored_number, entry_count) =
                     (ledger.get_stored_number(node), object.bytes.len() / ENCODED_BYTES_PER_ENTRY);
                 let add_object = move || {
                     match FINAL_BATCHES_FORMAT.decode_record::<Vec<NumberedBatch>>(&object.bytes) {
                         Ok(batches) => round.add_final_batches(node, stored_number, &batches),
-                        Err(error) => {
-                            tracing::error!(%error, %node, "the last usage counts of a node are lost")
-                        }
+                        Err(error) => log_loss(error),
                     }
                     Ok(round)
                 };

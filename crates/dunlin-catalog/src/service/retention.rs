@@ -51,8 +51,8 @@ fn separate_data_retention(template: &Template) -> Option<Template> {
 }
 
 impl CatalogState {
-    /// An index of a release up to 0.3.0 had its `data_retention` only as `index.retention`, which has just been reset.
-    /// This takes it from the templates again, if that keeps lines longer.
+    /// An index of a release up to 0.3.0 had its `data_retention` only as `index.retention`.
+    /// This takes it from the templates again, if that keeps lines longer once `index.retention` is reset.
     pub fn restore_data_retention(&self, record: &mut IndexRecord) {
         if record.template_name.is_none() || record.settings.get_data_retention_seconds().is_some() {
             return;
@@ -64,7 +64,8 @@ impl CatalogState {
             }
         }
         let [old_length, new_length] = [&record.settings, &settings]
-            .map(|settings| get_length(self.compute_retention_seconds(settings)));
+            .map(|settings| IndexSettings { retention: None, ..settings.clone() })
+            .map(|settings| get_length(self.compute_retention_seconds(&settings)));
         if new_length > old_length {
             record.settings = settings;
         }
@@ -93,6 +94,23 @@ impl CatalogState {
 }
 
 impl Transaction<'_> {
+    /// Stores each upgraded index's `data_retention`, since its templates may change before `index.retention` is reset.
+    fn restore_data_retentions(&mut self) {
+        let state = self.get_state();
+        let restore_record = |stored: &Arc<IndexRecord>| {
+            let mut record = IndexRecord::clone(stored);
+            state.restore_data_retention(&mut record);
+            (record.settings.other != stored.settings.other).then_some(record)
+        };
+        let records = state
+            .indexes
+            .values()
+            .filter(|record| !record.is_deleting && record.settings.retention.is_some());
+        for record in Vec::from_iter(records.filter_map(restore_record)) {
+            self.put_record(record);
+        }
+    }
+
     /// Gives policies, templates and indexes that releases up to 0.3.0 stored their present retention, wherever that is longer.
     pub fn lengthen_retentions(&mut self) {
         for policy in Vec::from_iter(self.get_state().policies.values().cloned()) {
@@ -104,9 +122,14 @@ impl Transaction<'_> {
             }
         }
         let templates = self.get_state().templates.values();
-        for template in Vec::from_iter(templates.filter_map(|template| separate_data_retention(template))) {
+        let templates = Vec::from_iter(templates.filter_map(|template| separate_data_retention(template)));
+        let is_upgrade = !templates.is_empty();
+        for template in templates {
             let key = EntryKey::Template(template.kind, template.name.clone());
             self.set_entry(key, Some(Entry::Template(Arc::new(template))));
+        }
+        if is_upgrade {
+            self.restore_data_retentions();
         }
         let state = self.get_state();
         let lengthen_retention = |record: &Arc<IndexRecord>| {

@@ -222,8 +222,9 @@ impl<'a> SegmentInspector<'a, '_> {
                 let kinds = result.fields.entry(key).or_default();
                 let format = self.plan.inspected_formats.get(column.path);
                 kinds.has_strings = self.has_live_match(column, &create_word_leaf(format))?;
-                kinds.has_dates =
-                    !kinds.has_strings && format.is_some() && self.has_live_date(column, format)?;
+                let needs_dates =
+                    self.plan.inspected_paths.get(column.path).is_some_and(|usage| usage.needs_dates);
+                kinds.has_dates = !kinds.has_strings && needs_dates && self.has_live_date(column, format)?;
                 kinds.has_booleans = !kinds.has_strings && self.has_live_match(column, &booleans)?;
                 kinds.has_integers =
                     !kinds.has_strings && self.has_live_value(column, Conversion::Numbers)?;

@@ -322,12 +322,29 @@ impl SearchResult {
 impl SearchRequest {
     /// Whether this is a deletion with a clause whose check needs to know of dates among other strings.
     pub fn checks_dates(&self) -> bool {
-        let mut checks_dates = false;
+        self.has_deleting_clause(|fields, predicate| is_range(predicate) || !selects_all_fields(fields))
+    }
+
+    /// Whether this is a deletion with a range or a negation that would match more rows if a date were read as a number.
+    pub fn depends_on_date_types(&self) -> bool {
+        let may_be_date = |literal: &Literal| {
+            literal.time_range.is_some()
+                || literal.text.contains(|character: char| character.is_ascii_digit())
+        };
+        self.checks_dates()
+            || self.has_deleting_clause(|_, predicate| {
+                list_equal_values(predicate).is_some_and(|literals| literals.iter().any(may_be_date))
+            })
+    }
+
+    /// Whether this is a deletion with a checked clause that passes `is_selected` and reads a field other than `@timestamp`.
+    fn has_deleting_clause(&self, is_selected: impl Fn(&[FieldPattern], &Predicate) -> bool) -> bool {
+        let mut has_clause = false;
         visit_checked_clauses(&self.query, false, &mut |fields, predicate| {
-            checks_dates |= (is_range(predicate) || !selects_all_fields(fields))
-                && fields.iter().any(|field| field.pattern != TIMESTAMP_FIELD)
+            has_clause |=
+                is_selected(fields, predicate) && fields.iter().any(|field| field.pattern != TIMESTAMP_FIELD)
         });
-        self.is_deletion && checks_dates
+        self.is_deletion && has_clause
     }
 
     /// The undeclared paths and patterns whose kinds of values [`Self::create_deletion_query`] needs.

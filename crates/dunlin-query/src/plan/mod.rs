@@ -27,6 +27,7 @@ use node::{BoolNode, BoundField, Node};
 use query::extract_time_range;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::template_choice::find_epoch_template_format;
 use crate::*;
 
 /// A query with more identifiers than this reads no filter chunks, which would cost more than they save.
@@ -250,9 +251,15 @@ impl SearchPlan {
             request.kind,
             RequestKind::InspectRows | RequestKind::InspectFields | RequestKind::ListFields
         ) {
-            for path in compiler.inspected_paths.keys() {
+            let is_listing = request.kind == RequestKind::ListFields;
+            for (path, usage) in &mut compiler.inspected_paths {
                 if let Some(format) = compiler.resolver.resolve_template_format(path)? {
+                    usage.needs_dates |= is_listing;
                     inspected_formats.insert(path.clone(), format);
+                } else if is_listing && let Some(format) = find_epoch_template_format(mapping, path) {
+                    // A string in this format is no word, but is a date only beside plain numbers.
+                    (path, format).hash(&mut compiler.resolver.hasher);
+                    inspected_formats.insert(path.clone(), dunlin_date::DateFormat::parse(format)?);
                 }
             }
         }

@@ -117,7 +117,7 @@ impl RootSearch<'_> {
         };
         let (paths, mut choices) = self.ticket.run_pool_job(list_epoch_conflicts).await??;
         let result = take_result(inspect_paths(RequestKind::ListFields, paths, TimeRange::ALL).await?);
-        let refuses_words = unbound_request.checks_dates();
+        let refuses_words = unbound_request.depends_on_date_types();
         let declare_fields = move || {
             choices.retain_words(result, refuses_words)?;
             choices.declare_chosen_fields()
