@@ -7,7 +7,7 @@
   The requests of a search share an id and count once, so a single scan always passes. On such a prefix, a load without a waiter is cancelled.
   In seven runs, 89 to 101 searches were answered and all others got 429. One search of all 600 indexes still succeeded, in 18 s.
 - **Cost.** The protocol changed. On a saturated store, some searches get 429 that a client without a timeout would have had answered, and a search that times out no longer fills the cache afterwards.
-- **Not covered.** A searcher sees only its own reads, so it refuses no search that waits for a saturated parent in the fill tree.
+- **Not covered.** A searcher sees only its own reads, so it refuses no search that [waits for a saturated parent](bug-cold-searches-time-out-behind-parent.md) in the fill tree.
 - **Tests.** `cold_search_overload_times_out.py`, `counts_each_search_once_and_leaves_capacity_for_other_tenants`.
 
 An independent model's test of that fix found two faults:
