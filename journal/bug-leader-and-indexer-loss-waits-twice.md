@@ -36,5 +36,5 @@ Searches waited about 6 s, and after a pause sometimes over 4 s. A takeover need
 The simulation's slowest bulks took 2.5 s in the median and 4.8 s at worst, against 2.2 and 4.3 s for a pause of the indexer alone. Its workload deletes and recreates indexes; those bulks were not traced.
 
 - **Cost.** Up to five more PUTs for each election. If the leader and a minority of the indexers are cut off for about 1 s, the leader changes.
-- **Limit.** With exactly half of the indexers on each side, the standby still waits for a missed renewal, since both sides would fence each other.
+- **Later.** [Exactly half of the indexers on each side](bug-leader-and-one-of-two-indexers-partition.md), and [reset connections](bug-reset-connections-delay-failover.md).
 - **Tests.** `leader_and_indexer_partition_exceeds_4_seconds.py`, the scenario `owner-and-leader-partitioned`, and `indexer_on_the_machine_of_the_leader_is_replaced_within_the_budget_of_a_failover`.

@@ -411,7 +411,7 @@ impl Membership {
     }
 
     /// Whether the last heartbeat failed, or the pending one should have been answered.
-    pub(crate) fn is_heartbeat_overdue(&self) -> bool {
+    pub fn is_heartbeat_overdue(&self) -> bool {
         let has_heartbeat_failed = self.link.local.lock().has_heartbeat_failed;
         has_heartbeat_failed || self.compute_time_until_overdue().is_some_and(|duration| duration.is_zero())
     }

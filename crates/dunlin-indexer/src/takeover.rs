@@ -267,7 +267,8 @@ impl Takeover {
             return true;
         }
         if head.writer == membership.get_node_id() {
-            return membership.has_leader_contact() || now - self.start_time >= RECLAIM_DELAY;
+            return membership.has_leader_contact() && !membership.is_heartbeat_overdue()
+                || now - self.start_time >= RECLAIM_DELAY;
         }
         let release_wait =
             self.release_wait.filter(|&(epoch, _)| epoch == head.epoch).unwrap_or((head.epoch, now));

@@ -1,4 +1,5 @@
-//! Chooses the prefixes of a new stream. A takeover needs both, so they avoid a store of `--store` that is down.
+//! Chooses the prefixes of a new stream. A takeover needs both, so they avoid a store of `--store` that is down or
+//! refuses uploads.
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub(crate) fn generate_stream_id(
     environment: &Environment,
     store: &Store,
     slow_prefix_index: Option<u64>,
+    failing_store_index: Option<usize>,
 ) -> StreamId {
     let random = environment.generate_random_u64();
     let is_fast = |index| Some(index) != slow_prefix_index;
@@ -29,7 +31,10 @@ pub(crate) fn generate_stream_id(
         find_avoidable_store(store, index)
             .is_none_or(|index| store.get_store_silence_duration(index) < MIN_OUTAGE_DURATION)
     };
-    layout::choose_stream_id(random, |index| is_fast(index) && is_available(index))
+    let is_writable =
+        |index| find_avoidable_store(store, index).is_none_or(|index| Some(index) != failing_store_index);
+    layout::choose_stream_id(random, |index| is_fast(index) && is_available(index) && is_writable(index))
+        .or_else(|| layout::choose_stream_id(random, |index| is_fast(index) && is_available(index)))
         .or_else(|| layout::choose_stream_id(random, is_fast))
         .unwrap_or_else(|| layout::create_stream_id(random))
 }

@@ -56,8 +56,9 @@ pub(crate) async fn run_probes(stream: &Stream) {
                 let store_index =
                     find_avoidable_store(&stream.store, layout::get_log_prefix_index(stream.id, stripe));
                 if let Some(index) = store_index.filter(|_| store_probes.is_empty()) {
-                    store_probes
-                        .push(environment.run_with_timeout(PROBE_TIMEOUT, stream.store.probe_store(index)));
+                    store_probes.push(
+                        environment.run_with_timeout(PROBE_TIMEOUT, probe_store(stream, stripe, index)),
+                    );
                 }
             }
             state.ownership_waiters.remove_abandoned();
@@ -71,6 +72,13 @@ pub(crate) async fn run_probes(stream: &Stream) {
             () = stream.probe_signal.notified() => {}
             () = environment.sleep_until(start_time) => {}
         }
+    }
+}
+
+async fn probe_store(stream: &Stream, stripe: usize, store_index: usize) {
+    let start_time = stream.environment.get_monotonic_time();
+    if stream.store.probe_store(store_index).await {
+        stream.state.lock().store_probe_times[stripe] = start_time;
     }
 }
 

@@ -84,6 +84,8 @@ pub(crate) struct WriterState {
     last_uploads: VecDeque<SlotUpload>,
     /// By stripe, the start of the latest probe that found no seal marker.
     pub probe_times: [MonotonicTime; STRIPE_COUNT],
+    /// By stripe, the start of the latest successful probe of its store. Only a lagging stripe's store is probed.
+    pub store_probe_times: [MonotonicTime; STRIPE_COUNT],
     /// The start of the latest probe that the store throttled.
     pub throttle_time: MonotonicTime,
     pub probe_start_time: Option<MonotonicTime>,

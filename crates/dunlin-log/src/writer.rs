@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use crate::format::ShardTail;
 use crate::pacing::CONGESTED_UPLOAD_DURATION;
-use crate::prefixes::generate_stream_id;
+use crate::prefixes::{find_avoidable_store, generate_stream_id};
 use crate::state::WriterState;
 use crate::{LogMetrics, LogPayload, LogPosition, probe, truncation, upload};
 
@@ -137,7 +137,7 @@ pub struct LogWriter {
 impl LogWriter {
     /// Starts a new stream. It writes nothing until a record or barrier is appended.
     pub fn start(environment: &Environment, store: &Store, config: LogConfig, metrics: LogMetrics) -> Self {
-        let id = generate_stream_id(environment, store, None);
+        let id = generate_stream_id(environment, store, None, None);
         Self::start_stream(id, environment, store, config, metrics)
     }
 
@@ -170,11 +170,20 @@ impl LogWriter {
         self.stream.state.lock().upload_health.has_recent_failure()
     }
 
-    /// Starts a new stream that does not use the prefix of this one's `slow_stripe`.
+    /// Starts a new stream that does not use the prefix of this one's `slow_stripe`. It avoids that prefix's whole store,
+    /// unless the store has served a read that the prefix has not. Reads are no evidence about failing uploads.
     pub fn start_replacement(&self, slow_stripe: usize) -> Self {
         let Stream { id, environment, store, config, metrics, .. } = &*self.stream;
         let slow_prefix_index = layout::get_log_prefix_index(*id, slow_stripe);
-        let id = generate_stream_id(environment, store, Some(slow_prefix_index));
+        let failing_store_index = find_avoidable_store(store, slow_prefix_index).filter(|_| {
+            let state = self.stream.state.lock();
+            state.store_probe_times[slow_stripe] <= state.probe_times[slow_stripe]
+        });
+        if let Some(index) = failing_store_index {
+            // A shard moves to the new stream only after two fast commits.
+            store.avoid_store(index);
+        }
+        let id = generate_stream_id(environment, store, Some(slow_prefix_index), failing_store_index);
         Self::start_stream(id, environment, store, config.clone(), metrics.clone())
     }
 

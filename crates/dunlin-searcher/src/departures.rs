@@ -48,7 +48,8 @@ impl Departures {
                 self.absent_searchers.insert(member.id, (member.clone(), now));
             }
         }
-        let addresses: BTreeSet<_> = state.members.values().map(|member| &member.rpc_address).collect();
+        let addresses: BTreeSet<_> =
+            state.members.values().map(|member| member.rpc_address.as_str()).collect();
         // Either the searcher has rejoined, or its process was replaced.
         self.absent_searchers.retain(|id, (member, _)| {
             if let Some(member) = state.get_member(*id) {
@@ -56,7 +57,7 @@ impl Departures {
                     .iter()
                     .for_each(|number| peers.close_copy_in_background(member.clone(), *number));
             }
-            state.get_member(*id).is_none() && !addresses.contains(&member.rpc_address)
+            state.get_member(*id).is_none() && !addresses.contains(member.rpc_address.as_str())
         });
         if self.absent_searchers.len() > MAX_DEPARTURE_COUNT {
             self.absent_searchers.retain(|_, (_, departure_time)| now - *departure_time < ABSENCE_TIMEOUT);

@@ -111,12 +111,13 @@ impl Store {
     }
 
     /// Reads the id of the store at `index` in `--store`, which updates [`Self::get_silence_duration`].
-    pub async fn probe_store(&self, index: usize) {
+    /// Returns false if the store has failed or throttled every attempt.
+    pub async fn probe_store(&self, index: usize) -> bool {
         let Inner { retrier, read_latency, .. } = &*self.0;
         let (endpoint, key) = (self.list_store_backends().swap_remove(index), crate::layout::STORE_ID_KEY);
         let mut plan = retrier.create_plan(key, read_latency, 0);
         plan.store_index = index;
-        let _ = retrier.run_request(&plan, || endpoint.get_object(key, None)).await;
+        retrier.run_request(&plan, || endpoint.get_object(key, None)).await.is_ok()
     }
 
     /// The longest [`Self::get_store_silence_duration`] of any store.
@@ -139,6 +140,16 @@ impl Store {
     /// Whether a new data object should have a key in another prefix. It is true for at most half of the prefixes.
     pub fn is_prefix_avoided(&self, key: &str) -> bool {
         self.0.health.is_avoided(key)
+    }
+
+    /// Makes new data objects avoid the store at `index`, as after a failed upload to each of its data prefixes.
+    pub fn avoid_store(&self, index: usize) {
+        for prefix_index in 0..crate::layout::DATA_PREFIX_COUNT {
+            let prefix = format!("data-{prefix_index}/");
+            if self.get_backend().locate_endpoints(crate::KeySelection::Prefix(&prefix))[..] == [index] {
+                self.0.health.record_failed_upload(&prefix);
+            }
+        }
     }
 
     /// Runs `request` for `key`, but fails with `Unavailable` as soon as the data prefix of `key` is known to be

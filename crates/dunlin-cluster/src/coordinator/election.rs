@@ -340,9 +340,14 @@ impl SharedState {
             Err(error) => error.kind == dunlin_core::ErrorKind::Unavailable,
         };
         let results = self.environment.run_with_timeout(3 * PROBE_TIMEOUT, calls).await;
-        if results.is_some_and(|results| results.iter().all(is_negative)) {
-            let _ = self.with_leader(|leader| leader.reach_monitor.remove_candidate(&standby));
+        let Some(results) = results.filter(|results| results.iter().all(is_negative)) else { return };
+        // A firewall may reset the connections to a running standby. The renewal then detects its claim before an
+        // indexer times out.
+        if results.iter().any(Result::is_err) {
+            self.environment.sleep(PROBE_TIMEOUT).await;
+            self.renewal_needed.notify_waiters();
         }
+        let _ = self.with_leader(|leader| leader.reach_monitor.remove_candidate(&standby));
     }
 
     /// A member that misses the announcement finds the leader in the store.

@@ -19,7 +19,7 @@ use super::history::StateHistory;
 use super::links::LinkJudge;
 use super::moves::{HANDOVER_TIMEOUT, PlannedMoves};
 use super::placement::{BUSY_UTILIZATION, IndexerLoad, ShardPlacer, compute_shard_count};
-use super::reach::ReachMonitor;
+use super::reach::{CLAIM_TIMEOUT, ReachMonitor};
 use super::relays::assign_relays;
 use super::replicas::ReplicaPlanner;
 use super::shard_count::ShardCountPolicy;
@@ -46,6 +46,8 @@ const INDEXER_GRACE_PER_MEMBER: Duration = Duration::from_millis(5);
 /// The leader is in a minority while most indexers have been silent for this long. Standbys' probes end before any
 /// indexer's timeout.
 const MINORITY_SILENCE: Duration = Duration::from_millis(500);
+/// The same for the searchers, whose heartbeats are held for longer.
+const SEARCHER_MINORITY_SILENCE: Duration = Duration::from_millis(650);
 /// A heartbeat that is this much later than a silent indexer's last one shows that its sender lacks that fault.
 const SUCCESSOR_HEARTBEAT_MARGIN: Duration = Duration::from_millis(250);
 /// A searcher whose last heartbeat is at most this much later than every indexer's may share their fault.
@@ -267,6 +269,8 @@ pub(super) struct Leader {
     /// Until then, a searcher that is no member may rejoin with its points in time. It is postponed while this
     /// leader is paused or lacks an indexer, since that searcher may be unable to reach it.
     searcher_absence_deadline: MonotonicTime,
+    /// The same deadline for each searcher that this leader has removed, until another process has its address.
+    absent_searchers: BTreeMap<Address, (NodeId, MonotonicTime)>,
     /// No shard is moved for balance before this time.
     probation_deadline: MonotonicTime,
 }
@@ -333,6 +337,7 @@ impl Leader {
             } else {
                 now + ClusterState::SEARCHER_ABSENCE_TIMEOUT
             },
+            absent_searchers: BTreeMap::new(),
             probation_deadline: now,
             config,
         };
@@ -599,11 +604,31 @@ impl Leader {
         self.trackers.values().filter(move |tracker| tracker.member.role == role)
     }
 
+    /// Decides between two sides with equally many indexers. Heartbeats through a relay arrive too late to count.
+    fn has_lost_most_searchers(&self, now: MonotonicTime) -> bool {
+        let has_relays = self.state.members.values().any(|member| member.is_relay);
+        let (silent_trackers, other_trackers): (Vec<_>, Vec<_>) = (self.state.list_members(Role::Searcher))
+            .filter(|member| member.is_relay || !has_relays)
+            .filter_map(|member| self.trackers.get(&member.id))
+            .partition(|tracker| now - tracker.heartbeat_time > SEARCHER_MINORITY_SILENCE);
+        silent_trackers.len() > other_trackers.len()
+    }
+
     fn detect_minority(&mut self, now: MonotonicTime, outcome: &mut TickOutcome) {
         let (silent_trackers, other_trackers): (Vec<_>, Vec<_>) = self
             .list_trackers(Role::Indexer)
             .partition(|tracker| now - tracker.heartbeat_time > MINORITY_SILENCE);
-        if !(1..silent_trackers.len()).contains(&other_trackers.len()) {
+        // The other half may have failed, so the wait ends with the first renewal after the time for a claim.
+        let is_claim_possible = |tracker: &&Tracker| {
+            self.renewal_time < tracker.heartbeat_time + MINORITY_SILENCE + CLAIM_TIMEOUT
+        };
+        let is_tie = silent_trackers.len() == other_trackers.len()
+            && silent_trackers.iter().any(is_claim_possible)
+            && self.has_silent_standby();
+        let has_lost_tie = is_tie && self.has_lost_most_searchers(now);
+        // The standby would otherwise take this leader for failed.
+        outcome.needs_renewal |= is_tie && !has_lost_tie;
+        if !(1..silent_trackers.len()).contains(&other_trackers.len()) && !has_lost_tie {
             return self.reach_monitor.end_minority();
         }
         outcome.silent_indexers = silent_trackers
@@ -729,7 +754,8 @@ impl Leader {
             outcome.ping_targets = pinged_ids.filter_map(|id| self.state.get_member(id).cloned()).collect();
             self.remove_silent_members(now, is_record_fresh);
             self.admit_changed_nodes(wall_time);
-            let is_complete = now >= self.searcher_absence_deadline;
+            self.absent_searchers.retain(|_, (_, deadline)| now < *deadline);
+            let is_complete = self.is_search_tier_complete(now);
             self.has_unpublished_changes |=
                 std::mem::replace(&mut self.state.is_search_tier_complete, is_complete) != is_complete;
             outcome.needs_handover = self.update_reach(now);
@@ -788,13 +814,17 @@ impl Leader {
         }
     }
 
+    fn is_search_tier_complete(&self, now: MonotonicTime) -> bool {
+        now >= self.searcher_absence_deadline && self.absent_searchers.is_empty()
+    }
+
     fn discount_own_silence(&mut self, now: MonotonicTime) {
         let gap = now - std::mem::replace(&mut self.tick_time, now);
         // The removal of the last indexers does not end an isolation.
         let lacks_indexers = self.list_trackers(Role::Indexer).next().is_none();
         if gap >= ASSIGNMENT_LIFETIME
             || !self.has_contact_with_all_indexers(now)
-            || lacks_indexers && now < self.searcher_absence_deadline
+            || lacks_indexers && !self.is_search_tier_complete(now)
         {
             self.searcher_absence_deadline = now + ClusterState::SEARCHER_ABSENCE_TIMEOUT;
         }
@@ -821,7 +851,8 @@ impl Leader {
                 self.indexer_silence.record_failure(self.tick_time);
             }
             if member.role == Role::Searcher && member.status != MemberStatus::Draining {
-                self.searcher_absence_deadline = self.tick_time + ClusterState::SEARCHER_ABSENCE_TIMEOUT;
+                let deadline = self.tick_time + ClusterState::SEARCHER_ABSENCE_TIMEOUT;
+                self.absent_searchers.insert(member.rpc_address.with_node_id(None), (id, deadline));
             }
         }
     }
@@ -934,11 +965,12 @@ impl Leader {
             let Some(reported) = self.trackers.get(&id).map(|tracker| tracker.member.clone()) else {
                 continue;
             };
-            if let Some(old_id) = ids_by_address
-                .insert(reported.rpc_address.with_node_id(None), id)
-                .filter(|old_id| *old_id != id)
-            {
+            let address = reported.rpc_address.with_node_id(None);
+            if let Some(old_id) = ids_by_address.insert(address.clone(), id).filter(|old_id| *old_id != id) {
                 self.remove_member(old_id, "another process took its address");
+            }
+            if self.absent_searchers.get(&address).is_some_and(|(old_id, _)| *old_id != id) {
+                self.absent_searchers.remove(&address);
             }
             let listed = self.state.get_member(id);
             let mut member = listed.map_or_else(|| reported.clone(), |member| Member::clone(member));

@@ -14,7 +14,7 @@ use crate::{Address, Member, Role};
 /// Allows for a renewal, a standby's poll, its probes and two attempts at the swap.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Allows for the probes and the swap of a standby that has lost the leader too, and so needs no renewal.
-const CLAIM_TIMEOUT: Duration = Duration::from_millis(1_200);
+pub(super) const CLAIM_TIMEOUT: Duration = Duration::from_millis(1_200);
 /// Standbys probe a removed worker for this long.
 const REMOVAL_RETENTION: Duration = Duration::from_secs(600);
 
@@ -22,7 +22,7 @@ const REMOVAL_RETENTION: Duration = Duration::from_secs(600);
 pub(super) struct ReachMonitor {
     /// The workers that were removed for silence and have not returned, newest first.
     removals: VecDeque<(MonotonicTime, Worker)>,
-    /// Set while most indexers are silent, but not all.
+    /// Set while most indexers are silent, but not all, or half of them and most searchers.
     handover_deadline: Option<MonotonicTime>,
     /// The standbys that may reach those indexers.
     candidates: Vec<Address>,

@@ -54,7 +54,8 @@ pub(super) enum LeaderFailure {
     Exited,
     /// It may be cut off only briefly, and no request waits for it.
     Silent,
-    /// A minority of the indexers is silent too, so requests wait for the next leader.
+    /// A minority of the indexers, or half of them and a minority of the searchers, is silent too, so requests wait for
+    /// the next leader. A refused connection counts as silence, since a firewall may reset those to a running leader.
     SilentWithIndexers,
 }
 
@@ -186,15 +187,19 @@ impl<'a> Standby<'a> {
             environment.run_with_timeout(PROBE_TIMEOUT / 3, client.probe_address(leader))
         );
         let failure_count = indexer_results.iter().filter(|result| **result == Some(false)).count();
+        let silent_count = indexer_results.len() - failure_count;
+        // Compares this side of a partition with the leader's, as `WorkerCounts` does.
+        let reach_order = (failure_count.cmp(&silent_count))
+            .then((2 * searcher_results.iter().flatten().count()).cmp(&searcher_results.len()));
         if 2 * failure_count < indexer_results.len().max(1)
             || indexer_results.contains(&Some(true))
             || searcher_results.contains(&Some(true))
         {
             None
-        } else if own_result == Some(false) {
-            Some(LeaderFailure::Exited)
-        } else if (1..failure_count).contains(&(indexer_results.len() - failure_count)) {
+        } else if silent_count > 0 && reach_order.is_gt() {
             Some(LeaderFailure::SilentWithIndexers)
+        } else if own_result == Some(false) && reach_order.is_ge() {
+            Some(LeaderFailure::Exited)
         } else {
             Some(LeaderFailure::Silent)
         }

@@ -405,3 +405,54 @@ async fn added_shard_stays_new_across_an_election_only_if_every_indexer_reports_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn searchers_decide_a_partition_with_one_coordinator_and_one_indexer_on_each_side() {
+    // `companion_count` of the six searchers are on the leader's side.
+    for (companion_count, is_standby_paused, winner_index, max_seconds) in [
+        (0, false, 1, 1.5),
+        (2, false, 1, 1.5),
+        (3, false, 0, 1.2),
+        (6, false, 0, 1.2),
+        (3, true, 0, 1.2),
+        (0, true, 0, 2.2),
+    ] {
+        let mut durations = Vec::new();
+        for phase_index in 0..20 {
+            let (cluster, Nodes { mut coordinators, mut indexers, searchers }) =
+                start_ordered_cluster(2).await;
+            indexers.pop();
+            cluster.advance_time(30.0 + 0.37 * f64::from(phase_index)).await;
+            let (companions, other_searchers) = searchers.split_at(companion_count);
+            let leader_side = Vec::from_iter([&coordinators[0], &indexers[0]].into_iter().chain(companions));
+            let other_side = [&coordinators[1], &indexers[1]].into_iter().chain(other_searchers);
+            partition_nodes(&cluster, &leader_side, other_side);
+            coordinators[1].coordinator.take_if(|_| is_standby_paused);
+            let (successor, isolated_indexer) = (&indexers[winner_index], &indexers[1 - winner_index]);
+            durations.push(measure_reassignment(&cluster, successor, isolated_indexer.id).await);
+            let case = format!("companion_count={companion_count}, phase_index={phase_index}");
+            assert!(record_elections(&cluster, &coordinators, 20).await.is_empty(), "{case}");
+            assert!(coordinators[winner_index].is_leader(), "{case}");
+            // Otherwise the two indexers would fence each other.
+            assert_eq!(isolated_indexer.count_shards(&indexers), [12, 12], "{case}");
+        }
+        durations.sort_by(f64::total_cmp);
+        // One store request in 100 stalls for 1 s.
+        assert!(durations[17] < max_seconds, "companion_count={companion_count}: {durations:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_tier_is_complete_once_other_processes_have_the_addresses_of_all_removed_searchers() {
+    for restart_delay_seconds in [0.1, 5.0] {
+        let (mut cluster, mut nodes) = start_ordered_cluster(1).await;
+        let addresses =
+            Vec::from_iter(nodes.searchers.drain(..2).map(|node| node.server.get_address().to_string()));
+        cluster.advance_time(restart_delay_seconds).await;
+        for (address, expected) in addresses.iter().zip([false, true]) {
+            nodes.searchers.push(cluster.start_node_at(Role::Searcher, address).await);
+            cluster.advance_time(4.0).await;
+            assert_eq!(nodes.indexers[0].membership.get_state().is_search_tier_complete, expected);
+        }
+    }
+}
