@@ -21,9 +21,15 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     values = [1_767_323_045, 1_567_323_045, "" if is_control else "never"]
     documents = [{"done_at": value} for value in values]
     client.create_index("logs", documents, mappings={"dynamic_templates": TEMPLATES})
-    body = {"query": {"query_string": {"query": 'NOT "2026-01-02T03:04:05Z"'}}}
+    client.write_documents("logs", [{"message": "failure", "status": 503}], first_id=3)
+    body = {"query": {"query_string": {"query": "failure AND status:>=500"}}}
     client.send_request("POST", "/logs/_delete_by_query?refresh=true", body)
-    yield "document 0 is kept", True, 0 in client.list_ids("logs", {})
+    yield "ids after a deletion by a range on another field", [0, 1, 2], sorted(client.list_ids("logs", {}))
+    for prefix in ("", "done_at:", "done*:", "*_at:"):
+        query = f'NOT {prefix}"2026-01-02T03:04:05Z"'
+        body = {"query": {"query_string": {"query": query}}}
+        client.send_request("POST", "/logs/_delete_by_query?refresh=true", body)
+        yield f"document 0 is kept by {query}", True, 0 in client.list_ids("logs", {})
 
 
 run_checks(list_checks)

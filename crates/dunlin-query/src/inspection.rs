@@ -99,6 +99,8 @@ impl InspectedPath {
 pub struct FieldInspection<'a> {
     search: &'a SearchRequest,
     paths: BTreeMap<String, InspectedPath>,
+    /// By index name and path, from [`RequestKind::InspectRows`]. `has_strings` is set only for a word.
+    index_kinds: BTreeMap<String, BTreeMap<String, ValueKinds>>,
     has_all_footers: bool,
     has_rows: bool,
 }
@@ -108,7 +110,8 @@ impl<'a> FieldInspection<'a> {
     pub fn new(search: &'a SearchRequest, result: &mut SearchResult) -> Self {
         let has_all_footers =
             !search.aggregations.is_empty() || result.total.is_some_and(|total| !total.is_lower_bound);
-        Self { search, paths: std::mem::take(&mut result.inspected_paths), has_all_footers, has_rows: false }
+        let paths = std::mem::take(&mut result.inspected_paths);
+        Self { search, paths, index_kinds: BTreeMap::new(), has_all_footers, has_rows: false }
     }
 
     /// Whether the result of the first pass is final.
@@ -129,11 +132,12 @@ impl<'a> FieldInspection<'a> {
         })
     }
 
-    pub fn apply_result(&mut self, request: &SearchRequest, result: SearchResult) {
+    pub fn apply_result(&mut self, request: &SearchRequest, mut result: SearchResult) {
         for path in &request.candidate_paths {
             self.paths.remove(path);
         }
-        self.paths.extend(result.inspected_paths);
+        self.paths.append(&mut result.inspected_paths);
+        self.index_kinds = result.into_index_fields();
         self.has_all_footers = true;
         self.has_rows = request.kind == RequestKind::InspectRows;
     }
@@ -148,6 +152,7 @@ impl<'a> FieldInspection<'a> {
             || SearchRequest {
                 scalar_paths: self
                     .list_paths(|entry| entry.is_mixed() && entry.affects_scalars && !entry.has_words),
+                wordless_paths: self.list_wordless_paths(&keyword_paths),
                 keyword_paths,
                 date_paths,
                 mixed_paths,
@@ -155,6 +160,18 @@ impl<'a> FieldInspection<'a> {
                 ..self.search.clone()
             },
         )
+    }
+
+    fn list_wordless_paths(&self, keyword_paths: &[String]) -> BTreeMap<String, Vec<String>> {
+        let mut paths = BTreeMap::<_, Vec<_>>::new();
+        for (index_name, fields) in &self.index_kinds {
+            for (path, kinds) in fields {
+                if !kinds.has_strings && keyword_paths.binary_search(path).is_ok() {
+                    paths.entry(index_name.clone()).or_default().push(path.clone());
+                }
+            }
+        }
+        paths
     }
 
     fn list_paths(&self, is_listed: impl Fn(&InspectedPath) -> bool) -> Vec<String> {

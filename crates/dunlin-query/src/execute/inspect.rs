@@ -86,6 +86,10 @@ impl<'a> SegmentInspector<'a, '_> {
                         column.value_type == ValueType::String && self.has_live_match(column, &words)?;
                 }
             }
+            if usage.affects_dates && has_live_values {
+                let key = format_field_key(self.reader.context.index_name, path);
+                result.fields.insert(key, ValueKinds { has_strings: has_words, ..kinds });
+            }
             let mut entry = InspectedPath { kinds, has_live_values, has_words, ..*usage };
             let needs_dates = usage.has_numeric_date_literal || usage.has_invalid_date_literal && !has_words;
             for column in self.reader.segment.find_columns(path).filter(|_| needs_dates) {

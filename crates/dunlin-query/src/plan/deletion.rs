@@ -322,29 +322,37 @@ impl SearchResult {
 impl SearchRequest {
     /// Whether this is a deletion with a clause whose check needs to know of dates among other strings.
     pub fn checks_dates(&self) -> bool {
-        self.has_deleting_clause(|fields, predicate| is_range(predicate) || !selects_all_fields(fields))
+        !self.list_checked_patterns(|_| false).is_empty()
     }
 
-    /// Whether this is a deletion with a range or a negation that would match more rows if a date were read as a number.
-    pub fn depends_on_date_types(&self) -> bool {
+    /// Whether this is a deletion with a range or a negation that would match more rows if a date at one of `paths` were
+    /// read as a number. The values at `paths` choose their dynamic template in one of `mappings`.
+    pub fn depends_on_date_types(&self, paths: &[String], mappings: &[&Mapping]) -> bool {
         let may_be_date = |literal: &Literal| {
             literal.time_range.is_some()
                 || literal.text.contains(|character: char| character.is_ascii_digit())
         };
-        self.checks_dates()
-            || self.has_deleting_clause(|_, predicate| {
-                list_equal_values(predicate).is_some_and(|literals| literals.iter().any(may_be_date))
-            })
+        let patterns = self.list_checked_patterns(|predicate| {
+            list_equal_values(predicate).is_some_and(|literals| literals.iter().any(may_be_date))
+        });
+        // This adds the targets of aliases and the parents of multi-fields.
+        let patterns = Self::default().list_template_patterns(&patterns, mappings);
+        paths.iter().any(|path| patterns.iter().any(|pattern| matches_wildcard(pattern, path)))
     }
 
-    /// Whether this is a deletion with a checked clause that passes `is_selected` and reads a field other than `@timestamp`.
-    fn has_deleting_clause(&self, is_selected: impl Fn(&[FieldPattern], &Predicate) -> bool) -> bool {
-        let mut has_clause = false;
+    /// The field patterns of a deletion's checked clauses, except `@timestamp`. A negation over all fields counts only if its
+    /// predicate passes `is_selected`.
+    fn list_checked_patterns(&self, is_selected: impl Fn(&Predicate) -> bool) -> Vec<String> {
+        let mut patterns = Vec::new();
         visit_checked_clauses(&self.query, false, &mut |fields, predicate| {
-            has_clause |=
-                is_selected(fields, predicate) && fields.iter().any(|field| field.pattern != TIMESTAMP_FIELD)
+            if self.is_deletion
+                && (is_range(predicate) || !selects_all_fields(fields) || is_selected(predicate))
+            {
+                patterns.extend(fields.iter().map(|field| field.pattern.clone()));
+            }
         });
-        self.is_deletion && has_clause
+        patterns.retain(|pattern| pattern != TIMESTAMP_FIELD);
+        patterns
     }
 
     /// The undeclared paths and patterns whose kinds of values [`Self::create_deletion_query`] needs.

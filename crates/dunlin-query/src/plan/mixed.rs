@@ -405,7 +405,10 @@ impl Compiler<'_> {
         let Err(error) = check_template_literals(predicate, template.as_ref()) else { return Ok(()) };
         let usage = self.inspect_path(path);
         (usage.has_invalid_date_literal, usage.affects_dates) = (true, true);
-        if self.date_paths.contains(path) && !self.keyword_paths.contains(path) { Err(error) } else { Ok(()) }
+        // The error would fail the whole search, so a word in any of its indexes prevents it.
+        let has_words = self.keyword_paths.contains(path)
+            || self.wordless_paths.values().any(|paths| paths.contains(path));
+        if self.date_paths.contains(path) && !has_words { Err(error) } else { Ok(()) }
     }
 
     /// Adapts `node`, which is `predicate` compiled for the undeclared field at `path`, to the kinds of that field's values.

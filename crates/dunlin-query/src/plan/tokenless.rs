@@ -55,8 +55,9 @@ impl SearchRequest {
         patterns.into_iter().map(create_field).collect()
     }
 
-    /// Groups the `indexes` that can share a plan: those with one interned mapping and equal stringless fields. Yields the
-    /// request to compile, the mapping and the positions of each group. The request has the filters of the group's indexes only.
+    /// Groups the `indexes` that can share a plan: those with one interned mapping and equal stringless fields and wordless
+    /// paths. Yields the request to compile, the mapping and the positions of each group.
+    /// The request has the filters of the group's indexes only.
     pub fn group_indexes<'a>(
         &'a self,
         indexes: &'a [Arc<IndexMetadata>],
@@ -70,16 +71,19 @@ impl SearchRequest {
             let fields = fields_by_index.get(index.name.as_str()).cloned().unwrap_or_default();
             let field_key: Vec<_> =
                 fields.iter().map(|field| (&field.pattern, field.has_text_dates, field.kinds)).collect();
-            let number =
-                *group_numbers.entry((Arc::as_ptr(&index.mapping).addr(), field_key)).or_insert_with(|| {
-                    groups.push((fields, &*index.mapping, Vec::new()));
-                    groups.len() - 1
-                });
+            let key = (Arc::as_ptr(&index.mapping).addr(), field_key, self.wordless_paths.get(&index.name));
+            let number = *group_numbers.entry(key).or_insert_with(|| {
+                groups.push((fields, &*index.mapping, Vec::new()));
+                groups.len() - 1
+            });
             groups[number].2.push(position);
         }
         let mut common_request = Cow::Borrowed(self);
         if !self.stringless_fields.is_empty() {
             common_request.to_mut().stringless_fields = Vec::new();
+        }
+        if !self.wordless_paths.is_empty() {
+            common_request.to_mut().wordless_paths.clear();
         }
         let guards = self.list_index_guards();
         groups.into_iter().map(move |(fields, mapping, positions)| {
@@ -92,6 +96,11 @@ impl SearchRequest {
             }
             if !fields.is_empty() {
                 request.to_mut().stringless_fields = fields.into_iter().cloned().collect();
+            }
+            if let Some((name, paths)) = self.wordless_paths.get_key_value(&indexes[positions[0]].name) {
+                let request = request.to_mut();
+                request.keyword_paths.retain(|path| paths.binary_search(path).is_err());
+                request.wordless_paths.insert(name.clone(), paths.clone());
             }
             (request, mapping, positions)
         })

@@ -8,6 +8,8 @@ pub(crate) mod nested_terms;
 mod query;
 mod weight;
 
+use std::collections::BTreeMap;
+
 pub use aggregation::*;
 pub use checks::MAX_TERM_COUNT;
 pub use clause_list::*;
@@ -52,6 +54,9 @@ pub struct SearchRequest {
     /// The undeclared fields that have words, ascending. Their dates are text to a test of equality on keywords, and to a
     /// `match` of a date among other words.
     pub keyword_paths: Vec<String>,
+    /// By index name, those of `keyword_paths` that have values but no word in that index, ascending.
+    /// [`Self::group_indexes`] removes them from the index's `keyword_paths`.
+    pub wordless_paths: BTreeMap<String, Vec<String>>,
     /// The undeclared fields that have dates and no plain or quoted number. A cursor or a `missing` that spells a number
     /// is read in the `format` of their dynamic template.
     pub date_paths: Vec<String>,
@@ -96,7 +101,8 @@ pub enum RequestKind {
     InspectFields,
     /// Fills only `SearchResult::inspected_paths`, from the footers of all segments in the query's time range.
     InspectFooters,
-    /// As `InspectFooters`, but only for `candidate_paths`, and from the live rows in that range.
+    /// As `InspectFooters`, but only for `candidate_paths`, and from the live rows in that range. `SearchResult::fields`
+    /// lists by index those whose dates depend on words, with `has_strings` for a word.
     InspectRows,
     /// Fills only `SearchResult::fields`, as `ListFields` does: those of `candidate_paths` that are undeclared and have a plain
     /// number or boolean in a live row in the query's time range.
@@ -207,6 +213,7 @@ impl Default for SearchRequest {
             mixed_paths: Vec::new(),
             scalar_paths: Vec::new(),
             keyword_paths: Vec::new(),
+            wordless_paths: BTreeMap::new(),
             date_paths: Vec::new(),
             absent_paths: Vec::new(),
             candidate_paths: Vec::new(),

@@ -111,13 +111,15 @@ impl RootSearch<'_> {
         };
         let (paths, mut choices) = self.ticket.run_pool_job(list_provisional_paths).await??;
         let result = take_result(inspect_paths(RequestKind::InspectTemplates, paths, TimeRange::ALL).await?);
+        let (request, indexes) = (unbound_request.clone(), self.indexes.to_vec());
         let list_epoch_conflicts = move || {
             choices.add_kinds(result);
-            Result::<_>::Ok((choices.list_epoch_conflicts()?, choices))
+            let paths = choices.list_epoch_conflicts()?;
+            let mappings = Vec::from_iter(indexes.iter().map(|index| &*index.mapping));
+            Result::<_>::Ok((request.depends_on_date_types(&paths, &mappings), paths, choices))
         };
-        let (paths, mut choices) = self.ticket.run_pool_job(list_epoch_conflicts).await??;
+        let (refuses_words, paths, mut choices) = self.ticket.run_pool_job(list_epoch_conflicts).await??;
         let result = take_result(inspect_paths(RequestKind::ListFields, paths, TimeRange::ALL).await?);
-        let refuses_words = unbound_request.depends_on_date_types();
         let declare_fields = move || {
             choices.retain_words(result, refuses_words)?;
             choices.declare_chosen_fields()
