@@ -10,5 +10,5 @@ Found by an independent model's test of the fixes for a store with little bandwi
 
 - **Cause.** The only evidence was a timeout that grows with the upload's length. A bulk's wait also assumed that its upload had the whole bandwidth.
 - **Fix.** An upload of 64 KiB or more that runs for 3 s sends a probe of 20 KiB to its prefix. That result counts in place of its first timeout. After a successful probe a bulk waits six times as long.
-- **Cost.** One more PUT for each such upload. A network that passes 20 KiB but hangs larger uploads now looks slow, until an upload in each stripe has fallen below 5.5 KB/s.
+- **Cost.** One more PUT for each such upload. It also caused [a regression](bug-hung-large-uploads-delay-ejection.md).
 - **Tests.** `reports_hung_uploads_within_25_seconds_and_slow_ones_never`, `waits_for_an_upload_that_shares_a_low_bandwidth_with_its_repeats`.

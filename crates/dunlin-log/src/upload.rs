@@ -27,9 +27,12 @@ const TIMEOUT_RATE: f64 = 100e3;
 /// The same for the one upload that continues: 32 KiB/s, shared with up to five attempts.
 const OVERDUE_TIMEOUT_RATE: f64 = 32_768.0 / 6.0;
 
-/// An upload of this length that runs for `PROBE_DELAY` is judged by `probe_stripe`, and not by its first timeout.
+/// An upload of this length that runs for `PROBE_DELAY` is judged by `probe_stripe` before its first timeout.
 const MIN_PROBED_BYTES: u64 = 64 << 10;
 const PROBE_DELAY: Duration = Duration::from_secs(3);
+/// A probe's duration at `TIMEOUT_RATE`. If one is faster just before an upload's timeout, a low bandwidth does not
+/// explain that timeout, so it counts.
+const FAST_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The duration of a smaller upload is attributed to latency, which concurrent attempts do not raise.
 const MIN_SLOW_TRANSFER_BYTES: u64 = 1_000_000;
 /// Socket buffers hold most of a smaller upload, so cancelling it would free little bandwidth.
@@ -99,11 +102,13 @@ pub(crate) async fn run_uploads(stream: &Stream) {
                         Err(_) => pending().await,
                     }
                 });
-                let mut is_probed = false;
+                let mut is_timeout_ignored = false;
                 let probe = async {
                     environment.sleep(PROBE_DELAY).await;
                     Box::pin(probe_stripe(stream, slot, now)).await;
-                    is_probed = true;
+                    is_timeout_ignored = true;
+                    environment.sleep_until(now + (timeout - FAST_PROBE_TIMEOUT)).await;
+                    is_timeout_ignored = !Box::pin(send_probe(stream, slot, FAST_PROBE_TIMEOUT)).await;
                     pending().await
                 };
                 let outcome = tokio::select! {
@@ -111,13 +116,13 @@ pub(crate) async fn run_uploads(stream: &Stream) {
                     outcome = environment.run_with_timeout(timeout, &mut request) => outcome,
                     outcome = probe, if byte_count >= MIN_PROBED_BYTES => outcome,
                 };
-                if outcome.is_some() || !is_probed {
+                if outcome.is_some() || !is_timeout_ignored {
                     record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
                 }
                 let continue_upload = async move {
                     let timeout = Duration::from_secs_f64(byte_count as f64 / OVERDUE_TIMEOUT_RATE);
                     let outcome = environment.run_with_timeout(timeout, request).await;
-                    if outcome.is_some() || is_probed {
+                    if outcome.is_some() || is_timeout_ignored {
                         record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
                     }
                 };
@@ -154,10 +159,15 @@ pub(crate) async fn run_uploads(stream: &Stream) {
     }
 }
 
+/// Whether the prefix of `slot` answers a small upload within `timeout`.
+async fn send_probe(stream: &Stream, slot: u64, timeout: Duration) -> bool {
+    let prefix_index = layout::get_log_prefix_index(stream.id, layout::get_stripe(stream.id, slot));
+    stream.store.probe_upload(format!("log-{prefix_index}/probe"), timeout).await
+}
+
 /// Tells whether the running upload of `slot` is slow or hung, by a small upload to its prefix.
 async fn probe_stripe(stream: &Stream, slot: u64, start_time: MonotonicTime) {
-    let prefix_index = layout::get_log_prefix_index(stream.id, layout::get_stripe(stream.id, slot));
-    if !stream.store.probe_upload(format!("log-{prefix_index}/probe"), ATTEMPT_TIMEOUT).await {
+    if !send_probe(stream, slot, ATTEMPT_TIMEOUT).await {
         return record_outcome(stream, slot, start_time, UploadOutcome::Failed);
     }
     let mut state = stream.state.lock();

@@ -16,6 +16,8 @@ struct SharedLinkBackend {
     environment: Environment,
     memory: MemoryBackend,
     packet_duration: Duration,
+    /// A longer upload hangs, and uses no bandwidth.
+    max_upload_bytes: usize,
     /// It is fair, so uploads send their packets in turn.
     link: tokio::sync::Mutex<()>,
 }
@@ -27,7 +29,11 @@ impl StoreBackend for SharedLinkBackend {
     }
 
     async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
-        for _ in 0..body.iter().map(Bytes::len).sum::<usize>() / PACKET_BYTES {
+        let byte_count: usize = body.iter().map(Bytes::len).sum();
+        if byte_count > self.max_upload_bytes {
+            return std::future::pending().await;
+        }
+        for _ in 0..byte_count / PACKET_BYTES {
             let _guard = self.link.lock().await;
             self.environment.sleep(self.packet_duration).await;
         }
@@ -44,11 +50,16 @@ impl StoreBackend for SharedLinkBackend {
 }
 
 async fn start_writer(bytes_per_second: f64) -> (Environment, LogWriter) {
+    start_limited_writer(bytes_per_second, usize::MAX).await
+}
+
+async fn start_limited_writer(bytes_per_second: f64, max_upload_bytes: usize) -> (Environment, LogWriter) {
     let environment = Environment::create_seeded(1);
     let backend = SharedLinkBackend {
         environment: environment.clone(),
         memory: MemoryBackend::new(),
         packet_duration: Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second),
+        max_upload_bytes,
         link: Default::default(),
     };
     let store = Store::new(environment.clone(), Arc::new(backend));
@@ -81,6 +92,16 @@ async fn reports_hung_uploads_within_25_seconds_and_slow_ones_never() {
             has_failed |= writer.has_failing_uploads();
         }
         assert_eq!(has_failed, is_hung, "{bytes_per_second} B/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_hung_large_uploads_although_small_ones_succeed() {
+    for max_upload_bytes in [32 << 10, 400_000] {
+        let (environment, writer) = start_limited_writer(10e6, max_upload_bytes).await;
+        writer.append(ShardId(1), Epoch(1), vec![0; 500_000], LogPayload::default());
+        environment.sleep(Duration::from_secs(25)).await;
+        assert!(writer.has_failing_uploads(), "max_upload_bytes={max_upload_bytes}");
     }
 }
 
