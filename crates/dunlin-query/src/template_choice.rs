@@ -159,27 +159,36 @@ fn is_choice_provisional(mapping: &Mapping, path: &str, kinds: ValueKinds) -> bo
     .any(|kinds| choose_template(mapping, path, kinds) != choice || has_epoch_conflict(mapping, path, kinds))
 }
 
-/// `mapping`, in which each path of `choices` is declared as the template at its rule index declares it.
+/// `mapping`, in which each path of `choices` is declared as the template at its rule index declares it. If that is a
+/// template for numbers, the other templates exclude the path instead.
 fn declare_fields<'a>(
     mapping: &Mapping,
     choices: impl Iterator<Item = (&'a String, usize)>,
 ) -> Result<Option<Mapping>> {
-    let mut declarations = BTreeMap::new();
+    let (mut declarations, mut exclusions) = (BTreeMap::new(), Vec::new());
     for (path, rule_index) in choices {
         check_job_cancellation()?;
         let rule = &mapping.rules[rule_index];
-        declarations
-            .extend(get_number_type(rule).map(|field_type| (path.clone(), FieldMapping::new(field_type))));
-        let Some(template) = rule.get_template() else { continue };
+        let Some(template) = rule.get_template() else {
+            // A declaration would also round the numbers that `rule` does not select. A `*` would exclude other paths.
+            let is_excluded = |other: &PathRule| {
+                other.get_template().is_some() && other.selects_path(path) && !path.contains('*')
+            };
+            let indexes = (0..mapping.rules.len()).filter(|&index| is_excluded(&mapping.rules[index]));
+            exclusions.extend(indexes.map(|index| (index, path)));
+            continue;
+        };
         declarations.insert(path.clone(), template.field.clone());
         for (suffix, field) in &template.multi_fields {
             let field = FieldMapping { source_path: Some(path.clone()), ..field.clone() };
             declarations.insert(format!("{path}{suffix}"), field);
         }
     }
-    Ok((!declarations.is_empty()).then(|| {
+    Ok((!declarations.is_empty() || !exclusions.is_empty()).then(|| {
+        let mut rules = mapping.rules.clone();
+        exclusions.into_iter().for_each(|(index, path)| rules[index].excluded_paths.push(path.clone()));
         declarations.extend(mapping.fields.clone());
-        Mapping { fields: declarations, rules: mapping.rules.clone() }
+        Mapping { fields: declarations, rules }
     }))
 }
 
