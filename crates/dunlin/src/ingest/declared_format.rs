@@ -14,7 +14,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 fn declares_day_first_format(value: &Value) -> bool {
     let format = value[TIMESTAMP_FIELD]["format"].as_str().unwrap_or_default();
     let format = format.replace(['\'', '['], "");
-    format.as_bytes().windows(3).any(|bytes| matches!(bytes, [b'y' | b'u' | b'Y', b'-' | b'/', b'd']))
+    format.as_bytes().windows(3).any(|bytes| matches!(bytes, [b'y' | b'u' | b'Y', b'-' | b'/' | b'.', b'd']))
         || value.as_object().is_some_and(|members| members.values().any(declares_day_first_format))
         || value.as_array().is_some_and(|elements| elements.iter().any(declares_day_first_format))
 }
@@ -36,7 +36,7 @@ pub enum DateOrder {
 impl DateOrder {
     /// Whether the JSON `value` starts with a year, and the declared format has the day next.
     pub fn swaps_day(self, value: &str) -> bool {
-        matches!(self, Self::DayFirst) && Self::MonthFirst.reads_same_day(value)
+        matches!(self, Self::DayFirst) && Self::MonthFirst.reads_same_day(&value.replacen('.', "-", 1))
     }
 
     /// Whether the JSON `value` starts with a year, and the index reads it as the day that `dunlin ingest` does.
