@@ -113,7 +113,7 @@ function listOriginValues(hit) {
     if (isNested && (isId || !prefix.endsWith(".") || REMOTE_PREFIX.test(prefix))) return [];
     const rank = isNested ? NESTED_NAME_RANK : isId ? ID_RANK : NAME_RANK;
     return (json.startsWith("[") ? splitJson(json) : [json])
-      .filter((element) => !/^(null$|""$|[[{])/.test(element))
+      .filter((element) => !/^(null$|"-?"$|[[{])/.test(element))
       .map((element) => ({ name, value: formatValue(element), kind, rank }));
   });
 }

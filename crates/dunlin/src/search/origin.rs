@@ -60,8 +60,8 @@ fn list_ranked_values(source: &str) -> Vec<((FieldRank, &'static str), String, S
 /// The paths and values that identify the writer of `source`.
 pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
     let ranked_values = list_ranked_values(source);
-    // An empty value names no writer, so it replaces no other field.
-    let nonempty_values = ranked_values.iter().filter(|(.., value)| !value.is_empty());
+    // An empty value or `-` names no writer, so it replaces no other field.
+    let nonempty_values = ranked_values.iter().filter(|(.., value)| !matches!(&**value, "" | "-"));
     let ranks = BTreeSet::from_iter(nonempty_values.map(|(rank, ..)| *rank));
     // A pod or a container's id implies its host, so a field such as `nginx.host` adds nothing.
     let implies_host = ranks
@@ -103,7 +103,7 @@ mod tests {
             (r#"{"resource":{"attributes":{"k8s.pod.name":"p"}}}"#, "resource.attributes.k8s.pod.name=p"),
             (r#"{"host":"a","labels":{"pod":"p"}}"#, "host=a labels.pod=p"),
             (r#"{"pod":"","meta.host":"a"}"#, "pod= meta.host=a"),
-            (r#"{"host":"","meta.host":"a"}"#, "host= meta.host=a"),
+            (r#"{"host":"-","meta.host":"a"}"#, "host=- meta.host=a"),
             (r#"{"host":null,"container_id":"1"}"#, "container_id=1"),
             (r#"{"host":"a","container_id":"1"}"#, "host=a container_id=1"),
             (r#"{"host":["a", 2, null]}"#, "host=a host=2"),
