@@ -102,13 +102,13 @@ pub(crate) async fn run_uploads(stream: &Stream) {
                         Err(_) => pending().await,
                     }
                 });
-                let mut is_timeout_ignored = false;
+                let (mut is_probed, mut has_fast_probe) = (false, false);
                 let probe = async {
                     environment.sleep(PROBE_DELAY).await;
                     Box::pin(probe_stripe(stream, slot, now)).await;
-                    is_timeout_ignored = true;
+                    is_probed = true;
                     environment.sleep_until(now + (timeout - FAST_PROBE_TIMEOUT)).await;
-                    is_timeout_ignored = !Box::pin(send_probe(stream, slot, FAST_PROBE_TIMEOUT)).await;
+                    has_fast_probe = Box::pin(send_probe(stream, slot, FAST_PROBE_TIMEOUT)).await;
                     pending().await
                 };
                 let outcome = tokio::select! {
@@ -116,8 +116,13 @@ pub(crate) async fn run_uploads(stream: &Stream) {
                     outcome = environment.run_with_timeout(timeout, &mut request) => outcome,
                     outcome = probe, if byte_count >= MIN_PROBED_BYTES => outcome,
                 };
+                let is_timeout_ignored = is_probed && !has_fast_probe;
                 if outcome.is_some() || !is_timeout_ignored {
                     record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
+                }
+                if outcome.is_none() && has_fast_probe {
+                    // The upload may still succeed, so its writes keep waiting unless their shards move.
+                    mark_slow_slot(stream, slot);
                 }
                 let continue_upload = async move {
                     let timeout = Duration::from_secs_f64(byte_count as f64 / OVERDUE_TIMEOUT_RATE);
@@ -170,6 +175,10 @@ async fn probe_stripe(stream: &Stream, slot: u64, start_time: MonotonicTime) {
     if !send_probe(stream, slot, ATTEMPT_TIMEOUT).await {
         return record_outcome(stream, slot, start_time, UploadOutcome::Failed);
     }
+    mark_slow_slot(stream, slot);
+}
+
+fn mark_slow_slot(stream: &Stream, slot: u64) {
     let mut state = stream.state.lock();
     state.slow_slot = state.slow_slot.max(slot);
 }
@@ -178,6 +187,9 @@ fn record_outcome(stream: &Stream, slot: u64, start_time: MonotonicTime, outcome
     let (mut state, now) = (stream.state.lock(), stream.environment.get_monotonic_time());
     let is_needed = slot > state.confirmed.slot && start_time >= state.outage_end_time;
     state.upload_health.record_outcome(layout::get_stripe(stream.id, slot), outcome, is_needed, now);
+    if state.upload_health.is_stream_failing() {
+        state.slow_slot = 0;
+    }
 }
 
 async fn upload_slot(stream: &Stream, upload: SlotUpload) -> UploadOutcome {

@@ -162,7 +162,7 @@ impl LogWriter {
     /// Whether the unconfirmed records wait for bandwidth: their upload is slow, and a small one has succeeded.
     pub fn has_slow_upload(&self) -> bool {
         let state = self.stream.state.lock();
-        state.slow_slot > state.confirmed.slot && !state.upload_health.is_stream_failing()
+        state.slow_slot > state.confirmed.slot
     }
 
     /// Whether the last upload to some stripe has failed. Further uploads would show whether that lasts.
