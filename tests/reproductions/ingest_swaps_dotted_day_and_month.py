@@ -1,6 +1,7 @@
 """`dunlin ingest` keeps the day of an `@timestamp` that fits the declared `format`.
 
 Trigger: `--time-zone` under `yyyy.dd.MM`. 5 January is stored as 1 May, without a note. The control omits the flag.
+An ISO 8601 value is still converted beside a day-first format with another separator.
 """
 
 from typing import Any
@@ -12,6 +13,7 @@ from script_support import run_script
 # The declared format, the value and the flag.
 CASES = {
     "dotted": ("yyyy.dd.MM HH:mm:ss", "2026.05.01 08:00:00", "--time-zone=+02:00"),
+    "iso": ("strict_date_optional_time||yyyy/dd/MM", "2026-01-06T01:00:00", "--time-zone=+02:00"),
 }
 DAY_QUERY = {"range": {"@timestamp": {"gte": "20260105", "lt": "20260106", "format": "basic_date"}}}
 
@@ -26,7 +28,7 @@ def compute_results(is_control: bool) -> tuple[Any, Any]:
             lines = encode_lines([{"@timestamp": value}])
             ingest_content(cluster, index, lines, *([] if is_control else [flag])).check_returncode()
             actual[index] = count_documents(port, index, DAY_QUERY)
-    return dict.fromkeys(CASES, 1), actual
+    return {"dotted": 1, "iso": 0 if is_control else 1}, actual
 
 
 run_script(compute_results)

@@ -9,14 +9,16 @@ use crate::client::ClusterClient;
 
 /// Writes need no searcher, so a mapping that is unavailable must not delay them for long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const SEPARATORS: [char; 3] = ['-', '/', '.'];
 
-/// Whether `value` declares, at any depth, an `@timestamp` whose `format` has the day right after the year.
-fn declares_day_first_format(value: &Value) -> bool {
+/// Whether `value` declares, at any depth, an `@timestamp` whose `format` has the year, `separator` and the day.
+fn declares_day_first_format(value: &Value, separator: char) -> bool {
+    let is_day_first = |value| declares_day_first_format(value, separator);
     let format = value[TIMESTAMP_FIELD]["format"].as_str().unwrap_or_default();
     let format = format.replace(['\'', '['], "");
-    format.as_bytes().windows(3).any(|bytes| matches!(bytes, [b'y' | b'u' | b'Y', b'-' | b'/' | b'.', b'd']))
-        || value.as_object().is_some_and(|members| members.values().any(declares_day_first_format))
-        || value.as_array().is_some_and(|elements| elements.iter().any(declares_day_first_format))
+    ['y', 'u', 'Y'].iter().any(|year| format.contains(&format!("{year}{separator}d")))
+        || value.as_object().is_some_and(|members| members.values().any(is_day_first))
+        || value.as_array().is_some_and(|elements| elements.iter().any(is_day_first))
 }
 
 async fn fetch_definition(client: &ClusterClient, path_segments: &[&str], query: &str) -> Option<Value> {
@@ -28,7 +30,8 @@ async fn fetch_definition(client: &ClusterClient, path_segments: &[&str], query:
 #[derive(Clone, Copy)]
 pub enum DateOrder {
     MonthFirst,
-    DayFirst,
+    /// For each of `SEPARATORS`, whether a format has the day after it.
+    DayFirst([bool; SEPARATORS.len()]),
     /// The API key may not read the definitions, or they are unavailable.
     Unknown,
 }
@@ -36,7 +39,12 @@ pub enum DateOrder {
 impl DateOrder {
     /// Whether the JSON `value` starts with a year, and the declared format has the day next.
     pub fn swaps_day(self, value: &str) -> bool {
-        matches!(self, Self::DayFirst) && Self::MonthFirst.reads_same_day(&value.replacen('.', "-", 1))
+        let (Self::DayFirst(is_day_first), [b'"', b'0'..=b'9', _, b'0'..=b'9', _, separator, ..]) =
+            (self, value.as_bytes())
+        else {
+            return false;
+        };
+        SEPARATORS.into_iter().zip(is_day_first).any(|entry| entry == (char::from(*separator), true))
     }
 
     /// Whether the JSON `value` starts with a year, and the index reads it as the day that `dunlin ingest` does.
@@ -96,8 +104,11 @@ pub async fn detect_date_order(client: &ClusterClient, index: &str) -> DateOrder
         is_known = mapping.is_some() && listings.iter().all(Option::is_some) && !index.starts_with('<');
     }
     let listings = listings.map(Option::unwrap_or_default);
-    if mapping.iter().chain(select_templates(index, &listings)).any(declares_day_first_format) {
-        DateOrder::DayFirst
+    let definitions = Vec::from_iter(mapping.iter().chain(select_templates(index, &listings)));
+    let is_day_first = SEPARATORS
+        .map(|separator| definitions.iter().any(|value| declares_day_first_format(value, separator)));
+    if is_day_first.contains(&true) {
+        DateOrder::DayFirst(is_day_first)
     } else if is_known {
         DateOrder::MonthFirst
     } else {
