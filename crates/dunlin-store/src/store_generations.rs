@@ -84,9 +84,8 @@ pub struct StoreGenerations {
     endpoints: Vec<Endpoint>,
     record_index: usize,
     response_time: Mutex<MonotonicTime>,
-    /// When the record's store was last interrupted, until a check that started no earlier has passed. The flag
-    /// tells whether the process was paused.
-    record_interruption_time: Mutex<Option<(MonotonicTime, bool)>>,
+    /// When the record's store was last interrupted, until a check that started no earlier has passed.
+    record_interruption_time: Mutex<Option<MonotonicTime>>,
 }
 
 impl StoreGenerations {
@@ -112,11 +111,7 @@ impl StoreGenerations {
 
     /// The access to the store at `index`, and the error that keeps it from being raised, if any.
     pub fn get_access(&self, index: usize) -> (StoreAccess, Option<Error>) {
-        let interruption = *self.record_interruption_time.lock();
-        let is_check_possible =
-            || self.list_indexes().iter().any(|&other| !self.endpoints[other].state.lock().is_unreachable);
-        if index == self.record_index
-            && interruption.is_some_and(|(_, is_pause)| is_pause || is_check_possible())
+        if index == self.record_index && self.record_interruption_time.lock().is_some()
             || self.endpoints.iter().any(|endpoint| endpoint.state.lock().is_check_required)
         {
             return (StoreAccess::None, None);
@@ -128,15 +123,15 @@ impl StoreGenerations {
     /// Revokes the access to the store at `index`, which may have been moved. [`Self::run_advances`] restores
     /// `Read` after a check and `Write` after an advance. The record's store needs only a check of any other.
     ///
-    /// While no other store is reachable, that check is required only after a pause.
+    /// A node that was already running on the record's store alone has no check to resume, so only a pause stops it.
     pub fn record_interruption(&self, index: usize, is_pause: bool) {
         let Some(endpoint) = self.endpoints.get(index) else { return };
-        if index == self.record_index {
+        let is_check_possible =
+            || self.list_indexes().iter().any(|&other| !self.endpoints[other].state.lock().is_unreachable);
+        if index == self.record_index && (is_pause || is_check_possible()) {
             for other in self.endpoints.iter().filter(|other| other.state.lock().interruption_count.is_some())
             {
-                let mut interruption = self.record_interruption_time.lock();
-                let is_pause = is_pause || matches!(*interruption, Some((_, true)));
-                *interruption = Some((self.environment.get_monotonic_time(), is_pause));
+                *self.record_interruption_time.lock() = Some(self.environment.get_monotonic_time());
                 other.interrupted.notify_one();
             }
         }
@@ -246,7 +241,7 @@ impl StoreGenerations {
                 || current.0.is_successor_of(confirmed.0)
                 || confirmed.0.is_successor_of(current.0)
             {
-                self.record_interruption_time.lock().take_if(|(time, _)| *time <= start_time);
+                self.record_interruption_time.lock().take_if(|time| *time <= start_time);
                 return Ok([confirmed, current]);
             }
             // Another node may have advanced both between the two reads.
@@ -375,7 +370,6 @@ mod tests {
         let node = create_node(&Environment::create_seeded(1), stores.each_ref());
         node.advance_generation(1).await.unwrap();
         stores[1].set_outage(true);
-        node.record_interruption_of_all_stores(false);
         node.check_generation(1).await.unwrap_err();
         for (is_pause, expected_access) in [(false, StoreAccess::Write), (true, StoreAccess::None)] {
             node.record_interruption_of_all_stores(is_pause);
