@@ -171,6 +171,10 @@ impl Transaction<'_> {
         is_newest_shard_hot: bool,
     ) -> Result<()> {
         let mut record = self.copy_existing_record(uuid)?;
+        // A new version would replace the later settings that only the shards have.
+        if self.working.outdated_version_numbers.get(&uuid) == Some(&record.get_latest_version().number) {
+            return Ok(());
+        }
         let now = self.environment.get_monotonic_time();
         self.working.growth_times.retain(|_, (time, _)| now - *time < GROWTH_INTERVAL);
         let shard_count = record.get_latest_version().shards.len();

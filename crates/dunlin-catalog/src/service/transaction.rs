@@ -37,6 +37,8 @@ pub(super) struct WorkingState {
     pub min_version_number: u64,
     /// Shards that hold an index which the catalog does not place on them. An update of its settings adds them.
     pub lost_placements: HashMap<IndexUuid, BTreeSet<ShardId>>,
+    /// The number of the catalog's latest version of an index when a shard last reported a lost one.
+    pub outdated_version_numbers: HashMap<IndexUuid, u64>,
 }
 
 pub(super) struct Transaction<'a> {
@@ -71,6 +73,7 @@ impl WorkingState {
             } else if latest.number >= number {
                 continue;
             }
+            self.outdated_version_numbers.insert(uuid, latest.number);
             self.min_version_number = self.min_version_number.max(number.saturating_add(1));
             result = Err(format_error!(
                 Corrupt,

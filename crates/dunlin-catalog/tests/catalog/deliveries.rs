@@ -64,3 +64,19 @@ async fn report_of_a_lost_version_or_placement_fails_until_the_settings_are_upda
         assert!(index.version > lost_version && index.shards.contains(&shard));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn index_with_a_lost_version_grows_only_after_its_settings_are_updated() {
+    let fixture = Fixture::start().await;
+    let mut index = fixture.client.create_index("logs", IndexDefinition::default()).await.unwrap();
+    let request = RedeliveryRequest { shard: index.shards[0], versions: vec![(index.uuid, 1 << 30)] };
+    fixture.request_redelivery(&request).await.unwrap_err();
+    for is_updated in [false, true] {
+        fixture.create_client().request_growth(&index, index.shards[0]);
+        fixture.advance_time(std::time::Duration::from_secs(60)).await;
+        index = fixture.create_client().get_index("logs").await.unwrap();
+        assert_eq!(index.shards.len() > 1, is_updated);
+        assert_eq!(fixture.request_redelivery(&request).await.is_ok(), is_updated);
+        fixture.client.update_settings(vec![index.uuid], IndexSettings::default()).await.unwrap();
+    }
+}
