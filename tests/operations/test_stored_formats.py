@@ -25,6 +25,7 @@ RELEASED_FIXTURE_HASHES = {
     "bucket-v4.zip": "03e434561eb5d0ae7b2e2e356bc5a7683fa6697ffd5c385f271fd2de4bb85e1d",
     "segment-v4.bin": "6f3b67975106ba6131995a0fe1cc12a6f47750345d5aa9e93870f95b115546b4",
     "bucket-v5.zip": "62039b7cb9e9aea3b6bafea66e5d2e1429a214630d93c9218b2a37381537cfb5",
+    "bucket-v6.zip": "495039297ba80d338e27dabb66582e1e22203c4d9f0adf41e44800cc8fb383ab",
 }
 
 
