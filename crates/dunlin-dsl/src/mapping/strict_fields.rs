@@ -257,7 +257,9 @@ impl StrictFields {
                 if flat_prefix.as_ref().is_some_and(|prefix| path.starts_with(prefix)) {
                     return;
                 }
-                if self.flat_rule_indexes.iter().any(|&index| self.mapping.rules[index].selects_path(path)) {
+                if self.flat_rule_indexes.iter().any(|&index| self.mapping.rules[index].selects_path(path))
+                    && !self.is_in_declared_value(path)
+                {
                     flat_prefix = Some(format!("{path}."));
                 }
             }
