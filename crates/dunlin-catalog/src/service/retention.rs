@@ -53,6 +53,8 @@ fn separate_data_retention(template: &Template) -> Option<Template> {
 impl CatalogState {
     /// An index of a release up to 0.3.0 had its `data_retention` only as `index.retention`.
     /// This takes it from the templates again, if that keeps lines longer once `index.retention` is reset.
+    /// Before the reset, it also does so if the value equals `index.retention` or does not change the reset's result,
+    /// since a later policy may be shorter.
     pub fn restore_data_retention(&self, record: &mut IndexRecord) {
         if record.template_name.is_none() || record.settings.get_data_retention_seconds().is_some() {
             return;
@@ -66,7 +68,10 @@ impl CatalogState {
         let [old_length, new_length] = [&record.settings, &settings]
             .map(|settings| IndexSettings { retention: None, ..settings.clone() })
             .map(|settings| get_length(self.compute_retention_seconds(&settings)));
-        if new_length > old_length {
+        let is_present_retention =
+            settings.get_data_retention_seconds() == Some(self.compute_retention_seconds(&record.settings));
+        let is_before_reset = record.settings.retention.is_some();
+        if new_length > old_length || is_before_reset && (is_present_retention || new_length == old_length) {
             record.settings = settings;
         }
     }

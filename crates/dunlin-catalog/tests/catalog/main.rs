@@ -634,6 +634,48 @@ async fn takeover_lengthens_the_retention_of_a_policy_that_an_earlier_release_st
 }
 
 #[tokio::test(start_paused = true)]
+async fn upgrade_keeps_data_retention_for_a_later_shorter_policy() {
+    const DAY_SECONDS: u64 = 86_400;
+    for (policy_name, day_count) in [(Some("shared"), 400), (Some(""), 400), (None, 7)] {
+        let (fixture, seconds) = (Fixture::start().await, day_count * DAY_SECONDS);
+        // Releases up to 0.3.0 stored `data_retention` as `retention`.
+        let settings = IndexSettings {
+            retention: Some(Retention::Seconds(seconds)),
+            lifecycle_policy: policy_name.map(str::to_owned),
+            ..Default::default()
+        };
+        let template = Template {
+            kind: TemplateKind::Composable,
+            name: "audit".to_owned(),
+            patterns: vec!["audit".to_owned()],
+            priority: 0,
+            composed_of: Vec::new(),
+            is_data_stream: false,
+            definition: IndexDefinition { settings, ..Default::default() },
+            source: format!(r#"{{"template":{{"lifecycle":{{"data_retention":"{day_count}d"}}}}}}"#).into(),
+        };
+        fixture.client.put_template(template, false).await.unwrap();
+        let index = fixture.client.create_index("audit", IndexDefinition::default()).await.unwrap();
+        fixture.move_catalog();
+        fixture.advance_time(Duration::from_secs(5)).await;
+        let mut settings =
+            IndexSettings { lifecycle_policy: Some("shared".to_owned()), ..Default::default() };
+        settings.other.insert("retention".to_owned(), String::new());
+        fixture.client.update_settings(vec![index.uuid], settings).await.unwrap();
+        for (policy_seconds, expected) in [(2 * seconds, 2 * seconds), (5, seconds)] {
+            let policy = LifecyclePolicy {
+                name: "shared".to_owned(),
+                delete_after_seconds: Some(policy_seconds),
+                source: Bytes::new(),
+            };
+            fixture.client.put_lifecycle_policy(policy).await.unwrap();
+            let index = fixture.create_client().get_index("audit").await.unwrap();
+            assert_eq!(index.retention_seconds, Some(expected), "policy_name: {policy_name:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn resources_are_conditional_and_separate_by_namespace() {
     let fixture = Fixture::start().await;
     let client = &fixture.client;

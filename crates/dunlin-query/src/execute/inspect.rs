@@ -225,13 +225,20 @@ impl<'a> SegmentInspector<'a, '_> {
                 let key = format_field_key(self.reader.context.index_name, column.path);
                 let kinds = result.fields.entry(key).or_default();
                 let format = self.plan.inspected_formats.get(column.path);
-                kinds.has_strings = self.has_live_match(column, &create_word_leaf(format))?;
+                let has_words = self.has_live_match(column, &create_word_leaf(format))?;
+                kinds.has_strings = match self.plan.epoch_formats.get(column.path) {
+                    Some(format) if has_words => {
+                        self.has_live_match(column, &create_word_leaf(Some(format)))?
+                    }
+                    _ => has_words,
+                };
                 let needs_dates =
                     self.plan.inspected_paths.get(column.path).is_some_and(|usage| usage.needs_dates);
                 kinds.has_dates = !kinds.has_strings && needs_dates && self.has_live_date(column, format)?;
                 kinds.has_booleans = !kinds.has_strings && self.has_live_match(column, &booleans)?;
+                // A date that only `epoch_formats` reads counts as a quoted number: it is text without plain numbers.
                 kinds.has_integers =
-                    !kinds.has_strings && self.has_live_value(column, Conversion::Numbers)?;
+                    !kinds.has_strings && (has_words || self.has_live_value(column, Conversion::Numbers)?);
                 kinds.has_floats = kinds.has_integers && self.has_live_match(column, &fractions)?;
             }
         }

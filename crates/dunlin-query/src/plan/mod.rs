@@ -61,6 +61,8 @@ pub struct SearchPlan {
     pub(crate) inspected_mapping: Mapping,
     /// For inspections of rows and fields: the formats that dynamic templates give to the dates at `inspected_paths`.
     pub(crate) inspected_formats: BTreeMap<String, dunlin_date::DateFormat>,
+    /// For [`RequestKind::ListFields`]: the formats of the templates that plain numbers select, joined with `inspected_formats`.
+    pub(crate) epoch_formats: BTreeMap<String, dunlin_date::DateFormat>,
     /// Of everything but `time_range` that a partial result depends on.
     hash: u128,
     /// If no column is a costly one.
@@ -239,7 +241,7 @@ impl SearchPlan {
         let term_lists: Vec<_> =
             request.collect_zero_count_terms().into_iter().map(compile_term_list).collect::<Result<_>>()?;
 
-        let mut inspected_formats = BTreeMap::new();
+        let (mut inspected_formats, mut epoch_formats) = (BTreeMap::new(), BTreeMap::new());
         if request.kind == RequestKind::InspectRows {
             compiler.retain_candidate_paths(&request.candidate_paths);
         }
@@ -258,10 +260,16 @@ impl SearchPlan {
                 if let Some(format) = compiler.resolver.resolve_template_format(path)? {
                     usage.needs_dates |= is_listing;
                     inspected_formats.insert(path.clone(), format);
-                } else if is_listing && let Some(format) = find_epoch_template_format(mapping, path) {
+                }
+                if is_listing && let Some(format) = find_epoch_template_format(mapping, path) {
                     // A string in this format is no word, but is a date only beside plain numbers.
                     (path, format).hash(&mut compiler.resolver.hasher);
-                    inspected_formats.insert(path.clone(), dunlin_date::DateFormat::parse(format)?);
+                    // The joined text may exceed the length limit of a format.
+                    let joined_format = inspected_formats.get(path).and_then(|other| {
+                        dunlin_date::DateFormat::parse(&format!("{format}||{}", other.as_str())).ok()
+                    });
+                    let format = joined_format.map_or_else(|| dunlin_date::DateFormat::parse(format), Ok)?;
+                    epoch_formats.insert(path.clone(), format);
                 }
             }
         }
@@ -303,6 +311,7 @@ impl SearchPlan {
             inspected_paths: compiler.inspected_paths,
             inspected_mapping,
             inspected_formats,
+            epoch_formats,
             hash: compiler.resolver.hasher.digest128(),
         };
         Ok(Self { row_cost: plan.estimate_row_cost(&|_, _| false), ..plan })
