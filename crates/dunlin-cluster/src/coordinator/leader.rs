@@ -20,7 +20,7 @@ use super::links::LinkJudge;
 use super::moves::{HANDOVER_TIMEOUT, PlannedMoves};
 use super::placement::{BUSY_UTILIZATION, IndexerLoad, ShardPlacer, compute_shard_count};
 use super::reach::{CLAIM_TIMEOUT, ReachMonitor};
-use super::relays::assign_relays;
+use super::relays::{assign_relays, list_tiebreakers};
 use super::replicas::ReplicaPlanner;
 use super::shard_count::ShardCountPolicy;
 use super::silence::IndexerSilence;
@@ -604,11 +604,9 @@ impl Leader {
         self.trackers.values().filter(move |tracker| tracker.member.role == role)
     }
 
-    /// Decides between two sides with equally many indexers. Heartbeats through a relay arrive too late to count.
+    /// Decides between two sides with equally many indexers.
     fn has_lost_most_searchers(&self, now: MonotonicTime) -> bool {
-        let has_relays = self.state.members.values().any(|member| member.is_relay);
-        let (silent_trackers, other_trackers): (Vec<_>, Vec<_>) = (self.state.list_members(Role::Searcher))
-            .filter(|member| member.is_relay || !has_relays)
+        let (silent_trackers, other_trackers): (Vec<_>, Vec<_>) = list_tiebreakers(&self.state)
             .filter_map(|member| self.trackers.get(&member.id))
             .partition(|tracker| now - tracker.heartbeat_time > SEARCHER_MINORITY_SILENCE);
         silent_trackers.len() > other_trackers.len()

@@ -5,11 +5,21 @@ use std::sync::Arc;
 
 use dunlin_core::NodeId;
 
-use crate::{Member, Role};
+use crate::{ClusterState, Member, Role};
 
 /// Bounds the leader's messages. Each relay then serves a thirty-second of the tier.
 const MAX_RELAY_COUNT: usize = 32;
 const MIN_SEARCHERS_PER_RELAY: usize = 6;
+/// Bounds a standby's concurrent probes.
+const MAX_TIEBREAKER_COUNT: usize = 64;
+
+/// The searchers that decide a partition with equally many indexers on each side. The leader and its standbys must
+/// count the same set. Heartbeats through a relay arrive too late to count.
+pub(super) fn list_tiebreakers(state: &ClusterState) -> impl Iterator<Item = &Arc<Member>> {
+    let has_relays = state.members.values().any(|member| member.is_relay);
+    let searchers = state.list_members(Role::Searcher);
+    searchers.filter(move |member| member.is_relay || !has_relays).take(MAX_TIEBREAKER_COUNT)
+}
 
 /// Marks the oldest healthy searchers, which scale-in stops last. Returns whether it changed any member.
 pub(super) fn assign_relays(members: &mut BTreeMap<NodeId, Arc<Member>>, min_searcher_count: usize) -> bool {

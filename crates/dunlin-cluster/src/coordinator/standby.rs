@@ -13,8 +13,8 @@ use dunlin_core::{Environment, MonotonicTime, NodeId};
 use futures::future::{BoxFuture, Shared, join_all};
 use futures::{FutureExt, StreamExt};
 
+use super::relays::list_tiebreakers;
 use crate::leader_record::{LeaderReach, LeaderRecord, Worker, WorkerCounts};
-use crate::membership::WITNESS_COUNT;
 use crate::messages::{PROBE_TIMEOUT, ProbeAddressRequest};
 use crate::{Address, Member, Membership, Role, RpcClient};
 
@@ -180,7 +180,7 @@ impl<'a> Standby<'a> {
         let indexer_calls = (self.indexer_probes.iter()).map(|(.., call)| {
             environment.run_with_timeout(RESPONSE_TIMEOUT, call.clone()).map(Option::flatten)
         });
-        let searchers = state.list_members(Role::Searcher).take(WITNESS_COUNT);
+        let searchers = list_tiebreakers(&state);
         let (indexer_results, searcher_results, own_result) = futures::join!(
             join_all(indexer_calls),
             join_all(searchers.map(|witness| self.request_probe(&witness.rpc_address, leader))),
