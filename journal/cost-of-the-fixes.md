@@ -2,7 +2,7 @@
 
 At 4e25e03, the slowest start of a new searcher takes 2.8 times as long, the preload takes 10% longer, and the store gets 3.5% more requests.
 The medians of search latency up to 1 h, acknowledgement latency, time until searchable and plateau CPU stay inside their earlier ranges.
-The last section measures the later f210973, at which plateau CPU and the search p50 are higher too.
+The last two sections measure the later f210973 and 433cf95e, at which indexer CPU and the search p50 are higher too.
 
 ## Method
 
@@ -158,3 +158,71 @@ All three runs of `f210973` lie outside the range unless stated otherwise. The v
 - The first comparison's 3.5% rise in store requests is neither confirmed nor excluded: here the runs of `fc6d7ea` alone differ by 4.9%.
 - The phases have a quarter of their normal length, so these figures do not compare with those of a full run. The table is a selection of the benchmark's figures.
 - `f210973` is 199 commits after `fc6d7ea`, and the differences are those of all of them together. None was profiled or traced to a particular fix, and `4e25e03` was not run again.
+
+## Third comparison: `fc6d7ea` against `433cf95e`
+
+No run had a wrong answer or a failed request. At `433cf95e`, the slowest start of a new searcher takes 2.4 times as long, the preload takes 12% longer,
+store PUTs and plateau indexer CPU are each 5% higher, and the search p50 is 4% higher.
+
+### Method
+
+The commits `fc6d7ea` (before) and `433cf95e` (after) each ran three times, alternately and without a warm-up, in a network namespace with only loopback;
+the source of `dunlin-bench` differs only in its `faults` module. The machine was an otherwise idle virtual machine with 32 AMD EPYC cores and 125 GiB, on a shared host.
+
+```sh
+cargo build --release --locked -p dunlin -p dunlin-bench
+target/release/dunlin-bench surge --profile local --time-scale 0.25
+```
+
+### Results
+
+The earlier range is that of these three new runs of `fc6d7ea`. A percentage is the change of the median. Store rates cover the ramp, the plateau and the scale-in.
+
+| Figure | Before 1 | Before 2 | Before 3 | After 1 | After 2 | After 3 | Median after |
+|---|---|---|---|---|---|---|---|
+| Exit status | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Answers checked | 30544 | 30949 | 31429 | 32016 | 30636 | 31855 | **above**, +2.9% |
+| Wrong or stale answers, lost lines | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Failed or partial searches | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Failed or refused bulks | 0 | 0 | 0 | 0 | 0 | 0 | inside |
+| Searches up to 1 h: p50, ms | 3.01 | 2.86 | 2.95 | 3.10 | 3.07 | 3.01 | **above**, +4.1% |
+| Searches up to 1 h: p99, ms | 28.5 | 25.1 | 25.1 | 23.9 | 24.6 | 23.9 | **below**, -4.8% |
+| Acknowledgement: p50, ms | 217.2 | 223.8 | 223.8 | 221.6 | 221.6 | 221.6 | inside |
+| Acknowledgement: p99, ms | 343 | 347 | 350 | 343 | 347 | 343 | inside |
+| Plateau indexer CPU, cores | 1.23 | 1.26 | 1.23 | 1.33 | 1.29 | 1.24 | **above**, +4.9% |
+| Plateau searcher CPU, cores | 1.47 | 1.36 | 1.33 | 1.40 | 1.39 | 1.38 | inside |
+| Store requests/s | 79.31 | 83.49 | 82.61 | 84.83 | 85.28 | 84.83 | **above**, +2.7% |
+| Store GETs/s | 40.48 | 44.49 | 43.72 | 41.23 | 41.64 | 41.34 | inside |
+| Store PUTs/s | 38.14 | 38.24 | 38.10 | 40.07 | 40.14 | 39.94 | **above**, +5.1% |
+| Store bytes read more than twice, MB | 29.9 | 32.2 | 29.4 | 29.7 | 20.9 | 22.1 | **below**, -26.1% |
+| New searcher: slowest start, ms | 553 | 411 | 423 | 1006 | 1215 | 832 | **above**, +137.8% |
+| Idle searcher: resident memory, MB | 20.0 | 20.4 | 20.3 | 23.3 | 22.9 | 23.1 | **above**, +13.8% |
+| Preload duration, s | 81.4 | 74.4 | 77.6 | 89.1 | 87.2 | 86.0 | **above**, +12.4% |
+| Whole run: wall time, s | 198.0 | 192.2 | 195.6 | 208.1 | 206.2 | 205.5 | **above**, +5.4% |
+| Whole run: CPU time of the machine, s | 825.3 | 738.1 | 760.2 | 829.8 | 811.4 | 795.2 | inside |
+| Virtual CPUs' wait for the host, s | 0.74 | 0.94 | 0.72 | 0.91 | 1.33 | 0.39 | inside |
+| Targets met, of 31 measured | 28 | 28 | 28 | 28 | 29 | 28 | inside |
+
+Every run left 8 targets unmeasured and missed those for the new searchers' share of the search CPU and for store bytes read more than twice.
+All but After 2 also missed the p99 of id look-ups. No run saturated the generator, and no process exited unexpectedly.
+
+### Outside the earlier range
+
+All three runs of `433cf95e` lie outside the range unless stated otherwise. The values are medians.
+
+- New searcher's slowest start: 423 to 1,006 ms. The worst run took 1,215 ms; the target is 1,500 ms.
+- Preload: 77.6 to 87.2 s. Whole run: 195.6 to 206.2 s of wall time.
+- Store PUTs: 38.14/s to 40.07/s. All store requests: 82.61/s to 84.83/s. Requests other than GETs and PUTs, by subtraction: 0.76/s to 3.53/s.
+- Plateau indexer CPU: 1.23 to 1.29 cores. One run is inside the range.
+- Searches up to 1 h, p50: 2.95 to 3.07 ms. One run is at the upper bound.
+- Idle searcher's resident memory: 20.3 to 23.1 MB. The target is 30 MB.
+- Answers checked: 30,949 to 31,855. One run is inside the range.
+- Two figures improved: the p99 of searches up to 1 h (25.1 to 23.9 ms), and store bytes read more than twice (29.9 to 22.1 MB, one run inside the range).
+
+### Limits
+
+- Three runs per commit give only a rough range. `fc6d7ea` itself measured higher than in the second comparison: a search p50 of 2.95 against 2.00 ms,
+  and a plateau indexer CPU of 1.23 against 0.884 cores. That exceeds the differences between the commits in these figures, so compare only within one table.
+- `f210973` was not run again, so these runs do not show whether its higher plateau CPU and search p50 have since fallen.
+- The phases have a quarter of their normal length, so these figures do not compare with those of a full run. The table is a selection of the benchmark's figures.
+- `433cf95e` is 309 commits after `fc6d7ea`, and the differences are those of all of them together. None was profiled or traced to a particular fix.
