@@ -10,3 +10,4 @@
 - **Test.** `tests/reproductions/ingest_rewrites_tie_out_of_declared_format.py`.
 - **Twins**, found by an independent model's review. `--time-zone` also swapped the day and month. Under such a format it now leaves the value unchanged, with a note: `ingest_time_zone_swaps_declared_day_and_month.py`.
   It still converts if the key cannot read the format. Quoted separators are now detected, and only the index's own templates count.
+- **Replaced** by [a later fix](bug-ingest-converts-into-day-first-format.md), which has the format with any key.

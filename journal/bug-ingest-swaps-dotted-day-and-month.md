@@ -6,5 +6,4 @@
 - **Fix.** A period counts too. Only a value with the format's separator stays unconverted.
 - **Cost.** Such a value is not converted to the zone, and a note counts it.
 - **Test.** `tests/reproductions/ingest_swaps_dotted_day_and_month.py`.
-- **Open.** A format such as `yyyy-dd-MM'T'HH:mm:ss[XXX]` reads the ISO 8601 values that `dunlin ingest` writes with the day first: `day_first_format_misreads_ingest_time.py`.
-  No fix was tried. Keeping the original value would drop `--time-zone`, and a text line has none.
+- **Replaced** by [a later fix](bug-ingest-converts-into-day-first-format.md), which converts such a value.

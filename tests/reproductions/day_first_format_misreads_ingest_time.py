@@ -4,8 +4,6 @@ Trigger: `--time-format` under a format that also reads the rewritten ISO 8601 v
 5 January is stored as 1 May, without a note. The control omits the flag.
 """
 
-# Expected failure: always
-
 from typing import Any
 
 from clients_support import count_documents, encode_lines, get_api_port, ingest_content

@@ -4,8 +4,6 @@ Trigger: `--time-zone` rewrites a month-first value with slashes as ISO 8601, wh
 day-first. 5 January is stored as 1 May. The control omits the flag.
 """
 
-# Expected failure: always
-
 from typing import Any
 
 from clients_support import count_documents, encode_lines, get_api_port, ingest_content

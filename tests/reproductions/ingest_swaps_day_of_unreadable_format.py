@@ -4,8 +4,6 @@ Triggers: the format starts with `yyyy-dd-MM`, and two lines tie on a time with 
 5 January is stored as 1 May. The control uses the cluster secret, which may read the mapping.
 """
 
-# Expected failure: always
-
 import os
 from typing import Any
 

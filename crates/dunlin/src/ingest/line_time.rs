@@ -3,6 +3,7 @@
 //! Invariant: without `--time-format`, a time is read only where loggers put it, never from the prose of a message.
 
 use clap::Args;
+use dunlin_date::DateFormat;
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::fmt::temporal::Pieces;
@@ -51,6 +52,8 @@ const TIME_FORMATS: [&str; 15] = [
     "%b %d, %Y %H:%M:%S",    // java.util.logging
     "%a %d %b %Y %H:%M:%S",  // `date` in some locales
 ];
+/// Other spellings of a UTC time that a server reads: ISO 8601's basic format, and that of access logs.
+const FALLBACK_FORMATS: [&str; 2] = ["%Y%m%dT%H%M%S%.fZ", "%d/%b/%Y:%H:%M:%S%.f +0000"];
 /// After the level's initial, in Kubernetes' own logs.
 const KLOG_FORMAT: &str = "%m%d %H:%M:%S";
 const LEVEL_NAMES: [&str; 8] = ["trace", "debug", "info", "notice", "warn", "warning", "error", "fatal"];
@@ -83,6 +86,8 @@ pub struct TimeArguments {
 
 pub struct TimeParser {
     pub arguments: TimeArguments,
+    /// The index's `format` of `@timestamp`, which a server tries before the built-in formats.
+    pub declared_format: Option<DateFormat>,
     /// `None` for a pipe.
     modification_time: Option<Timestamp>,
     pub history: TimeHistory,
@@ -102,6 +107,8 @@ pub struct TimeHistory {
     pub unknown_zone_count: u64,
     /// The unreadable `@timestamp` values, if `--time-zone` is not UTC.
     pub unconverted_count: u64,
+    /// The written times that `declared_format` reads as another instant.
+    pub misread_count: u64,
 }
 
 impl TimeHistory {
@@ -129,7 +136,13 @@ impl TimeHistory {
 
 impl TimeParser {
     pub fn new(arguments: TimeArguments, modification_time: Option<Timestamp>) -> Self {
-        Self { arguments, modification_time, history: TimeHistory::default(), format_index: 0 }
+        Self {
+            arguments,
+            declared_format: None,
+            modification_time,
+            history: TimeHistory::default(),
+            format_index: 0,
+        }
     }
 
     pub fn find_text_time(&mut self, line: &str) -> Option<Timestamp> {
@@ -176,15 +189,60 @@ impl TimeParser {
         list_logfmt_values(line, keys).into_iter().find_map(|(_, value)| self.parse_value(value))
     }
 
-    /// Reads the value of `@timestamp`. Returns the instant that a server reads, and the instant in `--time-zone`.
+    /// Writes `time` as JSON that the index reads as that instant. That is RFC 3339 with the offset of `old_value`,
+    /// unless `declared_format` misreads it.
+    pub fn format_timestamp_value(&mut self, time: Timestamp, old_value: Option<&str>) -> String {
+        let value = match old_value
+            .and_then(|value| Pieces::parse(value.trim_matches('"')).ok()?.to_numeric_offset())
+        {
+            Some(offset) if !offset.is_zero() => format!("\"{}\"", time.display_with_offset(offset)),
+            _ => format!("\"{time}\""),
+        };
+        let Some(format) = &self.declared_format else { return value };
+        let is_read_correctly = |value: &String| {
+            let declared_time = format.parse_date(value.trim_matches('"'), &TimeZone::UTC, false);
+            declared_time
+                .is_none_or(|actual| actual == dunlin_core::convert_from_nanoseconds(time.as_nanosecond()))
+        };
+        if is_read_correctly(&value) {
+            return value;
+        }
+        let mut fallbacks = FALLBACK_FORMATS.iter().map(|format| format!("\"{}\"", time.strftime(format)));
+        let fallback = fallbacks.find(is_read_correctly);
+        self.history.misread_count += u64::from(fallback.is_none());
+        fallback.unwrap_or(value)
+    }
+
+    /// As `parse_timestamp_value`, for a value that `declared_format` reads differently from the built-in formats.
+    pub fn parse_declared_value(&mut self, text: &str) -> Option<(Timestamp, Timestamp)> {
+        let (format, text) = (self.declared_format.as_ref()?, trim_timestamp_value(text));
+        let parse_in_zone = |zone| convert_server_time(format.parse_date(text, &zone, false)?);
+        let server_time =
+            parse_in_zone(TimeZone::UTC).filter(|time| Some(*time) != parse_built_in_time(text))?;
+        let local_time = Offset::UTC.to_datetime(server_time);
+        // `--time-field` infers a missing year and the unit of an epoch number, for which a format gives 1970.
+        if self.arguments.time_field.is_some() && local_time.year() == 1970 && !text.starts_with("1970") {
+            return None;
+        }
+        // A format can also have the zone as a literal.
+        let has_zone = parse_in_zone(TimeZone::fixed(jiff::tz::offset(1))) == Some(server_time)
+            || text.ends_with('Z')
+            || ["UTC", "GMT"].iter().any(|name| text.contains(name));
+        let own_time = if has_zone {
+            server_time
+        } else {
+            self.convert_local_time(local_time, &self.arguments.time_zone)?
+        };
+        self.history.previous_time = Some(own_time);
+        Some((server_time, own_time))
+    }
+
+    /// Reads the value of `@timestamp` in a built-in format. Returns the instant that a server reads, and the instant
+    /// in `--time-zone`.
     pub fn parse_timestamp_value(&mut self, text: &str) -> Option<(Timestamp, Timestamp)> {
-        // An array of one value, or an access log's brackets.
-        let content = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
-        let text = content.unwrap_or(text).trim_matches([' ', '"']);
+        let text = trim_timestamp_value(text);
         let is_utc = self.arguments.time_zone == TimeZone::UTC;
-        let server_time = dunlin_segment::parse_timestamp(text)
-            .or_else(|| dunlin_date::parse_log_timestamp(text))
-            .and_then(|time| Timestamp::from_nanosecond(dunlin_core::convert_to_nanoseconds(time)).ok());
+        let server_time = parse_built_in_time(text);
         // With `--time-field`, the line is refused instead.
         self.history.unconverted_count +=
             u64::from(server_time.is_none() && !is_utc && self.arguments.time_field.is_none());
@@ -203,7 +261,13 @@ impl TimeParser {
     }
 
     /// Reads a JSON member. That of `--time-field` may also have any form that a server accepts as `@timestamp`.
-    pub fn parse_member_value(&mut self, text: &str) -> Option<Timestamp> {
+    pub fn parse_member_value(&mut self, path: &str, text: &str) -> Option<Timestamp> {
+        if path == dunlin_core::TIMESTAMP_FIELD
+            && self.arguments.time_format.is_none()
+            && let Some((_, own_time)) = self.parse_declared_value(text)
+        {
+            return Some(own_time);
+        }
         let accepts_server_forms =
             self.arguments.time_field.is_some() && self.arguments.time_format.is_none();
         match self.parse_value(text.trim_start_matches('[')) {
@@ -254,8 +318,7 @@ impl TimeParser {
         if text.parse::<f64>().is_err() {
             return self.parse_prefix(text).or_else(|| text.parse().ok());
         }
-        let nanoseconds = dunlin_core::convert_to_nanoseconds(dunlin_segment::parse_timestamp(text)?);
-        let time = Timestamp::from_nanosecond(nanoseconds).ok()?;
+        let time = convert_server_time(dunlin_segment::parse_timestamp(text)?)?;
         (self.arguments.time_field.is_some() || PLAUSIBLE_EPOCH_SECONDS.contains(&time.as_second()))
             .then_some(time)
     }
@@ -351,12 +414,21 @@ pub fn has_padded_level(line: &str) -> bool {
         && LEVEL_NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
 }
 
-/// Writes `time` as JSON that replaces `old_value`, with the ISO 8601 offset of that value.
-pub fn format_timestamp_value(time: Timestamp, old_value: &str) -> String {
-    match Pieces::parse(old_value.trim_matches('"')).ok().and_then(|pieces| pieces.to_numeric_offset()) {
-        Some(offset) if !offset.is_zero() => format!("\"{}\"", time.display_with_offset(offset)),
-        _ => format!("\"{time}\""),
-    }
+/// Removes the brackets of an array of one value, or those of an access log.
+fn trim_timestamp_value(text: &str) -> &str {
+    let content = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
+    content.unwrap_or(text).trim_matches([' ', '"'])
+}
+
+/// The instant that a server reads from `text` without a declared format.
+fn parse_built_in_time(text: &str) -> Option<Timestamp> {
+    convert_server_time(
+        dunlin_segment::parse_timestamp(text).or_else(|| dunlin_date::parse_log_timestamp(text))?,
+    )
+}
+
+fn convert_server_time(time: dunlin_core::Timestamp) -> Option<Timestamp> {
+    Timestamp::from_nanosecond(dunlin_core::convert_to_nanoseconds(time)).ok()
 }
 
 /// The values of `keys` among the `key=value` pairs that `line` starts with, sorted by the index in `keys`.

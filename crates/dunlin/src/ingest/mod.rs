@@ -117,7 +117,6 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let client = ClusterClient::new(&arguments.cluster)?;
     let (input, modification_time, progress) = open_input(file).with_context(describe_input)?;
     client.fetch_text(&[], "").await?;
-    let date_order = declared_format::detect_date_order(&client, index).await;
 
     let mut shutdown = ShutdownSignal::install()?;
     let (sender, receiver) = mpsc::channel(QUEUED_LINE_COUNT);
@@ -128,7 +127,6 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let parser = TimeParser::new(arguments.time.clone(), modification_time);
     let mut records =
         RecordReader::new(receiver, parser, !arguments.no_multiline, modification_time.is_none());
-    records.date_order = date_order;
     let (stop_notification, is_interrupted) = (records.stop_notification.clone(), Cell::new(false));
     let wait_for_second_signal = async {
         shutdown.wait_for_signal().await;
@@ -149,6 +147,10 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let window = UploadWindow::new(MAX_BULK_BYTES);
     let (mut stored_count, mut refused_count, mut first_pending_number) = (0, 0, 1);
     let store_records = async {
+        if records.wait_for_first_line().await {
+            records.parser.declared_format =
+                declared_format::fetch_declared_format(&client, index, id_prefix).await?;
+        }
         let bulks = stream::unfold(&mut records, |records| async move {
             collect_bulk(records).await.map(|bulk| (bulk, records))
         });

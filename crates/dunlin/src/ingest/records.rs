@@ -20,9 +20,8 @@ use tokio::time::Instant;
 use super::container::{
     Stream, find_part_tag, format_source_key, is_partial_log, parse_cri_prefix, parse_stream,
 };
-use super::declared_format::DateOrder;
 use super::input::{InputLine, LineContent};
-use super::line_time::{TIME_FIELDS, TimeParser, format_timestamp_value, has_padded_level};
+use super::line_time::{TIME_FIELDS, TimeParser, has_padded_level};
 use super::stack_trace::TraceState;
 use super::time_sequence::TimeSequence;
 use crate::json_members::{decode_value, list_members};
@@ -90,9 +89,9 @@ pub struct RecordReader {
     receiver: mpsc::Receiver<InputLine>,
     /// Ends the input after the lines that are queued in `receiver`.
     pub stop_notification: Arc<Notify>,
-    /// Decides which ties of `@timestamp` are rewritten.
-    pub date_order: DateOrder,
-    parser: TimeParser,
+    /// The line that `wait_for_first_line` received, until `read_record` adds it.
+    first_line: Option<InputLine>,
+    pub parser: TimeParser,
     times: TimeSequence,
     joins_traces: bool,
     is_pipe: bool,
@@ -199,7 +198,7 @@ impl RecordReader {
         Self {
             receiver,
             stop_notification: Arc::default(),
-            date_order: DateOrder::MonthFirst,
+            first_line: None,
             parser,
             times: TimeSequence::default(),
             joins_traces,
@@ -212,8 +211,23 @@ impl RecordReader {
         }
     }
 
+    /// Returns whether the input has a line, without parsing it. Call it at most once, before `read_record`.
+    pub async fn wait_for_first_line(&mut self) -> bool {
+        self.first_line = loop {
+            tokio::select! {
+                biased;
+                () = self.stop_notification.notified() => self.receiver.close(),
+                line = self.receiver.recv() => break line,
+            }
+        };
+        self.first_line.is_some()
+    }
+
     /// Returns `None` at the end of the input. Cancellation loses no line.
     pub async fn read_record(&mut self) -> Option<Record> {
+        if let Some(line) = self.first_line.take() {
+            self.add_line(line);
+        }
         while self.closed_records.is_empty() {
             // A queued line may have arrived before a deadline, so only an empty queue lets one expire.
             let mut deadline = None;
@@ -268,6 +282,10 @@ impl RecordReader {
             (
                 self.parser.history.unconverted_count,
                 "have an @timestamp in an unknown format, to which --time-zone was not applied; pass --time-format",
+            ),
+            (
+                self.parser.history.misread_count,
+                "got a wrong time, since the index's format of @timestamp misreads every supported spelling",
             ),
         ];
         let counted_notes = counted_notes.into_iter().filter(|(line_count, _)| *line_count > 0);
@@ -392,7 +410,7 @@ impl RecordReader {
         }
         let mut read_field = |path| {
             let text = decode_value(find_member(&members, path)?);
-            Some((path, self.parser.parse_member_value(&text)?))
+            Some((path, self.parser.parse_member_value(path, &text)?))
         };
         let (time_key, time) = match &time_field {
             Some(path) => read_field(path.as_str()),
@@ -410,10 +428,11 @@ impl RecordReader {
             return self.add_message(number, line);
         }
         let (own_time, time) = (time, self.assign_time(time));
+        let time = self.parser.format_timestamp_value(time, None);
         let document = match stored_value.map(|value| split_around(&json, value)) {
-            Some((before, after)) => format!("{before}\"{time}\"{after}"),
-            None if body.trim() == "}" => format!("{{\"@timestamp\":\"{time}\"}}"),
-            None => format!("{{\"@timestamp\":\"{time}\",{body}"),
+            Some((before, after)) => format!("{before}{time}{after}"),
+            None if body.trim() == "}" => format!("{{\"@timestamp\":{time}}}"),
+            None => format!("{{\"@timestamp\":{time},{body}"),
         };
         self.add_dated_document(number, document, own_time)
     }
@@ -439,22 +458,23 @@ impl RecordReader {
 
     /// Returns the time in the JSON `value` of `@timestamp`, and a replacement if `--time-zone` or a tie changes it.
     fn adjust_timestamp_value(&mut self, value: &str) -> Option<(Timestamp, Option<String>)> {
-        let Some((server_time, own_time)) = self.parser.parse_timestamp_value(&decode_value(value)) else {
+        let text = decode_value(value);
+        let declared_times = self.parser.parse_declared_value(&text);
+        let Some((server_time, own_time)) =
+            declared_times.or_else(|| self.parser.parse_timestamp_value(&text))
+        else {
             self.times.last_time = None;
             return None;
         };
-        if own_time != server_time && self.date_order.swaps_day(value) {
-            self.parser.history.unconverted_count += 1;
-            self.times.last_time = None;
-            return None;
-        }
         let time =
             if self.parser.arguments.no_parse_time { own_time } else { self.assign_time(Some(own_time)) };
-        // The mapping's `format` may read any other spelling differently, so a tie alone must not replace one.
+        // A tie alone replaces only a string that starts with the year and the month.
+        let starts_with_year =
+            matches!(value.as_bytes(), [b'"', b'0'..=b'9', _, b'0'..=b'9', _, b'-' | b'/', ..]);
         let is_replaced =
-            own_time != server_time || time != own_time && self.date_order.reads_same_day(value);
+            own_time != server_time || time != own_time && starts_with_year && declared_times.is_none();
         self.times.unordered_count += u64::from(!is_replaced && time != own_time);
-        Some((own_time, is_replaced.then(|| format_timestamp_value(time, value))))
+        Some((own_time, is_replaced.then(|| self.parser.format_timestamp_value(time, Some(value)))))
     }
 
     /// Fails if a flag says where or how the time is written, and none was found.
@@ -486,7 +506,14 @@ impl RecordReader {
         let may_start_trace = self.joins_traces && (is_dated_text || !text.starts_with([' ', '\t']));
         let json_prefix = match line.json_prefix.trim_start().starts_with('{') {
             true => line.json_prefix.to_owned(),
-            false => format!("{{\"@timestamp\":\"{}\",{}", self.assign_time(line.time), line.json_prefix),
+            false => {
+                let time = self.assign_time(line.time);
+                format!(
+                    "{{\"@timestamp\":{},{}",
+                    self.parser.format_timestamp_value(time, None),
+                    line.json_prefix
+                )
+            }
         };
         let record = OpenRecord {
             first_number: number,

@@ -24,6 +24,14 @@ fn create_reader(receiver: mpsc::Receiver<InputLine>, flags: &[&str], is_pipe: b
 
 /// The records and notes of a file that was last changed on 2026-01-10.
 async fn read_file(text: &str, flags: &[&str]) -> (Vec<Record>, Vec<String>) {
+    read_file_with_format(text, flags, None).await
+}
+
+async fn read_file_with_format(
+    text: &str,
+    flags: &[&str],
+    declared_format: Option<&str>,
+) -> (Vec<Record>, Vec<String>) {
     let (sender, receiver) = mpsc::channel(20_000);
     let text = text.to_owned();
     tokio::task::spawn_blocking(move || read_lines(text.as_bytes(), InputFormat::Auto, None, &sender))
@@ -31,6 +39,9 @@ async fn read_file(text: &str, flags: &[&str]) -> (Vec<Record>, Vec<String>) {
         .unwrap()
         .unwrap();
     let (mut reader, mut records) = (create_reader(receiver, flags, false), Vec::new());
+    reader.parser.declared_format =
+        declared_format.map(|format| dunlin_date::DateFormat::parse(format).unwrap());
+    reader.wait_for_first_line().await;
     while let Some(record) = reader.read_record().await {
         records.push(record);
     }
@@ -244,6 +255,45 @@ async fn rewrites_timestamp_member_only_for_a_zone_or_a_tie() {
         let unchanged = [1, 2].map(|number| (number, Ok(format_line(value))));
         assert_eq!(read_file(&text, &["--no-parse-time"]).await.0, unchanged);
     }
+}
+
+#[tokio::test]
+async fn declared_format_reads_the_time_of_each_line() {
+    const DAY_FIRST: &str = "yyyy-dd-MM'T'HH:mm:ss[.SSSSSSSSS][XXX]";
+    let (zone_flag, field_flag) = ("--time-zone=+02:00", "--time-field=@timestamp");
+    for (pattern, value, flags) in [
+        (DAY_FIRST, "2026-05-01T12:00:00", &[][..]),
+        (DAY_FIRST, "2026-05-01T14:00:00", &[zone_flag]),
+        (DAY_FIRST, "2026-05-01T13:00:00+01:00", &[zone_flag]),
+        (DAY_FIRST, "2026-05-01T14:00:00", &[zone_flag, field_flag]),
+        (DAY_FIRST, "2026/01/05 14:00:00", &[zone_flag]),
+        (DAY_FIRST, "2026-01-05T12:00:00", &["--time-format=%Y-%m-%dT%H:%M:%S"]),
+        ("yyyy-dd-MM'T'HH:mm:ss'Z'", "2026-05-01T12:00:00Z", &[zone_flag]),
+        ("yyyy[-]dd[-]MM'T'HH[:]mm[:]ss[.SSSSSSSSS][X]", "20260501T140000", &[zone_flag]),
+        ("yyyy-MM-dd'T'hh:mm:ssX", "2026-01-05 14:00:00", &[zone_flag]),
+        ("yyyyMMddHHmmss", "20260105140000", &[zone_flag]),
+        ("dd.MM.yyyy HH:mm", "05.01.2026 12:00", &[field_flag]),
+        ("MMM dd HH:mm:ss", "Jan 05 12:00:00", &[field_flag]),
+        ("epoch_millis", "1767614400", &[field_flag]),
+        ("epoch_second", "1767614400", &[zone_flag]),
+    ] {
+        let text = format!("{0}\n{0}\nan undated line", json!({"@timestamp": value}));
+        let format = dunlin_date::DateFormat::parse(pattern).unwrap();
+        let (records, _) = read_file_with_format(&text, flags, Some(pattern)).await;
+        assert_eq!(records.len(), 3);
+        for (_, document) in records {
+            let document = document.unwrap();
+            let time = dunlin_segment::validate_document_with_format(document.as_bytes(), Some(&format));
+            assert_eq!(
+                time.unwrap().unwrap() / 1_000,
+                1_767_614_400_000_000,
+                "{pattern} {flags:?} {document}"
+            );
+        }
+    }
+    let pattern = "yyyy[-]dd[-]MM'T'HH[:]mm[:]ssX||dd/MMM/yyyy:mm:HH:ss Z";
+    let (_, notes) = read_file_with_format("2026-01-05 12:00:00 started", &[], Some(pattern)).await;
+    assert!(notes[0].starts_with("1 lines got a wrong time"), "{notes:?}");
 }
 
 #[tokio::test]
