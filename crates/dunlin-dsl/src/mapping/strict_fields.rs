@@ -250,15 +250,20 @@ impl StrictFields {
     pub fn check_document(&self, source: &[u8]) -> Result<()> {
         // `flat_prefix` is the path, with a period, of the last object that one of `flat_rule_indexes` selected.
         let (mut result, mut flat_prefix) = (Ok(()), None::<String>);
-        visit_values(source, |path, value| {
+        visit_values(source, |path, value, is_implied| {
             // A dotted key implies an object for each period, so the limit keeps the cost linear in the key's length.
             let is_checked = value.is_some() || (1..=MAX_PATH_BYTES).contains(&path.len());
             if is_checked && value.is_none() {
                 if flat_prefix.as_ref().is_some_and(|prefix| path.starts_with(prefix)) {
-                    return;
-                }
-                if self.flat_rule_indexes.iter().any(|&index| self.mapping.rules[index].selects_path(path))
-                    && !self.is_in_declared_value(path)
+                    // A declared object is flat if a document preceded its declaration, which is not recorded. So only
+                    // an explicit object in a declared field is checked.
+                    if is_implied || !self.mapping.fields.contains_key(path) {
+                        return;
+                    }
+                } else if self
+                    .flat_rule_indexes
+                    .iter()
+                    .any(|&index| self.mapping.rules[index].selects_path(path))
                 {
                     flat_prefix = Some(format!("{path}."));
                 }

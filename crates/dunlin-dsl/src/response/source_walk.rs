@@ -18,22 +18,26 @@ pub(crate) struct Scalar<'a> {
 
 /// Calls `visit` with the dotted path of every value that is not `null`, in document order.
 pub(crate) fn visit_scalars(source: &[u8], mut visit: impl FnMut(&str, Scalar)) -> Result<()> {
-    visit_values(source, |path, value| value.into_iter().for_each(|value| visit(path, value)))
+    visit_values(source, |path, value, _| value.into_iter().for_each(|value| visit(path, value)))
 }
 
-/// As [`visit_scalars`], and also passes `None` for each object, including those that a dotted key implies.
-pub(crate) fn visit_values(source: &[u8], mut visit: impl FnMut(&str, Option<Scalar>)) -> Result<()> {
+/// As [`visit_scalars`], and also passes `None` for each object. The flag is set for one that a dotted key implies.
+pub(crate) fn visit_values(source: &[u8], mut visit: impl FnMut(&str, Option<Scalar>, bool)) -> Result<()> {
     visit_value(&mut DocumentCursor::new(source)?, &mut String::with_capacity(64), &mut visit);
     check_job_cancellation()
 }
 
 /// `path` has a leading period. The recursion is bounded by the depth limit of stored documents.
-fn visit_value(cursor: &mut DocumentCursor, path: &mut String, visit: &mut impl FnMut(&str, Option<Scalar>)) {
+fn visit_value(
+    cursor: &mut DocumentCursor,
+    path: &mut String,
+    visit: &mut impl FnMut(&str, Option<Scalar>, bool),
+) {
     match cursor.peek_byte() {
         bracket @ (b'{' | b'[') => {
             let parent_length = path.len();
             if bracket == b'{' {
-                visit(path.get(1..).unwrap_or_default(), None);
+                visit(path.get(1..).unwrap_or_default(), None, false);
             }
             cursor.enter_container();
             while cursor.has_next_entry() {
@@ -41,7 +45,7 @@ fn visit_value(cursor: &mut DocumentCursor, path: &mut String, visit: &mut impl 
                     path.push('.');
                     path.push_str(&cursor.read_string());
                     for end in (parent_length + 1..path.len()).filter(|&end| path.as_bytes()[end] == b'.') {
-                        visit(&path[1..end], None);
+                        visit(&path[1..end], None, true);
                     }
                 }
                 visit_value(cursor, path, visit);
@@ -52,7 +56,7 @@ fn visit_value(cursor: &mut DocumentCursor, path: &mut String, visit: &mut impl 
         first => {
             let is_string = first == b'"';
             let text = if is_string { cursor.read_string() } else { cursor.read_raw_value().into() };
-            visit(path.get(1..).unwrap_or_default(), Some(Scalar { text: &text, is_string }));
+            visit(path.get(1..).unwrap_or_default(), Some(Scalar { text: &text, is_string }), false);
         }
     }
 }
