@@ -36,7 +36,7 @@ pub use partial::{MAX_AGGREGATION_BYTES, PartialResult};
 pub use plan::SearchPlan;
 pub use plan::field::{ValueCheck, is_tokenized_field};
 pub use plan::negation::NegatedClause;
-pub use plan::pattern::selects_scalar_texts;
+pub use plan::pattern::{EXISTS_FIELD, selects_scalar_texts};
 pub use request::*;
 pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};
 pub use result::*;

@@ -27,7 +27,7 @@ const MAX_FIELD_NAME_BYTES: usize = 4_096;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum QueryOrigin {
     Request,
-    /// Refuses a `*` in the name of a single field, which a stored filter would expand.
+    /// Refuses a `*` in the name of a single field, or an unescaped one after `_exists_:`, which a stored filter would expand.
     NewAliasFilter,
     /// Keeps its meaning of release 0.3.0: a `*` in any field name is a wildcard, and `gte` overrides `include_lower`.
     StoredAliasFilter,

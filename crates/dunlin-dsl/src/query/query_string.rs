@@ -5,8 +5,9 @@
 
 use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_query::{
-    CaseMode, Clause, FieldPattern, FieldQuery, FragmentScope, Fuzziness, Literal, MatchOptions,
-    MinimumShouldMatch, Occurrence, Operator, Predicate, Query, QuerySyntax, RangeBound, selects_one_field,
+    CaseMode, Clause, EXISTS_FIELD, FieldPattern, FieldQuery, FragmentScope, Fuzziness, Literal,
+    MatchOptions, MinimumShouldMatch, Occurrence, Operator, Predicate, Query, QuerySyntax, RangeBound,
+    selects_one_field,
 };
 
 use super::full_text::MatchType;
@@ -17,7 +18,7 @@ use super::options::{
     take_leniency, take_operator, take_tie_breaker,
 };
 use super::pasted_text::has_query_syntax;
-use super::{QueryParser, check_depth};
+use super::{QueryOrigin, QueryParser, check_depth};
 use crate::json::{Node, ObjectReader};
 use crate::literal::DateOptions;
 
@@ -286,7 +287,22 @@ impl<'a> SyntaxParser<'a> {
 
     fn build_leaf(&self, field: Option<&str>, token: Token, proximity: Option<&str>) -> Result<Query> {
         let predicate = match token {
-            Token::Term(name) | Token::Phrase(name) if field == Some("_exists_") => {
+            // As in Elasticsearch, an unescaped wildcard makes `_exists_` an ordinary field name.
+            Token::Term(text)
+                if field == Some(EXISTS_FIELD)
+                    && text.contains('*')
+                    && find_wildcard(text).is_some()
+                    && self.parser.origin != QueryOrigin::StoredAliasFilter =>
+            {
+                if self.parser.origin == QueryOrigin::NewAliasFilter {
+                    return Err(format_error!(
+                        Unsupported,
+                        "an unescaped wildcard after [_exists_:] is not supported in an alias filter; to select fields by a pattern, write [\\*]"
+                    ));
+                }
+                Predicate::Wildcard { pattern: text.to_owned(), case_mode: CaseMode::Normalized }
+            }
+            Token::Term(name) | Token::Phrase(name) if field == Some(EXISTS_FIELD) => {
                 return self.build_field_query(Some(&remove_escapes(name)), Predicate::Exists);
             }
             Token::Term("*")

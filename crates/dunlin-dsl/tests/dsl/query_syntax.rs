@@ -133,3 +133,12 @@ fn refuses_deep_and_long_query_strings() {
         assert_eq!(error.kind, ErrorKind::LimitExceeded, "{error}");
     }
 }
+
+#[test]
+fn stored_alias_filter_keeps_exists_pattern() {
+    let parse_filter = |text: &str| {
+        let filter = serde_json::json!({"query_string": {"query": text}});
+        dunlin_dsl::parse_query(filter.to_string().as_bytes(), 0).unwrap()
+    };
+    assert_eq!(parse_filter("NOT _exists_:v*"), parse_filter(r"NOT _exists_:v\*"));
+}

@@ -419,6 +419,13 @@ impl SearchRequest {
         predicate: &Predicate,
         resolver: &mut FieldResolver,
     ) -> Result<Option<Error>> {
+        if matches!((fields, predicate), ([field], Predicate::Wildcard { .. }) if field.pattern == EXISTS_FIELD)
+        {
+            return Err(format_error!(
+                InvalidArgument,
+                "an unescaped wildcard after [_exists_:] selects no field, so its negation would delete every document; to select fields by a pattern, write [\\*]"
+            ));
+        }
         let (mut first_error, mut strings_error) = (None, None);
         for field in list_checked_fields(fields, predicate, &self.stringless_fields, resolver) {
             let (slot, error) = match self.check_field(&field, predicate, resolver) {

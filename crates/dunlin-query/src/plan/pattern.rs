@@ -14,6 +14,9 @@ use super::node::{Node, PatternFields, SelectedFields};
 use crate::conversion::Conversion;
 use crate::*;
 
+/// In a query string, the field whose term names another field.
+pub const EXISTS_FIELD: &str = "_exists_";
+
 /// A pattern is compiled for each pair of a template for dates and another template.
 const MAX_DATE_TEMPLATE_COUNT: usize = 64;
 
