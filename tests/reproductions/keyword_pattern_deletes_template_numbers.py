@@ -4,8 +4,6 @@ Trigger: a query on `labels.*.keyword` compares the numbers of `labels.retries` 
 The control declares that field as its template would.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

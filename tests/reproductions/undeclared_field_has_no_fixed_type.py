@@ -1,8 +1,7 @@
 """An undeclared field is searched as the type that its first value gives it.
 
-Triggers: a plain number or boolean in an array of strings, a word as the `term` of dates in a template's format, and a
-quoted number among floats that a later template with a multi-field also selects. The control avoids each.
-The expected values are those of OpenSearch 3.5.
+Triggers: a plain number or boolean in an array of strings, and a word as the `term` of dates in a template's format.
+The control avoids each. The expected values are those of OpenSearch 3.5.
 """
 
 # Expected failure: always
@@ -14,15 +13,6 @@ from queries_support import SearchClient, run_checks
 
 DATE_FIELD = {"type": "date", "format": "dd.MM.yyyy||strict_date_optional_time"}
 DATE_TEMPLATES = [{"dates": {"match_mapping_type": "date", "mapping": DATE_FIELD}}]
-LABEL_TEMPLATES = [
-    {"floats": {"match_mapping_type": "double", "mapping": {"type": "float"}}},
-    {
-        "labels": {
-            "path_match": "labels.*",
-            "mapping": {"type": "keyword", "fields": {"text": {"type": "text"}}},
-        }
-    },
-]
 
 
 def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
@@ -37,13 +27,6 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     client.create_index("days", [{"day": "2026-01-01"}, {"day": "02.01.2026"}], mappings=mappings)
     body = {"query": {"term": {"day": "undefined"}}}
     yield "the status of a word on dates", 400, client.send_request("POST", "/days/_search", body).status
-
-    documents = [{"labels": {"ratio": ratio}} for ratio in (0.5, 10.5, 7.5 if is_control else "7.5")]
-    client.create_index("ratios", documents, mappings={"dynamic_templates": LABEL_TEMPLATES})
-    body = {"query": {"query_string": {"query": r"labels.r\*:<5"}}}
-    yield "ids below 5", [0], sorted(client.list_ids("ratios", body))
-    client.send_request("POST", "/ratios/_delete_by_query?refresh=true", body)
-    yield "10.5 is kept by a deletion below 5", True, 1 in client.list_ids("ratios", {})
 
 
 run_checks(list_checks)

@@ -124,7 +124,7 @@ impl<'a> MixedReading<'a> {
 
 impl Compiler<'_> {
     /// Makes segments report the kinds of values at `path`.
-    fn inspect_path(&mut self, path: &str) -> &mut InspectedPath {
+    pub(super) fn inspect_path(&mut self, path: &str) -> &mut InspectedPath {
         self.inspected_paths.entry(path.to_owned()).or_default()
     }
 
@@ -164,6 +164,11 @@ impl Compiler<'_> {
         for path in candidate_paths {
             if let Some(usage) = inspected_paths.get(path) {
                 *self.inspect_path(path) = *usage;
+            }
+            if self.subfield_patterns.iter().any(|pattern| matches_wildcard(pattern, path))
+                && self.may_be_mixed(path)
+            {
+                self.inspect_path(path).affects_scalars = true;
             }
             for (pattern, usage) in &patterns {
                 match self.find_selected_options(pattern, path) {
@@ -263,6 +268,7 @@ impl Compiler<'_> {
                 [self.scalar_paths, self.keyword_paths].map(|paths| paths.binary_search(path).is_ok());
             // A pattern of digits matches only the field's strings, as it does if the field is not mixed.
             if selects_all
+                && !key.0
                 && memberships[0]
                 && matches!(
                     MixedReading::from_predicate(predicate, &create_class(key.0, key.1))?,

@@ -12,9 +12,10 @@ pub(crate) mod pattern;
 mod predicate;
 mod query;
 mod ranking;
+mod subfield_ranges;
 pub(crate) mod tokenless;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 
 use aggregation::{AggregationPlan, HitPlan};
@@ -25,6 +26,7 @@ use dunlin_segment::FilterProbe;
 use field::FieldResolver;
 use node::{BoolNode, BoundField, Node};
 use query::extract_time_range;
+use subfield_ranges::SubfieldReading;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::template_choice::find_epoch_template_format;
@@ -91,6 +93,12 @@ pub(crate) struct Compiler<'a> {
     stringless_fields: &'a [StringlessField],
     aliased_indexes: &'a [(Vec<String>, Vec<String>)],
     inspected_paths: BTreeMap<String, InspectedPath>,
+    subfield_reading: SubfieldReading,
+    /// Whether a compiled node depends on `subfield_reading`.
+    has_subfield_ranges: bool,
+    /// Patterns for the paths at which such a node depends on whether the field is mixed, and has a word.
+    subfield_patterns: BTreeSet<String>,
+    refuses_mixed_subfields: bool,
     /// Set while the tokens of one text are compiled as separate predicates.
     split_text_tokens: Option<predicate::DateTokens>,
     leaf_count: usize,
@@ -178,6 +186,10 @@ impl SearchPlan {
             stringless_fields: &request.stringless_fields,
             aliased_indexes: request.aliased_indexes.as_deref().unwrap_or_default(),
             inspected_paths: BTreeMap::new(),
+            subfield_reading: SubfieldReading::TemplatePaths,
+            has_subfield_ranges: false,
+            subfield_patterns: BTreeSet::new(),
+            refuses_mixed_subfields: request.is_deletion,
             split_text_tokens: None,
             leaf_count: 0,
             automaton_bytes: 0,
@@ -209,6 +221,16 @@ impl SearchPlan {
             compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, InspectedPath::default())));
             inspected_mapping.clone_from(mapping);
             inspected_mapping.hash(&mut compiler.resolver.hasher);
+        }
+        compiler.refuses_mixed_subfields = false;
+        if request.is_deletion && compiler.has_subfield_ranges {
+            let mut filter = vec![root];
+            for reading in [SubfieldReading::AllPaths, SubfieldReading::NoPaths] {
+                (compiler.subfield_reading, compiler.leaf_count) = (reading, 0);
+                filter.push(compiler.compile_query(&request.query)?);
+            }
+            compiler.subfield_reading = SubfieldReading::TemplatePaths;
+            root = BoolNode { filter, ..BoolNode::default() }.simplify();
         }
         if request.is_deletion && compiler.resolver.has_32_bit_floats {
             // An absent overflow widens a negated clause. A deleted row must also match with its value clamped.

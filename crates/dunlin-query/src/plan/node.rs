@@ -8,6 +8,7 @@ use dunlin_core::{HashMap, HashSet, Mapping, TimeRange, ValueOptions, matches_wi
 use dunlin_segment::FilterProbe;
 
 use super::field::{KEYWORD_SUFFIX, Source};
+use super::subfield_ranges::SubfieldRanges;
 use crate::Value;
 use crate::conversion::Conversion;
 use crate::matcher::{EMPTY_PREFIX, TermMatcher};
@@ -97,7 +98,9 @@ pub(crate) struct PatternFields {
     pub option_nodes: HashMap<(bool, ValueOptions), Arc<Node>>,
     /// By mixed path, the node that replaces any of those.
     pub mixed_nodes: HashMap<String, Arc<Node>>,
-    /// The distinct nodes of `declared`, `template_nodes`, `option_nodes` and `mixed_nodes`.
+    /// For a range, the nodes that replace those of subfields.
+    pub subfield_ranges: Option<SubfieldRanges>,
+    /// The distinct nodes of `declared`, `template_nodes`, `option_nodes`, `mixed_nodes` and `subfield_ranges`.
     pub declared_nodes: Vec<Arc<Node>>,
     /// The declared names that match the pattern, with or without `.keyword`.
     pub declared_names: HashSet<String>,
@@ -164,6 +167,7 @@ impl PatternFields {
                         scalar_keyword.filter(|_| has_default_keyword)
                     }
                     .unwrap_or(node);
+                    let node = if suffix.is_empty() { node } else { self.select_subfield_node(path, node) };
                     output.push((BoundField { name: (path, suffix), source }, node));
                 }
             }
@@ -181,7 +185,7 @@ impl PatternFields {
             if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
                 output.push((
                     BoundField { name: (path, KEYWORD_SUFFIX), source },
-                    scalar_keyword.map_or(&self.keyword, Arc::as_ref),
+                    self.select_subfield_node(path, scalar_keyword.map_or(&self.keyword, Arc::as_ref)),
                 ));
             }
         }

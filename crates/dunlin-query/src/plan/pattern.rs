@@ -145,9 +145,18 @@ impl Compiler<'_> {
         let mut nodes = ClassNodes::new();
         let mut declared: HashMap<String, Vec<_>> = HashMap::default();
         let mut declared_names = HashSet::default();
+        let has_multi_fields = mapping.rules.iter().any(|rule| {
+            rule.get_template().is_some_and(|template| !template.multi_fields.is_empty())
+                && may_overlap(pattern, rule)
+        });
         for (name, field) in &mapping.fields {
             let is_selected = matches_wildcard(pattern, name) || names.contains(name.as_str());
             if !is_selected && !matches_wildcard(pattern, &[name, KEYWORD_SUFFIX].concat()) {
+                // A declared field has no multi-field of a dynamic template.
+                if has_multi_fields && have_equal_literals(pattern.bytes(), name.bytes()) {
+                    name.hash(&mut self.resolver.hasher);
+                    declared_names.insert(name.clone());
+                }
                 continue;
             }
             declared_names.insert(name.clone());
@@ -220,7 +229,7 @@ impl Compiler<'_> {
                     .push(entry.insert(Arc::new(self.compile_counted(predicate, &class, true)?)).clone());
             }
         }
-        Ok(SelectedFields::Pattern(Box::new(PatternFields {
+        let mut fields = PatternFields {
             matching_paths: None,
             pattern: pattern.to_owned(),
             undeclared: self.compile_counted(
@@ -238,9 +247,12 @@ impl Compiler<'_> {
             template_nodes,
             option_nodes,
             mixed_nodes: HashMap::default(),
-            declared_nodes: nodes.into_iter().map(|entry| entry.1).chain(date_nodes).collect(),
+            subfield_ranges: None,
+            declared_nodes: nodes.iter().map(|entry| entry.1.clone()).chain(date_nodes).collect(),
             declared_names,
-        })))
+        };
+        self.adapt_subfield_ranges(&mut fields, &nodes, predicate)?;
+        Ok(SelectedFields::Pattern(Box::new(fields)))
     }
 }
 

@@ -103,6 +103,18 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
     }
 }
 
+/// As [`compile_predicate`], but without the text of numbers and booleans. `None` unless `class` is text or a keyword.
+pub(super) fn compile_string_range(range: &Predicate, class: &FieldClass) -> Result<Option<Node>> {
+    match *class {
+        FieldClass::Text { is_indexed: true } => compile_text(range).map(Some),
+        FieldClass::Typed(Conversion::Keyword { ignore_above }) => {
+            let options = ValueOptions { ignore_above, ..ValueOptions::default() };
+            compile_keyword(range, &Conversion::Strings.apply_options(options), None).map(Some)
+        }
+        _ => Ok(None),
+    }
+}
+
 /// For an undeclared field in which every value but a date is text or a keyword.
 fn compile_text_and_dates(
     predicate: &Predicate,
