@@ -225,7 +225,7 @@ impl SearchPlan {
         compiler.refuses_mixed_subfields = false;
         if request.is_deletion && compiler.has_subfield_ranges {
             let mut filter = vec![root];
-            for reading in [SubfieldReading::AllPaths, SubfieldReading::NoPaths] {
+            for reading in [SubfieldReading::AllPaths, SubfieldReading::Disabled] {
                 (compiler.subfield_reading, compiler.leaf_count) = (reading, 0);
                 filter.push(compiler.compile_query(&request.query)?);
             }

@@ -21,7 +21,7 @@ use crate::Predicate;
 pub(super) enum SubfieldReading {
     TemplatePaths,
     AllPaths,
-    NoPaths,
+    Disabled,
 }
 
 #[derive(Debug)]
@@ -85,7 +85,7 @@ impl Compiler<'_> {
         let may_read_scalars =
             has_multi_fields || fields.scalar_keyword.is_some() || !fields.pattern.ends_with('*');
         let reading = self.subfield_reading;
-        if !may_read_scalars || fields.pattern.is_empty() || reading == SubfieldReading::NoPaths {
+        if !may_read_scalars || fields.pattern.is_empty() || reading == SubfieldReading::Disabled {
             return Ok(());
         }
         let compile_node = |class| Result::<_>::Ok(compile_string_range(predicate, class)?.map(Arc::new));
