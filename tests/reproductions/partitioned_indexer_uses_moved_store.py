@@ -25,7 +25,8 @@ INDEX_NAMES = [f"logs-{number}" for number in range(12)]
 ARGUMENTS = ["--shards-per-indexer=4"]
 
 
-def check_behaviour(is_control: bool) -> tuple[Any, Any]:
+def check_behaviour(is_control: bool, outage_seconds: int = 0) -> tuple[Any, Any]:
+    """The partition from the shared store starts `outage_seconds` before that from the store with `meta/`."""
     network = KnownCluster(has_network_faults=True, indexer_count=0, searcher_count=0, coordinator_count=0)
     cluster = ManualCluster()
     cluster.store.port += 1
@@ -44,6 +45,9 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         assert original.get_object("meta/coordinator")
         acknowledged = write_documents(old_indexer.port, [(name, "initial") for name in INDEX_NAMES])
         time.sleep(7)
+        if outage_seconds:
+            network.cut_links([(old_indexer, shared_store)])
+            time.sleep(outage_seconds)
         # `cut_links` adds 1 to the port of any target but `network.store`.
         record_target = type(record_store)("store", record_store.port - 1, "", [])
         network.cut_links([(old_indexer, shared_store), (old_indexer, record_target)])

@@ -78,14 +78,21 @@ impl Endpoint {
     }
 }
 
+/// An interruption of the record's store. A check that started no earlier ends it.
+struct RecordInterruption {
+    time: MonotonicTime,
+    /// Whether a later write of the leader record ends it too. A move stops the leader, or takes it to the copy.
+    is_renewal_sufficient: bool,
+}
+
 pub struct StoreGenerations {
     environment: Environment,
     /// By index in `--store`. Empty with one store.
     endpoints: Vec<Endpoint>,
     record_index: usize,
     response_time: Mutex<MonotonicTime>,
-    /// When the record's store was last interrupted, until a check that started no earlier has passed.
-    record_interruption_time: Mutex<Option<MonotonicTime>>,
+    record_interruption: Mutex<Option<RecordInterruption>>,
+    record_interrupted: Notify,
 }
 
 impl StoreGenerations {
@@ -95,7 +102,8 @@ impl StoreGenerations {
             endpoints: backend.list_endpoints().into_iter().map(Endpoint::new).collect(),
             record_index: backend.locate_endpoints(KeySelection::Key(COORDINATOR_KEY))[0],
             response_time: Mutex::default(),
-            record_interruption_time: Mutex::default(),
+            record_interruption: Mutex::default(),
+            record_interrupted: Notify::new(),
         }
     }
 
@@ -111,7 +119,7 @@ impl StoreGenerations {
 
     /// The access to the store at `index`, and the error that keeps it from being raised, if any.
     pub fn get_access(&self, index: usize) -> (StoreAccess, Option<Error>) {
-        if index == self.record_index && self.record_interruption_time.lock().is_some()
+        if index == self.record_index && self.record_interruption.lock().is_some()
             || self.endpoints.iter().any(|endpoint| endpoint.state.lock().is_check_required)
         {
             return (StoreAccess::None, None);
@@ -123,15 +131,23 @@ impl StoreGenerations {
     /// Revokes the access to the store at `index`, which may have been moved. [`Self::run_advances`] restores
     /// `Read` after a check and `Write` after an advance. The record's store needs only a check of any other.
     ///
-    /// A node that was already running on the record's store alone has no check to resume, so only a pause stops it.
+    /// A node that was already running on the record's store alone has no check to resume. Unless it was paused, it
+    /// also resumes once a leader has renewed the record in that store.
     pub fn record_interruption(&self, index: usize, is_pause: bool) {
         let Some(endpoint) = self.endpoints.get(index) else { return };
         let is_check_possible =
             || self.list_indexes().iter().any(|&other| !self.endpoints[other].state.lock().is_unreachable);
-        if index == self.record_index && (is_pause || is_check_possible()) {
+        if index == self.record_index {
+            let is_renewal_sufficient = !is_pause && !is_check_possible();
             for other in self.endpoints.iter().filter(|other| other.state.lock().interruption_count.is_some())
             {
-                *self.record_interruption_time.lock() = Some(self.environment.get_monotonic_time());
+                let mut interruption = self.record_interruption.lock();
+                *interruption = Some(RecordInterruption {
+                    time: self.environment.get_monotonic_time(),
+                    is_renewal_sufficient: is_renewal_sufficient
+                        && interruption.as_ref().is_none_or(|previous| previous.is_renewal_sufficient),
+                });
+                self.record_interrupted.notify_one();
                 other.interrupted.notify_one();
             }
         }
@@ -159,6 +175,39 @@ impl StoreGenerations {
 
     /// Advances the generation regularly and after each interruption, until the store is found to be an outdated copy.
     pub async fn run_advances(&self, index: usize) -> Error {
+        tokio::select! {
+            biased;
+            error = self.repeat_advances(index) => error,
+            never = self.watch_renewals() => match never {},
+        }
+    }
+
+    /// Ends each interruption with `is_renewal_sufficient` once two later reads of the leader record differ.
+    async fn watch_renewals(&self) -> std::convert::Infallible {
+        let get_interruption_time = || {
+            let interruption = self.record_interruption.lock();
+            interruption.as_ref().filter(|pending| pending.is_renewal_sufficient).map(|pending| pending.time)
+        };
+        loop {
+            self.record_interrupted.notified().await;
+            let mut previous_read = None;
+            while let Some(time) = get_interruption_time() {
+                let read = self.endpoints[self.record_index].backend.get_object(COORDINATOR_KEY, None);
+                let read = async { read.await.map_err(|error| create_access_error(COORDINATOR_KEY, error)) };
+                if let Ok(record) = self.run_request(COORDINATOR_KEY, read).await
+                    && let Some((previous_time, etag)) = previous_read.replace((time, record.etag.clone()))
+                    && etag != record.etag
+                {
+                    self.record_interruption
+                        .lock()
+                        .take_if(|pending| pending.is_renewal_sufficient && pending.time == previous_time);
+                }
+                self.environment.sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn repeat_advances(&self, index: usize) -> Error {
         let (endpoint, mut known_number) = (&self.endpoints[index], 0);
         loop {
             let result = self.update_generation(index, known_number).await;
@@ -241,7 +290,7 @@ impl StoreGenerations {
                 || current.0.is_successor_of(confirmed.0)
                 || confirmed.0.is_successor_of(current.0)
             {
-                self.record_interruption_time.lock().take_if(|time| *time <= start_time);
+                self.record_interruption.lock().take_if(|pending| pending.time <= start_time);
                 return Ok([confirmed, current]);
             }
             // Another node may have advanced both between the two reads.
@@ -365,14 +414,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_pause_revokes_the_record_store_while_the_other_is_down() {
+    async fn renewal_restores_the_record_store_while_the_other_is_down_except_after_a_pause() {
         let stores = [(); 2].map(|()| MemoryBackend::new());
         let node = create_node(&Environment::create_seeded(1), stores.each_ref());
         node.advance_generation(1).await.unwrap();
         stores[1].set_outage(true);
         node.check_generation(1).await.unwrap_err();
-        for (is_pause, expected_access) in [(false, StoreAccess::Write), (true, StoreAccess::None)] {
+        let node = Arc::new(node);
+        let task_node = node.clone();
+        let _task = node.environment.spawn_guarded_task(async move { drop(task_node.run_advances(1).await) });
+        let write_record = |number: usize, condition| {
+            stores[0].put_object(COORDINATOR_KEY, vec![number.to_string().into()], condition)
+        };
+        let mut etag = write_record(0, PutCondition::IfAbsent).await.unwrap();
+        let cases = [(false, StoreAccess::Write), (true, StoreAccess::None), (false, StoreAccess::None)];
+        for (index, (is_pause, expected_access)) in cases.into_iter().enumerate() {
             node.record_interruption_of_all_stores(is_pause);
+            node.environment.sleep(Duration::from_secs(60)).await;
+            assert_eq!(node.get_access(0).0, StoreAccess::None);
+            etag = write_record(index + 1, PutCondition::IfMatch(etag)).await.unwrap();
+            node.environment.sleep(Duration::from_secs(1)).await;
             assert_eq!(node.get_access(0).0, expected_access);
         }
     }
