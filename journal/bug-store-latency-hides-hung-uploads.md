@@ -1,7 +1,9 @@
-# A store's latency hides an indexer's hung uploads (open)
+# A store's latency hides an indexer's hung uploads
 
 - **Found by** an independent model's test of 92662e5.
 - **Symptom.** Large PUTs of one indexer hung, and its others took 220 ms. Writes failed for 74 and 128 s, against 30 s in the manual and over 180 s in 0.3.0. Latencies of 50 to 300 ms passed.
-- **Cause**, from the code: a timeout counts only if a probe answers within `FAST_PROBE_TIMEOUT`, 200 ms.
-- **No fix was tried.** The probe would have to be compared with that store's usual latency.
-- **Test.** `store_latency_hides_hung_large_uploads.py`, in `tests/reproductions` and expected to fail.
+- **Cause.** A timeout counted only if a probe of 20 KiB answered within 200 ms, including the store's latency.
+- **Fix.** The probe's timeout adds the least latency of three uploads of one byte, up to 300 ms.
+- **Cost.** Three more PUTs for each upload that comes within 1.4 s of its timeout.
+- **Limit.** A higher latency may be the queue of a saturated link, for which no indexer is ejected. So from about 500 ms on, hung large uploads are still detected late.
+- **Tests.** `store_latency_hides_hung_large_uploads.py` and `distinguishes_hung_from_slow_uploads_despite_latency`.

@@ -5,8 +5,7 @@ Trigger: its other PUTs take 220 ms, within the brief's 50 to 300 ms but above `
 Control: they take 100 ms.
 """
 
-# Expected failure: depends on timing
-# Duration: 200 s
+# Duration: 40 s
 
 from hung_large_uploads_delay_ejection import check_recovery
 from script_support import run_reproduction

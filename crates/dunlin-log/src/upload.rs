@@ -30,9 +30,12 @@ const OVERDUE_TIMEOUT_RATE: f64 = 32_768.0 / 6.0;
 /// An upload of this length that runs for `PROBE_DELAY` is judged by `probe_stripe` before its first timeout.
 const MIN_PROBED_BYTES: u64 = 64 << 10;
 const PROBE_DELAY: Duration = Duration::from_secs(3);
-/// A probe's duration at `TIMEOUT_RATE`. If one is faster just before an upload's timeout, a low bandwidth does not
-/// explain that timeout, so it counts.
+/// A probe's duration at `TIMEOUT_RATE`. If one exceeds the store's latency by less just before an upload's timeout,
+/// a low bandwidth does not explain that timeout, so it counts.
 const FAST_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A higher latency may be the queueing delay of a saturated link, so it counts as this.
+const MAX_PROBE_LATENCY: Duration = Duration::from_millis(300);
+const LATENCY_SAMPLE_COUNT: u32 = 3;
 /// The duration of a smaller upload is attributed to latency, which concurrent attempts do not raise.
 const MIN_SLOW_TRANSFER_BYTES: u64 = 1_000_000;
 /// Socket buffers hold most of a smaller upload, so cancelling it would free little bandwidth.
@@ -107,8 +110,7 @@ pub(crate) async fn run_uploads(stream: &Stream) {
                     environment.sleep(PROBE_DELAY).await;
                     Box::pin(probe_stripe(stream, slot, now)).await;
                     is_probed = true;
-                    environment.sleep_until(now + (timeout - FAST_PROBE_TIMEOUT)).await;
-                    has_fast_probe = Box::pin(send_probe(stream, slot, FAST_PROBE_TIMEOUT)).await;
+                    has_fast_probe = Box::pin(probe_bandwidth(stream, slot, now, timeout)).await;
                     pending().await
                 };
                 let outcome = tokio::select! {
@@ -164,10 +166,27 @@ pub(crate) async fn run_uploads(stream: &Stream) {
     }
 }
 
+fn format_probe_key(stream: &Stream, slot: u64) -> String {
+    format!("log-{}/probe", layout::get_log_prefix_index(stream.id, layout::get_stripe(stream.id, slot)))
+}
+
 /// Whether the prefix of `slot` answers a small upload within `timeout`.
 async fn send_probe(stream: &Stream, slot: u64, timeout: Duration) -> bool {
-    let prefix_index = layout::get_log_prefix_index(stream.id, layout::get_stripe(stream.id, slot));
-    stream.store.probe_upload(format!("log-{prefix_index}/probe"), timeout).await
+    stream.store.probe_upload(format_probe_key(stream, slot), timeout).await
+}
+
+/// Whether a small upload to the prefix of `slot` reaches `TIMEOUT_RATE` just before `start_time + timeout`.
+async fn probe_bandwidth(stream: &Stream, slot: u64, start_time: MonotonicTime, timeout: Duration) -> bool {
+    let environment = &stream.environment;
+    let max_duration = MAX_PROBE_LATENCY * (LATENCY_SAMPLE_COUNT + 1) + FAST_PROBE_TIMEOUT;
+    environment.sleep_until(start_time + (timeout - max_duration)).await;
+    let mut latency = MAX_PROBE_LATENCY;
+    for _ in 0..LATENCY_SAMPLE_COUNT {
+        let sample_time = environment.get_monotonic_time();
+        stream.store.probe_upload_latency(format_probe_key(stream, slot), MAX_PROBE_LATENCY).await;
+        latency = latency.min(environment.get_monotonic_time() - sample_time);
+    }
+    send_probe(stream, slot, latency + FAST_PROBE_TIMEOUT).await
 }
 
 /// Tells whether the running upload of `slot` is slow or hung, by a small upload to its prefix.

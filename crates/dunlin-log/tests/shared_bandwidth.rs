@@ -18,6 +18,7 @@ struct SharedLinkBackend {
     packet_duration: Duration,
     /// A longer upload hangs, and uses no bandwidth.
     max_upload_bytes: usize,
+    upload_latency: Duration,
     /// It is fair, so uploads send their packets in turn.
     link: tokio::sync::Mutex<()>,
 }
@@ -37,6 +38,9 @@ impl StoreBackend for SharedLinkBackend {
             let _guard = self.link.lock().await;
             self.environment.sleep(self.packet_duration).await;
         }
+        if !self.upload_latency.is_zero() {
+            self.environment.sleep(self.upload_latency).await;
+        }
         self.memory.put_object(key, body, condition).await
     }
 
@@ -54,12 +58,21 @@ async fn start_writer(bytes_per_second: f64) -> (Environment, LogWriter) {
 }
 
 async fn start_limited_writer(bytes_per_second: f64, max_upload_bytes: usize) -> (Environment, LogWriter) {
+    start_delayed_writer(bytes_per_second, max_upload_bytes, Duration::ZERO).await
+}
+
+async fn start_delayed_writer(
+    bytes_per_second: f64,
+    max_upload_bytes: usize,
+    upload_latency: Duration,
+) -> (Environment, LogWriter) {
     let environment = Environment::create_seeded(1);
     let backend = SharedLinkBackend {
         environment: environment.clone(),
         memory: MemoryBackend::new(),
         packet_duration: Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second),
         max_upload_bytes,
+        upload_latency,
         link: Default::default(),
     };
     let store = Store::new(environment.clone(), Arc::new(backend));
@@ -102,6 +115,25 @@ async fn reports_hung_large_uploads_although_small_ones_succeed() {
         writer.append(ShardId(1), Epoch(1), vec![0; 500_000], LogPayload::default());
         environment.sleep(Duration::from_secs(25)).await;
         assert!(writer.has_failing_uploads(), "max_upload_bytes={max_upload_bytes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn distinguishes_hung_from_slow_uploads_despite_latency() {
+    for latency in [100, 220, 300, 450].map(Duration::from_millis) {
+        for (bytes_per_second, is_hung) in [(10e6, true), (170e3, false), (80e3, false), (32_768.0, false)] {
+            let (max_upload_bytes, record_bytes) =
+                if is_hung { (32 << 10, 500_000) } else { (usize::MAX, 4_000_000) };
+            let (environment, writer) =
+                start_delayed_writer(bytes_per_second, max_upload_bytes, latency).await;
+            writer.append(ShardId(1), Epoch(1), vec![0; record_bytes], LogPayload::default());
+            let mut has_failed = false;
+            for _ in 0..if is_hung { 25 } else { 400 } {
+                environment.sleep(Duration::from_secs(1)).await;
+                has_failed |= writer.has_failing_uploads();
+            }
+            assert_eq!(has_failed, is_hung, "{bytes_per_second} B/s, latency={latency:?}");
+        }
     }
 }
 

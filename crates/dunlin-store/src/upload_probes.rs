@@ -35,9 +35,18 @@ impl Store {
 
     /// Whether the store answers an upload to `key` within `timeout`. No object may have that key.
     pub async fn probe_upload(&self, key: String, timeout: Duration) -> bool {
+        self.send_probe_body(key, &PROBE_BODY, timeout).await
+    }
+
+    /// As [`Self::probe_upload`] with a body of one byte, whose duration does not depend on the bandwidth.
+    pub async fn probe_upload_latency(&self, key: String, timeout: Duration) -> bool {
+        self.send_probe_body(key, &PROBE_BODY[..1], timeout).await
+    }
+
+    async fn send_probe_body(&self, key: String, body: &'static [u8], timeout: Duration) -> bool {
         let (environment, backend) = (self.get_environment(), self.get_backend());
         let condition = PutCondition::IfMatch(ETag("\"0\"".to_owned()));
-        let upload = backend.put_object(&key, vec![Bytes::from_static(&PROBE_BODY)], condition);
+        let upload = backend.put_object(&key, vec![Bytes::from_static(body)], condition);
         match environment.run_with_timeout(timeout, upload).await {
             // A store may ignore the condition for a missing key.
             Some(Ok(_)) => {
