@@ -6,5 +6,5 @@
 - **Fix.** A replacement stream avoids the whole store of the failing prefix, unless that store has served a read that the prefix has not. Data objects then avoid it for 30 s.
 - **Failed attempt.** Changing only the stream. A shard moves after two fast commits, and each data prefix of that store delayed one by 15 s.
 - **Cost.** With two stores, failing uploads to one log prefix can put a stream wholly in the store of `meta/`, whose outage then stops its writes at once.
-- **Open.** An indexer without writes does not detect the fault, so [the idle owner of the catalog is not replaced](bug-idle-catalog-owner-stays-on-store-that-refuses-uploads.md). The test below kills the owner of another shard.
+- **Later fix.** [An indexer without writes](bug-idle-catalog-owner-stays-on-store-that-refuses-uploads.md) did not detect the fault.
 - **Test.** `tests/reproductions/stream_stays_on_store_that_refuses_uploads.py`

@@ -5,7 +5,6 @@ writes. guarantees.md excepts only a death within about 7 s after a log prefix b
 Control: the store has no fault.
 """
 
-# Expected failure: depends on timing
 # Duration: 130 s
 
 from functools import partial

@@ -1,14 +1,11 @@
 """An indexer that dies long after two of three stores began to refuse uploads is replaced.
 
 Trigger: one store without `meta/coordinator` answers every PUT with 500, and 70 s later the other does too. After another
-25 s the owner of a shard with writes is killed. Stream ids are random, so it can pass.
+25 s the owner of a shard with writes is killed. Stream ids are random, so not every run uses both stores.
 guarantees.md excepts only a death within about 7 s.
 Control: the stores have no fault.
-Cause (by reading): `start_replacement` (dunlin-log/src/writer.rs) avoids only the store of the lagging stripe, so the new
-stream can use the other failing store. It is replaced after 60 s at the earliest, which again avoids only one store.
 """
 
-# Expected failure: depends on timing
 # Duration: 130 s
 
 import math

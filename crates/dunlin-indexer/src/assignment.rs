@@ -26,7 +26,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(25);
 /// How long a draining node waits for its shards to be assigned to others before it releases them anyway.
 const REASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A stream is replaced once one stripe has lagged for this long, but at most once per interval.
+/// A stream is replaced once one stripe has lagged for this long, but at most once per interval. The first failure of
+/// each store is exempt from that interval.
 const SLOW_STRIPE_TIMEOUT: Duration = Duration::from_secs(3);
 const STREAM_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
 /// The least time between empty slots that only test whether uploads succeed.
@@ -226,7 +227,8 @@ impl Supervisor {
         self.lagging_stripe = self.log.find_lagging_stripe().map(continue_lag);
         // A running takeover would claim its shard with the old stream.
         if let Some((stripe, lag_time)) = self.lagging_stripe
-            && now >= self.next_replacement_time.max(lag_time + SLOW_STRIPE_TIMEOUT)
+            && now >= lag_time + SLOW_STRIPE_TIMEOUT
+            && (now >= self.next_replacement_time || self.log.is_first_store_failure(stripe))
             && self.previous_tasks.is_empty()
             && !node.is_draining()
             && self.tasks.keys().all(|&shard| node.get_served_shard(shard).is_ok())

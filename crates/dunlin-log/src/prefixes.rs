@@ -19,11 +19,12 @@ pub(crate) fn find_avoidable_store(store: &Store, prefix_index: u64) -> Option<u
     }
 }
 
+/// `failed_store_indexes` starts with the latest failure. As many of them as possible are avoided, in that order.
 pub(crate) fn generate_stream_id(
     environment: &Environment,
     store: &Store,
     slow_prefix_index: Option<u64>,
-    failing_store_index: Option<usize>,
+    failed_store_indexes: &[usize],
 ) -> StreamId {
     let random = environment.generate_random_u64();
     let is_fast = |index| Some(index) != slow_prefix_index;
@@ -31,10 +32,16 @@ pub(crate) fn generate_stream_id(
         find_avoidable_store(store, index)
             .is_none_or(|index| store.get_store_silence_duration(index) < MIN_OUTAGE_DURATION)
     };
-    let is_writable =
-        |index| find_avoidable_store(store, index).is_none_or(|index| Some(index) != failing_store_index);
-    layout::choose_stream_id(random, |index| is_fast(index) && is_available(index) && is_writable(index))
-        .or_else(|| layout::choose_stream_id(random, |index| is_fast(index) && is_available(index)))
+    let choose_id = |avoided_count: usize| {
+        let is_writable = |index| {
+            find_avoidable_store(store, index)
+                .is_none_or(|index| !failed_store_indexes[..avoided_count].contains(&index))
+        };
+        layout::choose_stream_id(random, |index| is_fast(index) && is_available(index) && is_writable(index))
+    };
+    (0..=failed_store_indexes.len())
+        .rev()
+        .find_map(choose_id)
         .or_else(|| layout::choose_stream_id(random, is_fast))
         .unwrap_or_else(|| layout::create_stream_id(random))
 }

@@ -102,6 +102,8 @@ pub(crate) struct WriterState {
     pub oldest_attempt_time: Option<MonotonicTime>,
     /// Whether an upload that has timed out is still running.
     pub has_overdue_upload: bool,
+    /// Whether one stripe alone has failed the last probe of `run_idle_probes`.
+    pub has_failed_idle_probe: bool,
     /// The highest slot whose upload was slow although its prefix answered a probe.
     pub slow_slot: u64,
     pub confirmed_bytes: RecentBytes,

@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use dunlin_core::MonotonicTime;
 use dunlin_store::{BackendError, PutCondition, layout};
-use futures::future::{abortable, pending};
+use futures::future::{abortable, join_all, pending};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::format::is_marker;
 use crate::pacing::{MAX_STALL_INTERVAL, PendingAttempt, compute_upload_interval};
+use crate::prefixes::find_avoidable_store;
 use crate::state::SlotUpload;
 use crate::upload_health::UploadOutcome;
 use crate::writer::Stream;
@@ -36,6 +37,7 @@ const FAST_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A higher latency may be the queueing delay of a saturated link, so it counts as this.
 const MAX_PROBE_LATENCY: Duration = Duration::from_millis(300);
 const LATENCY_SAMPLE_COUNT: u32 = 3;
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The duration of a smaller upload is attributed to latency, which concurrent attempts do not raise.
 const MIN_SLOW_TRANSFER_BYTES: u64 = 1_000_000;
 /// Socket buffers hold most of a smaller upload, so cancelling it would free little bandwidth.
@@ -163,6 +165,26 @@ pub(crate) async fn run_uploads(stream: &Stream) {
             () = stream.upload_signal.notified() => {}
             () = async { environment.sleep_until(start_time.unwrap_or(now)).await }, if start_time.is_some() => {}
         }
+    }
+}
+
+/// Lets a stream without uploads detect that one of several stores refuses them. A failure of both stripes is not
+/// reported: no successor could fence the stream, and its shards still serve reads.
+pub(crate) async fn run_idle_probes(stream: &Stream) {
+    let find_store =
+        |stripe| find_avoidable_store(&stream.store, layout::get_log_prefix_index(stream.id, stripe));
+    if layout::list_stripes(stream.id).find_map(find_store).is_none() {
+        return;
+    }
+    loop {
+        let confirmed_slot = stream.state.lock().confirmed.slot;
+        stream.environment.sleep(IDLE_PROBE_INTERVAL).await;
+        let is_idle = stream.state.lock().confirmed.slot == confirmed_slot;
+        let probes = layout::list_stripes(stream.id).filter(|_| is_idle).map(|stripe| {
+            stream.store.probe_upload_latency(format_probe_key(stream, stripe as u64), IDLE_PROBE_INTERVAL)
+        });
+        let results = join_all(probes).await;
+        stream.state.lock().has_failed_idle_probe = results.contains(&true) && results.contains(&false);
     }
 }
 

@@ -48,7 +48,7 @@ impl Default for LogConfig {
     }
 }
 
-/// What the handle and its three background tasks share.
+/// What the handle and its four background tasks share.
 pub(crate) struct Stream {
     pub id: StreamId,
     pub environment: Environment,
@@ -56,6 +56,8 @@ pub(crate) struct Stream {
     pub config: LogConfig,
     pub metrics: LogMetrics,
     pub state: Mutex<WriterState>,
+    /// The distinct stores for whose failure earlier streams were replaced, the latest first.
+    failed_store_indexes: Vec<usize>,
     /// The start of the latest probe that found no seal marker, in nanoseconds.
     confirmation_nanos: AtomicU64,
     /// Written only while `state` is locked.
@@ -137,8 +139,8 @@ pub struct LogWriter {
 impl LogWriter {
     /// Starts a new stream. It writes nothing until a record or barrier is appended.
     pub fn start(environment: &Environment, store: &Store, config: LogConfig, metrics: LogMetrics) -> Self {
-        let id = generate_stream_id(environment, store, None, None);
-        Self::start_stream(id, environment, store, config, metrics)
+        let id = generate_stream_id(environment, store, None, &[]);
+        Self::start_stream(id, Vec::new(), environment, store, config, metrics)
     }
 
     /// The stripe whose probes lag behind the other's, or else the one whose uploads alone fail, if any.
@@ -167,28 +169,45 @@ impl LogWriter {
 
     /// Whether the last upload to some stripe has failed. Further uploads would show whether that lasts.
     pub fn has_recent_upload_failure(&self) -> bool {
-        self.stream.state.lock().upload_health.has_recent_failure()
+        let state = self.stream.state.lock();
+        state.upload_health.has_recent_failure() || state.has_failed_idle_probe
     }
 
-    /// Starts a new stream that does not use the prefix of this one's `slow_stripe`. It avoids that prefix's whole store,
-    /// unless the store has served a read that the prefix has not. Reads are no evidence about failing uploads.
+    /// The store of `slow_stripe`, unless it has served a read that the stripe has not. Reads are no evidence about
+    /// failing uploads.
+    fn find_failing_store(&self, slow_stripe: usize) -> Option<usize> {
+        let Stream { id, store, state, .. } = &*self.stream;
+        find_avoidable_store(store, layout::get_log_prefix_index(*id, slow_stripe)).filter(|_| {
+            let state = state.lock();
+            state.store_probe_times[slow_stripe] <= state.probe_times[slow_stripe]
+        })
+    }
+
+    /// Whether `slow_stripe` is in a failing store for which no earlier stream was replaced.
+    pub fn is_first_store_failure(&self, slow_stripe: usize) -> bool {
+        self.find_failing_store(slow_stripe)
+            .is_some_and(|index| !self.stream.failed_store_indexes.contains(&index))
+    }
+
+    /// Starts a new stream that does not use the prefix of this one's `slow_stripe`. It avoids that prefix's whole store
+    /// if that is failing, and the stores that earlier streams have left.
     pub fn start_replacement(&self, slow_stripe: usize) -> Self {
         let Stream { id, environment, store, config, metrics, .. } = &*self.stream;
         let slow_prefix_index = layout::get_log_prefix_index(*id, slow_stripe);
-        let failing_store_index = find_avoidable_store(store, slow_prefix_index).filter(|_| {
-            let state = self.stream.state.lock();
-            state.store_probe_times[slow_stripe] <= state.probe_times[slow_stripe]
-        });
-        if let Some(index) = failing_store_index {
+        let mut failed_store_indexes = self.stream.failed_store_indexes.clone();
+        if let Some(index) = self.find_failing_store(slow_stripe) {
+            failed_store_indexes.retain(|&other| other != index);
+            failed_store_indexes.insert(0, index);
             // A shard moves to the new stream only after two fast commits.
             store.avoid_store(index);
         }
-        let id = generate_stream_id(environment, store, Some(slow_prefix_index), failing_store_index);
-        Self::start_stream(id, environment, store, config.clone(), metrics.clone())
+        let id = generate_stream_id(environment, store, Some(slow_prefix_index), &failed_store_indexes);
+        Self::start_stream(id, failed_store_indexes, environment, store, config.clone(), metrics.clone())
     }
 
     fn start_stream(
         id: StreamId,
+        failed_store_indexes: Vec<usize>,
         environment: &Environment,
         store: &Store,
         config: LogConfig,
@@ -201,6 +220,7 @@ impl LogWriter {
             config,
             state: Mutex::new(WriterState::new(metrics.appended_bytes.clone())),
             metrics,
+            failed_store_indexes,
             confirmation_nanos: AtomicU64::new(0),
             is_fenced: AtomicBool::new(false),
             fenced_signal: Notify::new(),
@@ -211,8 +231,9 @@ impl LogWriter {
         let task_stream = stream.clone();
         let task = environment.spawn_guarded_task(async move {
             let stream = &*task_stream;
-            let tasks = futures::future::join3(
+            let tasks = futures::future::join4(
                 upload::run_uploads(stream),
+                upload::run_idle_probes(stream),
                 probe::run_probes(stream),
                 truncation::run_truncation(stream),
             );
