@@ -6,7 +6,6 @@ Trigger: the indexer that owns the catalog is restarted gracefully. Control: it 
 Cause: `outdated_version_numbers` is volatile, and the growth request reaches the new owner before the shard's report.
 """
 
-# Expected failure: depends on timing
 # Duration: 135 s
 
 import time

@@ -5,7 +5,6 @@ Trigger: a client then adds a field with `PUT /audit/_mapping`. Control: it does
 Cause: `change_schemas` numbers the catalog's old settings above the lost version.
 """
 
-# Expected failure: depends on timing
 # Duration: 110 s
 
 import time

@@ -61,6 +61,7 @@ pub struct StoredIndex {
     pub name: String,
     /// No shard has a higher one.
     pub latest_version: u64,
+    pub retention_seconds: Option<u64>,
     pub shards: Vec<ShardId>,
     pub is_deleting: bool,
 }
@@ -77,6 +78,7 @@ pub fn decode_stored_index(key: &str, value: &[u8]) -> Result<Option<StoredIndex
         uuid: record.identity.uuid,
         name: record.identity.name.clone(),
         latest_version: record.get_latest_version().number,
+        retention_seconds: record.get_latest_version().retention_seconds,
         shards: record.get_latest_version().shards.clone(),
         is_deleting: record.is_deleting,
     }))

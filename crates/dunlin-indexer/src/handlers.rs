@@ -64,7 +64,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         node.wait_for_shard(request.shard).await?.expunge_deletes(&request.indexes).await
     });
     register_handler(node, server, |node, request: ChangeIndexesRequest| async move {
-        node.wait_for_shard(request.shard).await?.change_indexes(request.changes).await
+        node.wait_for_shard(request.shard).await?.change_indexes(request).await
     });
     register_handler(node, server, |node, request: RenewLeaseRequest| async move {
         node.wait_for_shard(request.shard).await?.renew_leases(request.objects).await

@@ -3,6 +3,7 @@
 //! Invariants: `home_shard_count` never changes and `shards` only grows. A new `version` is logged by the
 //! first home shard before any node can resolve it, so a view of that shard reveals a stale entry.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dunlin_core::{GeneratedId, IndexUuid, Mapping, SequenceNumber, ShardId, Timestamp};
@@ -54,6 +55,9 @@ impl IndexMetadata {
 pub struct ChangeIndexesRequest {
     pub shard: ShardId,
     pub changes: Vec<IndexChange>,
+    /// In seconds. If the shard has a longer retention for one of these indexes, the catalog has lost it, and the
+    /// update does not shorten it.
+    pub max_replaced_retentions: BTreeMap<IndexUuid, u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

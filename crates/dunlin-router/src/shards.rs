@@ -53,7 +53,11 @@ impl Router {
         let deadline = self.environment.get_monotonic_time() + WRITE_TIMEOUT;
         let calls =
             (0..self.membership.get_state().get_shard_count() as u16).map(ShardId).map(|shard| async move {
-                let request = ChangeIndexesRequest { shard, changes: vec![IndexChange::Delete(uuid)] };
+                let request = ChangeIndexesRequest {
+                    shard,
+                    changes: vec![IndexChange::Delete(uuid)],
+                    max_replaced_retentions: Default::default(),
+                };
                 self.membership.call_shard_owner(shard, &request, deadline).await
             });
         try_join_all(calls).await.map(drop)

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use dunlin_catalog::{DATA_RETENTION_KEY, IndexDescription, IndexSettings, Retention};
+use dunlin_catalog::{INTERNAL_SETTING_KEYS, IndexDescription, IndexSettings, Retention};
 use dunlin_core::limits::DELETED_VERSION_LIFETIME;
 use dunlin_core::write_options::IGNORE_MALFORMED_SETTING;
 use dunlin_core::{ErrorKind, Result};
@@ -200,7 +200,7 @@ fn list_settings(settings: &IndexSettings) -> BTreeMap<String, String> {
         .clone()
         .into_iter()
         .chain(effective_settings)
-        .filter(|(name, value)| !value.is_empty() && name != DATA_RETENTION_KEY)
+        .filter(|(name, value)| !value.is_empty() && !INTERNAL_SETTING_KEYS.contains(&name.as_str()))
         .collect()
 }
 

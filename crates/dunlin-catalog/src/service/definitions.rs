@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error};
 
-use super::retention::DATA_RETENTION_KEY;
+use super::retention::INTERNAL_SETTING_KEYS;
 use super::state::CatalogState;
 use crate::records::Schema;
 use crate::types::*;
@@ -65,7 +65,9 @@ impl IndexSettings {
             .or(self.lifecycle_policy.take());
         for prefix in overrides.other.keys().filter_map(|name| name.strip_suffix('*')) {
             let names = prefix.to_owned()..format!("{prefix}{}", char::MAX);
-            self.other.extract_if(names, |name, _| name != DATA_RETENTION_KEY).for_each(drop);
+            self.other
+                .extract_if(names, |name, _| !INTERNAL_SETTING_KEYS.contains(&name.as_str()))
+                .for_each(drop);
         }
         self.other.extend(overrides.other.clone());
         self.other.retain(|_, value| !value.is_empty());

@@ -38,21 +38,24 @@ pub(super) fn group_changes(state: &CatalogState, records: &[Arc<IndexRecord>]) 
     let mut plan = DeliveryPlan::new();
     for (schema, records) in records_by_schema {
         let mapping = schema.map(|key| state.get_schema(key).map(|schema| &schema.mapping)).transpose()?;
-        let mut changes_by_shard = BTreeMap::<ShardId, Vec<IndexChange>>::new();
+        let mut changes_by_shard = BTreeMap::<ShardId, (Vec<IndexChange>, BTreeMap<_, _>)>::new();
         for record in records {
             let version = record.get_latest_version();
             let change = mapping.map_or(IndexChange::Delete(record.identity.uuid), |mapping| {
                 IndexChange::Update(build_metadata(record.identity.clone(), version.clone(), mapping.clone()))
             });
+            let limit = record.get_max_replaced_retention().map(|seconds| (record.identity.uuid, seconds));
             for &shard in &version.shards {
-                changes_by_shard.entry(shard).or_default().push(change.clone());
+                let (changes, max_replaced_retentions) = changes_by_shard.entry(shard).or_default();
+                changes.push(change.clone());
+                max_replaced_retentions.extend(limit);
             }
         }
         let mapping_bytes = measure_message(&mapping)?;
-        for (shard, changes) in changes_by_shard {
+        for (shard, (changes, max_replaced_retentions)) in changes_by_shard {
             append_changes(
                 plan.entry(shard).or_default(),
-                ChangeIndexesRequest { shard, changes },
+                ChangeIndexesRequest { shard, changes, max_replaced_retentions },
                 mapping_bytes,
             );
         }
@@ -65,6 +68,7 @@ fn append_changes(parts: &mut Vec<DeliveryPart>, addition: ChangeIndexesRequest,
     match parts.last_mut() {
         Some((request, byte_count)) if *byte_count + mapping_bytes <= MAX_REQUEST_MAPPING_BYTES => {
             request.changes.extend(addition.changes);
+            request.max_replaced_retentions.extend(addition.max_replaced_retentions);
             *byte_count += mapping_bytes;
         }
         _ => parts.push((addition, mapping_bytes)),

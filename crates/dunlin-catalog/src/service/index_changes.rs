@@ -10,6 +10,7 @@ use bytes::Bytes;
 use dunlin_core::{IndexUuid, Mapping, Result, ShardId, format_error};
 
 use super::definitions::{compose_schema, extend_schema};
+use super::retention::REPLACED_RETENTION_KEY;
 use super::transaction::{Transaction, WorkingState};
 use crate::limits::MAX_INDEX_COUNT;
 use crate::names::validate_index_name;
@@ -287,7 +288,13 @@ impl Transaction<'_> {
                 record.identity.name
             ));
         }
-        record.change_version(self.working.min_version_number, |version| {
+        let (previous, mut min_number) = (record.get_latest_version(), self.working.min_version_number);
+        let mut replaced_seconds = previous.retention_seconds;
+        // A shard may keep a longer retention than the catalog's, so a named one is delivered even if it is unchanged.
+        if settings.retention.is_some() || settings.other.contains_key("retention") {
+            (min_number, replaced_seconds) = (min_number.max(previous.number + 1), None);
+        }
+        record.change_version(min_number, |version| {
             (version.retention_seconds, version.id_window_seconds) = (retention_seconds, id_window_seconds);
             for shard in self.working.lost_placements.get(&uuid).into_iter().flatten() {
                 if !version.shards.contains(shard) {
@@ -295,6 +302,7 @@ impl Transaction<'_> {
                 }
             }
         });
+        record.raise_max_replaced_retention(replaced_seconds);
         self.put_record_within_limits(record, quota)
     }
 
@@ -310,7 +318,9 @@ impl Transaction<'_> {
             Some(version)
                 if version.number > record.current.number && self.get_state().has_schema(version.schema) =>
             {
-                record.pending.take_if(|pending| pending.number == version.number);
+                if record.pending.take_if(|pending| pending.number == version.number).is_some() {
+                    record.settings.other.remove(REPLACED_RETENTION_KEY);
+                }
                 self.put_record(IndexRecord { current: version, ..record });
             }
             Some(_) => {}

@@ -11,24 +11,59 @@ use crate::records::{Entry, EntryKey, IndexRecord};
 use crate::types::*;
 
 /// The key in `IndexSettings::other` of a template's `data_retention`, in seconds or -1. It is no setting's name.
-pub const DATA_RETENTION_KEY: &str = "data_retention";
+const DATA_RETENTION_KEY: &str = "data_retention";
+/// The key of a lower bound that applies without `index.retention`. See `restore_data_retention`.
+const MIN_RETENTION_KEY: &str = "min_retention";
+/// The key of `IndexRecord::get_max_replaced_retention`, while a version is pending.
+pub(super) const REPLACED_RETENTION_KEY: &str = "replaced_retention";
+/// The keys in `IndexSettings::other` that clients can neither read nor reset.
+pub const INTERNAL_SETTING_KEYS: [&str; 3] = [DATA_RETENTION_KEY, MIN_RETENTION_KEY, REPLACED_RETENTION_KEY];
 
 /// Orders retentions, of which `None` is the longest.
 fn get_length(retention_seconds: Option<u64>) -> u64 {
     retention_seconds.unwrap_or(u64::MAX)
 }
 
+fn select_longer_retention(left: Option<u64>, right: Option<u64>) -> Option<u64> {
+    Some(left?.max(right?))
+}
+
+impl IndexRecord {
+    /// The longest retention that a shard may shorten to that of the latest version. `None` is no limit.
+    /// A longer one is from a change that the catalog has lost, and only a request that names the retention replaces it.
+    pub(super) fn get_max_replaced_retention(&self) -> Option<u64> {
+        // Without a pending version, only a shard that is older than the catalog applies a delivery.
+        self.pending.as_ref()?;
+        let stored = self.settings.get_internal_retention(REPLACED_RETENTION_KEY);
+        stored.into_iter().fold(self.current.retention_seconds, select_longer_retention)
+    }
+
+    /// Lets the pending version, if any, also replace a retention of `seconds`.
+    pub(super) fn raise_max_replaced_retention(&mut self, seconds: Option<u64>) {
+        if get_length(seconds) > get_length(self.get_max_replaced_retention()) {
+            self.settings.set_internal_retention(REPLACED_RETENTION_KEY, seconds);
+        }
+    }
+}
+
 impl IndexSettings {
+    fn set_internal_retention(&mut self, key: &str, seconds: Option<u64>) {
+        self.other.insert(key.to_owned(), seconds.map_or("-1".to_owned(), |seconds| seconds.to_string()));
+    }
+
+    fn get_internal_retention(&self, key: &str) -> Option<Option<u64>> {
+        self.other.get(key).map(|text| text.parse().ok())
+    }
+
     /// Stores a template's `data_retention`.
     pub fn set_data_retention(&mut self, retention: Retention) {
-        let text =
-            if let Retention::Seconds(seconds) = retention { seconds.to_string() } else { "-1".to_owned() };
-        self.other.insert(DATA_RETENTION_KEY.to_owned(), text);
+        let seconds = if let Retention::Seconds(seconds) = retention { Some(seconds) } else { None };
+        self.set_internal_retention(DATA_RETENTION_KEY, seconds);
     }
 
     /// `Some(None)` keeps lines forever.
     pub(super) fn get_data_retention_seconds(&self) -> Option<Option<u64>> {
-        self.other.get(DATA_RETENTION_KEY).map(|text| text.parse().ok())
+        self.get_internal_retention(DATA_RETENTION_KEY)
     }
 }
 
@@ -52,28 +87,33 @@ fn separate_data_retention(template: &Template) -> Option<Template> {
 
 impl CatalogState {
     /// An index of a release up to 0.3.0 had its `data_retention` only as `index.retention`.
-    /// This takes it from the templates again, if that keeps lines longer once `index.retention` is reset.
-    /// Before the reset, it also does so if the value equals `index.retention` or does not change the reset's result,
-    /// since a later policy may be shorter.
+    /// This takes it from the templates again. They may have changed since the index's creation, so their value is only
+    /// a lower bound, unless it is from the index's own template and equals `index.retention`.
     pub fn restore_data_retention(&self, record: &mut IndexRecord) {
-        if record.template_name.is_none() || record.settings.get_data_retention_seconds().is_some() {
+        let settings = &mut record.settings;
+        let is_restored =
+            [DATA_RETENTION_KEY, MIN_RETENTION_KEY].iter().any(|key| settings.other.contains_key(*key));
+        let Some(template_name) = record.template_name.as_deref().filter(|_| !is_restored) else { return };
+        let templates = self.list_applicable_templates(&record.identity.name);
+        let Some(seconds) = templates
+            .iter()
+            .rev()
+            .find_map(|template| template.definition.settings.get_data_retention_seconds())
+        else {
+            return;
+        };
+        let present_seconds = self.compute_retention_seconds(settings);
+        // A reset also applies to indexes of this release, whose later policies need no lower bound.
+        if settings.retention.is_none() && get_length(seconds) <= get_length(present_seconds) {
             return;
         }
-        let mut settings = record.settings.clone();
-        for template in self.list_applicable_templates(&record.identity.name) {
-            if let Some(text) = template.definition.settings.other.get(DATA_RETENTION_KEY) {
-                settings.other.insert(DATA_RETENTION_KEY.to_owned(), text.clone());
-            }
-        }
-        let [old_length, new_length] = [&record.settings, &settings]
-            .map(|settings| IndexSettings { retention: None, ..settings.clone() })
-            .map(|settings| get_length(self.compute_retention_seconds(&settings)));
-        let is_present_retention =
-            settings.get_data_retention_seconds() == Some(self.compute_retention_seconds(&record.settings));
-        let is_before_reset = record.settings.retention.is_some();
-        if new_length > old_length || is_before_reset && (is_present_retention || new_length == old_length) {
-            record.settings = settings;
-        }
+        let is_confirmed = templates.last().is_some_and(|template| template.name == template_name)
+            && settings.retention.is_some()
+            && present_seconds == seconds;
+        settings.set_internal_retention(
+            if is_confirmed { DATA_RETENTION_KEY } else { MIN_RETENTION_KEY },
+            seconds,
+        );
     }
 
     /// `None` keeps lines forever.
@@ -85,16 +125,17 @@ impl CatalogState {
         });
         let prefers_policy = !has_value("lifecycle.prefer_ilm", "false")
             && settings.lifecycle_policy.as_ref().is_some_and(|name| !name.is_empty());
-        match (settings.retention, data_seconds, policy_seconds) {
-            (Some(Retention::Seconds(seconds)), ..) => Some(seconds),
+        let seconds = match (settings.retention, data_seconds, policy_seconds) {
+            (Some(Retention::Seconds(seconds)), ..) => return Some(seconds),
             (Some(Retention::Forever), ..) => None,
             (None, Some(data_seconds), Some(policy_seconds)) if prefers_policy => {
-                std::cmp::max_by_key(data_seconds, policy_seconds, |seconds| get_length(*seconds))
+                select_longer_retention(data_seconds, policy_seconds)
             }
             (None, data_seconds, policy_seconds) => {
                 data_seconds.or(policy_seconds).unwrap_or(Some(DEFAULT_RETENTION_SECONDS))
             }
-        }
+        };
+        settings.get_internal_retention(MIN_RETENTION_KEY).into_iter().fold(seconds, select_longer_retention)
     }
 }
 

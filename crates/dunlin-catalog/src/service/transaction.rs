@@ -77,7 +77,7 @@ impl WorkingState {
             self.min_version_number = self.min_version_number.max(number.saturating_add(1));
             result = Err(format_error!(
                 Corrupt,
-                "the catalog has lost settings of index [{}] that shard {shard} has; update its settings",
+                "the catalog has lost settings of index [{}] that shard {shard} has; set its retention, and put any lost mapping again",
                 record.identity.name
             ));
         }

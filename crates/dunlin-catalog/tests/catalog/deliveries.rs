@@ -80,3 +80,32 @@ async fn index_with_a_lost_version_grows_only_after_its_settings_are_updated() {
         fixture.client.update_settings(vec![index.uuid], IndexSettings::default()).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_named_retention_replaces_one_that_the_catalog_does_not_know() {
+    let fixture = Fixture::start().await;
+    let put_policy = async |seconds| {
+        let policy = LifecyclePolicy {
+            name: "policy".to_owned(),
+            delete_after_seconds: Some(seconds),
+            source: Default::default(),
+        };
+        fixture.client.put_lifecycle_policy(policy).await.unwrap();
+    };
+    let get_limits = || fixture.storage.lock().max_replaced_retentions.clone();
+    put_policy(30).await;
+    let settings = IndexSettings { lifecycle_policy: Some("policy".to_owned()), ..Default::default() };
+    let index = fixture
+        .client
+        .create_index("logs", IndexDefinition { settings, ..Default::default() })
+        .await
+        .unwrap();
+    put_policy(20).await;
+    assert_eq!(get_limits(), [30]);
+    let settings = IndexSettings { retention: Some(Retention::Seconds(20)), ..Default::default() };
+    fixture.client.update_settings(vec![index.uuid], settings).await.unwrap();
+    assert!(get_limits().is_empty());
+    fixture.client.request_growth(&index, index.shards[0]);
+    fixture.advance_time(std::time::Duration::from_secs(60)).await;
+    assert_eq!(get_limits(), [20]);
+}

@@ -26,6 +26,8 @@ pub struct Storage {
     pub is_clock_stopped: bool,
     pub logged_changes: Vec<(ShardId, IndexChange)>,
     pub change_request_lengths: Vec<usize>,
+    /// Of the last request to any shard.
+    pub max_replaced_retentions: Vec<u64>,
     pub unavailable_shard: Option<ShardId>,
 }
 
@@ -96,15 +98,18 @@ impl Fixture {
             let server = network.start_server(&environment, &format!("node-{index}:1")).await.unwrap();
             let membership = Membership::create_static(&environment, server.get_client(), NodeId(index));
             let storage = storage.clone();
-            server.register_handler(move |ChangeIndexesRequest { shard, changes }| {
-                let mut storage = storage.lock();
-                if storage.unavailable_shard == Some(shard) {
-                    return std::future::ready(Err(format_error!(NotOwner, "the shard is failing over")));
-                }
-                storage.change_request_lengths.push(measure_message(&changes).unwrap());
-                storage.logged_changes.extend(changes.into_iter().map(|change| (shard, change)));
-                std::future::ready(Ok(()))
-            });
+            server.register_handler(
+                move |ChangeIndexesRequest { shard, changes, max_replaced_retentions }| {
+                    let mut storage = storage.lock();
+                    if storage.unavailable_shard == Some(shard) {
+                        return std::future::ready(Err(format_error!(NotOwner, "the shard is failing over")));
+                    }
+                    storage.change_request_lengths.push(measure_message(&changes).unwrap());
+                    storage.max_replaced_retentions = max_replaced_retentions.into_values().collect();
+                    storage.logged_changes.extend(changes.into_iter().map(|change| (shard, change)));
+                    std::future::ready(Ok(()))
+                },
+            );
             let service = CatalogService::start(&environment, &server, membership.clone());
             nodes.push((server, membership, service));
         }

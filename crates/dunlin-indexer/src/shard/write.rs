@@ -16,7 +16,8 @@ use dunlin_core::{
 };
 use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{
-    Action, BatchId, BatchOutcome, BatchOutcomesRequest, BatchResponse, Headroom, IndexChange, WriteBatch,
+    Action, BatchId, BatchOutcome, BatchOutcomesRequest, BatchResponse, ChangeIndexesRequest, Headroom,
+    IndexChange, WriteBatch,
 };
 use dunlin_segment::hash_client_id;
 use tokio::sync::SemaphorePermit;
@@ -25,6 +26,7 @@ use super::Shard;
 use super::progress::BatchDeadline;
 use crate::accounting::Reservation;
 use crate::admission::{MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes};
+use crate::format::entry::IndexSettings;
 use crate::format::record::Record;
 use crate::node::{LOOKUP_IDS_PER_CORE, MAX_DECODED_CONTINUATION_COUNT, Node};
 use crate::state::lookup::Lookups;
@@ -461,12 +463,26 @@ impl Shard {
         result.ok_or_else(|| self.create_unconfirmed_error())?.map(|()| sequence)
     }
 
-    pub(crate) async fn change_indexes(&self, changes: Vec<IndexChange>) -> Result<()> {
-        let changes = changes.into_iter().map(|change| match change {
-            IndexChange::Update(metadata) => (metadata.uuid, Some((&*metadata).into())),
-            IndexChange::Delete(uuid) => (uuid, None),
-        });
-        let sequence = self.write_metadata(|_, record| record.index_changes = changes.collect()).await?;
+    pub(crate) async fn change_indexes(&self, request: ChangeIndexesRequest) -> Result<()> {
+        let resolve_change = |state: &ShardState, change: &IndexChange| match change {
+            IndexChange::Update(metadata) => {
+                let mut settings = IndexSettings::from(&**metadata);
+                let get_length = |settings: &IndexSettings| settings.retention_seconds.unwrap_or(u64::MAX);
+                if let Some(index) = state.indexes.get(&metadata.uuid)
+                    && let Some(&max_seconds) = request.max_replaced_retentions.get(&metadata.uuid)
+                    && get_length(&index.settings) > max_seconds.max(get_length(&settings))
+                {
+                    settings.retention_seconds = index.settings.retention_seconds;
+                }
+                (metadata.uuid, Some(settings))
+            }
+            IndexChange::Delete(uuid) => (*uuid, None),
+        };
+        let fill_record = |state: &ShardState, record: &mut Record| {
+            record.index_changes =
+                request.changes.iter().map(|change| resolve_change(state, change)).collect();
+        };
+        let sequence = self.write_metadata(fill_record).await?;
         self.reveal_record(sequence).await;
         Ok(())
     }

@@ -16,11 +16,14 @@ use crate::format::head::{Head, StreamReference, read_each_head};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
 use crate::recovery::decode_records;
 
+/// Each index's version and its retention in seconds.
+type IndexVersions = BTreeMap<IndexUuid, Option<(u64, Option<u64>)>>;
+
 #[derive(Default)]
 struct ReplayedShard {
     record_count: usize,
     /// `None` for a deleted index.
-    index_versions: BTreeMap<IndexUuid, Option<u64>>,
+    index_versions: IndexVersions,
     catalog_entries: BTreeMap<String, Option<Bytes>>,
 }
 
@@ -61,15 +64,24 @@ impl LogReader<'_> {
         fetch_pages(self.store, &index_head, &mut pages).await?;
         for entry in Manifest::decode(&index_head, &pages)?.list_entries() {
             if let (Key::Index(uuid), Value::Index(settings)) = entry {
-                shard.index_versions.insert(*uuid, settings.as_ref().map(|settings| settings.version));
+                shard.index_versions.insert(
+                    *uuid,
+                    settings.as_ref().map(|settings| (settings.version, settings.retention_seconds)),
+                );
             } else if let (Key::Catalog(key), Value::Catalog(bytes)) = entry {
                 shard.catalog_entries.insert(key.to_string(), Some(bytes.clone()));
             }
         }
         for (_, record, ..) in decode_records(head, records)? {
             for (uuid, settings) in record.index_changes {
-                let version = shard.index_versions.entry(uuid).or_insert(Some(0));
-                *version = version.zip(settings).map(|(version, settings)| version.max(settings.version));
+                let version = shard.index_versions.entry(uuid).or_insert(Some((0, None)));
+                *version = version.zip(settings).map(|(version, settings)| {
+                    if settings.version > version.0 {
+                        (settings.version, settings.retention_seconds)
+                    } else {
+                        version
+                    }
+                });
             }
             shard.catalog_entries.extend(record.catalog_changes);
         }
@@ -106,7 +118,7 @@ impl LogReader<'_> {
     async fn compare_with_catalog(
         &mut self,
         shard: ShardId,
-        index_versions: BTreeMap<IndexUuid, Option<u64>>,
+        index_versions: IndexVersions,
         catalog: &BTreeMap<IndexUuid, StoredIndex>,
     ) {
         let (mut differences, mut unknown_indexes) = (Vec::new(), Vec::new());
@@ -115,13 +127,17 @@ impl LogReader<'_> {
                 (None, Some(index)) if !index.is_deleting => {
                     differences.push(format!("has deleted index [{}]; delete it again", index.name))
                 }
-                (Some(version), Some(index))
-                    if (version > index.latest_version || !index.shards.contains(&shard))
+                (Some((version, seconds)), Some(index))
+                    if (version > index.latest_version
+                        || version == index.latest_version && seconds != index.retention_seconds
+                        || !index.shards.contains(&shard))
                         && !index.is_deleting =>
                 {
                     differences.push(format!(
-                        "has later settings or mappings of index [{}]; update its settings",
-                        index.name
+                        "has later settings or mappings of index [{}], with a retention of {}; \
+                         set its retention, and put any lost mapping again",
+                        index.name,
+                        seconds.map_or("-1".to_owned(), |seconds| format!("{seconds}s"))
                     ));
                 }
                 (Some(_), None) => unknown_indexes.push(uuid),

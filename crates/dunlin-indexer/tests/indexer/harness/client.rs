@@ -253,6 +253,15 @@ impl Cluster {
     }
 
     pub async fn change_index(&self, shard: ShardId, change: IndexChange) {
-        self.call_owner(shard, &ChangeIndexesRequest { shard, changes: vec![change] }).await.unwrap();
+        self.call_owner(
+            shard,
+            &ChangeIndexesRequest {
+                shard,
+                changes: vec![change],
+                max_replaced_retentions: Default::default(),
+            },
+        )
+        .await
+        .unwrap();
     }
 }
