@@ -120,6 +120,13 @@ fn check_stored_fields(index: &ListedIndex, addition: &Mapping, updated: &Mappin
     })
 }
 
+/// `updated` is `current` after `merge_rules`, which replaces a rule at its position and appends new ones.
+fn has_replaced_rule(current: &Mapping, updated: &Mapping) -> bool {
+    let [before, after] =
+        [current, updated].map(|mapping| mapping.rules.iter().filter(|rule| !rule.is_write_option()));
+    before.zip(after).any(|(before, after)| before != after)
+}
+
 pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply> {
     let body = request.require_body()?;
     let mut source = body.to_vec();
@@ -143,12 +150,17 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
         let indexes =
             Box::pin(list_fields(request, indexes, &dunlin_query::Query::MatchAll, &memory)).await?;
         for group in group_by_mapping(&indexes) {
-            if find_equal_source(&group[0].description).is_none() {
-                let mut updated = Mapping::clone(&group[0].description.metadata.mapping);
-                if replaces_templates {
-                    updated.remove_dynamic_templates();
-                }
-                updated.merge_rules(&mapping);
+            let description = &group[0].description;
+            let (current, equal_source) = (&*description.metadata.mapping, find_equal_source(description));
+            let mut updated = current.clone();
+            if replaces_templates && equal_source.is_none() {
+                updated.remove_dynamic_templates();
+            }
+            updated.merge_rules(&mapping);
+            let reverts_later_update = |source| {
+                description.mapping_sources.last() != Some(&source) && has_replaced_rule(current, &updated)
+            };
+            if equal_source.is_none_or(reverts_later_update) {
                 group.iter().try_for_each(|index| check_stored_fields(index, &mapping, &updated))?;
             }
         }
