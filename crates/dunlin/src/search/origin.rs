@@ -28,18 +28,18 @@ enum FieldRank {
 /// The rank of `path`, and whether it names a `host`, a `pod` or a `container`.
 fn rank_field(path: &str) -> Option<(FieldRank, &'static str)> {
     let path = path.to_ascii_lowercase();
-    let id_stem = path.strip_suffix("id");
+    let id_stem = path.strip_suffix("uid").or(path.strip_suffix("id"));
     let stem = id_stem.or(path.strip_suffix("name"));
     let stem = stem.map_or(&*path, |stem| stem.strip_suffix(['.', '_']).unwrap_or(stem));
-    let mut components = stem.rsplit('.');
-    let name = components.next()?;
-    let kind = ["host", "pod", "container"]
-        .into_iter()
-        .find(|kind| name.strip_prefix('_').unwrap_or(name) == *kind)?;
+    let mut words = stem.rsplit(['.', '_']);
+    let last_word = words.next()?;
+    let kind = ["host", "pod", "container"].into_iter().find(|kind| last_word == *kind)?;
     let is_listed = |names: &str, component| names.split(' ').any(|name| name == component);
-    if components.clone().all(|component| is_listed(WRITER_OBJECTS, component)) {
+    if words.all(|word| word.is_empty() || is_listed(WRITER_OBJECTS, word)) {
         return Some((if id_stem.is_some() { FieldRank::Id } else { FieldRank::Name }, kind));
     }
+    let mut components = stem.rsplit('.');
+    components.next().filter(|name| name.strip_prefix('_').unwrap_or(name) == kind)?;
     let is_remote = components.any(|component| is_listed(REMOTE_OBJECTS, component));
     (id_stem.is_none() && !is_remote).then_some((FieldRank::NestedName, kind))
 }
@@ -106,6 +106,8 @@ mod tests {
             (r#"{"host":"-","meta.host":"a"}"#, "host=- meta.host=a"),
             (r#"{"host":null,"container_id":"1"}"#, "container_id=1"),
             (r#"{"host":"a","container_id":"1"}"#, "host=a container_id=1"),
+            (r#"{"kubernetes_pod_name":"p","http_host":"b","virtual_host":"c"}"#, "kubernetes_pod_name=p"),
+            (r#"{"k8s.pod.uid":"1","syslog_hostname":"a"}"#, "k8s.pod.uid=1 syslog_hostname=a"),
             (r#"{"host":["a", 2, null]}"#, "host=a host=2"),
         ] {
             let values = list_origin_values(source);
