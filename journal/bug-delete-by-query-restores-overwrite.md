@@ -6,4 +6,6 @@
 - **Why it is open.** Deleting both rows loses a document that the query does not match if they came from `create`, which
   `test_deletion_by_query_keeps_unmatched_rows_of_an_earlier_release` forbids. No rule passes both tests, since the rows do not say which case holds.
   Hiding the older row only from gets needs a permanent tombstone with the deleted id, which must leave the bucket within 26 hours. Neither was built.
+  Both tests send the same deletion to the same fixture, so passing both means a search hit whose id a get does not find, also for an acknowledged `create` that nothing deleted.
+- **Workaround.** A deletion by id removes both rows.
 - **Test.** `delete_by_query_restores_overwritten_document.py`, an expected failure.

@@ -8,3 +8,4 @@
   An independent model's test measured the result on 1.5 M lines that 0.3.0 stored: a cold search for one id fetched 69 MB instead of 1.7 MB.
 - **Undone**, since that would affect every new searcher until all older segments expire, which is worse than the bug. Trusting the older filters would make results depend on merges.
 - **Test.** `tests/reproductions/names_and_long_words_differ.py`, an expected failure.
+- **Related.** Splitting a Hebrew word at its second quote (`documented_names_differ.py`) would also yield tokens that older filters lack. It was not built.

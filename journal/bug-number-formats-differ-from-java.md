@@ -5,6 +5,6 @@
 - **Cause.** The parser did not check the order of digits, and every value was written as the exact expansion of an `f64`.
 - **Fix.** Those follow Java. Its invalid patterns, `¤`, and separators in a suffix are refused.
 - **Check.** The accepted patterns differ in two values: the JDK writes 1e23 as 9.999999999999999E22, and rounds 250.0 to `3E2` against its half-even rule.
-- **Limit.** Keys and `fields` keep a number under a pattern without a digit. OpenSearch's `epoch_millis1234` would replace values that clients read today.
+- **Later fix** for [keys, and those two values](bug-number-formats-and-template-overflow-differ.md).
 - **Cost.** The refused patterns get a 400.
 - **Test.** `formats_numbers` in `crates/dunlin/tests/api/conversions.rs`.

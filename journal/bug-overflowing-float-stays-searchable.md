@@ -6,5 +6,5 @@
 - **Fix.** A row group whose least or greatest number overflows, or that has strings, is read value by value, and omits overflows. A deletion takes only the rows that match in both readings, so no negated clause widens.
 - **Failed attempt.** The deletion's second reading was lost in `with_precision`, which dropped its marker.
 - **Cost**, not timed. `exists` opens such a column, and a deletion that reads such a field evaluates its query twice.
-- **Limit.** A dynamic template that selects only numbers still rounds to the nearest float, which is the largest.
+- **Later fix** for [a dynamic template that selects only numbers](bug-number-formats-and-template-overflow-differ.md).
 - **Test.** `tests/reproductions/overflowing_float_stays_searchable.py`.

@@ -4,8 +4,6 @@ Triggers: a `format` without a digit on a bucket key and a returned field, two v
 and 1e39 under a dynamic template that selects only numbers. The control avoids each.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

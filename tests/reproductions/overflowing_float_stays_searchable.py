@@ -11,9 +11,17 @@ from queries_support import SearchClient, run_checks
 
 def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
     overflows = [None] * 3 if is_control else [1e39, -1e39, "1e39"]
-    documents = [{"load": value} for value in [*overflows, 0.1, [2, overflows[0]], 4]]
-    for index in ["float", "half_float"]:
-        client.create_index(index, documents, {"load": {"type": index, "ignore_malformed": True}})
+    for index in ["float", "half_float", "float-dynamic", "float-unquoted"]:
+        field_type, _, variant = index.partition("-")
+        documents = [{"load": value} for value in [*overflows, 0.1, [2, overflows[0]], 4]]
+        if variant == "unquoted":
+            documents[2] = documents[0]
+        field = {"type": field_type, "ignore_malformed": True}
+        if variant:
+            template = {"match": "l*", "match_mapping_type": "double", "mapping": field}
+            client.create_index(index, documents, mappings={"dynamic_templates": [{"floats": template}]})
+        else:
+            client.create_index(index, documents, {"load": field})
         for query, expected in [
             ({"exists": {"field": "load"}}, [3, 4, 5]),
             ({"range": {"load": {"gt": 3}}}, [5]),

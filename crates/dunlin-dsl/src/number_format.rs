@@ -50,6 +50,41 @@ fn count_fraction_digits(number: &str) -> usize {
     number.split_once('.').map_or(0, |(_, rest)| rest.bytes().take_while(u8::is_ascii_digit).count())
 }
 
+fn fits_long(magnitude: f64) -> bool {
+    magnitude.fract() == 0.0 && magnitude < i64::MAX as f64
+}
+
+/// Reads Rust's `{:e}` as a significand and its power of ten.
+fn parse_scientific(text: &str) -> (u64, i32) {
+    let (mantissa, exponent) = text.split_once('e').unwrap_or((text, "0"));
+    let scale = exponent.parse().unwrap_or(0) - count_fraction_digits(mantissa) as i32;
+    (mantissa.replace('.', "").parse().unwrap_or(0), scale)
+}
+
+/// The significand and the power of ten that `DecimalFormat` reads from `magnitude`. Below 2^53, those are the shortest.
+fn convert_to_decimal(magnitude: f64) -> (u64, i32) {
+    let (mut significand, mut scale) = parse_scientific(&format!("{magnitude:e}"));
+    if fits_long(magnitude) {
+        // Java rounds off the digits that are worth at most a quarter of the last bit.
+        let unit = 10_u64.pow((((magnitude.next_up() - magnitude) / 4.0) as u64).max(1).ilog10());
+        (significand, scale) = ((magnitude as u64 + unit / 2) / unit * unit, 0);
+    } else if magnitude.fract() == 0.0 {
+        // Java takes no decimal that is halfway to the next `double`, as 1e23 is.
+        let is_interior = |&(significand, scale): &(u64, i32)| {
+            [format!("{significand}.{:020}e{scale}", 1), format!("{}.{:9<20}e{scale}", significand - 1, "")]
+                .iter()
+                .all(|neighbor| neighbor.parse() == Ok(magnitude))
+        };
+        let mut decimals = (significand.ilog10() as usize..=16)
+            .map(|precision| parse_scientific(&format!("{magnitude:.precision$e}")));
+        (significand, scale) = decimals.find(is_interior).unwrap_or((significand, scale));
+    }
+    while significand > 0 && significand % 10 == 0 {
+        (significand, scale) = (significand / 10, scale + 1);
+    }
+    (significand, scale)
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct NumberFormat {
     /// The positive subpattern, and the negative one if it differs.
@@ -107,20 +142,30 @@ impl NumberFormat {
     }
 
     /// The digits of `magnitude` with their decimal point, and the text of the exponent. As in Java, no digit follows
-    /// the shortest text that identifies `magnitude`.
-    fn round_magnitude(&self, magnitude: f64) -> (String, String) {
+    /// those of `convert_to_decimal`.
+    fn round_magnitude(&self, magnitude: f64, is_long: bool) -> (String, String) {
+        let (significand, scale) = convert_to_decimal(magnitude);
         let Some(width) = self.min_exponent_digits else {
-            let shortest = magnitude.to_string();
-            if count_fraction_digits(&shortest) <= self.max_fraction_digits {
-                return (shortest, String::new());
-            }
-            return (format!("{magnitude:.*}", self.max_fraction_digits), String::new());
+            let digits = match usize::try_from(scale) {
+                Ok(zero_count) => format!("{significand}{}", "0".repeat(zero_count)),
+                _ if scale.unsigned_abs() as usize <= self.max_fraction_digits => magnitude.to_string(),
+                _ => format!("{magnitude:.*}", self.max_fraction_digits),
+            };
+            return (digits, String::new());
         };
         let shift = self.min_integer_digits - 1;
-        let mut scientific = format!("{magnitude:e}");
-        if count_fraction_digits(&scientific) > self.max_fraction_digits + shift {
-            scientific = format!("{magnitude:.*e}", self.max_fraction_digits + shift);
-        }
+        let (precision, max_precision) =
+            (significand.max(1).ilog10() as usize, self.max_fraction_digits + shift);
+        // Java rounds the tie of a whole `double` up, and any other tie to even.
+        let rounds_up =
+            !is_long && fits_long(magnitude) && precision == max_precision + 1 && significand % 10 == 5;
+        let scientific = if rounds_up {
+            format!("{}e{}", significand + 5, scale + (significand + 5).ilog10() as i32)
+        } else if precision > max_precision {
+            format!("{magnitude:.max_precision$e}")
+        } else {
+            format!("{significand}e{}", scale + precision as i32)
+        };
         let (mantissa, exponent) = scientific.split_once('e').unwrap_or((&scientific, "0"));
         let exponent = if magnitude == 0.0 { 0 } else { exponent.parse().unwrap_or(0) - shift as i32 };
         let mut digits = format!("{:0<1$}", mantissa.replace('.', ""), self.min_integer_digits);
@@ -129,18 +174,22 @@ impl NumberFormat {
     }
 
     pub fn format_number(&self, value: f64) -> String {
+        self.format_rounded(value, false)
+    }
+
+    fn format_rounded(&self, value: f64, is_long: bool) -> String {
         let magnitude = value.abs() * self.subpatterns[0].multiplier.unwrap_or(1.0);
         if !magnitude.is_finite() {
             return format_double(value);
         }
-        let (rounded, exponent) = self.round_magnitude(magnitude);
+        let (rounded, exponent) = self.round_magnitude(magnitude, is_long);
         self.format_digits(value.is_sign_negative(), &rounded, &exponent)
     }
 
     /// Without an exponent, it keeps the digits that a conversion of `value` to `f64` would lose.
     pub fn format_integer(&self, value: i64) -> String {
         if self.min_exponent_digits.is_some() {
-            return self.format_number(value as f64);
+            return self.format_rounded(value as f64, true);
         }
         let magnitude =
             u128::from(value.unsigned_abs()) * self.subpatterns[0].multiplier.unwrap_or(1.0) as u128;

@@ -18,7 +18,7 @@ pub(crate) struct ValueFormat {
     pub field: String,
     pub date_format: Option<DateFormat>,
     pub number_format: Option<NumberFormat>,
-    /// How a metric of numbers reads a date pattern.
+    /// How a date pattern formats numbers.
     pub prefix_format: Option<Box<NumberFormat>>,
     pub zone: TimeZone,
 }
@@ -75,6 +75,11 @@ impl ValueFormat {
         format.zone = dates.zone.clone();
         dates.format = format.date_format.clone().filter(|_| format.number_format.is_none());
         Ok((format, dates))
+    }
+
+    /// The format of a number. In a date field, that is an epoch time or a statistic, which takes no `prefix_format`.
+    pub fn select_number_format(&self, is_date_field: bool) -> Option<&NumberFormat> {
+        self.number_format.as_ref().or(self.prefix_format.as_deref().filter(|_| !is_date_field))
     }
 
     /// The requested date format, else the declared one, else the default.

@@ -154,6 +154,14 @@ pub(crate) fn round_number(value: Value, options: &ValueOptions, is_bound: bool)
     })
 }
 
+/// As [`round_number`], for a value of a document.
+fn round_stored_number(value: Value, options: &ValueOptions) -> Value {
+    match value {
+        Value::Float(float) if (float as f32).is_infinite() && options.omits_overflows() => Value::Missing,
+        _ => round_number(value, options, false),
+    }
+}
+
 impl Conversion {
     pub fn apply_options(self, options: ValueOptions) -> Self {
         let options = ValueOptions { date_template: None, ..options };
@@ -215,6 +223,7 @@ impl Conversion {
             Self::Formatted(inner, _) => inner.accepts_all(value_type),
             Self::Adjusted(inner, options) => {
                 inner.accepts_all(value_type)
+                    && !(value_type == ValueType::Float && options.omits_overflows())
                     && (value_type != ValueType::String && !options.has_text_scalars
                         || options.ignore_above.is_none())
             }
@@ -332,7 +341,7 @@ impl Conversion {
         if options.has_text_scalars {
             return Self::Keyword { ignore_above: options.ignore_above }.convert_number(number);
         }
-        round_number(self.convert_number(number), options, false)
+        round_stored_number(self.convert_number(number), options)
     }
 
     fn narrow_number(&self, number: Value) -> Value {
@@ -428,7 +437,7 @@ impl Conversion {
                 if is_string {
                     return Self::Keyword { ignore_above: options.ignore_above }.convert_string(text, output);
                 }
-                Some(round_number(std::mem::replace(output, Value::Missing), options, false))
+                Some(round_stored_number(std::mem::replace(output, Value::Missing), options))
             }
             Self::Scalars | Self::PlainNumbers | Self::ScalarText | Self::Timestamp { .. } => None,
             Self::Numbers | Self::Weight => parse_number(text),

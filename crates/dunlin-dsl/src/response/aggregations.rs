@@ -148,7 +148,13 @@ impl ResponseWriter<'_> {
         self.json.write_key("key").write_raw("[");
         for (format, value) in sources.iter().zip(values) {
             let mut text = String::new();
-            let is_formatted = format_key_value(format, value, &self.select_date_format(format), &mut text);
+            let is_formatted = format_key_value(
+                format,
+                value,
+                &self.select_date_format(format),
+                self.is_date_field(&format.field),
+                &mut text,
+            );
             self.json.write_separator();
             match value {
                 Value::Boolean(value) => _ = self.json.write_boolean(*value),
@@ -163,7 +169,13 @@ impl ResponseWriter<'_> {
     pub(super) fn format_multi_terms_key(&self, sources: &[ValueFormat], values: &[Value]) -> String {
         let format_part = |(format, value)| {
             let mut text = String::new();
-            format_key_value(format, value, &self.select_date_format(format), &mut text);
+            format_key_value(
+                format,
+                value,
+                &self.select_date_format(format),
+                self.is_date_field(&format.field),
+                &mut text,
+            );
             text
         };
         sources.iter().zip(values).map(format_part).collect::<Vec<_>>().join("|")
@@ -230,7 +242,7 @@ pub(super) fn format_bucket_key(
         }
         (BucketKey::Composite(_), _) => return false,
     };
-    format_key_value(&format.value_format, value, date_format, text)
+    format_key_value(&format.value_format, value, date_format, is_date_field, text)
 }
 
 /// As [`format_bucket_key`], for one value. `text` is empty.
@@ -238,9 +250,10 @@ fn format_key_value(
     format: &ValueFormat,
     value: &Value,
     date_format: &DateFormat,
+    is_date_field: bool,
     text: &mut String,
 ) -> bool {
-    let (number_format, zone) = (&format.number_format, &format.zone);
+    let (number_format, zone) = (format.select_number_format(is_date_field), &format.zone);
     match (value, number_format) {
         (Value::Date(time) | Value::DateNanos(time), _) => date_format.write_date(text, *time, zone),
         (Value::Boolean(value), _) => text.push_str(if *value { "true" } else { "false" }),

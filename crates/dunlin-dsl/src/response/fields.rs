@@ -336,6 +336,9 @@ impl Selection<'_> {
                 Some(self.convert_time(time))
             }
             None if !scalar.is_string && !self.field.options.has_text_scalars => {
+                if self.field.options.omits_overflows() && text.parse().is_ok_and(f32::is_infinite) {
+                    return None;
+                }
                 text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text))
             }
             None | Some(FieldType::Text | FieldType::Keyword) => Some(Value::String(text.to_owned())),
@@ -372,7 +375,9 @@ impl Selection<'_> {
     }
 
     fn write_field_value(&self, json: &mut JsonWriter, value: &Value, date_text: &mut String) {
-        match (value, &self.request.format.number_format) {
+        // Grafana names its time field in `fields` with a date format, and an undeclared one may hold epoch numbers.
+        let may_be_date = self.request.origin != FieldOrigin::DocValueFields;
+        match (value, self.request.format.select_number_format(may_be_date)) {
             (Value::Date(time) | Value::DateNanos(time), _) => {
                 date_text.clear();
                 self.date_format.write_date(date_text, *time, &TimeZone::UTC);

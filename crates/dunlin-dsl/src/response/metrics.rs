@@ -99,12 +99,9 @@ impl ResponseWriter<'_> {
                 let mut text = String::new();
                 self.select_date_format(format).write_nanoseconds(&mut text, nanoseconds, &format.zone);
                 text
-            } else if let Some(number_format) = &format.number_format {
-                number_format.format_number(value)
-            } else if let Some(prefix_format) = &format.prefix_format
-                && !self.is_date_field(&format.field)
+            } else if let Some(number_format) = format.select_number_format(self.is_date_field(&format.field))
             {
-                prefix_format.format_number(value)
+                number_format.format_number(value)
             } else {
                 return;
             };

@@ -34,7 +34,10 @@ fn find_range<'a>(
             }
             return Bound::Number(
                 number,
-                format.value_format.number_format.as_ref().map(|format| format.format_number(number)),
+                format
+                    .value_format
+                    .select_number_format(is_date_field)
+                    .map(|format| format.format_number(number)),
             );
         }
         // The field's declared format, if the request has none, is `date_format`.

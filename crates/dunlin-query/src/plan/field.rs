@@ -6,6 +6,7 @@ use dunlin_core::{FieldMapping, FieldType, Mapping, Result, ValueOptions, format
 use dunlin_date::DateFormat;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::node::{Leaf, Node};
 use crate::conversion::{Conversion, parse_template_date};
 use crate::{Literal, TIMESTAMP_FIELD, Value};
 
@@ -186,6 +187,35 @@ impl<'a> FieldResolver<'a> {
             false => conversion,
         };
         Ok((Source::Columns(path.to_owned()), FieldClass::Typed(conversion)))
+    }
+
+    /// Does for the leaves of one undeclared field's `node` what [`Self::resolve_declared`] does for a 32-bit float.
+    pub fn apply_overflow_mode(&mut self, node: &mut Node) {
+        match node {
+            Node::Leaf(leaf) => {
+                let (Leaf::Exists(conversion) | Leaf::Values(conversion, _)) = &mut **leaf else { return };
+                let mut conversion = conversion;
+                while let Conversion::Formatted(inner, _) = conversion {
+                    conversion = inner;
+                }
+                if let Conversion::Adjusted(_, options) = conversion
+                    && options.omits_overflows()
+                {
+                    (self.has_32_bit_floats, options.keeps_overflows) = (true, self.keeps_overflows);
+                }
+            }
+            Node::Bool(node) => {
+                for node in [&mut node.must, &mut node.filter, &mut node.should, &mut node.must_not]
+                    .into_iter()
+                    .flatten()
+                {
+                    self.apply_overflow_mode(node);
+                }
+            }
+            Node::ConstantScore(node) | Node::Boost(node, _) => self.apply_overflow_mode(node),
+            Node::DisMax { nodes, .. } => nodes.iter_mut().for_each(|node| self.apply_overflow_mode(node)),
+            Node::All(_) | Node::None | Node::Ids(_) | Node::Slice { .. } | Node::Fields { .. } => {}
+        }
     }
 
     /// The conversion of a field that is declared as the template `options.date_template` declares it.

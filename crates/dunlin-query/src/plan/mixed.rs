@@ -201,7 +201,11 @@ impl Compiler<'_> {
             let predicate = Predicate::Match(MatchOptions::new(literal.clone(), Operator::Or));
             let node = compiler.compile_counted(&predicate, class, false)?;
             Ok(match Value::parse_scalar(token) {
-                Some(_) => adapt_equality_node(node, &[literal], class, true),
+                Some(_) => {
+                    let mut node = adapt_equality_node(node, &[literal], class, true);
+                    compiler.resolver.apply_overflow_mode(&mut node);
+                    node
+                }
                 None => node,
             })
         };
@@ -462,7 +466,7 @@ impl Compiler<'_> {
         node: Node,
         is_lenient: bool,
     ) -> Result<Node> {
-        Ok(match reading {
+        let mut node = match reading {
             MixedReading::Words(..) | MixedReading::PunctuatedScalar
                 if is_lenient && self.scalar_paths.binary_search(path).is_ok() =>
             {
@@ -488,6 +492,8 @@ impl Compiler<'_> {
                 let is_token = matches!(predicate, Predicate::Match(options) if options.operator == Operator::AndAcrossFields);
                 adapt_equality_node(node, literals, class, !is_token)
             }
-        })
+        };
+        self.resolver.apply_overflow_mode(&mut node);
+        Ok(node)
     }
 }

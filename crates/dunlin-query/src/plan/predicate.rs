@@ -36,7 +36,11 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
             FieldClass::Undeclared { options, .. },
             Predicate::Exists | Predicate::Range { lower: None, upper: None },
         ) => {
-            let options = ValueOptions { ignore_above: options.ignore_above, ..ValueOptions::default() };
+            let options = ValueOptions {
+                ignore_above: options.ignore_above,
+                float_type: options.float_type,
+                ..ValueOptions::default()
+            };
             Ok(Leaf::Exists(Conversion::Raw.apply_options(options)).into())
         }
         (_, Predicate::Exists) => Ok(Leaf::Exists(Conversion::Raw).into()),

@@ -141,6 +141,7 @@ impl Compiler<'_> {
         if let Some(template) = template {
             node = super::predicate::apply_date_template(node, predicate, template);
         }
+        self.resolver.apply_overflow_mode(&mut node);
         // Several leaves of one clause test the different types of an undeclared field.
         let mut automaton_bytes = 0;
         node.visit_positive_leaves(&mut |leaf| {

@@ -30,7 +30,7 @@ async fn formats_numbers(client: Client) {
         &client,
         "formats",
         json!({"properties": {"day": {"type": "date"}}}),
-        &[json!({"size": -1234, "ratio": 0.1, "id": i64::MAX, "day": "2027-01-08"})],
+        &[json!({"size": -1234, "ratio": 0.1, "tie": 2.5, "large": 1e23, "count": 250, "id": i64::MAX, "day": "2027-01-08"})],
     )
     .await;
     let create_aggregation = |format| json!({"min": {"field": "size", "format": format}});
@@ -56,11 +56,24 @@ async fn formats_numbers(client: Client) {
         ("ratio", "0.00000000000000000000", "0.10000000000000000000"),
         ("ratio", "0.####################E0", "1E-1"),
         ("id", "#,###", "9,223,372,036,854,775,807"),
+        ("size", "epoch_millis", "-epoch_millis1234"),
+        ("tie", "0E0%", "3E2%"),
+        ("tie", "0E0", "2E0"),
+        ("count", "0E0", "2E2"),
+        ("large", "0.################E0", "9.999999999999999E22"),
         ("day", "00:00 dd.MM", "00:00 08.01"),
     ] {
         let result =
             run_aggregation(&client, "formats", json!({"terms": {"field": field, "format": format}})).await;
         assert_eq!(result["buckets"][0]["key_as_string"], expected);
+    }
+    let range = json!({"range": {"field": "size", "format": "yyyy", "ranges": [{"to": 5}]}});
+    assert_eq!(run_aggregation(&client, "formats", range).await["buckets"][0]["key"], "*-yyyy5");
+    for (option, expected) in [("docvalue_fields", json!("yyyy250")), ("fields", json!(250))] {
+        let result = client
+            .fetch_json("POST /formats/_search", json!({option: [{"field": "count", "format": "yyyy"}]}))
+            .await;
+        assert_eq!(result["hits"]["hits"][0]["fields"]["count"][0], expected);
     }
 }
 
