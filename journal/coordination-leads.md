@@ -20,6 +20,7 @@ Independent models' tests of fc6d7ea left these suspicions untried. Each run bel
 | The list of points in time is wrong while their holders are paused | [Fixed](bug-listing-omits-point-in-time-of-paused-holders.md) |
 | Two coordinators with one address alternate; a leader without a state reassigns shards | [Fixed](bug-leader-without-reach-keeps-leading.md) |
 | A searcher without the store keeps its replicas | Fixed for [one store](bug-searcher-without-store-keeps-replicas.md) and for [several](bug-searcher-without-one-store-keeps-replicas.md) |
+| A scroll request gets no response for 45 s from a node that is cut off from one indexer | [Fixed](bug-failed-scroll-opening-waits-twice.md) |
 | Another cluster's node answers at a reused address | [Fixed](bug-reused-leader-address-mixes-clusters.md) |
 
 ## Not tried
@@ -29,4 +30,3 @@ Independent models' tests of fc6d7ea left these suspicions untried. Each run bel
 - Large messages on slow links, and faults with TLS.
 - Streamed responses, retention, damaged objects and added indexers in the recorded workload.
 - From the code: while some searcher is lost at least every 30 s, a lost or expired scroll gets 503 and never 404. No record says which searchers have held it.
-- Seen twice, and not traced: a scroll request got no response for 45 s from a node that was cut off from one indexer and not ready.

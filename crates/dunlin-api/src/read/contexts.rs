@@ -31,6 +31,8 @@ const RECORD_FORMAT: RecordFormat = RecordFormat { name: "search context", magic
 pub(super) const NAMESPACE_PREFIX: &str = "open_contexts/";
 const CONCURRENT_CHECK_COUNT: usize = 64;
 const EXTENSION_INTERVAL: Duration = Duration::from_millis(250);
+/// A request waits this long for the closing of its own context, which then continues in the background.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Variants are stored by position.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,11 +178,13 @@ impl ContextGuard {
         self.closing = None;
     }
 
+    /// Returns within `CLOSING_TIMEOUT`.
     pub async fn close_context(mut self) {
-        if let Some(closing) = &mut self.closing {
-            closing.await;
+        if let Some(closing) = &mut self.closing
+            && self.environment.run_with_timeout(CLOSING_TIMEOUT, closing).await.is_some()
+        {
+            self.closing = None;
         }
-        self.closing = None;
     }
 }
 
