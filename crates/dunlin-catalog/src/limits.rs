@@ -16,6 +16,8 @@ pub const MAX_TERM_COUNT: usize = 1 << 17;
 /// The work for one index expression: 1 for each name that a term scans, more if the term has several wildcards, and 8
 /// for each index that it selects.
 pub const MAX_EXPRESSION_STEP_COUNT: usize = 1 << 25;
+/// An expensive index expression is refused after this long in a queue, so that it does not reach the timeout of a read.
+pub(crate) const EXPRESSION_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 /// Pairs of an index and a setting that one request sets or resets.
 pub const MAX_SETTING_UPDATE_COUNT: usize = 4_000_000;
 /// The terms of one index expression times the patterns of its [`crate::NameScope`].
@@ -33,3 +35,7 @@ pub const MAX_TOTAL_LARGE_DEFINITION_BYTES: usize = 256 << 20;
 pub const LARGE_DEFINITION_BYTES: usize = 4 << 20;
 /// The same total for the indexes that one API key can write.
 pub const MAX_KEY_DEFINITION_BYTES: usize = 64 << 20;
+
+pub(crate) fn create_expression_queue_error() -> dunlin_core::Error {
+    dunlin_core::format_error!(Overloaded, "too many expensive index expressions are queued")
+}

@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use super::CatalogClient;
 use super::cache::Resolution;
 use crate::ResolveOptions;
+use crate::limits::{EXPRESSION_QUEUE_TIMEOUT, create_expression_queue_error};
 use crate::messages::{ExclusiveLookupRequest, Lookup};
 use crate::names::check_expression_size;
 
@@ -32,11 +33,12 @@ impl TenantSemaphores {
 }
 
 impl CatalogClient {
-    /// The caller applies a timeout.
+    /// The caller applies a timeout. Sets `was_queued` if a part of that is spent behind the tenant's other look-ups.
     pub(super) async fn look_up_expression(
         &self,
         expression: &str,
         options: ResolveOptions,
+        was_queued: &mut bool,
     ) -> Result<Resolution> {
         check_expression_size(expression, self.1.scope.as_deref())?;
         let create_lookup = || Lookup::Expression(expression.to_owned(), options, self.1.scope.clone());
@@ -47,7 +49,9 @@ impl CatalogClient {
             }
         }
         let semaphore = self.0.tenant_semaphores.lock().get_semaphore(self.1.tenant);
-        let _permit = semaphore.acquire().await;
+        *was_queued = semaphore.available_permits() == 0;
+        let permit = self.0.environment.run_with_timeout(EXPRESSION_QUEUE_TIMEOUT, semaphore.acquire()).await;
+        let _permit = permit.ok_or_else(create_expression_queue_error)?;
         let lookup = create_lookup();
         let known = self.0.cache.lock().get_expression(&lookup);
         let known_tag = known.as_ref().map(|known| known.tag);

@@ -27,6 +27,7 @@ use self::cache::{CatalogCache, Resolution};
 use self::expressions::TenantSemaphores;
 use self::lookups::LookupQueue;
 use self::peers::PeerList;
+use crate::limits::create_expression_queue_error;
 use crate::messages::{ConfirmedRead, Lookup, Mutation};
 use crate::names::validate_index_name;
 use crate::types::*;
@@ -159,11 +160,15 @@ impl CatalogClient {
             .outage_deadline
             .lock()
             .is_some_and(|deadline| self.0.environment.get_monotonic_time() < deadline);
-        let lookup = self.look_up_expression(expression, options);
-        Ok(self
-            .run_with_timeout(if is_outage { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT }, lookup)
-            .await?
-            .indexes)
+        let mut was_queued = false;
+        let lookup = self.look_up_expression(expression, options, &mut was_queued);
+        match self.run_with_timeout(if is_outage { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT }, lookup).await
+        {
+            Err(error) if error.kind == ErrorKind::Unavailable && was_queued && !is_outage => {
+                Err(create_expression_queue_error())
+            }
+            result => Ok(result?.indexes),
+        }
     }
 
     /// The entry of `index` at `minimum_version` or later, for when a shard reports that version. Fails with

@@ -32,6 +32,9 @@ use crate::messages::*;
 use crate::names::matches_pattern_list;
 use crate::{LifecyclePolicy, Template, is_obsolete_entry};
 
+/// Descriptions are not batched, so this many of them share the I/O thread's budget for one batch of look-ups.
+const DESCRIPTION_SHARE_COUNT: usize = 64;
+
 /// Of obsolete entries, in one write.
 const MAX_DELETION_COUNT: usize = 50_000;
 
@@ -92,10 +95,8 @@ impl CatalogService {
             ownership.handle_exclusive_lookup(request).await
         });
         service.register_read_handler(server, |ownership, request: DescribeRequest| async move {
-            match ownership
-                .read_state(|state| describe_indexes(state, &request, &WorkBudget::create_shared(1)))
-                .await
-            {
+            let budget = || WorkBudget::create_shared(DESCRIPTION_SHARE_COUNT);
+            match ownership.read_state(|state| describe_indexes(state, &request, &budget())).await {
                 Err(error) if error.kind == ErrorKind::LimitExceeded => {
                     let tenant = request.tenant;
                     let describe = move |state: &CatalogState| {

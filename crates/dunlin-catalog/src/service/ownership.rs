@@ -21,6 +21,7 @@ use super::name_ranges::list_range_starts;
 use super::state::CatalogState;
 use super::transaction::{Transaction, WorkingState};
 use super::work_budget::WorkBudget;
+use crate::limits::{EXPRESSION_QUEUE_TIMEOUT, create_expression_queue_error};
 use crate::messages::*;
 use crate::records::{ENTRY_FORMAT, EntryKey, IndexRecord};
 
@@ -108,13 +109,15 @@ impl Ownership {
         read(&self.durable_state.read())
     }
 
-    /// As [`Self::read_state`], for a long `read`. It takes turns with the jobs of other tenants.
+    /// As [`Self::read_state`], for a long `read`. It takes turns with the jobs of other tenants, and fails with
+    /// `Overloaded` if it cannot start within `EXPRESSION_QUEUE_TIMEOUT`.
     pub async fn read_state_on_cpu_pool<T: Send + 'static>(
         self: Arc<Self>,
         tenant: u64,
         mut read: impl FnOnce(&CatalogState) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.shard.confirm_lease().await.map_err(create_ownership_error)?;
+        let queue_deadline = self.environment.get_monotonic_time() + EXPRESSION_QUEUE_TIMEOUT;
         loop {
             let snapshot_released = self.snapshot_released.notified();
             if self.has_outdated_snapshot() {
@@ -123,6 +126,9 @@ impl Ownership {
             }
             let ownership = self.clone();
             let job = move || {
+                if ownership.environment.get_monotonic_time() > queue_deadline {
+                    return Ok(Err(create_expression_queue_error()));
+                }
                 let Some(snapshot) = ownership.acquire_snapshot() else { return Err(read) };
                 let result = read(&snapshot);
                 ownership.release_snapshot(snapshot);
