@@ -137,7 +137,8 @@ pub struct BatchOutcome {
 }
 
 /// An `Err` is `VersionConflict`, `DocumentMissing`, `LimitExceeded`, or `StaleCatalog` for an index that was
-/// deleted or whose newer mapping fails [`BatchIndex::is_valid_for`].
+/// deleted or whose newer mapping fails [`BatchIndex::is_valid_for`]. `Overloaded` means that neither this operation nor
+/// a later one of the message was applied, and that the sender must send them again, grouped by document.
 pub type OperationOutcome = Result<WriteReceipt, Error>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -85,6 +85,21 @@ fn select_indexes(indexes: &[BatchIndex], operations: &mut [Operation]) -> Vec<B
 }
 
 impl BatchPlan {
+    /// Moves the items of each document, in order, to the position of its last one. The last items of all documents
+    /// thus keep their order, which breaks ties among search hits.
+    pub(crate) fn group_by_document(&mut self, items: &[WriteItem]) {
+        let get_document =
+            |planned: &PlannedItem| Some((planned.batch_index, items[planned.item_index].id.as_deref()?));
+        let last_items: HashMap<_, _> = self
+            .items
+            .iter()
+            .filter_map(|planned| Some((get_document(planned)?, planned.item_index)))
+            .collect();
+        self.items.sort_by_cached_key(|planned| {
+            get_document(planned).map_or(planned.item_index, |document| last_items[&document])
+        });
+    }
+
     fn list_extents(&self, items: &[WriteItem]) -> Vec<BatchExtent> {
         let (mut extents, mut start, mut byte_count) = (Vec::with_capacity(1), 0, 0);
         for (end, planned) in (1..).zip(&self.items) {

@@ -28,7 +28,7 @@ const MAX_INLINE_VALIDATION_BYTES: usize = 512 << 10;
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write that has waited for a shard until this close to its deadline is refused with nothing sent.
 const MIN_SEND_TIME: Duration = Duration::from_millis(1_500);
-/// An item is routed again when its index was deleted, has grown or has a new mapping.
+/// An item is routed again when its index was deleted, has grown or has a new mapping, and at most once to be grouped by document.
 pub(crate) const MAX_ROUTING_ROUNDS: usize = 4;
 
 /// An item that has no outcome yet: its index in the write, and its timestamp.
@@ -52,6 +52,8 @@ struct WriteProgress<'a> {
     random_number: u64,
     slow_shards: HashSet<ShardId>,
     may_have_written: bool,
+    /// How many of `unrouted_items` a shard has returned in this round to have them grouped by document.
+    returned_item_count: usize,
 }
 
 impl WriteProgress<'_> {
@@ -145,6 +147,7 @@ impl Router {
             random_number: self.environment.generate_random_u64(),
             slow_shards: self.slow_shards.list_shards(self.environment.get_monotonic_time()),
             may_have_written: false,
+            returned_item_count: 0,
         };
         progress.linked_targets =
             self.environment.run_blocking(progress.is_large(), || LinkedTargets::new(&write));
@@ -269,12 +272,14 @@ impl Router {
 
     /// On success every item has an outcome. Only the first round reads the catalog cache.
     async fn route_items(&self, progress: &mut WriteProgress<'_>) -> Result<()> {
-        let mut is_admitted = false;
+        let (mut is_admitted, mut needs_grouping) = (false, false);
         for round in 0..MAX_ROUTING_ROUNDS {
+            let returned_item_count = std::mem::take(&mut progress.returned_item_count);
             let gate_deadline = progress.deadline - MIN_SEND_TIME;
             let targets = progress.list_targets(progress.list_unrouted_items());
             let outdated_targets = match round {
                 0 => self.resolve_cached_targets(progress, &targets).await,
+                _ if returned_item_count == progress.unrouted_items.len() => Vec::new(),
                 _ => targets.clone(),
             };
             self.fetch_targets(progress, &outdated_targets, &targets, round > 0).await?;
@@ -293,7 +298,11 @@ impl Router {
                     progress.list_unrouted_items(),
                     get_index,
                 )?;
-                Ok(self.plan_batches(progress, round > 0))
+                let mut plans = self.plan_batches(progress, round > 0);
+                if needs_grouping {
+                    plans.values_mut().for_each(|plan| plan.group_by_document(&progress.write.items));
+                }
+                Ok(plans)
             })?;
             is_admitted |= plans.len() > 1 || progress.may_have_written;
             try_join_all(plans.keys().map(|&shard| self.wait_for_gate(shard, gate_deadline))).await?;
@@ -320,6 +329,11 @@ impl Router {
             }
             if progress.unrouted_items.is_empty() {
                 return Ok(());
+            }
+            if progress.returned_item_count > 0 {
+                needs_grouping = true;
+                progress.deadline =
+                    progress.deadline.max(self.environment.get_monotonic_time() + WRITE_TIMEOUT);
             }
             progress.unrouted_items.sort_unstable();
             Box::pin(self.wait_for_newer_entries(progress)).await?;
@@ -511,6 +525,11 @@ impl Router {
                 if progress.stale_indexes.insert(index.uuid, index.clone()).is_none() {
                     self.catalog.invalidate_index(index);
                 }
+                progress.unrouted_items.push((planned.item_index, planned.timestamp));
+                continue;
+            }
+            if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Overloaded) {
+                progress.returned_item_count += 1;
                 progress.unrouted_items.push((planned.item_index, planned.timestamp));
                 continue;
             }

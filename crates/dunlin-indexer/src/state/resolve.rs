@@ -3,6 +3,9 @@
 //!
 //! A batch that updates many large documents takes several records. The outcome in each lists every operation so far as an
 //! exception. Except in the last record, it ends with an `OutcomeUnknown` at the operation where any owner resumes.
+//!
+//! Each record holds the whole of every document that it updates. If a request's records keep rewriting the same documents,
+//! its remaining operations get `Overloaded`, and the sender groups them by document. A grouped request never gets that outcome.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +15,7 @@ use dunlin_core::{Error, ErrorKind, HashMap, IndexUuid, Result, SequenceNumber, 
 use dunlin_protocol::{
     Action, BatchOutcome, Operation, OperationOutcome, WriteBatch, WriteCondition, WriteEffect, WriteReceipt,
 };
+use dunlin_segment::hash_client_id;
 
 use super::ShardState;
 use super::lookup::{FoundRow, Lookups, select_current_row};
@@ -24,6 +28,15 @@ const MAX_REWRITTEN_BYTES: usize = 8 << 20;
 /// rewrite over `MAX_REWRITE_FACTOR` times as much.
 const MAX_EXTENDED_BYTES: usize = 64 << 20;
 const MAX_REWRITE_FACTOR: usize = 4;
+/// The limit on `RequestProgress::repeated_bytes`.
+const MAX_REPEATED_BYTES: usize = 512 << 20;
+
+/// An index and the hash of an id.
+type DocumentKey = (IndexUuid, u64);
+
+fn get_document_key(batch: &WriteBatch, operation: &Operation) -> DocumentKey {
+    (batch.indexes[operation.index as usize].uuid, hash_client_id(get_operation_id(batch, operation)))
+}
 
 /// The first operation that is not logged yet, if any, and the outcomes of those before it.
 pub(crate) fn find_resume_point(outcome: &BatchOutcome) -> Option<(u32, &[(u32, OperationOutcome)])> {
@@ -49,17 +62,37 @@ pub(crate) struct RequestProgress {
     pub has_effects: bool,
     /// The sender will route operations of these indexes again, so their later ones must not be applied first.
     stale_indexes: dunlin_core::HashSet<IndexUuid>,
+    /// The stored documents that its records have updated.
+    rewritten_documents: dunlin_core::HashSet<DocumentKey>,
+    /// The document of the last record's last operation.
+    last_document: Option<DocumentKey>,
+    /// The length of the `rewritten_documents` that later records updated again, after an operation on another document.
+    repeated_bytes: usize,
+    /// Whether the remaining operations are returned to the sender.
+    needs_grouping: bool,
 }
 
 impl RequestProgress {
     pub(crate) fn record_outcome(&mut self, batch: &WriteBatch, outcome: &BatchOutcome) {
         for (operation_index, result) in &outcome.exceptions {
-            if result.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleCatalog)
+            let error_kind = result.as_ref().err().map(|error| error.kind);
+            self.needs_grouping |= error_kind == Some(ErrorKind::Overloaded);
+            if error_kind == Some(ErrorKind::StaleCatalog)
                 && let Some(operation) = batch.operations.get(*operation_index as usize)
             {
                 self.stale_indexes.insert(batch.indexes[operation.index as usize].uuid);
             }
         }
+    }
+
+    fn record_rewrites(&mut self, rewrites: &[(DocumentKey, usize)], last_document: Option<DocumentKey>) {
+        for &(document, byte_count) in rewrites {
+            if !self.rewritten_documents.insert(document) && self.last_document != Some(document) {
+                self.repeated_bytes += byte_count;
+            }
+        }
+        self.last_document = last_document;
+        self.needs_grouping |= self.repeated_bytes > MAX_REPEATED_BYTES;
     }
 }
 
@@ -155,6 +188,7 @@ pub(crate) fn resolve_batch(
     merger.start_attempt(first_operation);
     let mut resolver = Resolver {
         remapped_indexes,
+        needs_grouping: request.needs_grouping,
         ..Resolver::new(state, batch, lookups, merger, &record, first_operation)
     };
     let (exceptions, end_operation) = resolver.resolve_operations(first_operation, max_id_count)?;
@@ -166,6 +200,11 @@ pub(crate) fn resolve_batch(
         return Ok(Resolution::NeedMerges);
     }
     record.last_sequence = record.first_sequence.max(SequenceNumber(resolver.next_sequence - 1));
+    let last_operation = batch.operations.iter().take(end_operation as usize).next_back();
+    request.record_rewrites(
+        &resolver.rewrites,
+        last_operation.map(|operation| get_document_key(batch, operation)),
+    );
     record.writes = resolver.finish_writes();
     let Record { first_sequence, last_sequence, .. } = record;
     let hot_indexes = Vec::new();
@@ -200,6 +239,10 @@ struct Resolver<'a> {
     /// The stored rows that this record updates, and the length of their sources.
     rewritten_rows: dunlin_core::HashSet<SequenceNumber>,
     rewritten_bytes: usize,
+    /// The document and the source length of each of `rewritten_rows`.
+    rewrites: Vec<(DocumentKey, usize)>,
+    /// See `RequestProgress::needs_grouping`.
+    needs_grouping: bool,
     /// See `MAX_EXTENDED_BYTES`.
     is_extended: bool,
     /// The indexes whose documents the sender must validate again, with a newer mapping.
@@ -242,6 +285,8 @@ impl<'a> Resolver<'a> {
             conditional_documents,
             rewritten_rows: Default::default(),
             rewritten_bytes: 0,
+            rewrites: Vec::new(),
+            needs_grouping: false,
             is_extended: false,
             remapped_indexes: Default::default(),
         }
@@ -266,6 +311,8 @@ impl<'a> Resolver<'a> {
                 Err(format_error!(StaleCatalog, "the mapping has changed"))
             } else if self.state.deleted_indexes.contains(&uuid) {
                 Err(create_deleted_index_error(uuid))
+            } else if self.needs_grouping {
+                Err(format_error!(Overloaded, "the updates are interleaved"))
             } else if !operation.id.is_empty()
                 && matches!((&operation.action, operation.condition), (Action::Index, WriteCondition::None))
                 && *full_indexes[operation.index as usize].get_or_insert_with(|| {
@@ -394,6 +441,7 @@ impl<'a> Resolver<'a> {
                 let is_in_record = row.address.sequence > self.state.applied_sequence;
                 if !is_in_record && self.rewritten_rows.insert(row.address.sequence) {
                     self.rewritten_bytes += row.source.len();
+                    self.rewrites.push((get_document_key(self.batch, operation), row.source.len()));
                     if row.source.is_empty()
                         && let Some(index) = self.state.indexes.get(&indexes[operation.index as usize].uuid)
                     {
