@@ -227,7 +227,7 @@ impl TimeParser {
         // A format can also have the zone as a literal.
         let has_zone = parse_in_zone(TimeZone::fixed(jiff::tz::offset(1))) == Some(server_time)
             || text.ends_with('Z')
-            || ["UTC", "GMT"].iter().any(|name| text.contains(name));
+            || ["UTC", "GMT", "+00"].iter().any(|name| text.contains(name));
         let own_time = if has_zone {
             server_time
         } else {
