@@ -67,7 +67,7 @@ impl Account {
 }
 
 impl KeyAccount {
-    fn get_used_amounts(&self) -> QuotaAmounts {
+    pub(crate) fn get_used_amounts(&self) -> QuotaAmounts {
         let UsageCounters { line_count, ingested_bytes, .. } = self.account.daily;
         QuotaAmounts {
             daily_line_count: line_count,

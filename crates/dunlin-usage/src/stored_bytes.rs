@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use dunlin_catalog::{CatalogClient, ResolveOptions, ResolvedIndex};
 use dunlin_cluster::Membership;
-use dunlin_core::{Environment, HashMap, IndexUuid, Result, ShardId};
+use dunlin_core::{Environment, HashMap, HashSet, IndexUuid, Result, ShardId};
 use dunlin_protocol::ShardStatusRequest;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// About 1 ms of work.
@@ -29,21 +31,36 @@ pub(crate) async fn resolve_indexes(
 }
 
 /// One sum for each of `expressions`, or `None` if the catalog or the owner of one of its shards did not answer.
+/// The expressions are looked up in order, and those that are unresolved after `lookup_timeout` get `None` too.
 pub async fn measure_stored_bytes(
     environment: &Environment,
     membership: &Membership,
     catalog: &CatalogClient,
     expressions: &[String],
+    lookup_timeout: Option<Duration>,
 ) -> Vec<Option<u64>> {
     let mut resolutions = BTreeMap::new();
-    for chunk in Vec::from_iter(BTreeSet::from_iter(expressions)).chunks(MAX_CONCURRENT_LOOKUPS) {
-        let results = join_all(chunk.iter().map(|expression| resolve_indexes(catalog, expression))).await;
-        if results.iter().all(|result| result.as_ref().is_err_and(|error| error.kind.is_transient())) {
-            break;
+    let mut seen_expressions = HashSet::default();
+    let distinct_expressions =
+        Vec::from_iter(expressions.iter().filter(|expression| seen_expressions.insert(*expression)));
+    let lookups = async {
+        for chunk in distinct_expressions.chunks(MAX_CONCURRENT_LOOKUPS) {
+            let (mut results, mut has_response) = (FuturesUnordered::new(), false);
+            for &expression in chunk {
+                results.push(async move { (expression, resolve_indexes(catalog, expression).await) });
+            }
+            while let Some((expression, result)) = results.next().await {
+                has_response |= !result.as_ref().is_err_and(|error| error.kind.is_transient());
+                resolutions.extend(result.map(|indexes| (expression, indexes)));
+            }
+            if !has_response {
+                break;
+            }
         }
-        resolutions.extend(
-            chunk.iter().zip(results).filter_map(|(&expression, result)| Some((expression, result.ok()?))),
-        );
+    };
+    match lookup_timeout {
+        Some(timeout) => environment.run_with_timeout(timeout, lookups).await.unwrap_or_default(),
+        None => lookups.await,
     }
     let (state, mut indexes_by_owner) = (membership.get_state(), BTreeMap::new());
     let is_long = resolutions.values().map(|indexes| indexes.len()).sum::<usize>() > MAX_INLINE_INDEX_COUNT;

@@ -60,6 +60,7 @@ pub(crate) async fn serve_key_usage(request: &Request<'_>) -> Result<Reply> {
         &request.api.membership,
         &clients.catalog,
         &expressions,
+        None,
     )
     .await;
     let quota_columns = ["today.refusals", "max_lines_per_day", "max_bytes_per_day", "max_stored_bytes"];
