@@ -233,14 +233,15 @@ impl Node {
     }
 
     pub async fn leave_cluster(self) {
+        let has_joined = self.deferred_store_checks.get().is_some();
         if let Some(clients) = &self.clients
-            && let Err(error) = clients.usage.upload_final_batches().await
+            && let Err(error) = clients.usage.upload_final_batches(has_joined).await
         {
             tracing::warn!(%error, "the last usage counts of this node may be lost");
         }
         self.membership.leave().await;
         // A copy from before this indexer's last writes becomes outdated.
-        if self.role == Role::Indexer && self.deferred_store_checks.get().is_some() {
+        if self.role == Role::Indexer && has_joined {
             let indexes = self.generations.list_indexes().into_iter();
             let advances: Vec<_> = indexes.map(|index| self.generations.advance_generation(index)).collect();
             self.environment

@@ -30,6 +30,8 @@ pub const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The ledger marker is rewritten after a swap at most this often, since it may have been deleted.
 const MARKER_INTERVAL: Duration = Duration::from_secs(300);
+/// Longer than a flush, which can name a node that has left since it began.
+const DRAINED_NODE_RETENTION: Duration = Duration::from_secs(60);
 const MAX_FINAL_OBJECTS_PER_ROUND: usize = 256;
 const MAX_QUEUED_FLUSH_COUNT: usize = 64;
 const MAX_CONCURRENT_READS: usize = 32;
@@ -58,6 +60,8 @@ pub(crate) struct Collector {
     listed_topology_version: Option<u64>,
     /// The nodes that had final batches in the last listing, and whether `stored_ledger` is known to have them.
     stopped_nodes: HashMap<NodeId, bool>,
+    /// When this collector stored each node's final batches, within `DRAINED_NODE_RETENTION`.
+    drain_times: HashMap<NodeId, MonotonicTime>,
     _deletion_task: Option<TaskGuard>,
     /// Writes the ledger marker. It starts once a ledger is known to be stored.
     marker_task: Option<TaskGuard>,
@@ -71,6 +75,8 @@ pub(crate) struct Collector {
 struct Round {
     summary: PullSummary,
     sum: Batch,
+    /// The nodes whose final batches are in `sum` or in the ledger.
+    drained_nodes: Vec<NodeId>,
 }
 
 /// The nodes whose counts up to the start of the round are all stored.
@@ -108,6 +114,7 @@ impl Round {
             }
         }
         numbers.push((node, last_number));
+        self.drained_nodes.push(node);
     }
 }
 
@@ -133,6 +140,7 @@ impl Collector {
             stored_ledger: None,
             listed_topology_version: None,
             stopped_nodes: HashMap::default(),
+            drain_times: HashMap::default(),
             _deletion_task: None,
             marker_task: None,
             next_marker_time: MonotonicTime::default(),
@@ -265,12 +273,13 @@ impl Collector {
             &mut self.rotation,
         );
         let (summary, sum) = pull.await?;
-        let current_nodes = HashSet::from_iter(summary.current_nodes.iter().copied());
+        let mut current_nodes = HashSet::from_iter(summary.current_nodes.iter().copied());
         let is_current = current_nodes.len() == summary.response_count;
-        let (mut round, mut read_nodes) = (Round { summary, sum }, Vec::new());
+        let (mut round, mut read_nodes) = (Round { summary, sum, drained_nodes: Vec::new() }, Vec::new());
         if self.listed_topology_version != Some(state.topology_version) {
             (round, read_nodes) = self.read_final_batches(round, &ledger).await?;
         }
+        let drained_nodes = std::mem::take(&mut round.drained_nodes);
         let mut sizes = self.size_meter.measure_sizes(&ledger, &round.sum).await;
         sizes.retain(|(key_id, size)| ledger.keys.get(key_id).is_none_or(|key| key.stored_bytes != *size));
         // If a node has seen a later ledger, the swap fails and this one is read again. Until the first swap,
@@ -301,6 +310,10 @@ impl Collector {
             }));
         }
         self.stored_ledger = Some((ledger, etag));
+        let now = self.node.environment.get_monotonic_time();
+        self.drain_times.retain(|_, time| now - *time < DRAINED_NODE_RETENTION);
+        self.drain_times.extend(drained_nodes.into_iter().map(|node| (node, now)));
+        current_nodes.extend(self.drain_times.keys());
         if !read_nodes.is_empty() {
             self.stopped_nodes.extend(read_nodes.into_iter().map(|node| (node, true)));
             self.delete_final_batches();
@@ -379,7 +392,7 @@ impl Collector {
         &self,
         ledger: Arc<Ledger>,
         etag: Option<ETag>,
-        Round { summary, sum }: Round,
+        Round { summary, sum, .. }: Round,
         sizes: Vec<(String, u64)>,
     ) -> Result<(Arc<Ledger>, Option<ETag>)> {
         let existing_indexes =

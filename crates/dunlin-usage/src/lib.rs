@@ -108,15 +108,20 @@ impl UsageService {
 
     /// Stores the counts that the ledger may lack, since the collector may be stopping too. Call it after the node's
     /// last request and before it leaves the cluster, which makes the collector look for them.
-    pub async fn upload_final_batches(&self) -> Result<()> {
+    ///
+    /// A node that `has_joined` with this store also uploads an empty list, which tells a flush that it did not crash.
+    pub async fn upload_final_batches(&self, has_joined: bool) -> Result<()> {
         let TreeNode { environment, membership, local } = &*self.node;
         let batches = local.lock().seal_final_batches(environment);
-        if batches.is_empty() {
+        if batches.is_empty() && !has_joined {
             return Ok(());
         }
         let key = layout::format_final_usage_key(membership.get_node_id());
         let upload = self.store.put_object(&key, vec![FINAL_BATCHES_FORMAT.encode_record(&batches)?.into()]);
         let result = environment.run_with_timeout(FINAL_UPLOAD_TIMEOUT, upload).await;
+        if batches.is_empty() {
+            return Ok(());
+        }
         result.ok_or_else(|| {
             format_error!(OutcomeUnknown, "cannot write [{key}] within {FINAL_UPLOAD_TIMEOUT:?}")
         })?

@@ -41,7 +41,7 @@ async fn counts_each_line_once_through_two_collectors_outages_partitions_and_sto
                 7 if node_index > 2 => {
                     backend.set_outage(false);
                     // A timeout would lose counts, as documented.
-                    while cluster.nodes[node_index].usage.upload_final_batches().await.is_err() {}
+                    while cluster.nodes[node_index].usage.upload_final_batches(true).await.is_err() {}
                     cluster.nodes.remove(node_index).server.stop();
                 }
                 8 => backend.set_outage(false),
