@@ -5,5 +5,5 @@
 - **Cause.** `start_replacement` avoided only the store of the lagging stripe, and the next replacement waited 60 s.
 - **Fix.** A replacement avoids every store that its predecessors have left, or as many of the latest as leave two prefixes. A store's first failure does not wait for the 60 s, which adds at most one move per store.
 - **Cost.** Those stores are remembered until the indexer restarts or is fenced, so its later streams tend to use that of `meta/`.
-- **Open.** If both fail at once, some shards refuse writes even before a kill. From the code, a stream with both stripes in them is not replaced, and no stream avoids both if they hold three of the four log prefixes.
+- **Open.** If both fail at once, [some shards refuse writes](bug-two-stores-refuse-uploads-at-once.md) even before a kill.
 - **Tests.** `stream_moves_between_stores_that_refuse_uploads.py`, and `replacement_avoids_every_store_that_has_failed` in `dunlin-log`.
