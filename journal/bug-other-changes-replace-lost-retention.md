@@ -5,5 +5,5 @@
 - **Cause**, from the code: both changes number the catalog's old settings above the lost version. `change_schemas` has no guard, and that of growth, `outdated_version_numbers`, is only in memory.
 - **Fix.** A delivery names the longest retention that the catalog knows it to replace. A shard with a longer one logs the new version with its own retention, unless the request named `index.retention`. That also covers policies, other settings and upgrades. `verify` compares retentions, and advises putting lost mappings again.
 - **Cost.** Protocol version 7. A request that names an unchanged retention is sent to the shards.
-- **Limit.** After such an update or a failover the index can grow, and [its new shards use the catalog's retention](bug-added-shards-ignore-lost-retention.md). Any new version replaces a lost mapping.
+- **Limit.** Any new version replaces a lost mapping. Added shards needed [another fix](bug-added-shards-ignore-lost-retention.md).
 - **Tests.** `mapping_update_overrides_lost_retention.py`, `catalog_failover_grows_outdated_index.py` and `only_a_named_retention_replaces_one_that_the_catalog_does_not_know`.

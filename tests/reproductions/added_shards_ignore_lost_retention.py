@@ -1,15 +1,14 @@
 """A longer retention that the catalog has lost stays in force until a request names a retention (command-line.md; P1).
 
 Both runs raise a retention from 30 s to 400 days, and restore a catalog head from before that, without copies.
-Large bulks then make the index grow, and 1,000 lines follow.
+Bulks then exceed the growth threshold, and 1,000 lines follow.
 Trigger: before the bulks, a client adds a field with `PUT /audit/_mapping`. With `--failover`, the catalog's owner
-is instead restarted between the bulks. Control: the client first sets the retention again.
-Cause: either trigger ends the guard against growth, and an added shard receives only the catalog's retention.
+is instead restarted between the bulks. With `--restart`, every node is restarted after the mapping update.
+Control: the client first sets the retention again, so the index must grow.
 """
 
-# Expected failure: depends on timing
-# Duration: 120 s
-# Variants: --failover
+# Duration: 150 s
+# Variants: --failover --restart
 
 import sys
 import time
@@ -63,12 +62,15 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         else:
             mapping = {"properties": {"user": {"type": "keyword"}}}
             assert send_with_retries(port, "PUT", "/audit/_mapping", mapping).status == 200
+        if "--restart" in sys.argv:
+            stop_gracefully(nodes)
+            start_nodes(nodes)
         has_grown = wait_until(write_and_check_growth, 30, 0.4)
         assert has_grown or not is_control, "the control's index gained no shard within 30 s"
-        for _ in range(BULK_COUNT):
-            assert not send_with_retries(port, "POST", "/audit/_bulk", AUDIT_BULK).body["errors"]
+        responses = [send_with_retries(port, "POST", "/audit/_bulk", AUDIT_BULK) for _ in range(BULK_COUNT)]
+        statuses = [item["create"]["status"] for response in responses for item in response.body["items"]]
         line_count = count_audit_lines()
-        assert line_count >= BULK_COUNT * LINES_PER_BULK, f"{line_count=}"
+        assert line_count >= statuses.count(201) > 0, f"{line_count=}, {statuses.count(201)=}"
         time.sleep(65)
         print(f"{has_grown=}; verify at the end:", run_verify(bucket.url))
         return line_count, count_audit_lines()

@@ -34,6 +34,7 @@ const RETENTION_CHANGE_DELAY: Duration = Duration::from_secs(1);
 /// Before an ownership's first expiry round. With a whole interval, frequent changes of owner would prevent every round.
 const FIRST_EXPIRY_DELAY: Duration = Duration::from_secs(2);
 const REDELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RETENTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Only committed segments qualify: a successor would not find any other.
 fn list_expired_segments(
@@ -68,6 +69,26 @@ impl Shard {
         let head = self.node.store.get_object(&layout::format_head_key(self.id)).await?;
         head.into_iter().for_each(|head| self.node.clock.observe_write(head.last_modified, swap_time));
         Ok(())
+    }
+
+    /// Has the catalog deliver each of `unconfirmed_hot_indexes` again, so that `change_indexes` compares the retentions.
+    pub(super) async fn run_retention_checks(&self) {
+        let node = &self.node;
+        loop {
+            self.retention_check_signal.notified().await;
+            let uuids = std::mem::take(&mut self.state.lock().unconfirmed_hot_indexes);
+            // Version numbers start at 1, so the catalog considers 0 outdated.
+            let versions = uuids.into_iter().map(|uuid| (uuid, 0)).collect();
+            let request = RedeliveryRequest { shard: self.id, versions };
+            let deadline = node.get_time() + REDELIVERY_TIMEOUT;
+            if let Err(error) = node.membership.call_shard_owner(ShardId::CATALOG, &request, deadline).await {
+                node.report_error(
+                    format_args!("confirming the retentions of hot indexes of shard {}", self.id),
+                    &error,
+                );
+            }
+            node.environment.sleep(MIN_RETENTION_CHECK_INTERVAL).await;
+        }
     }
 
     /// The segments that wait for no upload and satisfy `predicate`.

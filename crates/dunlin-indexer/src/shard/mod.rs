@@ -80,6 +80,8 @@ pub(crate) struct Shard {
     release: ReleaseState,
     /// Wakes all waiters after an advance, after a commit and at the end.
     progress_signal: Notify,
+    /// Notified when `ShardState::unconfirmed_hot_indexes` gains an entry.
+    retention_check_signal: Notify,
 }
 
 /// Ends the ownership however its task ends.
@@ -113,10 +115,11 @@ impl Shard {
         node: Arc<Node>,
         log: LogWriter,
         id: ShardId,
-        state: ShardState,
+        mut state: ShardState,
         swap_time: MonotonicTime,
         serving_time: MonotonicTime,
     ) -> Self {
+        state.indexes.values_mut().for_each(|index| index.is_retention_confirmed = false);
         let first_segment_number =
             1 + (node.environment.generate_random_u64() >> (64 - FIRST_SEGMENT_NUMBER_BITS));
         Self {
@@ -140,6 +143,7 @@ impl Shard {
             merges: MergeState::default(),
             release: ReleaseState::default(),
             progress_signal: Notify::new(),
+            retention_check_signal: Notify::new(),
         }
     }
 
@@ -185,6 +189,7 @@ impl Shard {
             futures::join!(
                 self.run_advances(),
                 self.run_flushes(),
+                self.run_retention_checks(),
                 self.commits.head_copier.run_copies(node),
                 work_on_history
             )

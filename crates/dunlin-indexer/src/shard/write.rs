@@ -483,14 +483,28 @@ impl Shard {
                 request.changes.iter().map(|change| resolve_change(state, change)).collect();
         };
         let sequence = self.write_metadata(fill_record).await?;
+        self.compare_retentions(&request.changes);
         self.reveal_record(sequence).await;
         Ok(())
+    }
+
+    /// Sets `is_retention_confirmed` for each index that the catalog's logged `changes` update.
+    fn compare_retentions(&self, changes: &[IndexChange]) {
+        let mut state = self.state.lock();
+        for change in changes {
+            if let IndexChange::Update(metadata) = change
+                && let Some(index) = state.indexes.get_mut(&metadata.uuid)
+            {
+                index.is_retention_confirmed = metadata.retention_seconds.unwrap_or(u64::MAX)
+                    >= index.settings.retention_seconds.unwrap_or(u64::MAX);
+            }
+        }
     }
 
     /// Only generated ids can move to other shards.
     fn list_hot_indexes(&self, batch: &WriteBatch) -> Vec<IndexUuid> {
         let (now, threshold) = (self.node.get_time(), self.node.config.hot_index_bytes_per_second as f64);
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         if state.write_rate.get_bytes_per_second(now) <= threshold {
             return Vec::new();
         }
@@ -504,6 +518,15 @@ impl Shard {
                     .iter()
                     .any(|operation| operation.index == batch_index && operation.id.is_empty())
         };
-        (0..).zip(batch.indexes.iter().map(|index| index.uuid)).filter(is_hot).map(|(_, uuid)| uuid).collect()
+        let indexes = (0..).zip(batch.indexes.iter().map(|index| index.uuid));
+        let (confirmed_indexes, unconfirmed_indexes): (Vec<_>, Vec<_>) = indexes
+            .filter(is_hot)
+            .map(|(_, uuid)| uuid)
+            .partition(|uuid| state.indexes.get(uuid).is_some_and(|index| index.is_retention_confirmed));
+        if !unconfirmed_indexes.is_empty() {
+            state.unconfirmed_hot_indexes.extend(unconfirmed_indexes);
+            self.retention_check_signal.notify_one();
+        }
+        confirmed_indexes
     }
 }

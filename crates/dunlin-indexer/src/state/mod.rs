@@ -122,6 +122,8 @@ pub(crate) struct ShardState {
     pub arrival_history: ArrivalHistory,
     /// Notified when an index's retention period changes.
     pub retention_signal: Arc<Notify>,
+    /// The hot indexes without `is_retention_confirmed` whose redelivery has yet to be requested.
+    pub unconfirmed_hot_indexes: BTreeSet<IndexUuid>,
     /// Once `is_catalog_loaded`, it may lack the entries that are not among `changed_keys`.
     pub catalog: BTreeMap<Box<str>, Bytes>,
     /// Whether the catalog service has read the entries, and so keeps them itself.
@@ -163,6 +165,7 @@ impl ShardState {
             tombstones: Tombstones::load(&manifest.tombstones, now),
             arrival_history: head.arrival_history.clone(),
             retention_signal: Arc::default(),
+            unconfirmed_hot_indexes: BTreeSet::new(),
             catalog: BTreeMap::new(),
             is_catalog_loaded: false,
             expunge_times: BTreeMap::new(),

@@ -86,6 +86,31 @@ async fn reports_only_hot_indexes_with_generated_ids() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reports_a_recovered_index_as_hot_only_if_the_catalog_has_its_retention() {
+    let cluster =
+        Cluster::start(3, 1, IndexerConfig { hot_index_bytes_per_second: 1_000, ..create_short_config() })
+            .await;
+    let mut index = create_index(1, 1);
+    std::sync::Arc::make_mut(&mut index).retention_seconds = Some(9_000);
+    cluster.send_batch(&cluster.create_batch(&index, &create_lines(0..1))).await;
+    let node = cluster.restart_all_nodes().await;
+    cluster.wait_until_served().await;
+    for (catalog_seconds, is_hot) in [(None, false), (Some(9_000), true), (Some(30), false)] {
+        if catalog_seconds.is_some() {
+            let mut delivered = index.clone();
+            std::sync::Arc::make_mut(&mut delivered).retention_seconds = catalog_seconds;
+            cluster.change_index(index.shards[0], dunlin_protocol::IndexChange::Update(delivered)).await;
+        }
+        let batch = cluster.create_batch(&index, &create_lines(0..5_000));
+        let response = cluster.call_node(node, &batch).await.unwrap();
+        assert!(
+            matches!(response, BatchResponse::Applied(outcome, ..) if outcome.hot_indexes.contains(&index.uuid) == is_hot),
+            "catalog_seconds={catalog_seconds:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn paces_chunks_and_declines_only_stored_ones() {
     let config = IndexerConfig { served_bytes_per_core_second: 10_000, ..IndexerConfig::default() };
     let cluster = Cluster::start(4, 1, config).await;
