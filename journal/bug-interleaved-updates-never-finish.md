@@ -12,4 +12,7 @@ Found by an independent model's test of the fixes of the write path.
   Log records that hold the partial documents would need a new format.
 - **Also open,** by the code: the updates before a document's last condition are still merged one at a time, and no record extends before a batch's last condition.
 - **Cost** of the grouping: the returned items keep their order only for each document, and among the last items of all documents. They get another 5 minutes.
+  An `if_seq_no` that predicts the number of an earlier item of the same bulk therefore gets 409: 1,440 of 2,000 updates of ten 1 MB documents did, and none of 20,000 with 1 KB documents.
+  Conditions from earlier responses and external versions all held in a grouped bulk. Predictions are not exempt from grouping: consecutive numbers are not promised,
+  a concurrent writer broke them without any grouping, and each of their updates would again log a whole document.
 - **Cost** of the larger records: the owner's other writes queue in the log behind records of up to 64 MiB. With 5 MB/s to the store, a bulk with 60 MB took 25 s, and they got 429 meanwhile.
