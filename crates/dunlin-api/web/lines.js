@@ -98,7 +98,11 @@ async function addMatchingFilter(hit, filter) {
   throw new Error(`The mapping of ${filter.field} does not index this value.`);
 }
 
-/** @typedef {{name: string, value: string, kind: string, rank: number}} OriginValue */
+/**
+ * A supplementary field is flattened, such as `syslog_host`, or a `uid`. Several writers may share its value,
+ * so it outranks only other supplementary fields.
+ * @typedef {{name: string, value: string, kind: string, rank: number, isSupplementary: boolean}} OriginValue
+ */
 
 /**
  * @param {Hit} hit
@@ -112,9 +116,10 @@ function listOriginValues(hit) {
     const isNested = !WRITER_PREFIX.test(prefix);
     if (isNested && (isId || !prefix.endsWith(".") || REMOTE_PREFIX.test(prefix))) return [];
     const rank = isNested ? NESTED_NAME_RANK : isId ? ID_RANK : NAME_RANK;
+    const isSupplementary = !isNested && (prefix.includes("_") || /uid$/i.test(name));
     return (json.startsWith("[") ? splitJson(json) : [json])
       .filter((element) => !/^(null$|"-?"$|[[{])/.test(element))
-      .map((element) => ({ name, value: formatValue(element), kind, rank }));
+      .map((element) => ({ name, value: formatValue(element), kind, rank, isSupplementary }));
   });
 }
 
@@ -122,11 +127,18 @@ function listOriginValues(hit) {
 function selectOriginValues(hit) {
   const values = listOriginValues(hit);
   // A pod or a container's id implies its host, so a field such as `nginx.host` adds nothing.
+  // `container.uid` may be a user id.
   const impliesHost = values.some(
-    ({ kind, rank }) => rank === ID_RANK || (kind === "pod" && rank === NAME_RANK),
+    ({ name, kind, rank }) =>
+      (kind === "pod" && rank !== NESTED_NAME_RANK) ||
+      (kind === "container" && rank === ID_RANK && !/uid$/i.test(name)),
   );
   return values
-    .filter(({ kind, rank }) => values.every((other) => other.kind !== kind || other.rank >= rank))
+    .filter(({ kind, rank, isSupplementary }) =>
+      values.every(
+        (other) => other.kind !== kind || other.rank >= rank || (other.isSupplementary && !isSupplementary),
+      ),
+    )
     .filter(({ kind, rank }) => !impliesHost || kind !== "host" || rank !== NESTED_NAME_RANK);
 }
 

@@ -44,6 +44,19 @@ fn rank_field(path: &str) -> Option<(FieldRank, &'static str)> {
     (id_stem.is_none() && !is_remote).then_some((FieldRank::NestedName, kind))
 }
 
+fn is_uid_path(path: &str) -> bool {
+    path.to_ascii_lowercase().ends_with("uid")
+}
+
+/// Whether `path` is flattened, such as `syslog_host`, or a `uid`. Several writers may share its value, so it outranks
+/// only other supplementary paths.
+fn is_supplementary_path(path: &str) -> bool {
+    let path = path.to_ascii_lowercase();
+    let count_words =
+        |name: &str| name.split('_').filter(|word| !matches!(*word, "" | "id" | "name")).count();
+    !is_ambiguous_path(&path) && (is_uid_path(&path) || path.split('.').any(|name| count_words(name) > 1))
+}
+
 /// Each path of `source` that has a rank, with each of its strings, numbers and booleans.
 fn list_ranked_values(source: &str) -> Vec<((FieldRank, &'static str), String, String)> {
     let mut ranked_values = Vec::new();
@@ -61,15 +74,25 @@ fn list_ranked_values(source: &str) -> Vec<((FieldRank, &'static str), String, S
 pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
     let ranked_values = list_ranked_values(source);
     // An empty value or `-` names no writer, so it replaces no other field.
-    let nonempty_values = ranked_values.iter().filter(|(.., value)| !matches!(&**value, "" | "-"));
-    let ranks = BTreeSet::from_iter(nonempty_values.map(|(rank, ..)| *rank));
+    let mut nonempty_values = ranked_values.iter().filter(|(.., value)| !matches!(&**value, "" | "-"));
+    let ranks = BTreeSet::from_iter(
+        nonempty_values.clone().map(|(rank, path, _)| (*rank, is_supplementary_path(path))),
+    );
+    let is_outranked = |(rank, kind): (FieldRank, &str), path: &str| {
+        ranks.iter().any(|&(other, is_supplementary)| {
+            other.0 < rank && other.1 == kind && (!is_supplementary || is_supplementary_path(path))
+        })
+    };
     // A pod or a container's id implies its host, so a field such as `nginx.host` adds nothing.
-    let implies_host = ranks
-        .iter()
-        .any(|rank| matches!(rank, (FieldRank::Name, "pod") | (FieldRank::Id, "pod" | "container")));
+    let implies_host = nonempty_values.any(|(rank, path, _)| match rank {
+        (FieldRank::Name | FieldRank::Id, "pod") => true,
+        // `container.uid` may be a user id.
+        (FieldRank::Id, "container") => !is_uid_path(path),
+        _ => false,
+    });
     let selected_values = ranked_values
         .into_iter()
-        .filter(|&((rank, kind), ..)| !ranks.iter().any(|other| other.0 < rank && other.1 == kind))
+        .filter(|(rank, path, _)| !is_outranked(*rank, path))
         .filter(|(rank, ..)| !implies_host || *rank != (FieldRank::NestedName, "host"));
     selected_values.map(|(_, path, value)| (path, value)).collect()
 }
@@ -108,6 +131,12 @@ mod tests {
             (r#"{"host":"a","container_id":"1"}"#, "host=a container_id=1"),
             (r#"{"kubernetes_pod_name":"p","http_host":"b","virtual_host":"c"}"#, "kubernetes_pod_name=p"),
             (r#"{"k8s.pod.uid":"1","syslog_hostname":"a"}"#, "k8s.pod.uid=1 syslog_hostname=a"),
+            (r#"{"k8s_container_name":"c","container_id":"1"}"#, "k8s_container_name=c container_id=1"),
+            (r#"{"syslog_host":"r","app_meta":{"host":"a"}}"#, "syslog_host=r app_meta.host=a"),
+            (r#"{"log_host":"r","host_id":"1","remote_host":"b"}"#, "log_host=r host_id=1"),
+            (r#"{"container":{"uid":1000},"meta":{"host":"a"}}"#, "container.uid=1000 meta.host=a"),
+            (r#"{"k8s_pod_name":"p","k8s_pod_id":"1","nginx.host":"b"}"#, "k8s_pod_name=p"),
+            (r#"{"k8s.pod.name":"p","k8s.pod.uid":"1"}"#, "k8s.pod.name=p"),
             (r#"{"host":["a", 2, null]}"#, "host=a host=2"),
         ] {
             let values = list_origin_values(source);
