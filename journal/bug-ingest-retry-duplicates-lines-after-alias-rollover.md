@@ -3,5 +3,9 @@
 - **Found by** an independent model's test of the clients. 0.3.0 has it too.
 - **Symptom.** A bulk's response is lost, and the alias in `--index` gets another write index before the retry. The command reports 100 stored lines and exits with 0, and the alias holds 200.
 - **Cause.** `send_documents` in `crates/dunlin/src/ingest/mod.rs` repeats the bulk to the alias, and an id is unique only in one index. By the code, a date math `--index` does the same across midnight (not run).
-- **Attempts.** None. A fix could resolve the write index before each bulk and send its retries there. Keys that have privileges only on the alias must keep working.
+- **Attempts.** Three changes to the command were tried as HTTP requests against a cluster, and not implemented:
+  - Resolve the write index with `GET /_alias/NAME`, and send the bulk and its retries there. The retry gets the expected 409, but a key with `create_doc` only on the alias gets 403. If the index is deleted meanwhile, the bulk recreates it without the alias: the line gets 201, and the alias does not find it.
+  - Resolve it with an invalid document, as `fetch_declared_format` does. The refused item's `_index` is the alias.
+  - Search the alias for the ids before a retry. A key without `read` gets 403. The search would also miss an attempt that is still in flight (not run).
+- **Left to try.** A bulk parameter that selects one of the alias's indexes, is authorized on the alias and never creates an index. That changes the API.
 - **Test.** `tests/reproductions/ingest_retry_duplicates_lines_after_alias_rollover.py`, an expected failure.
