@@ -77,9 +77,11 @@ impl ValueFormat {
         Ok((format, dates))
     }
 
-    /// The format of a number. In a date field, that is an epoch time or a statistic, which takes no `prefix_format`.
-    pub fn select_number_format(&self, is_date_field: bool) -> Option<&NumberFormat> {
-        self.number_format.as_ref().or(self.prefix_format.as_deref().filter(|_| !is_date_field))
+    /// The format of a number. In a date field or an undeclared one, it may be an epoch time, which takes no `prefix_format`.
+    pub fn select_number_format(&self, field_type: Option<FieldType>) -> Option<&NumberFormat> {
+        // A pipeline aggregation has no field.
+        let may_be_date = is_date_type(field_type) || (field_type.is_none() && !self.field.is_empty());
+        self.number_format.as_ref().or(self.prefix_format.as_deref().filter(|_| !may_be_date))
     }
 
     /// The requested date format, else the declared one, else the default.
@@ -91,6 +93,10 @@ impl ValueFormat {
         };
         self.date_format.clone().or_else(find_declared).unwrap_or_default()
     }
+}
+
+pub(crate) fn is_date_type(field_type: Option<FieldType>) -> bool {
+    matches!(field_type, Some(FieldType::Date | FieldType::DateNanos))
 }
 
 pub(crate) fn format_date(format: &DateFormat, timestamp: Timestamp, zone: &TimeZone) -> String {

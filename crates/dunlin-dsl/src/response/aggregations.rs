@@ -90,12 +90,12 @@ impl ResponseWriter<'_> {
             Layout::Ranges { .. } => self.select_bound_format(&format.value_format),
             _ => self.select_date_format(&format.value_format),
         };
-        let is_date_field = self.is_date_field(&format.value_format.field);
+        let field_type = self.find_field_type(&format.value_format.field);
         let mut key_text = String::new();
         self.json.write_key("buckets").write_raw(if is_keyed { "{" } else { "[" });
         for bucket in buckets {
             let is_formatted =
-                format_bucket_key(format, &bucket.key, &date_format, is_date_field, &mut key_text);
+                format_bucket_key(format, &bucket.key, &date_format, field_type, &mut key_text);
             if is_keyed {
                 self.json.write_key(&key_text).write_raw("{");
             } else {
@@ -123,7 +123,7 @@ impl ResponseWriter<'_> {
                     if !is_keyed && !matches!(layout, Layout::Filters { names, .. } if names.is_empty()) {
                         self.json.write_key("key").write_string(&key_text);
                     }
-                    super::ranges::write_bounds(&mut self.json, format, *index, &date_format, is_date_field);
+                    super::ranges::write_bounds(&mut self.json, format, *index, &date_format, field_type);
                 }
                 _ => return Err(create_mismatch_error(&format.name)),
             }
@@ -152,7 +152,7 @@ impl ResponseWriter<'_> {
                 format,
                 value,
                 &self.select_date_format(format),
-                self.is_date_field(&format.field),
+                self.find_field_type(&format.field),
                 &mut text,
             );
             self.json.write_separator();
@@ -173,7 +173,7 @@ impl ResponseWriter<'_> {
                 format,
                 value,
                 &self.select_date_format(format),
-                self.is_date_field(&format.field),
+                self.find_field_type(&format.field),
                 &mut text,
             );
             text
@@ -226,7 +226,7 @@ pub(super) fn format_bucket_key(
     format: &AggregationFormat,
     key: &BucketKey,
     date_format: &DateFormat,
-    is_date_field: bool,
+    field_type: Option<FieldType>,
     text: &mut String,
 ) -> bool {
     text.clear();
@@ -237,12 +237,12 @@ pub(super) fn format_bucket_key(
             return false;
         }
         (BucketKey::Index(index), _) => {
-            super::ranges::format_key(text, format, *index, date_format, is_date_field);
+            super::ranges::format_key(text, format, *index, date_format, field_type);
             return false;
         }
         (BucketKey::Composite(_), _) => return false,
     };
-    format_key_value(&format.value_format, value, date_format, is_date_field, text)
+    format_key_value(&format.value_format, value, date_format, field_type, text)
 }
 
 /// As [`format_bucket_key`], for one value. `text` is empty.
@@ -250,10 +250,10 @@ fn format_key_value(
     format: &ValueFormat,
     value: &Value,
     date_format: &DateFormat,
-    is_date_field: bool,
+    field_type: Option<FieldType>,
     text: &mut String,
 ) -> bool {
-    let (number_format, zone) = (format.select_number_format(is_date_field), &format.zone);
+    let (number_format, zone) = (format.select_number_format(field_type), &format.zone);
     match (value, number_format) {
         (Value::Date(time) | Value::DateNanos(time), _) => date_format.write_date(text, *time, zone),
         (Value::Boolean(value), _) => text.push_str(if *value { "true" } else { "false" }),

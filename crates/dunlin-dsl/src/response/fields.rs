@@ -375,9 +375,12 @@ impl Selection<'_> {
     }
 
     fn write_field_value(&self, json: &mut JsonWriter, value: &Value, date_text: &mut String) {
-        // Grafana names its time field in `fields` with a date format, and an undeclared one may hold epoch numbers.
-        let may_be_date = self.request.origin != FieldOrigin::DocValueFields;
-        match (value, self.request.format.select_number_format(may_be_date)) {
+        // Grafana names its time field in `fields` with a date format, and a numeric one may hold epoch numbers.
+        let number_format = match self.request.origin {
+            FieldOrigin::DocValueFields => self.request.format.select_number_format(self.get_type()),
+            _ => self.request.format.number_format.as_ref(),
+        };
+        match (value, number_format) {
             (Value::Date(time) | Value::DateNanos(time), _) => {
                 date_text.clear();
                 self.date_format.write_date(date_text, *time, &TimeZone::UTC);

@@ -48,7 +48,7 @@ impl ResponseWriter<'_> {
                         source,
                         key,
                         &date_format,
-                        self.is_date_field(&source.value_format.field),
+                        self.find_field_type(&source.value_format.field),
                         &mut text,
                     );
                     text
@@ -99,7 +99,8 @@ impl ResponseWriter<'_> {
                 let mut text = String::new();
                 self.select_date_format(format).write_nanoseconds(&mut text, nanoseconds, &format.zone);
                 text
-            } else if let Some(number_format) = format.select_number_format(self.is_date_field(&format.field))
+            } else if let Some(number_format) =
+                format.select_number_format(self.find_field_type(&format.field))
             {
                 number_format.format_number(value)
             } else {

@@ -187,10 +187,12 @@ impl ResponseWriter<'_> {
         self.response.indexes.iter().find_map(|index| index.mapping.find_field(field))
     }
 
-    fn is_date_field(&self, field: &str) -> bool {
-        let field_type = self.find_declaration(field).map(|field| field.field_type);
-        field == dunlin_core::TIMESTAMP_FIELD
-            || matches!(field_type, Some(FieldType::Date | FieldType::DateNanos))
+    /// The declared type of `field`, except that `@timestamp` is always `Date`.
+    fn find_field_type(&self, field: &str) -> Option<FieldType> {
+        if field == dunlin_core::TIMESTAMP_FIELD {
+            return Some(FieldType::Date);
+        }
+        self.find_declaration(field).map(|field| field.field_type)
     }
 
     /// The format in which the bounds of a range aggregation are read and written.

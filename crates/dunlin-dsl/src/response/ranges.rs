@@ -1,12 +1,12 @@
 //! The keys and bounds of the buckets of `range`, `date_range` and `ip_range`.
 
-use dunlin_core::{convert_from_milliseconds, convert_to_milliseconds};
+use dunlin_core::{FieldType, convert_from_milliseconds, convert_to_milliseconds};
 use dunlin_date::DateFormat;
 use dunlin_query::{Literal, RangeType};
 
 use crate::aggregation::{AggregationFormat, Layout, NamedRange};
 use crate::json::{JsonWriter, format_double};
-use crate::value_format::format_date;
+use crate::value_format::{format_date, is_date_type};
 
 enum Bound {
     /// With its text, if it has a format.
@@ -18,11 +18,12 @@ fn find_range<'a>(
     format: &'a AggregationFormat,
     index: u32,
     date_format: &DateFormat,
-    is_date_field: bool,
+    field_type: Option<FieldType>,
 ) -> Option<(&'a NamedRange, [Option<Bound>; 2])> {
     let Layout::Ranges { range_type, ranges, .. } = &format.layout else { return None };
     let range = ranges.get(index as usize)?;
     let zone = &format.value_format.zone;
+    let is_date_field = is_date_type(field_type);
     let convert_literal = |literal: &Literal| {
         if *range_type != RangeType::Date
             && !(is_date_field && literal.is_string)
@@ -36,7 +37,7 @@ fn find_range<'a>(
                 number,
                 format
                     .value_format
-                    .select_number_format(is_date_field)
+                    .select_number_format(field_type)
                     .map(|format| format.format_number(number)),
             );
         }
@@ -60,9 +61,9 @@ pub(super) fn format_key(
     format: &AggregationFormat,
     index: u32,
     date_format: &DateFormat,
-    is_date_field: bool,
+    field_type: Option<FieldType>,
 ) {
-    let Some((range, bounds)) = find_range(format, index, date_format, is_date_field) else { return };
+    let Some((range, bounds)) = find_range(format, index, date_format, field_type) else { return };
     let format_bound = |bound| match bound {
         Some(Bound::Number(_, Some(text)) | Bound::Text(text)) => text,
         Some(Bound::Number(number, None)) => format_double(number),
@@ -77,9 +78,9 @@ pub(super) fn write_bounds(
     format: &AggregationFormat,
     index: u32,
     date_format: &DateFormat,
-    is_date_field: bool,
+    field_type: Option<FieldType>,
 ) {
-    let Some((_, bounds)) = find_range(format, index, date_format, is_date_field) else { return };
+    let Some((_, bounds)) = find_range(format, index, date_format, field_type) else { return };
     for (bound, (key, text_key)) in
         bounds.into_iter().zip([("from", "from_as_string"), ("to", "to_as_string")])
     {

@@ -29,7 +29,7 @@ async fn formats_numbers(client: Client) {
     create_index(
         &client,
         "formats",
-        json!({"properties": {"day": {"type": "date"}}}),
+        json!({"properties": {"day": {"type": "date"}, "size": {"type": "long"}, "count": {"type": "long"}}}),
         &[json!({"size": -1234, "ratio": 0.1, "tie": 2.5, "large": 1e23, "count": 250, "id": i64::MAX, "day": "2027-01-08"})],
     )
     .await;
