@@ -2,6 +2,8 @@
 //!
 //! Invariant: without `--time-format`, a time is read only where loggers put it, never from the prose of a message.
 
+use std::ops::{Range, RangeBounds};
+
 use clap::Args;
 use dunlin_date::DateFormat;
 use jiff::civil::{DateTime, Time};
@@ -58,7 +60,9 @@ const FALLBACK_FORMATS: [&str; 2] = ["%Y%m%dT%H%M%S%.fZ", "%d/%b/%Y:%H:%M:%S%.f 
 const KLOG_FORMAT: &str = "%m%d %H:%M:%S";
 const LEVEL_NAMES: [&str; 8] = ["trace", "debug", "info", "notice", "warn", "warning", "error", "fatal"];
 /// The years 2001 to 2099. Another number in a field such as `time` is more likely a duration.
-const PLAUSIBLE_EPOCH_SECONDS: std::ops::Range<i64> = 1_000_000_000..4_102_444_800;
+const PLAUSIBLE_EPOCH_SECONDS: Range<i64> = 1_000_000_000..4_102_444_800;
+/// Also nine digits, from 1973 on, for `%s` at a position where a time is expected.
+const EXTENDED_EPOCH_SECONDS: Range<i64> = 100_000_000..PLAUSIBLE_EPOCH_SECONDS.end;
 const MAX_PREFIX_WORD_COUNT: usize = 3;
 const MAX_TIME_OFFSET_BYTES: usize = 256;
 /// How much earlier than its predecessor a line of a chronological log can be.
@@ -153,7 +157,16 @@ impl TimeParser {
         if self.arguments.time_format.is_some() {
             let offsets = head.char_indices().map(|(offset, _)| offset);
             let mut offsets = offsets.filter(|&offset| !line[..offset].ends_with(char::is_alphanumeric));
-            return offsets.find_map(|offset| self.parse_value(&line[offset..]));
+            let min_plausible_time = Timestamp::from_second(PLAUSIBLE_EPOCH_SECONDS.start).ok()?;
+            let may_be_older = follows_time(min_plausible_time, self.history.previous_time);
+            return offsets.find_map(|offset| {
+                let epoch_range = if offset == 0 && may_be_older {
+                    EXTENDED_EPOCH_SECONDS
+                } else {
+                    PLAUSIBLE_EPOCH_SECONDS
+                };
+                self.parse_custom_format(&line[offset..], epoch_range)
+            });
         }
         self.find_leading_time(line)
             .or_else(|| {
@@ -262,11 +275,13 @@ impl TimeParser {
 
     /// Reads a JSON member. That of `--time-field` may also have any form that a server accepts as `@timestamp`.
     pub fn parse_member_value(&mut self, path: &str, text: &str) -> Option<Timestamp> {
-        if path == dunlin_core::TIMESTAMP_FIELD
-            && self.arguments.time_format.is_none()
-            && let Some((_, own_time)) = self.parse_declared_value(text)
-        {
-            return Some(own_time);
+        if path == dunlin_core::TIMESTAMP_FIELD {
+            if self.arguments.time_format.is_some() {
+                return self.parse_custom_format(text.trim_start_matches('['), ..);
+            }
+            if let Some((_, own_time)) = self.parse_declared_value(text) {
+                return Some(own_time);
+            }
         }
         let accepts_server_forms =
             self.arguments.time_field.is_some() && self.arguments.time_format.is_none();
@@ -309,11 +324,11 @@ impl TimeParser {
 
     /// Reads the value of a time field.
     pub fn parse_value(&mut self, text: &str) -> Option<Timestamp> {
-        if let Some(format) = &self.arguments.time_format {
-            let (fields, _) = BrokenDownTime::parse_prefix(format, text).ok()?;
-            let time = fields.to_timestamp().ok().or_else(|| self.resolve_fields(&fields))?;
-            self.history.previous_time = Some(time);
-            return Some(time);
+        if self.arguments.time_format.is_some() {
+            return match self.arguments.time_field {
+                Some(_) => self.parse_custom_format(text, ..),
+                None => self.parse_custom_format(text, EXTENDED_EPOCH_SECONDS),
+            };
         }
         if text.parse::<f64>().is_err() {
             return self.parse_prefix(text).or_else(|| text.parse().ok());
@@ -321,6 +336,17 @@ impl TimeParser {
         let time = convert_server_time(dunlin_segment::parse_timestamp(text)?)?;
         (self.arguments.time_field.is_some() || PLAUSIBLE_EPOCH_SECONDS.contains(&time.as_second()))
             .then_some(time)
+    }
+
+    /// Reads `--time-format` at the start of `text`. `%s` matches only a number of seconds in `epoch_range`.
+    fn parse_custom_format(&mut self, text: &str, epoch_range: impl RangeBounds<i64>) -> Option<Timestamp> {
+        let (fields, _) = BrokenDownTime::parse_prefix(self.arguments.time_format.as_ref()?, text).ok()?;
+        if fields.timestamp().is_some_and(|time| !epoch_range.contains(&time.as_second())) {
+            return None;
+        }
+        let time = fields.to_timestamp().ok().or_else(|| self.resolve_fields(&fields))?;
+        self.history.previous_time = Some(time);
+        Some(time)
     }
 
     /// Reads one of `TIME_FORMATS` at the start of `text`.

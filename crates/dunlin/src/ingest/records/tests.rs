@@ -194,6 +194,32 @@ async fn infers_years_and_applies_overrides() {
 }
 
 #[tokio::test]
+async fn epoch_format_skips_implausible_numbers() {
+    let flags = ["--time-format=%s"];
+    for line in ["retry 3 of 5", "200 OK", "104857600 bytes copied", "offset -1767323045", "id 9876543210"] {
+        let times = read_field(&format!("1767323045 started\n{line}"), &flags, "@timestamp").await;
+        assert_eq!(times, json!(["2026-01-02T03:04:05Z", "2026-01-02T03:04:05.000000001Z"]), "{line}");
+    }
+    for line in ["version 2", "3 workers", "limit 104857600", r#"{"time":12}"#] {
+        assert_eq!(read_documents(line, &flags).await, ["no date matches --time-format [%s]"], "{line}");
+    }
+    for (text, expected_times) in [
+        ("worker 7 1767323045 started", &["2026-01-02T03:04:05Z"][..]),
+        (r#"{"time":12,"ts":1767323045}"#, &["2026-01-02T03:04:05Z"]),
+        ("915148800 a\n915148801 b", &["1999-01-01T00:00:00Z", "1999-01-01T00:00:01Z"]),
+        ("1000000000 a\n999999999 late", &["2001-09-09T01:46:40Z", "2001-09-09T01:46:39Z"]),
+        ("{\"ts\":1767323045}\n{\"ts\":915148800}", &["2026-01-02T03:04:05Z", "1999-01-01T00:00:00Z"]),
+        (r#"{"@timestamp":12}"#, &["1970-01-01T00:00:12Z"]),
+    ] {
+        assert_eq!(read_field(text, &flags, "@timestamp").await, json!(expected_times), "{text}");
+    }
+    for line in ["at=12", r#"{"at":12}"#] {
+        let times = read_field(line, &["--time-format=%s", "--time-field=at"], "@timestamp").await;
+        assert_eq!(times, json!(["1970-01-01T00:00:12Z"]), "{line}");
+    }
+}
+
+#[tokio::test]
 async fn joins_stack_traces_with_their_first_lines() {
     let records = [
         "2026-01-02 03:04:05 ERROR failed\njava.io.IOException: closed\n\tat a.B.c(B.java:1)\nCaused by: a.Fault\n\t... 3 more",
