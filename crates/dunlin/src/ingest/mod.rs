@@ -18,7 +18,8 @@ mod upload_window;
 use std::cell::Cell;
 use std::fmt::Write;
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::BufReader;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -188,14 +189,16 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
 }
 
 /// Also returns the modification time of a regular file. The progress bar is drawn only if standard error is a terminal.
-fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, Option<Timestamp>, ProgressBar)> {
-    let (input, byte_count, modification_time): (Box<dyn Read + Send>, u64, _) = if path == Path::new("-") {
-        (Box::new(std::io::stdin()), 0, None)
+fn open_input(path: &Path) -> Result<(File, Option<Timestamp>, ProgressBar)> {
+    let input = if path == Path::new("-") {
+        File::from(std::io::stdin().as_fd().try_clone_to_owned()?)
     } else {
-        let file = File::open(path)?;
-        let metadata = file.metadata()?;
-        (Box::new(file), metadata.len(), metadata.is_file().then_some(metadata.modified()?.try_into()?))
+        File::open(path)?
     };
+    let metadata = input.metadata()?;
+    let byte_count = if metadata.is_file() { metadata.len() } else { 0 };
+    // A regular file of length 0, such as `/proc/kmsg`, can block as a pipe does.
+    let modification_time = if byte_count > 0 { Some(metadata.modified()?.try_into()?) } else { None };
     let template = match byte_count {
         0 => "{spinner} {bytes} {bytes_per_sec} {msg}",
         _ => "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta} {msg}",

@@ -106,6 +106,23 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
 }
 
 #[tokio::test]
+async fn ingest_infers_year_from_file_redirected_to_standard_input() {
+    let cluster = DevCluster::start(&SMALL_CLUSTER).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "Mar  5 10:00:00 host app: started\n").unwrap();
+    let modification_time: Timestamp = "2019-06-01T00:00:00Z".parse().unwrap();
+    file.as_file().set_modified(modification_time.try_into().unwrap()).unwrap();
+    for (index, path) in [("path", file.path().to_str().unwrap()), ("redirected", "-")] {
+        let mut command = Command::new(DUNLIN);
+        command.args(["ingest", path, "--index", index, "--url", &cluster.api.url]);
+        let output = command.stdin(file.reopen().unwrap()).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let text = cluster.run_command(&["search", "--index", index]).await;
+        assert!(text.starts_with("2019-03-05T10:00:00.000Z "), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn search_pages_through_time_ranges_with_context_and_exports() {
     let cluster = DevCluster::start(&SMALL_CLUSTER).await;
     // 100 lines a second from 2026-01-01T00:00:00Z.
