@@ -13,6 +13,8 @@ const OTHER_ABBREVIATIONS: [&str; 38] = [
 ];
 /// Another number after a syslog time is more likely a process id.
 const PLAUSIBLE_YEARS: std::ops::Range<i16> = 1_970..2_100;
+/// A number before one of these is a quantity. `continues_word` covers units that start with a letter.
+const UNIT_SYMBOLS: [char; 10] = ['%', '‰', '°', '℃', '℉', '×', '$', '€', '£', '¥'];
 
 const POSTGRESQL_SEVERITIES: [&str; 14] = [
     "CONTEXT",
@@ -88,7 +90,7 @@ pub fn read_time_suffix<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Optio
             || is_offset_before_hyphen
             || is_postgresql_prefix(rest)
     };
-    let zone = read_zone(text).filter(is_whole_word).or_else(|| {
+    let zone = read_zone_unless_quantity(text).filter(is_whole_word).or_else(|| {
         // `date` prints any abbreviation before the year.
         let (name, rest) =
             text.strip_prefix(' ').filter(|_| fields.year().is_none() && !may_have_host)?.split_once(' ')?;
@@ -136,10 +138,30 @@ fn read_year(text: &str) -> Option<i16> {
     let is_ipv6_group = rest
         .strip_prefix(':')
         .is_some_and(|rest| rest.starts_with(|next: char| next == ':' || next.is_ascii_hexdigit()));
-    digits
-        .parse()
-        .ok()
-        .filter(|year| PLAUSIBLE_YEARS.contains(year) && !continues_word(rest) && !is_ipv6_group)
+    let is_whole_word = !continues_word(rest) && !rest.starts_with(UNIT_SYMBOLS) && !is_ipv6_group;
+    digits.parse().ok().filter(|year| PLAUSIBLE_YEARS.contains(year) && is_whole_word)
+}
+
+/// As `read_zone`, but a signed number after a space can start the message, as in `+10% load`. One that is
+/// ambiguous, as in `+1000/s`, is returned as an abbreviation, so `--time-zone` decides and a note counts the line.
+fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
+    let (zone, rest) = read_zone(text)?;
+    let zone_text = &text[..text.len() - rest.len()];
+    let (has_leading_zero, has_spaced_unit) = match zone_text.as_bytes() {
+        [b' ', b'+' | b'-', first_digit, _] => {
+            (*first_digit == b'0', rest.starts_with(" °") || rest.split_whitespace().next() == Some("%"))
+        }
+        [b' ', b'+' | b'-', b'1', _, b'0'..=b'9', _] => (false, false),
+        _ => return Some((zone, rest)),
+    };
+    if has_spaced_unit || rest.starts_with(UNIT_SYMBOLS) {
+        return None;
+    }
+    // `-03/postgres` is an offset and a name.
+    let is_ambiguous = rest
+        .strip_prefix('/')
+        .is_some_and(|tail| !has_leading_zero || !tail.starts_with(char::is_alphabetic));
+    Some((if is_ambiguous { Zone::Abbreviation(zone_text.trim_start()) } else { zone }, rest))
 }
 
 /// Reads a zone after an optional space, and returns the rest too.

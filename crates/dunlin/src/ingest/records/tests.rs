@@ -262,6 +262,36 @@ async fn notes_a_zone_that_was_not_applied() {
 }
 
 #[tokio::test]
+async fn distinguishes_signed_quantity_from_zone_offset() {
+    let quantities =
+        [" +10% load", " -12°C", " -05°C", " -12 °C", " +10 % load", " +1000%", " -1200€", " -11℃"];
+    let ambiguous_numbers = [" +10/s", " +12/-3 lines", " -1000/5000", " +01/-02", " +1000/INFO"];
+    let padded_offsets = [" +0200/INFO", " +0200/512", " +02:00/512", " +02/postgres", " +0200%SYS-5"];
+    let other_offsets = ["+10/P1D", " GMT+10/a", " +10:00/a", " +10 %SYS-5", " +1000 $ ls", " +1000 /a"];
+    let delimited_offsets =
+        ["", " a", "\ta", "] a", ") a", ": a", ",5,a", ";a", "|a", "\"", "-a", "[1]", "│a"]
+            .map(|rest| format!(" +1000{rest}"));
+    for (suffixes, expected_hour, expected_note_count) in [
+        (&quantities[..], 12, 0),
+        (&ambiguous_numbers, 12, 1),
+        (&padded_offsets, 10, 0),
+        (&other_offsets, 2, 0),
+        (&delimited_offsets.each_ref().map(String::as_str), 2, 0),
+    ] {
+        for suffix in suffixes {
+            let line = format!("2026-01-02 12:00:00{suffix}");
+            let expected_times = json!([format!("2026-01-02T{expected_hour:02}:00:00Z")]);
+            assert_eq!(read_field(&line, &[], "@timestamp").await, expected_times, "{line}");
+            assert_eq!(read_file(&line, &[]).await.1.len(), expected_note_count, "{line}");
+        }
+    }
+    assert_eq!(
+        read_field("Jan  2 03:04:05 2000°C", &[], "@timestamp").await,
+        json!(["2026-01-02T03:04:05Z"])
+    );
+}
+
+#[tokio::test]
 async fn rewrites_timestamp_member_only_for_a_zone_or_a_tie() {
     let format_line = |value| format!(r#"{{"@timestamp":{value},"a":1.50}}"#);
     for (value, expected_first, expected_second) in [

@@ -1,0 +1,9 @@
+# `dunlin ingest` read a signed quantity as a zone
+
+- **Found by** an independent model's test of the clients.
+- **Symptom.** `+10% load`, `-12°C` or `+10/s` after a time without a zone moved the line by 10 or 12 hours, without a note. `2000°C` after a time without a year was the year.
+- **Cause.** Only a letter, a digit or `_` made a number part of a longer word.
+- **Fix.** A number before a unit symbol is neither an offset nor a year. Before `/` it is ambiguous, so `--time-zone` decides and a note counts the line. `+0200`, `+10:00`, `GMT+10`, `-03/postgres` and an offset without a space before it stay zones.
+- **Cost.** A real offset in ` +1000/INFO` or ` -03/512` needs `--time-zone`, and gets the note. `+10 users` and `+10,000` are still offsets, since PostgreSQL writes `+10` before a space or a comma.
+- **Failed attempts.** None. A list of permitted delimiters would silently drop a real zone before any other.
+- **Test.** `distinguishes_signed_quantity_from_zone_offset` in `crates/dunlin/src/ingest/records/tests.rs`.
