@@ -5,4 +5,4 @@
 - **Cause.** `select_number_format` treated every field that is not a declared date as numeric.
 - **Fix.** A date pattern is a prefix only on a declared numeric field, or in an aggregation without a `field`, such as a pipeline.
 - **Cost.** OpenSearch also writes the prefix on a dynamically mapped `long`. Dunlin returns the number.
-- **Tests.** `tests/reproductions/date_format_prefixes_undeclared_epoch.py`. `formats_numbers` now declares the fields on which it expects a prefix.
+- **Tests.** `tests/reproductions/date_format_prefixes_undeclared_epoch.py`. `formats_numbers` expects a prefix only on declared fields.

@@ -67,10 +67,11 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             start_nodes(nodes)
         has_grown = wait_until(write_and_check_growth, 30, 0.4)
         assert has_grown or not is_control, "the control's index gained no shard within 30 s"
-        responses = [send_with_retries(port, "POST", "/audit/_bulk", AUDIT_BULK) for _ in range(BULK_COUNT)]
-        statuses = [item["create"]["status"] for response in responses for item in response.body["items"]]
+        for _ in range(BULK_COUNT):
+            response = send_with_retries(port, "POST", "/audit/_bulk", AUDIT_BULK)
+            assert not response.body["errors"], response.body["items"][0]
         line_count = count_audit_lines()
-        assert line_count >= statuses.count(201) > 0, f"{line_count=}, {statuses.count(201)=}"
+        assert line_count >= BULK_COUNT * LINES_PER_BULK, f"{line_count=}"
         time.sleep(65)
         print(f"{has_grown=}; verify at the end:", run_verify(bucket.url))
         return line_count, count_audit_lines()

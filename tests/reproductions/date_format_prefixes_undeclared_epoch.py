@@ -10,6 +10,13 @@ from typing import Any
 from queries_support import SearchClient, run_checks
 
 EPOCH_MS = 1_700_000_000_000
+EXPECTED_KEYS = {
+    "terms": EPOCH_MS,
+    "max": EPOCH_MS,
+    "histogram": EPOCH_MS,
+    "range": "2000.0-*",
+    "multi_terms": [EPOCH_MS, EPOCH_MS],
+}
 
 
 def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, Any, Any]]:
@@ -28,6 +35,13 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
                 body = {"size": 0, "aggs": {"result": {kind: options}}}
                 result = client.require_success("POST", "/epochs/_search", body)["aggregations"]
                 yield f"{pattern} is a prefix in {kind} of {name}: {result}", False, pattern in str(result)
+                (bucket,) = result["result"].get("buckets", [result["result"]])[:1]
+                if name == "started":
+                    yield (
+                        f"{kind} under {pattern}",
+                        EXPECTED_KEYS[kind],
+                        bucket.get("key", bucket.get("value")),
+                    )
             for option in ("docvalue_fields", "fields"):
                 (hit,) = client.require_success("POST", "/epochs/_search", {option: [field]})["hits"]["hits"]
                 yield f"{option} of {name} under {pattern}", EPOCH_MS, hit["fields"][name][0]

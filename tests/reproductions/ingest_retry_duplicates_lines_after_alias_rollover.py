@@ -22,7 +22,7 @@ LINE_COUNT = 100
 
 
 def start_proxy(target_port: int, handle_lost_response: Callable[[], None]) -> int:
-    """Returns the port of a proxy that closes the connection in place of the first bulk response."""
+    """Returns the port of a proxy that closes the connection in place of the first acknowledgement of a line."""
     response_loss = threading.Event()
 
     class ProxyHandler(http.server.BaseHTTPRequestHandler):
@@ -32,7 +32,8 @@ def start_proxy(target_port: int, handle_lost_response: Callable[[], None]) -> i
             connection.request(self.command, self.path, body, dict(self.headers))
             response = connection.getresponse()
             content = response.read()
-            if "/_bulk" in self.path and response.status == 200 and not response_loss.is_set():
+            # The command's first bulk is a probe, which stores nothing.
+            if b'"status":201' in content and not response_loss.is_set():
                 response_loss.set()
                 handle_lost_response()
                 return

@@ -29,7 +29,8 @@ def start_proxy(target_port: int, outage_end_time: float) -> int:
         def forward_request(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             status, content = 503, b"{}"
-            if self.command == "GET" or time.monotonic() > outage_end_time:
+            # The command's probe passes, so that the line itself is retried.
+            if b"one line" not in body or time.monotonic() > outage_end_time:
                 connection = http.client.HTTPConnection("127.0.0.1", target_port, timeout=30)
                 connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()

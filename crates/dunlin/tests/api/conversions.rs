@@ -29,8 +29,9 @@ async fn formats_numbers(client: Client) {
     create_index(
         &client,
         "formats",
-        json!({"properties": {"day": {"type": "date"}, "size": {"type": "long"}, "count": {"type": "long"}}}),
-        &[json!({"size": -1234, "ratio": 0.1, "tie": 2.5, "large": 1e23, "count": 250, "id": i64::MAX, "day": "2027-01-08"})],
+        json!({"properties": {"day": {"type": "date"}, "declared_size": {"type": "long"}, "declared_count": {"type": "long"}}}),
+        &[json!({"size": -1234, "ratio": 0.1, "tie": 2.5, "large": 1e23, "count": 250, "id": i64::MAX, "day": "2027-01-08",
+            "declared_size": -1234, "declared_count": 250})],
     )
     .await;
     let create_aggregation = |format| json!({"min": {"field": "size", "format": format}});
@@ -43,11 +44,12 @@ async fn formats_numbers(client: Client) {
         ("'#'0 o''c", "-#1234 o'c"),
         ("0.", "-1234."),
         (".#", "-1234.0"),
-        ("epoch_millis", "-epoch_millis1234"),
     ] {
         let result = run_aggregation(&client, "formats", create_aggregation(format)).await;
         assert_eq!(result["value_as_string"], expected);
     }
+    let minimum = json!({"min": {"field": "declared_size", "format": "epoch_millis"}});
+    assert_eq!(run_aggregation(&client, "formats", minimum).await["value_as_string"], "-epoch_millis1234");
     for format in ["##0.#E0", "0,0.[000]", "0.0.0", "0.0e+0", "0#", "0.#0", "0,", "0E", "0%%", "¤0", "0 s."]
     {
         assert_refusal(&client, "formats", create_aggregation(format), "is not supported").await;
@@ -56,7 +58,7 @@ async fn formats_numbers(client: Client) {
         ("ratio", "0.00000000000000000000", "0.10000000000000000000"),
         ("ratio", "0.####################E0", "1E-1"),
         ("id", "#,###", "9,223,372,036,854,775,807"),
-        ("size", "epoch_millis", "-epoch_millis1234"),
+        ("declared_size", "epoch_millis", "-epoch_millis1234"),
         ("tie", "0E0%", "3E2%"),
         ("tie", "0E0", "2E0"),
         ("count", "0E0", "2E2"),
@@ -67,13 +69,16 @@ async fn formats_numbers(client: Client) {
             run_aggregation(&client, "formats", json!({"terms": {"field": field, "format": format}})).await;
         assert_eq!(result["buckets"][0]["key_as_string"], expected);
     }
-    let range = json!({"range": {"field": "size", "format": "yyyy", "ranges": [{"to": 5}]}});
+    let range = json!({"range": {"field": "declared_size", "format": "yyyy", "ranges": [{"to": 5}]}});
     assert_eq!(run_aggregation(&client, "formats", range).await["buckets"][0]["key"], "*-yyyy5");
     for (option, expected) in [("docvalue_fields", json!("yyyy250")), ("fields", json!(250))] {
         let result = client
-            .fetch_json("POST /formats/_search", json!({option: [{"field": "count", "format": "yyyy"}]}))
+            .fetch_json(
+                "POST /formats/_search",
+                json!({option: [{"field": "declared_count", "format": "yyyy"}]}),
+            )
             .await;
-        assert_eq!(result["hits"]["hits"][0]["fields"]["count"][0], expected);
+        assert_eq!(result["hits"]["hits"][0]["fields"]["declared_count"][0], expected);
     }
 }
 
