@@ -1,6 +1,7 @@
 //! The collector's rounds: pull every node's batch, measure storage quotas, and swap the ledger.
 //!
-//! Invariant: after the first swap, a round without usage, and without a change of members or of a measured size, makes no store request.
+//! Invariant: after the first swap, a round without usage, and without a change of members or of a measured size, writes nothing.
+//! It makes no store request at all, unless it serves a flush or the ledger names a former member.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,10 +24,10 @@ use crate::messages::*;
 use crate::provisional::{PreviewState, run_previews};
 use crate::size_meter::SizeMeter;
 use crate::stored_bytes::resolve_indexes;
-use crate::tree::{ENCODED_BYTES_PER_ENTRY, TreeNode};
+use crate::tree::{ENCODED_BYTES_PER_ENTRY, TreeNode, list_counting_members};
 
 pub const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
-/// Bounds the delay that an outage of the catalog adds to a round.
+/// Bounds the delay that an outage of the catalog, or an optional listing of the store, adds to a round.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The ledger marker is rewritten after a swap at most this often, since it may have been deleted.
 const MARKER_INTERVAL: Duration = Duration::from_secs(300);
@@ -75,6 +76,7 @@ pub(crate) struct Collector {
 struct Round {
     summary: PullSummary,
     sum: Batch,
+    members: Vec<NodeId>,
     /// The nodes whose final batches are in `sum` or in the ledger.
     drained_nodes: Vec<NodeId>,
 }
@@ -221,7 +223,7 @@ impl Collector {
         loop {
             let state = membership.wait_until(is_collector).await;
             let next_round_time = environment.get_monotonic_time() + COLLECTION_INTERVAL;
-            let result = self.run_round(&state).await;
+            let result = self.run_round(&state, !flushes.is_empty()).await;
             flushes.drain(..).for_each(|sender| drop(sender.send(result.clone())));
             if let Err(error) = result {
                 failure_count.inc();
@@ -248,8 +250,8 @@ impl Collector {
         node.run_sized_job(entry_count, decode).await
     }
 
-    /// After an error `stored_ledger` is `None`, unless the swap is known to have succeeded.
-    async fn run_round(&mut self, state: &ClusterState) -> RoundResult {
+    /// After an error `stored_ledger` is `None`, unless only the listing of final batches failed.
+    async fn run_round(&mut self, state: &ClusterState, is_flush: bool) -> RoundResult {
         let (mut ledger, mut etag) = match self.stored_ledger.take() {
             Some(stored) => stored,
             None => {
@@ -275,9 +277,21 @@ impl Collector {
         let (summary, sum) = pull.await?;
         let mut current_nodes = HashSet::from_iter(summary.current_nodes.iter().copied());
         let is_current = current_nodes.len() == summary.response_count;
-        let (mut round, mut read_nodes) = (Round { summary, sum, drained_nodes: Vec::new() }, Vec::new());
-        if self.listed_topology_version != Some(state.topology_version) {
-            (round, read_nodes) = self.read_final_batches(round, &ledger).await?;
+        let members = list_counting_members(state).map(|member| member.id).collect();
+        let (mut round, mut read_nodes) =
+            (Round { summary, sum, members, drained_nodes: Vec::new() }, Vec::new());
+        let listed_nodes = if is_flush || self.listed_topology_version != Some(state.topology_version) {
+            let listing = self.list_stopped_nodes().await;
+            Some(listing.inspect_err(|_| self.stored_ledger = Some((ledger.clone(), etag.clone())))?)
+        } else if ledger.has_former_member(state) {
+            // A node that was removed during a partition uploads its final batches without a topology change.
+            let listing = self.list_stopped_nodes();
+            self.node.environment.run_with_timeout(LISTING_TIMEOUT, listing).await.and_then(Result::ok)
+        } else {
+            None
+        };
+        if let Some(nodes) = listed_nodes {
+            (round, read_nodes) = self.read_final_batches(nodes, round, &ledger).await?;
         }
         let drained_nodes = std::mem::take(&mut round.drained_nodes);
         let mut sizes = self.size_meter.measure_sizes(&ledger, &round.sum).await;
@@ -287,6 +301,7 @@ impl Collector {
         if !round.summary.batch_numbers.is_empty()
             || !self.has_swapped.load(Ordering::Acquire)
             || !sizes.is_empty()
+            || round.members.iter().any(|&node| !ledger.has_node(node))
             || round.summary.ledger_version > ledger.version
         {
             if etag.is_none() || self.node.environment.get_monotonic_time() >= self.next_marker_time {
@@ -338,18 +353,21 @@ impl Collector {
         }));
     }
 
-    /// Adds what stopped nodes have uploaded to `round`, and returns those nodes.
+    async fn list_stopped_nodes(&self) -> Result<Vec<NodeId>> {
+        let objects = self.store.list_objects(FINAL_USAGE_PREFIX, None).await?;
+        Ok(Vec::from_iter(objects.iter().filter_map(|object| match layout::parse_key(&object.key)? {
+            ParsedKey::FinalUsage { node } => Some(node),
+            _ => None,
+        })))
+    }
+
+    /// Adds what the stopped `nodes` have uploaded to `round`, and returns the nodes that it read.
     async fn read_final_batches(
         &mut self,
+        mut nodes: Vec<NodeId>,
         mut round: Round,
         ledger: &Ledger,
     ) -> Result<(Round, Vec<NodeId>)> {
-        let objects = self.store.list_objects(FINAL_USAGE_PREFIX, None).await?;
-        let mut nodes =
-            Vec::from_iter(objects.iter().filter_map(|object| match layout::parse_key(&object.key)? {
-                ParsedKey::FinalUsage { node } => Some(node),
-                _ => None,
-            }));
         self.stopped_nodes =
             nodes.iter().map(|node| (*node, self.stopped_nodes.get(node) == Some(&true))).collect();
         nodes.retain(|node| !self.stopped_nodes[node]);
@@ -392,7 +410,7 @@ impl Collector {
         &self,
         ledger: Arc<Ledger>,
         etag: Option<ETag>,
-        Round { summary, sum, .. }: Round,
+        Round { summary, sum, members, .. }: Round,
         sizes: Vec<(String, u64)>,
     ) -> Result<(Arc<Ledger>, Option<ETag>)> {
         let existing_indexes =
@@ -408,6 +426,7 @@ impl Collector {
             // Final batches that could not be deleted would be counted again.
             ledger.prune_batch_numbers(today, |node| stopped_nodes.contains_key(node));
             ledger.add_batches(&sum, &summary.batch_numbers, today);
+            ledger.register_nodes(&members, today);
             ledger.set_stored_bytes(sizes);
             Ok((LEDGER_FORMAT.encode_record(&ledger)?, ledger))
         };

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use dunlin_cluster::ClusterState;
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::{Day, HashMap, HashSet, IndexUuid, NodeId, UsageCounters};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ pub(crate) struct Ledger {
     pub version: u64,
     /// Random, since a compare-and-swap recognises its own success by content.
     pub nonce: u64,
-    /// Each node's last stored batch, and the day on which it was stored.
+    /// Each node's last stored batch, or 0 if it has none, and the day on which it was stored.
     batch_numbers: HashMap<NodeId, (u64, Day)>,
     indexes: HashMap<IndexUuid, Account>,
     /// The length of `indexes` after deleted ones were last removed.
@@ -92,6 +93,22 @@ impl Ledger {
 
     pub(crate) fn get_stored_number(&self, node: NodeId) -> u64 {
         self.batch_numbers.get(&node).map_or(0, |(number, _)| *number)
+    }
+
+    pub(crate) fn has_node(&self, node: NodeId) -> bool {
+        self.batch_numbers.contains_key(&node)
+    }
+
+    /// Such a node may still be running, and upload final batches at any time.
+    pub(crate) fn has_former_member(&self, state: &ClusterState) -> bool {
+        self.batch_numbers.keys().any(|&node| state.get_member(node).is_none())
+    }
+
+    /// Records the `nodes` without a stored batch, for `has_former_member` on any later collector.
+    pub(crate) fn register_nodes(&mut self, nodes: &[NodeId], today: Day) {
+        for &node in nodes {
+            self.batch_numbers.entry(node).or_insert((0, today));
+        }
     }
 
     pub(crate) fn prune_batch_numbers(&mut self, today: Day, is_required: impl Fn(&NodeId) -> bool) {

@@ -186,3 +186,37 @@ async fn deposed_collector_shows_the_counts_of_its_successor() {
     cluster.nodes[2].usage.flush_usage().await.unwrap();
     assert_eq!(cluster.nodes[0].fetch_key_usage().await.total.line_count, 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn collects_final_batches_that_a_node_uploads_after_its_removal() {
+    for (is_flushed, collector_id) in [(true, 0), (false, 0), (false, 1)] {
+        let (mut cluster, network, _) = start_cluster(1, 4).await;
+        wait_for_rounds(&cluster, 2).await;
+        let removed_node = cluster.nodes.remove(3);
+        network.isolate_address(removed_node.server.get_address());
+        removed_node.record_lines(0..3);
+        (0..3).for_each(|index| cluster.publish_state(index, collector_id));
+        wait_for_rounds(&cluster, 100).await;
+        removed_node.usage.upload_final_batches(true).await.unwrap();
+        match is_flushed {
+            true => cluster.nodes[2].usage.flush_usage().await.unwrap(),
+            false => wait_for_rounds(&cluster, 2).await,
+        }
+        let line_count = cluster.nodes[2].fetch_key_usage().await.total.line_count;
+        assert_eq!(line_count, 3, "is_flushed {is_flushed}, collector_id {collector_id}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_listing_of_final_batches_fails_a_flush_but_no_table() {
+    let (mut cluster, _, backend) = start_cluster(1, 4).await;
+    wait_for_rounds(&cluster, 2).await;
+    cluster.nodes.remove(3).server.stop();
+    (0..3).for_each(|index| cluster.publish_state(index, 0));
+    wait_for_rounds(&cluster, 3).await;
+    backend.set_outage(true);
+    for _ in 0..20 {
+        cluster.nodes[2].usage.flush_usage().await.unwrap_err();
+        assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, 0);
+    }
+}
