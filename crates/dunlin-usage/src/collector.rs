@@ -33,6 +33,8 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 const MARKER_INTERVAL: Duration = Duration::from_secs(300);
 /// Longer than a flush, which can name a node that has left since it began.
 const DRAINED_NODE_RETENTION: Duration = Duration::from_secs(60);
+/// While a flush is pending, a round waits at most this long for the size measurement.
+const FLUSH_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_FINAL_OBJECTS_PER_ROUND: usize = 256;
 const MAX_QUEUED_FLUSH_COUNT: usize = 64;
 const MAX_CONCURRENT_READS: usize = 32;
@@ -223,8 +225,16 @@ impl Collector {
         loop {
             let state = membership.wait_until(is_collector).await;
             let next_round_time = environment.get_monotonic_time() + COLLECTION_INTERVAL;
-            let result = self.run_round(&state, !flushes.is_empty()).await;
-            flushes.drain(..).for_each(|sender| drop(sender.send(result.clone())));
+            let round_flushes = std::mem::take(&mut flushes);
+            let is_flush = !round_flushes.is_empty();
+            let measurement_timeout = async {
+                if !is_flush {
+                    flush_receiver.recv_many(&mut flushes, MAX_QUEUED_FLUSH_COUNT).await;
+                }
+                environment.sleep(FLUSH_MEASUREMENT_TIMEOUT).await;
+            };
+            let result = self.run_round(&state, is_flush, measurement_timeout).await;
+            round_flushes.into_iter().for_each(|sender| drop(sender.send(result.clone())));
             if let Err(error) = result {
                 failure_count.inc();
                 tracing::warn!(%error, "cannot store usage");
@@ -235,6 +245,7 @@ impl Collector {
                     self.stored_ledger = None;
                     *self.served_ledger.lock() = Err(create_not_loaded_error());
                 }
+                () = std::future::ready(()), if !flushes.is_empty() => {}
                 1.. = flush_receiver.recv_many(&mut flushes, MAX_QUEUED_FLUSH_COUNT) => {}
                 () = environment.sleep_until(next_round_time) => {}
             }
@@ -251,11 +262,17 @@ impl Collector {
     }
 
     /// After an error `stored_ledger` is `None`, unless only the listing of final batches failed.
-    async fn run_round(&mut self, state: &ClusterState, is_flush: bool) -> RoundResult {
+    async fn run_round(
+        &mut self,
+        state: &ClusterState,
+        is_flush: bool,
+        measurement_timeout: impl Future<Output = ()>,
+    ) -> RoundResult {
         let (mut ledger, mut etag) = match self.stored_ledger.take() {
             Some(stored) => stored,
             None => {
                 (self.listed_topology_version, self.stopped_nodes) = Default::default();
+                self.size_meter.cancel_measurement();
                 self.has_swapped.store(false, Ordering::Release);
                 let result = Self::load_ledger(&self.node, &self.store).await;
                 *self.served_ledger.lock() = result.clone().map(|(ledger, _)| ledger);
@@ -294,7 +311,7 @@ impl Collector {
             (round, read_nodes) = self.read_final_batches(nodes, round, &ledger).await?;
         }
         let drained_nodes = std::mem::take(&mut round.drained_nodes);
-        let mut sizes = self.size_meter.measure_sizes(&ledger, &round.sum).await;
+        let mut sizes = self.size_meter.measure_sizes(&ledger, &round.sum, measurement_timeout).await;
         sizes.retain(|(key_id, size)| ledger.keys.get(key_id).is_none_or(|key| key.stored_bytes != *size));
         // If a node has seen a later ledger, the swap fails and this one is read again. Until the first swap,
         // every table needs the store.

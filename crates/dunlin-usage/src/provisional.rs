@@ -54,6 +54,7 @@ async fn compute_amounts(
     let cluster = node.membership.get_state();
     let (_, sum) =
         node.pull_from_members(&cluster, &ledger, previous_amounts, PullKind::Preview, rotation).await?;
-    let (sizes, today) = (size_meter.measure_sizes(&ledger, &sum).await, node.get_today());
+    let (sizes, today) =
+        (size_meter.measure_sizes(&ledger, &sum, std::future::pending()).await, node.get_today());
     node.run_sized_job(ledger.keys.len(), move || Ok(ledger.preview_amounts(&sum, sizes, today))).await
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_catalog::CatalogClient;
-use dunlin_core::MonotonicTime;
+use dunlin_core::{MonotonicTime, TaskGuard};
+use tokio::sync::oneshot;
 
 use crate::ledger::Ledger;
 use crate::messages::Batch;
@@ -19,6 +20,13 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// A key that is far below its quota is ordered as if it had been measured this much later.
 const LOW_PRIORITY_DELAY: Duration = Duration::from_secs(300);
 
+/// It runs in its own task, so that it continues when a flush ends the round that started it.
+struct Measurement {
+    start_time: MonotonicTime,
+    size_receiver: oneshot::Receiver<Vec<(String, u64)>>,
+    _task: TaskGuard,
+}
+
 pub(crate) struct SizeMeter {
     node: Arc<TreeNode>,
     catalog: CatalogClient,
@@ -26,18 +34,59 @@ pub(crate) struct SizeMeter {
     last_write_times: BTreeMap<String, MonotonicTime>,
     /// When each key of the last round was last measured, or else first needed a measurement.
     measurement_times: BTreeMap<String, MonotonicTime>,
+    measurement: Option<Measurement>,
 }
 
 impl SizeMeter {
     pub(crate) fn new(node: Arc<TreeNode>, catalog: CatalogClient) -> Self {
-        Self { node, catalog, last_write_times: BTreeMap::new(), measurement_times: BTreeMap::new() }
+        Self {
+            node,
+            catalog,
+            last_write_times: BTreeMap::new(),
+            measurement_times: BTreeMap::new(),
+            measurement: None,
+        }
+    }
+
+    /// Discards sizes that may be older than those of another collector.
+    pub(crate) fn cancel_measurement(&mut self) {
+        self.measurement = None;
     }
 
     /// The stored bytes of the keys with a storage quota that write or are near a limit.
-    pub(crate) async fn measure_sizes(&mut self, ledger: &Ledger, sum: &Batch) -> Vec<(String, u64)> {
-        let (now, today) = (self.node.environment.get_monotonic_time(), self.node.get_today());
+    /// If `timeout` completes before the measurement, a later call returns them.
+    pub(crate) async fn measure_sizes(
+        &mut self,
+        ledger: &Ledger,
+        sum: &Batch,
+        timeout: impl Future<Output = ()>,
+    ) -> Vec<(String, u64)> {
+        let now = self.node.environment.get_monotonic_time();
         self.last_write_times.retain(|_, time| now - *time < MEASUREMENT_DURATION);
         self.last_write_times.extend(sum.quotas.keys().map(|key_id| (key_id.clone(), now)));
+        let mut sizes = BTreeMap::from_iter(self.receive_sizes(std::future::ready(())).await);
+        if self.measurement.is_none() {
+            self.start_measurement(ledger, sum);
+        }
+        sizes.extend(self.receive_sizes(timeout).await);
+        Vec::from_iter(sizes)
+    }
+
+    async fn receive_sizes(&mut self, timeout: impl Future<Output = ()>) -> Vec<(String, u64)> {
+        let Some(measurement) = &mut self.measurement else { return Vec::new() };
+        let sizes = tokio::select! {
+            biased;
+            sizes = &mut measurement.size_receiver => sizes.unwrap_or_default(),
+            () = timeout => return Vec::new(),
+        };
+        self.measurement_times
+            .extend(sizes.iter().map(|(key_id, _)| (key_id.clone(), measurement.start_time)));
+        self.measurement = None;
+        sizes
+    }
+
+    fn start_measurement(&mut self, ledger: &Ledger, sum: &Batch) {
+        let (now, today) = (self.node.environment.get_monotonic_time(), self.node.get_today());
         let mut quotas = BTreeMap::new();
         for (key_id, key) in &ledger.keys {
             let is_measured = |_: &_| key.is_near_limit(today) || self.last_write_times.contains_key(key_id);
@@ -58,15 +107,18 @@ impl SizeMeter {
             if is_far_below_quota { time + LOW_PRIORITY_DELAY } else { time }
         });
         let expressions = Vec::from_iter(queue.iter().map(|(_, quota, _)| quota.expression.clone()));
-        let TreeNode { environment, membership, .. } = &*self.node;
-        let sizes =
-            measure_stored_bytes(environment, membership, &self.catalog, &expressions, Some(LOOKUP_TIMEOUT))
-                .await;
-        let results = queue.into_iter().zip(sizes);
-        self.measurement_times = results
-            .clone()
-            .map(|((key_id, _, time), size)| (key_id.clone(), size.map_or(time, |_| now)))
-            .collect();
-        results.filter_map(|((key_id, ..), size)| Some((key_id.clone(), size?))).collect()
+        let key_ids = Vec::from_iter(queue.iter().map(|&(key_id, ..)| key_id.clone()));
+        self.measurement_times = queue.into_iter().map(|(key_id, _, time)| (key_id.clone(), time)).collect();
+        let (node, catalog) = (self.node.clone(), self.catalog.clone());
+        let (size_sender, size_receiver) = oneshot::channel();
+        let _task = self.node.environment.spawn_guarded_task(async move {
+            let TreeNode { environment, membership, .. } = &*node;
+            let sizes =
+                measure_stored_bytes(environment, membership, &catalog, &expressions, Some(LOOKUP_TIMEOUT))
+                    .await;
+            let sizes = key_ids.into_iter().zip(sizes).filter_map(|(key_id, size)| Some((key_id, size?)));
+            drop(size_sender.send(sizes.collect()));
+        });
+        self.measurement = Some(Measurement { start_time: now, size_receiver, _task });
     }
 }

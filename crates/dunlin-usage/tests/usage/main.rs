@@ -1,6 +1,7 @@
 //! The collection protocol under faults, in virtual time.
 
 mod cluster;
+mod slow_catalog;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,86 @@
+//! Size measurements with a mock catalog, on which each expression is expensive and selects no index.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_catalog::{NameScope, ResolveOptions};
+use dunlin_core::{Result, format_error};
+use dunlin_protocol::declare_rpc;
+use dunlin_usage::{KeyQuota, QuotaAmounts};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Node;
+use crate::{start_cluster, wait_for_rounds};
+
+const LOOKUP_DURATION: Duration = Duration::from_millis(60);
+const KEY_COUNT: usize = 750;
+const MAX_STORED_BYTES: u64 = 1_000;
+
+// These types have the positional encoding of the catalog's private messages.
+type Lookup = (u8, String, ResolveOptions, Option<NameScope>);
+type ResultTag = (u64, u64, u128);
+type LookupResponse = (Vec<Result<(ResultTag, Option<Vec<()>>)>>, Vec<()>);
+
+#[derive(Serialize, Deserialize)]
+struct LookupRequest(Vec<(Lookup, Option<ResultTag>)>);
+
+declare_rpc!(200, LookupRequest => LookupResponse);
+
+#[derive(Serialize, Deserialize)]
+struct ExclusiveLookupRequest(Lookup, Option<ResultTag>, u64);
+
+declare_rpc!(216, ExclusiveLookupRequest => LookupResponse);
+
+/// Returns the number of look-ups of each expression.
+fn start_mock_catalog(node: &Node) -> Arc<Mutex<BTreeMap<String, usize>>> {
+    node.server.register_handler(|LookupRequest(lookups)| async move {
+        Ok((vec![Err(format_error!(LimitExceeded, "too many steps")); lookups.len()], Vec::new()))
+    });
+    let lookup_counts = Arc::new(Mutex::new(BTreeMap::new()));
+    let (environment, counts) = (node.environment.clone(), lookup_counts.clone());
+    node.server.register_handler(move |ExclusiveLookupRequest((_, expression, ..), ..)| {
+        *counts.lock().entry(expression).or_default() += 1;
+        let environment = environment.clone();
+        async move {
+            environment.sleep(LOOKUP_DURATION).await;
+            Ok((vec![Ok((ResultTag::default(), Some(Vec::new())))], Vec::new()))
+        }
+    });
+    lookup_counts
+}
+
+/// The key has a storage quota on `{key_id}-*`.
+async fn record_write(node: &Node, key_id: &str, ingested_bytes: u64) {
+    let limits = QuotaAmounts { stored_bytes: MAX_STORED_BYTES, ..QuotaAmounts::default() };
+    let quota = KeyQuota { key_name: key_id.to_owned(), expression: format!("{key_id}-*"), limits };
+    node.usage.check_quota(key_id, &Arc::new(quota)).await.unwrap();
+    let counters = dunlin_core::UsageCounters { line_count: 1, ingested_bytes, ..Default::default() };
+    node.environment.record_usage(|usage| usage.add_to_key(Some(key_id), counters));
+}
+
+async fn record_tenant_writes(node: &Node, ingested_bytes: u64) {
+    for index in 0..KEY_COUNT {
+        record_write(node, &format!("tenant{index}"), ingested_bytes).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushes_and_slow_size_lookups_both_complete() {
+    for flush_interval in [100, 1_700, 5_100].map(Duration::from_millis) {
+        let (cluster, ..) = start_cluster(1, 3).await;
+        let (lookup_counts, node) = (start_mock_catalog(&cluster.nodes[0]), &cluster.nodes[2]);
+        wait_for_rounds(&cluster, 1).await;
+        let (end_time, mut line_count) = (node.environment.get_monotonic_time() + Duration::from_secs(50), 0);
+        while node.environment.get_monotonic_time() < end_time {
+            record_tenant_writes(node, 1).await;
+            node.record_lines(0..1);
+            line_count += 1;
+            node.usage.flush_usage().await.unwrap();
+            assert_eq!(node.fetch_key_usage().await.total.line_count, line_count);
+            node.environment.sleep(flush_interval).await;
+        }
+        assert_eq!(lookup_counts.lock().len(), KEY_COUNT, "flush_interval {flush_interval:?}");
+    }
+}
