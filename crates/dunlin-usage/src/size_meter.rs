@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::ledger::Ledger;
 use crate::messages::Batch;
+use crate::quota::KeyQuota;
 use crate::stored_bytes::measure_stored_bytes;
 use crate::tree::TreeNode;
 
@@ -17,8 +18,17 @@ use crate::tree::TreeNode;
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(60);
 /// Bounds the delay that the catalog adds to a round. Later rounds measure the remaining keys.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
-/// A key that is far below its quota is ordered as if it had been measured this much later.
+/// A key that a measurement has shown to be far below its quota is ordered as if it had been measured this much later.
 const LOW_PRIORITY_DELAY: Duration = Duration::from_secs(300);
+
+/// A key with a storage quota that writes or is near a limit.
+struct QueuedKey {
+    quota: Arc<KeyQuota>,
+    /// Whether `quota.expression` has been measured since the key was queued.
+    is_measured: bool,
+    /// Of that measurement, or else when the key was queued.
+    time: MonotonicTime,
+}
 
 /// It runs in its own task, so that it continues when a flush ends the round that started it.
 struct Measurement {
@@ -32,8 +42,8 @@ pub(crate) struct SizeMeter {
     catalog: CatalogClient,
     /// Of the keys with a quota.
     last_write_times: BTreeMap<String, MonotonicTime>,
-    /// When each key of the last round was last measured, or else first needed a measurement.
-    measurement_times: BTreeMap<String, MonotonicTime>,
+    /// As of the start of the last measurement.
+    queued_keys: BTreeMap<String, QueuedKey>,
     measurement: Option<Measurement>,
 }
 
@@ -43,7 +53,7 @@ impl SizeMeter {
             node,
             catalog,
             last_write_times: BTreeMap::new(),
-            measurement_times: BTreeMap::new(),
+            queued_keys: BTreeMap::new(),
             measurement: None,
         }
     }
@@ -79,8 +89,11 @@ impl SizeMeter {
             sizes = &mut measurement.size_receiver => sizes.unwrap_or_default(),
             () = timeout => return Vec::new(),
         };
-        self.measurement_times
-            .extend(sizes.iter().map(|(key_id, _)| (key_id.clone(), measurement.start_time)));
+        for (key_id, _) in &sizes {
+            if let Some(key) = self.queued_keys.get_mut(key_id) {
+                (key.is_measured, key.time) = (true, measurement.start_time);
+            }
+        }
         self.measurement = None;
         sizes
     }
@@ -94,21 +107,35 @@ impl SizeMeter {
         }
         quotas.extend(&sum.quotas);
         quotas.retain(|_, quota| quota.limits.stored_bytes > 0);
-        let mut queue = Vec::from_iter(quotas.into_iter().map(|(key_id, quota)| {
-            (key_id, quota, self.measurement_times.get(key_id).copied().unwrap_or(now))
-        }));
-        queue.sort_by_cached_key(|&(key_id, quota, time)| {
-            let ledger_bytes = ledger
-                .keys
-                .get(key_id)
-                .map_or(0, |key| key.stored_bytes.saturating_add(key.get_used_amounts().daily_bytes));
+        let (mut regular_queue, mut unmeasured_queue) = (Vec::new(), Vec::new());
+        for (key_id, quota) in quotas {
+            let previous =
+                self.queued_keys.get(key_id).filter(|key| key.quota.expression == quota.expression);
+            let (is_measured, time) = previous.map_or((false, now), |key| (key.is_measured, key.time));
+            let used = ledger.keys.get(key_id).map(|key| key.get_used_amounts()).unwrap_or_default();
             let new_bytes = sum.delta.get_key_counters(today, key_id).ingested_bytes;
-            let is_far_below_quota = ledger_bytes.saturating_add(new_bytes) < quota.limits.stored_bytes / 2;
-            if is_far_below_quota { time + LOW_PRIORITY_DELAY } else { time }
-        });
-        let expressions = Vec::from_iter(queue.iter().map(|(_, quota, _)| quota.expression.clone()));
-        let key_ids = Vec::from_iter(queue.iter().map(|&(key_id, ..)| key_id.clone()));
-        self.measurement_times = queue.into_iter().map(|(key_id, _, time)| (key_id.clone(), time)).collect();
+            let estimated_bytes =
+                used.stored_bytes.saturating_add(used.daily_bytes).saturating_add(new_bytes);
+            let is_far_below_quota = estimated_bytes < quota.limits.stored_bytes / 2;
+            let is_delayed = is_far_below_quota && (is_measured || used.stored_bytes > 0);
+            let due_time = if is_delayed { time + LOW_PRIORITY_DELAY } else { time };
+            let queue =
+                if is_far_below_quota && !is_measured { &mut unmeasured_queue } else { &mut regular_queue };
+            queue.push((due_time, (key_id.clone(), QueuedKey { quota: quota.clone(), is_measured, time })));
+        }
+        // An unmeasured key may already exceed its quota. The queues are interleaved, so that neither starves the other.
+        let mut queue = Vec::new();
+        for mut keys in [regular_queue, unmeasured_queue] {
+            keys.sort_by_key(|(due_time, _)| *due_time);
+            for (rank, (due_time, (key_id, key))) in keys.into_iter().enumerate() {
+                let is_deferred = key.is_measured && due_time > now;
+                queue.push(((is_deferred, rank), (key_id, key)));
+            }
+        }
+        queue.sort_by_key(|(order, _)| *order);
+        let (key_ids, expressions): (Vec<_>, Vec<_>) =
+            queue.iter().map(|(_, (key_id, key))| (key_id.clone(), key.quota.expression.clone())).unzip();
+        self.queued_keys = queue.into_iter().map(|(_, key)| key).collect();
         let (node, catalog) = (self.node.clone(), self.catalog.clone());
         let (size_sender, size_receiver) = oneshot::channel();
         let _task = self.node.environment.spawn_guarded_task(async move {

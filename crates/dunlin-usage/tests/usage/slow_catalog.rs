@@ -84,3 +84,29 @@ async fn flushes_and_slow_size_lookups_both_complete() {
         assert_eq!(lookup_counts.lock().len(), KEY_COUNT, "flush_interval {flush_interval:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn measures_a_new_key_in_the_next_round_while_other_keys_exceed_the_lookup_timeout() {
+    for tenant_bytes in [1, MAX_STORED_BYTES] {
+        let (cluster, ..) = start_cluster(1, 3).await;
+        let (lookup_counts, node) = (start_mock_catalog(&cluster.nodes[0]), &cluster.nodes[2]);
+        for _ in 0..8 {
+            record_tenant_writes(node, tenant_bytes).await;
+            wait_for_rounds(&cluster, 1).await;
+        }
+        record_write(node, "new", 1).await;
+        wait_for_rounds(&cluster, 2).await;
+        assert!(lookup_counts.lock().contains_key("new-*"), "tenant_bytes {tenant_bytes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unmeasured_keys_do_not_delay_a_key_near_its_quota() {
+    let (cluster, ..) = start_cluster(1, 3).await;
+    let (lookup_counts, node) = (start_mock_catalog(&cluster.nodes[0]), &cluster.nodes[2]);
+    record_tenant_writes(node, 1).await;
+    wait_for_rounds(&cluster, 1).await;
+    record_write(node, "writer", MAX_STORED_BYTES).await;
+    wait_for_rounds(&cluster, 2).await;
+    assert!(lookup_counts.lock().contains_key("writer-*"));
+}
