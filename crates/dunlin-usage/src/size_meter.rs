@@ -20,6 +20,8 @@ const MEASUREMENT_DURATION: Duration = Duration::from_secs(60);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// A key that a measurement has shown to be far below its quota is ordered as if it had been measured this much later.
 const LOW_PRIORITY_DELAY: Duration = Duration::from_secs(300);
+/// Separates these look-ups from the queue of expensive expressions that usage tables use.
+const CATALOG_TENANT: u64 = u64::MAX;
 
 /// A key with a storage quota that writes or is near a limit.
 struct QueuedKey {
@@ -51,7 +53,7 @@ impl SizeMeter {
     pub(crate) fn new(node: Arc<TreeNode>, catalog: CatalogClient) -> Self {
         Self {
             node,
-            catalog,
+            catalog: catalog.with_tenant(CATALOG_TENANT),
             last_write_times: BTreeMap::new(),
             queued_keys: BTreeMap::new(),
             measurement: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dunlin_catalog::{CatalogClient, ResolveOptions, ResolvedIndex};
 use dunlin_cluster::Membership;
-use dunlin_core::{Environment, HashMap, HashSet, IndexUuid, Result, ShardId};
+use dunlin_core::{Environment, ErrorKind, HashMap, HashSet, IndexUuid, Result, ShardId};
 use dunlin_protocol::ShardStatusRequest;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -16,6 +16,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// About 1 ms of work.
 const MAX_INLINE_INDEX_COUNT: usize = 2_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 256;
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Look-ups that fail with `Overloaded` are retried until none has been answered for this long.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Includes hidden indexes. An empty `expression` selects nothing.
 pub(crate) async fn resolve_indexes(
@@ -41,19 +44,32 @@ pub async fn measure_stored_bytes(
 ) -> Vec<Option<u64>> {
     let mut resolutions = BTreeMap::new();
     let mut seen_expressions = HashSet::default();
-    let distinct_expressions =
+    let mut pending_expressions =
         Vec::from_iter(expressions.iter().filter(|expression| seen_expressions.insert(*expression)));
     let lookups = async {
-        for chunk in distinct_expressions.chunks(MAX_CONCURRENT_LOOKUPS) {
+        let mut response_time = environment.get_monotonic_time();
+        while !pending_expressions.is_empty() {
             let (mut results, mut has_response) = (FuturesUnordered::new(), false);
-            for &expression in chunk {
+            for expression in
+                pending_expressions.drain(..pending_expressions.len().min(MAX_CONCURRENT_LOOKUPS))
+            {
                 results.push(async move { (expression, resolve_indexes(catalog, expression).await) });
             }
+            let mut is_overloaded = false;
             while let Some((expression, result)) = results.next().await {
                 has_response |= !result.as_ref().is_err_and(|error| error.kind.is_transient());
+                if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Overloaded) {
+                    is_overloaded = true;
+                    pending_expressions.push(expression);
+                }
                 resolutions.extend(result.map(|indexes| (expression, indexes)));
             }
-            if !has_response {
+            let now = environment.get_monotonic_time();
+            if has_response {
+                response_time = now;
+            } else if is_overloaded && now - response_time < OVERLOAD_TIMEOUT {
+                environment.sleep(OVERLOAD_RETRY_DELAY).await;
+            } else {
                 break;
             }
         }

@@ -15,6 +15,8 @@ pub struct Node {
     pub environment: Environment,
     pub server: RpcServer,
     pub membership: Membership,
+    #[allow(dead_code, reason = "the `measure_usage` example shares this module")]
+    pub catalog: CatalogClient,
     pub usage: UsageService,
     _collector: Option<TaskGuard>,
 }
@@ -56,10 +58,9 @@ impl Cluster {
                 Membership::create_static(&environment, server.get_client(), NodeId(index as u64));
             let store = Store::new(environment.clone(), Arc::new(backend.clone()));
             let usage = UsageService::start(&environment, store, membership.clone(), &server);
-            let _collector = (index < INDEXER_COUNT).then(|| {
-                usage.start_collector(CatalogClient::new(&environment, membership.clone()), &server)
-            });
-            nodes.push(Node { environment, server, membership, usage, _collector });
+            let catalog = CatalogClient::new(&environment, membership.clone());
+            let _collector = (index < INDEXER_COUNT).then(|| usage.start_collector(catalog.clone(), &server));
+            nodes.push(Node { environment, server, membership, catalog, usage, _collector });
         }
         let cluster = Self { nodes };
         (0..3).for_each(|index| cluster.publish_state(index, 0));

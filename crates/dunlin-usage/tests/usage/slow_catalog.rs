@@ -7,7 +7,7 @@ use std::time::Duration;
 use dunlin_catalog::{NameScope, ResolveOptions};
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::declare_rpc;
-use dunlin_usage::{KeyQuota, QuotaAmounts};
+use dunlin_usage::{KeyQuota, QuotaAmounts, measure_stored_bytes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -109,4 +109,49 @@ async fn unmeasured_keys_do_not_delay_a_key_near_its_quota() {
     record_write(node, "writer", MAX_STORED_BYTES).await;
     wait_for_rounds(&cluster, 2).await;
     assert!(lookup_counts.lock().contains_key("writer-*"));
+}
+
+/// Measures the keys as `_cat/usage/keys` does.
+async fn count_measured_keys(node: &Node) -> usize {
+    let expressions = Vec::from_iter((0..KEY_COUNT).map(|index| format!("tenant{index}-*")));
+    let sizes =
+        measure_stored_bytes(&node.environment, &node.membership, &node.catalog, &expressions, None).await;
+    sizes.iter().flatten().count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_retry_lookups_that_the_expression_queue_refuses() {
+    let (cluster, ..) = start_cluster(1, 3).await;
+    start_mock_catalog(&cluster.nodes[0]);
+    let node = &cluster.nodes[2];
+    for table_count in [1, 2, 4] {
+        let tables = (0..table_count).map(|_| count_measured_keys(node));
+        assert_eq!(futures::future::join_all(tables).await, vec![KEY_COUNT; table_count]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_completes_if_the_catalog_refuses_every_lookup() {
+    let (cluster, ..) = start_cluster(1, 3).await;
+    cluster.nodes[0].server.register_handler(|LookupRequest(lookups)| async move {
+        Ok((vec![Err(format_error!(Overloaded, "the queue is full")); lookups.len()], Vec::new()))
+    });
+    let node = &cluster.nodes[2];
+    let table = count_measured_keys(node);
+    assert_eq!(node.environment.run_with_timeout(Duration::from_secs(60), table).await, Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_on_the_collector_does_not_delay_quota_measurements() {
+    let (cluster, ..) = start_cluster(1, 3).await;
+    let (lookup_counts, node) = (start_mock_catalog(&cluster.nodes[0]), &cluster.nodes[0]);
+    wait_for_rounds(&cluster, 1).await;
+    let check_measurement = async {
+        node.environment.sleep(Duration::from_millis(200)).await;
+        record_write(node, "writer", MAX_STORED_BYTES).await;
+        node.usage.flush_usage().await.unwrap();
+        node.environment.sleep(Duration::from_secs(4)).await;
+        assert!(lookup_counts.lock().contains_key("writer-*"));
+    };
+    futures::future::join(count_measured_keys(node), check_measurement).await;
 }
