@@ -1,7 +1,7 @@
 """SIGTERM loses no usage count if the store accepts the node's last counts (S28), also of a write that got 503.
 
 Trigger: the log prefixes stall, a bulk gets 503, and the node that received it is drained before the stall ends.
-The lines are then stored, but only that node was waiting to count them. It exits without a warning.
+The lines are then stored, but only that node was waiting to count them. It logs a warning and exits.
 Control: the node is drained after the stall has ended.
 """
 
@@ -18,7 +18,7 @@ from operator_support import Bucket, ManualCluster
 from script_support import run_script
 
 
-def check_behaviour(is_control: bool) -> tuple[Any, Any]:
+def check_behaviour(is_control: bool, ends_stall_during_drain: bool = False) -> tuple[Any, Any]:
     with ManualCluster() as cluster:
         url = Bucket(cluster.store.port).url
         drained_node = cluster.start_node("searcher", url)
@@ -27,7 +27,10 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         assert send_with_retries(drained_node.port, "POST", "/logs/_bulk", bulk).status == 200
         cluster.set_store_faults({"slow_prefixes": {f"log-{number}": 60_000 for number in range(4)}})
         assert send_http(drained_node.port, "POST", "/logs/_bulk", bulk).status == 503
-        if not is_control:
+        if not is_control and ends_stall_during_drain:
+            drained_node.process.send_signal(signal.SIGTERM)
+            time.sleep(3)
+        elif not is_control:
             drained_node.stop_process(signal.SIGTERM)
         cluster.set_store_faults({"slow_prefixes": {}})
         time.sleep(10)

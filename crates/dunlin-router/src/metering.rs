@@ -52,6 +52,12 @@ fn list_stored_flags(outcomes: &[BatchOutcome], operation_counts: &[usize]) -> i
 }
 
 impl Router {
+    /// Returns whether every batch in doubt has been counted within `timeout`. Call it after the node's last write.
+    pub async fn wait_for_uncounted_batches(&self, timeout: Duration) -> bool {
+        let all_permits = self.metering_permits.acquire_many(MAX_UNCOUNTED_ITEM_COUNT as u32);
+        self.environment.run_with_timeout(timeout, all_permits).await.is_some()
+    }
+
     fn record_lines(
         &self,
         key_id: Option<&str>,

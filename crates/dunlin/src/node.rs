@@ -29,6 +29,8 @@ const WORK_DRAIN_TIMEOUT: Duration = Duration::from_secs(18);
 /// Runs beside `WORK_DRAIN_TIMEOUT`. With `DEREGISTRATION_DELAY` and the 5.5 s that leaving the cluster may take, it is
 /// under the 30 s that a node has after SIGTERM.
 const HTTP_DRAIN_TIMEOUT: Duration = Duration::from_secs(22);
+/// For the outcomes of writes that got 503 or were cancelled. It counts towards `HTTP_DRAIN_TIMEOUT`.
+const USAGE_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The clients of a drained node reconnect together, and each one past the backlog waits 1 s for a retransmission.
 const LISTEN_BACKLOG: u32 = 8_192;
 
@@ -186,6 +188,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
 
     tracing::info!("draining");
     api.set_ready(false);
+    let drain_deadline = tokio::time::Instant::now() + DEREGISTRATION_DELAY + HTTP_DRAIN_TIMEOUT;
     let drain_work = tokio::time::timeout(WORK_DRAIN_TIMEOUT, node.drain_work());
     let drain_http = async {
         if node.get_clients().is_some() {
@@ -195,6 +198,12 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     };
     if let (Err(_), _) | (_, Err(_)) = tokio::join!(drain_work, drain_http) {
         tracing::warn!("the drain timed out; other nodes will take over");
+    }
+    let usage_timeout = USAGE_DRAIN_TIMEOUT.min(drain_deadline - tokio::time::Instant::now());
+    if let Some(clients) = node.get_clients()
+        && !clients.router.wait_for_uncounted_batches(usage_timeout).await
+    {
+        tracing::warn!(?usage_timeout, "the usage counts of writes with an unknown outcome may be lost");
     }
     node.leave_cluster().await;
     Ok(())
