@@ -495,8 +495,9 @@ impl Shard {
             if let IndexChange::Update(metadata) = change
                 && let Some(index) = state.indexes.get_mut(&metadata.uuid)
             {
-                index.is_retention_confirmed = metadata.retention_seconds.unwrap_or(u64::MAX)
-                    >= index.settings.retention_seconds.unwrap_or(u64::MAX);
+                index.is_retention_confirmed = metadata.version >= index.settings.version
+                    && metadata.retention_seconds.unwrap_or(u64::MAX)
+                        >= index.settings.retention_seconds.unwrap_or(u64::MAX);
             }
         }
     }

@@ -204,7 +204,7 @@ pub(crate) struct Index {
     /// When a batch last needed the ids outside the id window.
     pub last_exact_write_time: Option<MonotonicTime>,
     pub write_rate: WriteRate,
-    /// Whether this owner knows the catalog's retention to be at least as long as that of `settings`. An added shard
+    /// Whether this owner knows the catalog's retention and version to be at least those of `settings`. An added shard
     /// receives the catalog's, so the index is not reported as hot while this is false.
     pub is_retention_confirmed: bool,
     /// The tenant of the last write to this owner, or 0. It affects only the scheduling of builds.
