@@ -129,8 +129,9 @@ impl UpdateMerger {
         let (max_result_bytes, mut parsed_bytes) = (MAX_RESULT_BYTES + self.extra_result_bytes, 0);
         for (source_index, updates) in updates_by_source.values().enumerate() {
             let (mut stored, mut remaining_updates) = (updates[0].stored.clone(), &updates[..]);
-            let mut step_count = if updates[0].has_conditions { 1 } else { updates.len() };
-            while let Some((step, later_updates)) = remaining_updates.split_at_checked(step_count) {
+            let mut max_step_count = if updates[0].has_conditions { 1 } else { updates.len() };
+            let mut step_count = max_step_count;
+            while let Some(step) = remaining_updates.chunks(step_count.min(max_step_count)).next() {
                 let operation_index = step[0].operation_index;
                 if operation_index > self.first_operation
                     && (result_bytes > max_result_bytes || parsed_bytes > MAX_PARSED_BYTES)
@@ -146,12 +147,17 @@ impl UpdateMerger {
                 }
                 let mut step_bytes = 0;
                 let merged = merge_updates(&stored, step, &mut step_bytes, MAX_PARSED_BYTES);
+                if merged.is_none() {
+                    // Each step of a bisection could parse `MAX_PARSED_BYTES` again.
+                    max_step_count = 1;
+                }
                 let merged = merged.unwrap_or_else(|| Err(create_update_limit_error()));
-                if merged.is_err() && step_count > 1 {
-                    // Only the updates that cause the error may fail.
-                    step_count = 1;
+                if merged.is_err() && step.len() > 1 {
+                    // Only the updates that cause the error may fail. Bisection finds them with few intermediate versions.
+                    step_count = step.len() / 2;
                     continue;
                 }
+                step_count = if merged.is_ok() { 2 * step.len() } else { 1 };
                 parsed_bytes += step_bytes;
                 for (position, update) in step.iter().enumerate() {
                     let result = (merged.as_ref().map_err(Error::clone))
@@ -163,7 +169,7 @@ impl UpdateMerger {
                     }
                 }
                 memory.grow_to(result_bytes)?;
-                remaining_updates = later_updates;
+                remaining_updates = &remaining_updates[step.len()..];
             }
         }
         Ok(())
