@@ -18,10 +18,10 @@ const MESSAGE_FIELDS = ["message", "msg", "body.text", "log", "MESSAGE"];
  * Names such as `host.name` and `kubernetes.pod_name`, which tell the writers of an index apart.
  * The groups are the prefix, the kind and the id suffix. `dunlin search` has the same rules in `origin.rs`.
  */
-const ORIGIN_FIELD = /^(.*?[._])??_?(host|pod|container)(?:[._]?(?:name|hostname|(u?id)))?$/i;
+const ORIGIN_FIELD = /^(.*?[._])??_?(host|pod|container)(?:[._]?(?:name|(u?id)))?$/i;
 /** Objects in which shippers describe the writer of a line. */
 const WRITER_PREFIX =
-  /^(?:(?:agent|attributes|beat|container|docker|fields|host|journald|k8s|kubernetes|log|pod|resource|syslog)[._])*$/i;
+  /^(?:(?:agent|attributes|beat|container|docker|fields|host|journald|k8s|kubernetes|log|pod|resource|syslog)?[._])*$/i;
 /** Objects that describe a request or its other party. */
 const REMOTE_PREFIX =
   /(?:^|\.)(?:backend|client|database|db|dest|destination|dns|dst|err|error|exception|headers?|http|net|peer|proxy|redis|remote|req|request|res|response|target|upstream|uri|url)\./i;
@@ -116,7 +116,7 @@ function listOriginValues(hit) {
     const isNested = !WRITER_PREFIX.test(prefix);
     if (isNested && (isId || !prefix.endsWith(".") || REMOTE_PREFIX.test(prefix))) return [];
     const rank = isNested ? NESTED_NAME_RANK : isId ? ID_RANK : NAME_RANK;
-    const isSupplementary = !isNested && (prefix.includes("_") || /uid$/i.test(name));
+    const isSupplementary = !isNested && (/[^._]_+[^._]/.test(prefix + kind) || /uid$/i.test(name));
     return (json.startsWith("[") ? splitJson(json) : [json])
       .filter((element) => !/^(null$|"-?"$|[[{])/.test(element))
       .map((element) => ({ name, value: formatValue(element), kind, rank, isSupplementary }));
