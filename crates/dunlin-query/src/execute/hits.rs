@@ -139,6 +139,15 @@ impl HitList {
 }
 
 impl HitPlan {
+    /// The time by which `hit` is sorted. It may be from another index, in which `@timestamp` is a field alias.
+    fn find_sort_time(&self, hit: &Hit) -> Option<Timestamp> {
+        match hit.sort_values.first().filter(|_| self.sort[0].is_timestamp()) {
+            None => Some(hit.timestamp),
+            Some(Value::Date(timestamp) | Value::DateNanos(timestamp)) => Some(*timestamp),
+            Some(_) => None,
+        }
+    }
+
     /// The timestamps that can follow the cursor and precede `worst_time`, widened to whole milliseconds,
     /// within which later sort keys decide.
     fn find_accepted_times(&self, worst_time: Option<Timestamp>) -> TimeRange {
@@ -148,7 +157,7 @@ impl HitPlan {
         let cursor = match (self.search_after.as_deref(), &self.scroll_after) {
             _ if !self.sort[0].is_timestamp() => None,
             (Some([Value::Date(timestamp) | Value::DateNanos(timestamp), ..]), _) => Some(*timestamp),
-            (_, hit) => hit.as_ref().map(|hit| hit.timestamp),
+            (_, hit) => hit.as_ref().and_then(|hit| self.find_sort_time(hit)),
         };
         let (start, end) = if self.get_order().tie_order == SortOrder::Ascending {
             (cursor, worst_time)
@@ -165,7 +174,9 @@ impl HitPlan {
     pub fn accepts_time_range(&self, time_range: TimeRange, worst_hit: Option<&Hit>) -> bool {
         self.limit > 0
             && (self.needs_every_score()
-                || self.find_accepted_times(worst_hit.map(|hit| hit.timestamp)).overlaps(time_range))
+                || self
+                    .find_accepted_times(worst_hit.and_then(|hit| self.find_sort_time(hit)))
+                    .overlaps(time_range))
     }
 
     /// The timestamps that can beat `limit` matching rows, the worst of which is somewhere in `time_range`.

@@ -322,8 +322,11 @@ impl Compiler<'_> {
         }
         let is_ordered_by_ties =
             self.constant_score.is_some() && sort.iter().all(|field| field.key == SortKey::Score);
+        // `@timestamp` may be a field alias, whose values are not in the order of the rows.
+        let is_led_by_time =
+            sort[0].is_timestamp() && columns[0].as_ref().is_some_and(|column| column.field.is_timestamp());
         Ok(HitPlan {
-            is_led_by_time: sort[0].is_timestamp() || is_ordered_by_ties,
+            is_led_by_time: is_led_by_time || is_ordered_by_ties,
             has_scores: HitOrder::new(&sort).uses_scores(),
             sort,
             columns,
