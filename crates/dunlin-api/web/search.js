@@ -96,7 +96,7 @@ export function createQuery(state) {
       .filter((filter) => filter.isExcluded === isExcluded)
       .map(({ field, value }) => ({ match_phrase: { [field]: value } }));
   const range = { range: { "@timestamp": { gte: createBound(state.from), lt: createBound(state.to) } } };
-  const options = { query: state.query, default_operator: "AND", match_fragments: true };
+  const options = { query: state.query, default_operator: "AND", match_fragments: true, now: state.nowMs };
   const text = state.query.trim() ? [{ query_string: options }] : [];
   return { bool: { filter: [range, ...text, ...listClauses(false)], must_not: listClauses(true) } };
 }
@@ -126,22 +126,26 @@ export async function runSearch(state, options, signal) {
 }
 
 /**
- * An aggregation whose bucket has the bounds as the server resolved them.
+ * Aggregations whose buckets have the bounds and `now` as the server resolved them.
  * @param {State} state
  */
 export function createBoundsAggregation(state) {
   const ranges = [{ from: createBound(state.from), to: createBound(state.to) }];
-  return { bounds: { date_range: { field: "@timestamp", ranges } } };
+  return {
+    bounds: { date_range: { field: "@timestamp", ranges } },
+    now: { date_range: { field: "@timestamp", ranges: [{ from: "now", to: "now" }] } },
+  };
 }
 
 /**
  * Replaces `now` with the time of a search. A narrower range could change which fields are mixed.
  * @param {State} state
- * @param {{bounds: {buckets: {from: number, to: number}[]}}} aggregations Include `createBoundsAggregation`.
+ * @param {Record<"bounds" | "now", {buckets: {from: number, to: number}[]}>} aggregations Include `createBoundsAggregation`.
  */
 export function pinTimeRange(state, aggregations) {
   const [{ from, to }] = aggregations.bounds.buckets;
-  return { ...state, from: formatTime(from), to: formatTime(to) };
+  const nowMs = state.nowMs ?? aggregations.now.buckets[0].from;
+  return { ...state, from: formatTime(from), to: formatTime(to), nowMs };
 }
 
 /** Reads the matches of a search from one point in time, so that no write omits or repeats a line. */

@@ -13,6 +13,7 @@ import { getInput } from "./dom.js";
  * @property {boolean} isLive
  * @property {"asc" | "desc"} order
  * @property {Filter[]} filters
+ * @property {number} [nowMs] The value of `now` in `query`. Only `pinTimeRange` sets it, and it is not in the URL.
  */
 
 /** @returns {State} */

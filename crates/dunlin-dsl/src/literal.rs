@@ -34,6 +34,12 @@ impl DateOptions {
         Ok(self)
     }
 
+    /// The member `now`, in milliseconds since the epoch, replaces the time of the request.
+    pub fn take_now(mut self, object: &mut ObjectReader) -> Result<Self> {
+        self.now = object.take_integer("now")?.map_or(self.now, dunlin_core::convert_from_milliseconds);
+        Ok(self)
+    }
+
     pub fn take_format(mut self, object: &mut ObjectReader) -> Result<Self> {
         self.format =
             object.take_value("format", |node| node.locate_error(DateFormat::parse(node.read_text()?)))?;

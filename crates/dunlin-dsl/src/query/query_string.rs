@@ -83,7 +83,7 @@ pub(super) fn read_query_string(
             .unwrap_or(true),
         phrase_slop: object.take_integer("phrase_slop")?.unwrap_or(0),
         fuzziness: take_fuzziness(object, fuzzy_defaults)?.unwrap_or(fuzzy_defaults),
-        dates: parser.dates.clone().take_time_zone(object)?,
+        dates: parser.dates.clone().take_time_zone(object)?.take_now(object)?,
     };
     let minimum_should_match = object.take_value("minimum_should_match", read_minimum_should_match)?;
     let result = match &tokens {

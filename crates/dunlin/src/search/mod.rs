@@ -130,6 +130,11 @@ impl QueryArguments {
         json!({"query": {"bool": {"filter": filters}}, "track_total_hits": false})
     }
 
+    /// Only the server knows whether the word is a date or text.
+    fn has_now_word(&self) -> bool {
+        self.query.split(|character: char| !character.is_alphabetic()).any(|word| word == "now")
+    }
+
     pub async fn send_search(
         &self,
         client: &ClusterClient,
@@ -213,10 +218,19 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     request["sort"] = create_time_sort(if arguments.is_ascending() { "asc" } else { "desc" });
     request["size"] = arguments.get_limit().min(PAGE_SIZE).into();
     request["track_total_hits"] = true.into();
+    if selection.has_now_word() {
+        let ranges = json!([{"from": "now", "to": "now"}]);
+        // The field is unmapped, since an alias of `@timestamp` may have a type that refuses date math.
+        request["aggs"] = json!({"now": {"date_range": {"field": "_dunlin_now", "ranges": ranges}}});
+    }
 
     // Opening a point in time is slower than a search, and a result of one request needs none.
-    let SearchResponse { hits: Hits { mut total, mut hits }, shards, .. } =
+    let SearchResponse { hits: Hits { mut total, mut hits }, shards, aggregations } =
         selection.fetch_page(&client, "wait_for_writes=true", &mut request).await?;
+    // The server resolves `now` for each request, also in a point in time. Its clock may differ from the local one.
+    if let Some(now_milliseconds) = aggregations["now"]["buckets"][0]["from"].as_f64() {
+        request["query"]["bool"]["filter"][0]["query_string"]["now"] = (now_milliseconds as i64).into();
+    }
     if shards["total"] == 0 {
         eprintln!("note: no index matches --index [{}]", selection.index);
     }
