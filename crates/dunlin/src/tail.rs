@@ -16,7 +16,8 @@ use serde_json::{Value, json};
 
 use crate::client::{ClusterArguments, ClusterClient};
 use crate::search::{
-    Hit, HitWriter, MAX_PAGE_BYTES, QueryArguments, compute_next_page_size, format_cursor, parse_time_bound,
+    Hit, HitWriter, MAX_PAGE_BYTES, QueryArguments, TimeBounds, compute_next_page_size, format_cursor,
+    parse_time_bound,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,7 +42,7 @@ pub struct TailArguments {
     selection: QueryArguments,
     /// Only lines from this time on: a duration such as 15m, or a time such as '2026-01-02 03:04' (UTC).
     #[arg(long, env = "DUNLIN_SINCE", default_value = "1m", value_parser = parse_time_bound)]
-    since: i64,
+    since: i128,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -87,11 +88,13 @@ fn create_bucket_request(
     request
 }
 
-fn write_sorted_hits(mut hits: Vec<Hit>, writer: &mut HitWriter) -> Result<()> {
+/// `since` is in nanoseconds, whereas the requests select whole milliseconds.
+fn write_sorted_hits(mut hits: Vec<Hit>, since: i128, writer: &mut HitWriter) -> Result<()> {
     for hit in &mut hits {
         // The sort values in the order that `print_hits` expects.
         hit.sort = (hit.sort.1, hit.sort.0);
     }
+    TimeBounds { since: Some(since), until: None }.remove_excess_hits(&mut hits);
     hits.sort_unstable_by_key(|hit| hit.sort);
     Ok(writer.write_hits(&hits)?)
 }
@@ -115,7 +118,7 @@ impl BucketProgress {
     async fn write_new_hits(
         &mut self,
         client: &ClusterClient,
-        selection: &QueryArguments,
+        TailArguments { selection, since, .. }: &TailArguments,
         poll_start_milliseconds: i64,
         bucket_key: i64,
         writer: &mut HitWriter,
@@ -134,7 +137,7 @@ impl BucketProgress {
                     new_hit_bytes += hit.count_bytes();
                     new_hits.push(hit);
                     if new_hit_bytes >= MAX_PAGE_BYTES {
-                        write_sorted_hits(std::mem::take(&mut new_hits), writer)?;
+                        write_sorted_hits(std::mem::take(&mut new_hits), *since, writer)?;
                         new_hit_bytes = 0;
                     }
                 }
@@ -142,7 +145,7 @@ impl BucketProgress {
             let Some(cursor) = cursor else { break };
             request["search_after"] = cursor;
         }
-        write_sorted_hits(new_hits, writer)
+        write_sorted_hits(new_hits, *since, writer)
     }
 }
 
@@ -235,7 +238,8 @@ fn batch_changed_buckets(counts: Vec<(i64, u64)>, buckets: &BTreeMap<i64, Bucket
 
 pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     let (client, selection) = (ClusterClient::new(&arguments.cluster)?, &arguments.selection);
-    let mut start_milliseconds = arguments.since;
+    let since_milliseconds = arguments.since.div_euclid(1_000_000) as i64;
+    let mut start_milliseconds = since_milliseconds;
     let mut writer = selection.create_writer();
     let mut buckets = BTreeMap::<i64, BucketProgress>::new();
     let mut scan = ShardScan::default();
@@ -252,16 +256,16 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
                 if request["size"] != hits.len() {
                     buckets.range_mut(first_key..=last_key).for_each(|(_, progress)| progress.line_count = 0);
                     hits.retain(|hit| buckets.entry(get_bucket_key(hit)).or_default().record_hit(hit));
-                    write_sorted_hits(hits, &mut writer)?;
+                    write_sorted_hits(hits, arguments.since, &mut writer)?;
                     continue;
                 }
             }
             for key in keys {
                 let progress = buckets.entry(key).or_default();
-                progress.write_new_hits(&client, selection, start_milliseconds, key, &mut writer).await?;
+                progress.write_new_hits(&client, &arguments, start_milliseconds, key, &mut writer).await?;
             }
         }
-        if buckets.len() > MAX_BUCKET_COUNT && start_milliseconds == arguments.since {
+        if buckets.len() > MAX_BUCKET_COUNT && start_milliseconds == since_milliseconds {
             eprintln!(
                 "note: --since now moves forward; a line that arrives over 69 hours late can be omitted"
             );

@@ -41,10 +41,10 @@ pub struct SearchArguments {
     selection: QueryArguments,
     /// Only lines from this time on: a duration such as 15m or 7d, or a time such as '2026-01-02 03:04' (UTC).
     #[arg(long, env = "DUNLIN_SINCE", value_parser = parse_time_bound)]
-    since: Option<i64>,
+    since: Option<i128>,
     /// Only lines before this time, written as for --since.
     #[arg(long, env = "DUNLIN_UNTIL", value_parser = parse_time_bound)]
-    until: Option<i64>,
+    until: Option<i128>,
     /// Print this many of the newest matches, oldest first.
     #[arg(long, short = 'n', env = "DUNLIN_LIMIT", default_value_t = 100)]
     limit: usize,
@@ -90,14 +90,50 @@ pub struct Hit {
     pub sort: (i128, i128),
 }
 
-/// Returns milliseconds since the epoch.
-pub fn parse_time_bound(text: &str) -> Result<i64> {
+/// `--since` and `--until`, in nanoseconds since the epoch.
+#[derive(Clone, Copy)]
+pub struct TimeBounds {
+    pub since: Option<i128>,
+    pub until: Option<i128>,
+}
+
+impl TimeBounds {
+    /// The bounds of a `range` query, or `null`. A bound with a fraction of a millisecond is inclusive, because the
+    /// server ignores that fraction unless the field is a `date_nanos`.
+    fn create_range(self) -> Value {
+        let mut range = Value::Null;
+        for (key, time) in [("gte", self.since), ("lt", self.until)] {
+            let Some(time) = time else { continue };
+            if time % 1_000_000 == 0 {
+                range[key] = ((time / 1_000_000) as i64).into();
+                continue;
+            }
+            let (key, time) = if key == "lt" { ("lte", time - 1) } else { (key, time) };
+            let sign = if time < 0 { "-" } else { "" };
+            range[key] = format!("{sign}{}.{:06}", time.abs() / 1_000_000, time.abs() % 1_000_000).into();
+        }
+        range
+    }
+
+    /// Removes the hits that match only because they share a millisecond with a bound, and returns their number.
+    pub fn remove_excess_hits(self, hits: &mut Vec<Hit>) -> usize {
+        let excess_ranges = [
+            self.since.map(|time| time - time.rem_euclid(1_000_000)..time),
+            self.until.map(|time| time..time + (-time).rem_euclid(1_000_000)),
+        ];
+        hits.extract_if(.., |hit| excess_ranges.iter().flatten().any(|range| range.contains(&hit.sort.0)))
+            .count()
+    }
+}
+
+/// Returns nanoseconds since the epoch.
+pub fn parse_time_bound(text: &str) -> Result<i128> {
     // A short number is more likely a duration without its unit than a time in 1970.
     if text.len() >= "yyyy-mm-dd".len()
         && let Some(time) =
             dunlin_segment::parse_timestamp(text).or_else(|| dunlin_date::parse_log_timestamp(text))
     {
-        return Ok(dunlin_core::convert_to_nanoseconds(time).div_euclid(1_000_000) as i64);
+        return Ok(dunlin_core::convert_to_nanoseconds(time));
     }
     let span =
         if text == "now" { "0s" } else { text.strip_prefix("now-").unwrap_or(text) }.parse::<Span>().ok();
@@ -105,7 +141,8 @@ pub fn parse_time_bound(text: &str) -> Result<i64> {
         // `09:30:00` is more likely a time without its date than 9.5 hours.
         .filter(|span| !span.is_negative() && !text.contains(':'))
         .context("expected a duration such as 15m or 7d, or a time such as '2026-01-02 03:04:05' (UTC)")?;
-    Ok(Timestamp::now().checked_sub(span.to_duration(SpanRelativeTo::days_are_24_hours())?)?.as_millisecond())
+    let time = Timestamp::now().checked_sub(span.to_duration(SpanRelativeTo::days_are_24_hours())?)?;
+    Ok(i128::from(time.as_millisecond()) * 1_000_000)
 }
 
 /// The values are strings, because the nanoseconds of a distant year exceed the 64 bits of a JSON number here.
@@ -164,11 +201,15 @@ impl SearchArguments {
         if self.all { usize::MAX } else { self.limit }
     }
 
+    fn get_time_bounds(&self) -> TimeBounds {
+        TimeBounds { since: self.since, until: self.until }
+    }
+
     fn is_ascending(&self) -> bool {
         self.all || self.oldest_first
     }
 
-    /// `hit_count` includes the `page_length` hits of the latest page, which `request` fetched.
+    /// `request` fetched the latest page, of `page_length` hits. `hit_count` includes those within the time bounds.
     fn has_next_page(&self, request: &Value, page_length: usize, hit_count: usize) -> bool {
         request["size"] == page_length && hit_count < self.get_limit()
     }
@@ -213,8 +254,7 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
         }
         false => selection.create_writer(),
     };
-    let bounds = [("gte", since), ("lt", until)].into_iter().filter_map(|(key, time)| Some((key, (*time)?)));
-    let mut request = selection.create_request(since.or(*until).map_or(Value::Null, |_| bounds.collect()));
+    let mut request = selection.create_request(arguments.get_time_bounds().create_range());
     request["sort"] = create_time_sort(if arguments.is_ascending() { "asc" } else { "desc" });
     request["size"] = arguments.get_limit().min(PAGE_SIZE).into();
     request["track_total_hits"] = true.into();
@@ -225,7 +265,7 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     }
 
     // Opening a point in time is slower than a search, and a result of one request needs none.
-    let SearchResponse { hits: Hits { mut total, mut hits }, shards, aggregations } =
+    let SearchResponse { hits: Hits { total, mut hits }, shards, aggregations } =
         selection.fetch_page(&client, "wait_for_writes=true", &mut request).await?;
     // The server resolves `now` for each request, also in a point in time. Its clock may differ from the local one.
     if let Some(now_milliseconds) = aggregations["now"]["buckets"][0]["from"].as_f64() {
@@ -234,44 +274,53 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     if shards["total"] == 0 {
         eprintln!("note: no index matches --index [{}]", selection.index);
     }
-    let mut hit_count = hits.len();
-    if arguments.has_next_page(&request, hit_count, hit_count) || (arguments.context > 0 && hit_count > 0) {
+    let excess_count = arguments.get_time_bounds().remove_excess_hits(&mut hits);
+    let (mut hit_count, mut match_count) = (hits.len(), count_matches(&total, excess_count));
+    if arguments.has_next_page(&request, hit_count + excess_count, hit_count)
+        || (arguments.context > 0 && hit_count > 0)
+    {
         let read =
             async |point_in_time: &_| write_pages(point_in_time, &arguments, request, &mut writer).await;
-        (hit_count, total) = PointInTime::run_reader(client, &selection.index, read).await?;
+        (hit_count, match_count) = PointInTime::run_reader(client, &selection.index, read).await?;
     } else {
         hits.sort_unstable_by_key(|hit| hit.sort);
         writer.write_hits(&hits)?;
     }
     writer.finish_output()?;
-    eprintln!("{hit_count} of {} matching lines", total["value"]);
+    eprintln!("{hit_count} of {match_count} matching lines");
     Ok(())
 }
 
-/// `request` asks for the first page. Returns the number of written matches, and `hits.total`.
+/// `total` is `hits.total`, which includes the `excess_count` hits that were outside the time bounds.
+fn count_matches(total: &Value, excess_count: usize) -> usize {
+    (total["value"].as_u64().unwrap_or(0) as usize).saturating_sub(excess_count)
+}
+
+/// `request` asks for the first page. Returns the numbers of written matches and of all matches.
 async fn write_pages(
     point_in_time: &PointInTime,
     arguments: &SearchArguments,
     mut request: Value,
     writer: &mut HitWriter,
-) -> Result<(usize, Value)> {
+) -> Result<(usize, usize)> {
     let Hits { total, hits: mut page } = point_in_time.fetch_page(&mut request).await?.hits;
     request["track_total_hits"] = false.into();
-    let (mut hits, mut hit_count) = (Vec::new(), 0);
+    let (mut hits, mut hit_count, mut excess_count) = (Vec::new(), 0, 0);
     loop {
-        hit_count += page.len();
         let next_page_size = compute_next_page_size(&page, PAGE_SIZE);
-        let cursor = page
-            .last()
-            .filter(|_| arguments.has_next_page(&request, page.len(), hit_count))
-            .map(|hit| hit.sort);
+        let (page_length, last_key) = (page.len(), page.last().map(|hit| hit.sort));
+        excess_count += arguments.get_time_bounds().remove_excess_hits(&mut page);
+        page.truncate(arguments.get_limit() - hit_count);
+        hit_count += page.len();
+        let cursor = last_key.filter(|_| arguments.has_next_page(&request, page_length, hit_count));
         if arguments.is_ascending() && arguments.context == 0 {
             writer.write_hits(&page)?;
         } else {
             hits.append(&mut page);
         }
         let Some(cursor) = cursor else { break };
-        request["size"] = next_page_size.min(arguments.get_limit() - hit_count).into();
+        // Pages grow while they hold only excess hits, so that a small limit needs few requests.
+        request["size"] = next_page_size.min((arguments.get_limit() - hit_count).max(excess_count)).into();
         request["search_after"] = format_cursor(cursor);
         page = point_in_time.fetch_page(&mut request).await.context("the output is incomplete")?.hits.hits;
     }
@@ -280,11 +329,12 @@ async fn write_pages(
         0 => writer.write_hits(&hits)?,
         line_count => context::write_contexts(point_in_time, &hits, line_count, writer).await?,
     }
+    let match_count = count_matches(&total, excess_count);
     // A point in time that replaces a lost one may have fewer matches.
-    let expected_count = arguments.get_limit().min(total["value"].as_u64().unwrap_or(0) as usize);
+    let expected_count = arguments.get_limit().min(match_count);
     ensure!(
         hit_count >= expected_count,
         "the output is incomplete: only {hit_count} of {expected_count} matches remained"
     );
-    Ok((hit_count, total))
+    Ok((hit_count, match_count))
 }
