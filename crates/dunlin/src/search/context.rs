@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::origin::{has_origin_values, is_ambiguous_path, list_origin_values};
 use super::output::HitWriter;
 use super::point_in_time::PointInTime;
-use super::{Hit, PAGE_SIZE, create_time_sort, format_cursor};
+use super::{Hit, MISSING_TIME, PAGE_SIZE, create_time_sort, format_cursor};
 use crate::json_members::flatten_members;
 
 const CONCURRENT_HIT_COUNT: usize = 4;
@@ -25,7 +25,11 @@ async fn find_origin_filter(
     value: &str,
 ) -> Option<Value> {
     let milliseconds = hit.sort.0.div_euclid(1_000_000) as i64;
-    let range = json!({"range": {"@timestamp": {"gte": milliseconds, "lt": milliseconds + 1, "format": "epoch_millis"}}});
+    let range = if hit.sort.0 == MISSING_TIME {
+        json!({"bool": {"must_not": {"exists": {"field": "@timestamp"}}}})
+    } else {
+        json!({"range": {"@timestamp": {"gte": milliseconds, "lt": milliseconds + 1, "format": "epoch_millis"}}})
+    };
     for field in [&format!("{path}.keyword"), path] {
         let filter = json!({"match_phrase": {field: value}});
         let request = json!({

@@ -9,7 +9,7 @@ mod point_in_time;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::{Span, SpanRelativeTo, Timestamp};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -21,6 +21,8 @@ use crate::client::{ClusterArguments, ClusterClient, OversizedResponse, parse_in
 
 const PAGE_SIZE: usize = 2_000;
 pub const MAX_PAGE_BYTES: usize = 64 << 20;
+/// Represents the sort value `null`: `@timestamp` is a field alias, and the line lacks its target.
+const MISSING_TIME: i128 = i128::MIN;
 
 #[derive(Args, Debug)]
 pub struct QueryArguments {
@@ -86,8 +88,13 @@ pub struct Hit {
     pub index: String,
     #[serde(rename = "_source", default)]
     source: Box<RawValue>,
-    /// The timestamp in nanoseconds, and `_doc`.
+    /// The timestamp in nanoseconds or `MISSING_TIME`, and `_doc`.
+    #[serde(deserialize_with = "deserialize_sort_values")]
     pub sort: (i128, i128),
+}
+
+fn deserialize_sort_values<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(i128, i128), D::Error> {
+    Ok(<[Option<i128>; 2]>::deserialize(deserializer)?.map(|value| value.unwrap_or(MISSING_TIME)).into())
 }
 
 /// `--since` and `--until`, in nanoseconds since the epoch.
@@ -147,12 +154,13 @@ pub fn parse_time_bound(text: &str) -> Result<i128> {
 
 /// The values are strings, because the nanoseconds of a distant year exceed the 64 bits of a JSON number here.
 pub fn format_cursor((first, second): (i128, i128)) -> Value {
-    json!([first.to_string(), second.to_string()])
+    json!([first, second].map(|value| (value != MISSING_TIME).then(|| value.to_string())))
 }
 
-/// A total order, so that `search_after` can page.
+/// A total order, so that `search_after` can page. It agrees with the order of `Hit::sort`.
 fn create_time_sort(order: &str) -> Value {
-    json!([{"@timestamp": {"order": order, "numeric_type": "date_nanos"}}, {"_doc": order}])
+    let missing = if order == "asc" { "_first" } else { "_last" };
+    json!([{"@timestamp": {"order": order, "missing": missing, "numeric_type": "date_nanos"}}, {"_doc": order}])
 }
 
 impl QueryArguments {

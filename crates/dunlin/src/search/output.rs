@@ -5,8 +5,8 @@ use std::io::{BufWriter, ErrorKind, Result, Stdout, Write};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::Hit;
 use super::csv::CsvWriter;
+use super::{Hit, MISSING_TIME};
 use crate::json_members::{decode_value, list_members};
 use crate::terminal::{escape_json, escape_text};
 
@@ -60,12 +60,19 @@ pub fn ignore_broken_pipe(error: anyhow::Error) -> anyhow::Result<()> {
     if kind == Some(ErrorKind::BrokenPipe) { Ok(()) } else { Err(error) }
 }
 
-/// The time, the index, `message`, and the other fields as `name=JSON`.
-fn format_hit(hit: &Hit) -> String {
+pub fn format_time(hit: &Hit) -> Option<String> {
+    if hit.sort.0 == MISSING_TIME {
+        return None;
+    }
     // `Timestamp` lacks the last day of the year 9999.
     let offset = jiff::SignedDuration::from_millis(hit.sort.0.div_euclid(1_000_000) as i64);
     let time = jiff::civil::date(1970, 1, 1).at(0, 0, 0, 0).saturating_add(offset);
-    let mut words = vec![format!("{time:.3}Z"), hit.index.clone()];
+    Some(format!("{time:.3}Z"))
+}
+
+/// The time or `-`, the index, `message`, and the other fields as `name=JSON`.
+fn format_hit(hit: &Hit) -> String {
+    let mut words = vec![format_time(hit).unwrap_or_else(|| "-".to_owned()), hit.index.clone()];
     let mut members = list_members(hit.source.get());
     members.retain(|(name, _)| name != "@timestamp");
     if let Some(index) = members.iter().position(|(name, value)| name == "message" && value.starts_with('"'))
