@@ -7,7 +7,10 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, IsTerminal, Read, Result, Seek, Write};
 
+use dunlin_core::TIMESTAMP_FIELD;
+
 use super::Hit;
+use super::output::format_time;
 use crate::json_members::{decode_value, flatten_members};
 use crate::terminal::escape_text;
 
@@ -38,8 +41,15 @@ impl CsvWriter {
     }
 
     pub fn add_row(&mut self, hit: &Hit) -> Result<()> {
+        let mut members = flatten_members(hit.source.get());
+        let is_absent = |json: &str| matches!(json.trim_matches(['[', ']']).trim(), "" | "null");
+        members.retain(|(path, value)| path != TIMESTAMP_FIELD || !is_absent(value));
+        let has_own_time = members.iter().any(|(path, _)| path == TIMESTAMP_FIELD);
+        let assigned_time =
+            if has_own_time { None } else { format_time(hit).map(|time| format!("\"{time}\"")) };
+        members.extend(assigned_time.as_deref().map(|time| (TIMESTAMP_FIELD.to_owned(), time)));
         let mut values = vec![Vec::new(); self.column_indexes.len()];
-        for (path, value) in flatten_members(hit.source.get()) {
+        for (path, value) in members {
             if let Some(&index) = self.column_indexes.get(&path) {
                 values[index].push(value);
             } else {
