@@ -1,0 +1,38 @@
+"""`dunlin tail` prints each line once (docs/command-line.md).
+
+Trigger: `@timestamp` is a field alias, and a line's target has values in two time buckets.
+
+With --control the target has one value.
+"""
+
+# Expected failure: depends on timing
+
+import json
+import subprocess
+import time
+
+from clients_support import create_command, get_api_port
+from local_cluster import LocalCluster, send_with_retries
+from script_support import run_script
+
+
+def list_printed_numbers(is_control: bool) -> tuple[object, object]:
+    mappings = {"properties": {"time": {"type": "date"}, "@timestamp": {"type": "alias", "path": "time"}}}
+    times = ["2025-01-01"] if is_control else ["2025-01-01", "2025-02-01"]
+    numbers = []
+    with LocalCluster() as cluster:
+        port = get_api_port(cluster)
+        assert send_with_retries(port, "PUT", "/logs", {"mappings": mappings}).status == 200
+        command = create_command(port, "tail", "--since=2020-01-01", "--json")
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            for number, value in enumerate([times, "2025-03-01", "2025-04-01"]):
+                send_with_retries(port, "PUT", f"/logs/_doc/{number}", {"n": number, "time": value})
+                while number not in numbers:
+                    numbers.append(json.loads(process.stdout.readline())["n"])
+                # A poll without a new line reads the second bucket alone.
+                time.sleep(2)
+            process.kill()
+    return [0, 1, 2], numbers
+
+
+run_script(list_printed_numbers)
