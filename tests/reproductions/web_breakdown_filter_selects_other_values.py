@@ -1,12 +1,11 @@
 """The `+` of a value in the web page's field list selects the lines that the list counts (docs/operations.md).
 
 Trigger: the value is a placeholder among numbers, as nginx's `"-"`, or a date of an undeclared field.
-Cause: `createBreakdown` in dunlin-api/web/fields.js filters with `match_phrase` on the bare field, where `"-"` has no
-token and a date is a whole second. Only an expanded line's buttons use `addMatchingFilter`.
+Cause: `createBreakdown` in dunlin-api/web/fields.js filtered with `match_phrase` on the bare field, where `"-"` has no
+token and a date is a whole second.
 With --control the selected values are a number and a date with milliseconds.
 """
 
-# Expected failure: always
 # Duration: 10 s
 
 from web_page_support import WebPage, run_page_script
@@ -34,6 +33,11 @@ def check_behaviour(web: WebPage, is_control: bool) -> tuple[object, object]:
             expected[f"{action} {field}"] = messages
             actual[f"{action} {field}"] = sorted(web.list_messages())
             print(f"{action} {field}: notices {web.get_notices()!r}")
+    web.open_search(len(LINES))
+    web.expand_line(line["message"]).get_by_label("Only upstream_status").click()
+    web.page.locator(".chip, [role=alert]:visible").first.wait_for()
+    web.wait_for_results()
+    expected["expanded line"], actual["expanded line"] = [line["message"]], web.list_messages()
     return expected, actual
 
 

@@ -4,7 +4,7 @@ import { createElement, createSmallButton, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { addFilter } from "./state.js";
 
-/** @typedef {{buckets: {key: unknown, key_as_string?: string, doc_count: number}[], sum_other_doc_count: number, missingCount: number}} Terms */
+/** @typedef {{buckets: {key: unknown, key_as_string?: string, doc_count: number}[], sum_other_doc_count: number, missingCount: number, isNonStringField?: boolean}} Terms */
 
 const MAX_LISTED_FIELD_COUNT = 500;
 
@@ -37,7 +37,11 @@ function createBreakdown(field, terms, lineCount) {
     const label = createElement("span", "value", value);
     label.title = value;
     const count = createElement("span", "muted", formatCount(bucket.doc_count));
-    const row = createElement("div", "term", label, createFilterButtons(field, value), count);
+    // `fetchJson` also returns a number beyond 2^53 as a string.
+    const isString = typeof bucket.key === "string" && !(Math.abs(Number(value)) > Number.MAX_SAFE_INTEGER);
+    // Such a bucket counts one exact text. On the bare field, `-` has no token and a date is a whole second or day.
+    const filterField = isString && terms.isNonStringField ? `${field}.keyword` : field;
+    const row = createElement("div", "term", label, createFilterButtons(filterField, value), count);
     row.style.setProperty("--share", `${(100 * bucket.doc_count) / lineCount}%`);
     return row;
   });

@@ -82,7 +82,9 @@ async function findOriginFilters(hit, { name, value }) {
 async function addMatchingFilter(hit, filter) {
   // An undeclared date is matched by its text, since a query reads it as a whole second or day.
   const textFields = /^\d{4}[-/]\d/.test(filter.value) ? [`${filter.field}.keyword`] : [];
-  for (const field of new Set([...textFields, filter.field, filter.field.replace(/\.keyword$/, "")])) {
+  const bareField = filter.field.replace(/\.keyword$/, "");
+  // Among numbers, only `.keyword` matches a placeholder without a token, such as `-`.
+  for (const field of new Set([...textFields, filter.field, bareField, `${bareField}.keyword`])) {
     const clauses = [
       createTimeFilter(hit),
       { ids: { values: [hit._id] } },

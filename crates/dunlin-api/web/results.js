@@ -30,7 +30,7 @@ const LIVE_INTERVAL_MS = 1000;
 const STALE_TAIL_MS = 5000;
 const FIELDS_LIFETIME_MS = 30_000;
 
-/** @type {{index: string, fetchTime: number, fields: Map<string, string>} | undefined} */
+/** @type {{index: string, fetchTime: number, fields: Map<string, string>, nonStringFields: Set<string>} | undefined} */
 let cachedFields;
 
 /**
@@ -44,8 +44,8 @@ async function loadFields(index, signal, maxAgeMs = FIELDS_LIFETIME_MS) {
     return cachedFields.fields;
   }
   try {
-    const fields = await fetchFields(index, signal);
-    cachedFields = fields.size > 0 ? { index, fetchTime: Date.now(), fields } : undefined;
+    const { fields, nonStringFields } = await fetchFields(index, signal);
+    cachedFields = fields.size > 0 ? { index, fetchTime: Date.now(), fields, nonStringFields } : undefined;
     return fields;
   } catch {
     // During an outage the search may still have a partial result. It reports the cause either way.
@@ -152,12 +152,14 @@ class Results {
     const aggs = { ...otherAggregations, ...Object.fromEntries(terms) };
     const response = await runSearch(state, { ...options, track_total_hits: true, aggs }, this.signal);
     const { aggregations } = response;
+    const nonStringFields = cachedFields?.index === state.index ? cachedFields.nonStringFields : undefined;
     const breakdowns = new Map(
       names.map((name, index) => [
         name,
         aggregations && {
           ...aggregations[`field_${index}`],
           missingCount: aggregations[`missing_${index}`].doc_count,
+          isNonStringField: nonStringFields?.has(this.fields.get(name) ?? name),
         },
       ]),
     );

@@ -13,6 +13,8 @@ const INTERVALS = "1ms 10ms 50ms 200ms 1s 2s 5s 10s 30s 1m 2m 5m 10m 30m 1h 3h 6
 const MAX_BUCKET_COUNT = 130;
 const MAX_PAGE_SIZE = 2000;
 const KEEP_ALIVE = "10m";
+/** `_field_caps` can list these for an undeclared field that holds placeholders or dates as strings. */
+const NON_STRING_TYPES = ["long", "float", "double", "boolean", "date"];
 export const LEVEL_FIELDS = ["level", "log.level", "severity_text", "severity"];
 
 /** @param {string} text Such as `15m`. */
@@ -202,7 +204,8 @@ export class LineReader {
 /**
  * @param {string} index
  * @param {AbortSignal} signal
- * @returns {Promise<Map<string, string>>} For each field, the name to aggregate on, or "" if it has none.
+ * @returns {Promise<{fields: Map<string, string>, nonStringFields: Set<string>}>} For each field, the name to
+ *   aggregate on, or "" if it has none, and the fields that have one of `NON_STRING_TYPES` in every index.
  */
 export async function fetchFields(index, signal) {
   /** @type {{fields: Record<string, Record<string, {aggregatable: boolean}>>}} */
@@ -212,5 +215,10 @@ export async function fetchFields(index, signal) {
     name !== "@timestamp" && Object.values(fields[name]).every((type) => type.aggregatable);
   // `name.keyword` sorts after `name`, so it replaces that entry.
   const names = Object.keys(fields).sort();
-  return new Map(names.map((name) => [name.replace(/\.keyword$/, ""), isAggregatable(name) ? name : ""]));
+  return {
+    fields: new Map(names.map((name) => [name.replace(/\.keyword$/, ""), isAggregatable(name) ? name : ""])),
+    nonStringFields: new Set(
+      names.filter((name) => Object.keys(fields[name]).every((type) => NON_STRING_TYPES.includes(type))),
+    ),
+  };
 }
