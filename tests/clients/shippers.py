@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -48,10 +49,15 @@ def create_environment(name: str) -> dict[str, str]:
 
 
 def create_elasticdump_command(source: object, target: object, *options: str) -> list[str]:
-    """With the retry settings of docs/clients.md."""
+    """With the options of the export or import in docs/clients.md, except its input, output and limit."""
     program = CLIENTS_DIRECTORY / "node_modules/.bin/elasticdump"
-    retry_options = ["--support-big-int", "--retryAttempts=100", "--retryDelay=1000"]
-    return [str(program), f"--input={source}", f"--output={target}", *retry_options, *options]
+    manual_lines = (REPOSITORY / "docs/clients.md").read_text().replace("\\\n", "").splitlines()
+    export_text, import_text = (line for line in manual_lines if line.startswith("elasticdump --input"))
+    arguments = shlex.split(export_text if str(source).startswith("http") else import_text)[1:]
+    documented_options = [
+        item for item in arguments if not item.startswith(("--input=", "--output=", "--limit="))
+    ]
+    return [str(program), f"--input={source}", f"--output={target}", *documented_options, *options]
 
 
 def create_library_command(name: str, action: str, url: str, index: str) -> list[str]:

@@ -6,11 +6,8 @@ commands exit with 0.
 With --control the commands have that flag.
 """
 
-import os
-import subprocess
-from pathlib import Path
-
 from clients_support import get_api_port
+from elasticdump_support import copy_index
 from local_cluster import LocalCluster, send_with_retries
 from script_support import run_script
 
@@ -18,16 +15,10 @@ LINE = {"order_id": 1541815603606036481, "time_ns": 1767323045123456789, "ratio"
 
 
 def copy_line(is_control: bool) -> tuple[object, object]:
-    manual_lines = Path(os.environ["DUNLIN_CLIENTS_MANUAL"]).read_text().splitlines()
     with LocalCluster() as cluster:
         port = get_api_port(cluster)
         send_with_retries(port, "PUT", "/logs-app/_doc/1?refresh=true", LINE)
-        for text in (line for line in manual_lines if line.startswith("elasticdump --input")):
-            arguments = text.replace(":9200", f":{port}").split()[1:]
-            if is_control and "--support-big-int" not in text:
-                arguments.append("--support-big-int")
-            command = [os.environ["ELASTICDUMP_BINARY"], *arguments]
-            subprocess.run(command, cwd=cluster.directory, capture_output=True, timeout=120, check=True)
+        copy_index(cluster, *["--support-big-int"] * is_control)
         return LINE, send_with_retries(port, "GET", "/logs-copy/_source/1").body
 
 
