@@ -42,15 +42,11 @@ def create_client(client_name: str, url: str) -> tuple[Any, Any]:
 
 
 def export_records(url: str, index: str) -> None:
-    from opentelemetry.exporter.otlp.proto.http.log_exporter import OTLPLogExporter
-    from opentelemetry.sdk.logs import LoggerProvider
-    from opentelemetry.sdk.logs.export import BatchLogRecordProcessor
-    from opentelemetry.sdk.resources import Resource
-
-    exporter = OTLPLogExporter(endpoint=f"{url}/v1/logs", timeout=120)
-    provider = LoggerProvider(resource=Resource.create({"service.name": index.removeprefix("logs-")}))
-    processor = BatchLogRecordProcessor(exporter, max_queue_size=100_000, schedule_delay_millis=200)
-    provider.add_log_record_processor(processor)
+    source = MANUAL_PATH.read_text().split("## OpenTelemetry\n")[1].split("```python\n")[1].split("```")[0]
+    source = source.replace("http://127.0.0.1:9200", url).replace("checkout", index.removeprefix("logs-"))
+    namespace: dict[str, Any] = {}
+    exec(source, namespace)  # noqa: S102
+    provider = namespace["provider"]
     logger = provider.get_logger("test")
     for line in sys.stdin:
         logger.emit(body=line.rstrip("\n"))
