@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 from conftest import DevCluster
 from elasticsearch import Elasticsearch, helpers
+from run_python_client import load_send_function
 from shippers import (
     SEARCH_LIBRARY_NAMES,
     create_elasticdump_command,
@@ -59,3 +60,15 @@ def test_elasticdump_exports_and_imports(cluster: DevCluster, source_index: str,
     run_elasticdump(tmp_path / "first.ndjson", f"{cluster.url}/import")
     run_elasticdump(f"{cluster.url}/import", tmp_path / "second.ndjson")
     assert read_dump(tmp_path / "second.ndjson") == DOCUMENTS
+
+
+def test_python_example_keeps_timestamp_in_copy(cluster: DevCluster, tmp_path: Path) -> None:
+    client = Elasticsearch(cluster.url, request_timeout=60)
+    load_send_function("elasticsearch-py-8")(client, "example", ["card declined"])
+    client.indices.refresh(index="example")
+    run_elasticdump(f"{cluster.url}/example", tmp_path / "example.ndjson")
+    run_elasticdump(tmp_path / "example.ndjson", f"{cluster.url}/example-copy")
+    client.indices.refresh(index="example-copy")
+    response = client.search(index="example,example-copy", fields=[{"field": "@timestamp"}])
+    first_hit, second_hit = response["hits"]["hits"]
+    assert first_hit["fields"] == second_hit["fields"]
