@@ -318,10 +318,14 @@ impl Transaction<'_> {
             Some(version)
                 if version.number > record.current.number && self.get_state().has_schema(version.schema) =>
             {
+                let max_replaced_seconds = record.get_max_replaced_retention();
                 if record.pending.take_if(|pending| pending.number == version.number).is_some() {
                     record.settings.other.remove(REPLACED_RETENTION_KEY);
                 }
-                self.put_record(IndexRecord { current: version, ..record });
+                record.current = version;
+                // A redelivery may have given a shard a version between `current` and `pending`.
+                record.raise_max_replaced_retention(max_replaced_seconds);
+                self.put_record(record);
             }
             Some(_) => {}
         }
