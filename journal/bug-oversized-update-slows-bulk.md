@@ -5,4 +5,5 @@
 - **Cause.** After an invalid result, `merge_pending_updates` merged one update at a time, so each record held three updates and a whole document.
 - **Fix.** It finds the invalid update by bisection. The bulk took 9.6 s in one run.
 - **Cost.** Each invalid update can cause a logarithmic number of discarded merges. As in a bulk without errors, an intermediate version that is never stored may pass the size limit.
-- **Test.** `oversized_update_slows_bulk.py`.
+- **Failed attempt.** Bisection alone left the timeout if the bulk alternated between two ids, since each record then ended at the second id. It now ends at the bisection's position.
+- **Tests.** `oversized_update_slows_bulk.py` and `oversized_update_slows_interleaved_bulk.py`.

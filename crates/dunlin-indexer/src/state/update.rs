@@ -136,7 +136,9 @@ impl UpdateMerger {
                 if operation_index > self.first_operation
                     && (result_bytes > max_result_bytes || parsed_bytes > MAX_PARSED_BYTES)
                 {
-                    let next_source = updates_by_source.get_index(source_index + 1);
+                    // The next attempt joins the steps of a bisection, which leaves room for the other documents.
+                    let is_bisecting = max_step_count > 1 && remaining_updates.len() < updates.len();
+                    let next_source = updates_by_source.get_index(source_index + 1).filter(|_| !is_bisecting);
                     let next_operation =
                         next_source.map_or(u32::MAX, |(_, updates)| updates[0].operation_index);
                     self.end_operation = Some(operation_index.min(next_operation));
