@@ -87,6 +87,21 @@ fn check_validity_period([certificate_file, _]: &PemFiles) -> Result<()> {
         let (start, end) = (validity.not_before, validity.not_after);
         return Err(format_error!(InvalidArgument, "--tls-cert is valid only from {start} to {end}"));
     }
+    // Clients have their own roots, so a root or a cross-signed certificate above the issuer may have expired.
+    let chain = Vec::from_iter(CertificateDer::pem_slice_iter(certificate_file).flatten());
+    let has_valid_issuer = chain
+        .iter()
+        .filter_map(|der| x509_parser::parse_x509_certificate(der).ok())
+        .filter(|(_, other)| other.subject() == certificate.issuer() && other.subject() != other.issuer())
+        .map(|(_, issuer)| issuer.validity().is_valid())
+        .max();
+    if has_valid_issuer == Some(false) {
+        let issuer = certificate.issuer();
+        return Err(format_error!(
+            InvalidArgument,
+            "the intermediate certificate [{issuer}] in --tls-cert is outside its validity period"
+        ));
+    }
     Ok(())
 }
 
