@@ -21,9 +21,10 @@ from script_support import run_script
 LINE_COUNT = 100
 
 
-def start_proxy(target_port: int, handle_lost_response: Callable[[], None]) -> int:
+def start_proxy(
+    target_port: int, response_loss: threading.Event, handle_lost_response: Callable[[], None]
+) -> int:
     """Returns the port of a proxy that closes the connection in place of the first acknowledgement of a line."""
-    response_loss = threading.Event()
 
     class ProxyHandler(http.server.BaseHTTPRequestHandler):
         def forward_request(self) -> None:
@@ -64,7 +65,10 @@ def check_behaviour(is_control: bool) -> tuple[object, object]:
         for index in ("app-1", "app-2"):
             send_with_retries(port, "PUT", f"/{index}")
         set_write_index("app-1")
-        proxy_port = start_proxy(port, lambda: set_write_index("app-1" if is_control else "app-2"))
+        response_loss = threading.Event()
+        proxy_port = start_proxy(
+            port, response_loss, lambda: set_write_index("app-1" if is_control else "app-2")
+        )
         result = subprocess.run(
             create_command(proxy_port, "ingest", "-", "--index=app"),
             input="".join(f"line {number}\n" for number in range(LINE_COUNT)),
@@ -74,6 +78,7 @@ def check_behaviour(is_control: bool) -> tuple[object, object]:
             check=False,
         )
         print(result.stdout, result.stderr)
+        assert response_loss.is_set(), "the proxy failed no request"
         actual = {"exit_status": result.returncode, "stored_count": count_documents(port, "app")}
     return {"exit_status": 0, "stored_count": LINE_COUNT}, actual
 

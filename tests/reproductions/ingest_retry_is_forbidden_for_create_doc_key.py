@@ -63,6 +63,7 @@ def compute_results(is_control: bool) -> tuple[Any, Any]:
             command, input="one line\n", capture_output=True, text=True, timeout=270, check=False
         )
         print(result.stderr[-300:])
+        assert "retrying" in result.stderr, "the proxy failed no request"
         actual = {"exit_status": result.returncode, "stored_count": count_documents(port, "app")}
     return {"exit_status": 0, "stored_count": 1}, actual
 

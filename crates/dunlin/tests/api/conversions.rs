@@ -45,8 +45,10 @@ async fn formats_numbers(client: Client) {
         ("0.", "-1234."),
         (".#", "-1234.0"),
     ] {
-        let result = run_aggregation(&client, "formats", create_aggregation(format)).await;
-        assert_eq!(result["value_as_string"], expected);
+        for field in ["size", "declared_size"] {
+            let minimum = json!({"min": {"field": field, "format": format}});
+            assert_eq!(run_aggregation(&client, "formats", minimum).await["value_as_string"], expected);
+        }
     }
     let minimum = json!({"min": {"field": "declared_size", "format": "epoch_millis"}});
     assert_eq!(run_aggregation(&client, "formats", minimum).await["value_as_string"], "-epoch_millis1234");
@@ -62,6 +64,7 @@ async fn formats_numbers(client: Client) {
         ("tie", "0E0%", "3E2%"),
         ("tie", "0E0", "2E0"),
         ("count", "0E0", "2E2"),
+        ("declared_count", "0E0", "2E2"),
         ("large", "0.################E0", "9.999999999999999E22"),
         ("day", "00:00 dd.MM", "00:00 08.01"),
     ] {
