@@ -5,5 +5,5 @@
 - **Cause.** `parse_value` checked the range of an epoch number only without a format.
 - **Fix.** In text, `%s` matches September 2001 to 2099. It also matches nine digits in a time member, and at the start of a line unless the previous time is in that range. `@timestamp` and `--time-field` accept any number.
 - **Cost.** In text, a real epoch time outside those ranges is no time: the line takes the previous line's, or is refused if there is none. Any ten-digit number in the range, such as `1073741824`, still matches; a literal in the format, as in `[%s]`, excludes it. A nine-digit duration in a time member also matches; `--time-field` selects another member.
-- **Failed attempts.** None. One range for every position would refuse logs from before September 2001, which the last release loads.
+- **Failed attempts.** The first fix let one ten-digit number inside a line date the rest of a log of 1999 in 2004, as an independent model's test found (`ingest_epoch_format_ignores_later_times.py`). The last time at the start of a line now decides. One range for every position would refuse logs from before September 2001, which the last release loads.
 - **Test.** `epoch_format_skips_implausible_numbers` in `crates/dunlin/src/ingest/records/tests.rs`.

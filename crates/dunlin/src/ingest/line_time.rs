@@ -103,6 +103,8 @@ pub struct TimeParser {
 #[derive(Clone, Copy, Default)]
 pub struct TimeHistory {
     previous_time: Option<Timestamp>,
+    /// The last time that `--time-format` matched at the start of a line. A match elsewhere may be any number.
+    previous_leading_time: Option<Timestamp>,
     /// With `--year`, the year and month of the last time without a year.
     previous_month: Option<(i16, i8)>,
     /// The same for the last such time that cannot be from an unset clock.
@@ -158,14 +160,21 @@ impl TimeParser {
             let offsets = head.char_indices().map(|(offset, _)| offset);
             let mut offsets = offsets.filter(|&offset| !line[..offset].ends_with(char::is_alphanumeric));
             let min_plausible_time = Timestamp::from_second(PLAUSIBLE_EPOCH_SECONDS.start).ok()?;
-            let may_be_older = follows_time(min_plausible_time, self.history.previous_time);
+            let may_be_older = follows_time(
+                min_plausible_time,
+                self.history.previous_leading_time.or(self.history.previous_time),
+            );
             return offsets.find_map(|offset| {
                 let epoch_range = if offset == 0 && may_be_older {
                     EXTENDED_EPOCH_SECONDS
                 } else {
                     PLAUSIBLE_EPOCH_SECONDS
                 };
-                self.parse_custom_format(&line[offset..], epoch_range)
+                let time = self.parse_custom_format(&line[offset..], epoch_range)?;
+                if offset == 0 {
+                    self.history.previous_leading_time = Some(time);
+                }
+                Some(time)
             });
         }
         self.find_leading_time(line)

@@ -138,8 +138,14 @@ fn read_year(text: &str) -> Option<i16> {
     let is_ipv6_group = rest
         .strip_prefix(':')
         .is_some_and(|rest| rest.starts_with(|next: char| next == ':' || next.is_ascii_hexdigit()));
-    let is_whole_word = !continues_word(rest) && !rest.starts_with(UNIT_SYMBOLS) && !is_ipv6_group;
+    let is_whole_word = !continues_word(rest) && !starts_with_unit(rest) && !is_ipv6_group;
     digits.parse().ok().filter(|year| PLAUSIBLE_YEARS.contains(year) && is_whole_word)
+}
+
+/// `%SYS-5` and `%app` are names.
+fn starts_with_unit(text: &str) -> bool {
+    text.starts_with(UNIT_SYMBOLS)
+        && !text.strip_prefix('%').is_some_and(|name| name.starts_with(char::is_alphabetic))
 }
 
 /// As `read_zone`, but a signed number after a space can start the message, as in `+10% load`. One that is
@@ -147,14 +153,24 @@ fn read_year(text: &str) -> Option<i16> {
 fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
     let (zone, rest) = read_zone(text)?;
     let zone_text = &text[..text.len() - rest.len()];
-    let (has_leading_zero, has_spaced_unit) = match zone_text.as_bytes() {
-        [b' ', b'+' | b'-', first_digit, _] => {
-            (*first_digit == b'0', rest.starts_with(" °") || rest.split_whitespace().next() == Some("%"))
-        }
+    let (has_leading_zero, has_two_digits) = match zone_text.as_bytes() {
+        [b' ', b'+' | b'-', first_digit, _] => (*first_digit == b'0', true),
         [b' ', b'+' | b'-', b'1', _, b'0'..=b'9', _] => (false, false),
         _ => return Some((zone, rest)),
     };
-    if has_spaced_unit || rest.starts_with(UNIT_SYMBOLS) {
+    // A decimal comma or the end of a range may precede the unit.
+    let unit_text = match rest.as_bytes() {
+        [b',' | b'-', b'0'..=b'9', ..] => rest[1..].trim_start_matches(|next: char| next.is_ascii_digit()),
+        _ => rest,
+    };
+    let has_unit = match unit_text.strip_prefix(' ') {
+        // `$` and `%` are also the prompts of shells.
+        Some(word) => {
+            starts_with_unit(word) && !word.starts_with('$') && (has_two_digits || !word.starts_with('%'))
+        }
+        None => starts_with_unit(unit_text) && !(has_leading_zero && unit_text.starts_with('$')),
+    };
+    if has_unit {
         return None;
     }
     // `-03/postgres` is an offset and a name.

@@ -266,7 +266,8 @@ async fn distinguishes_signed_quantity_from_zone_offset() {
     let quantities =
         [" +10% load", " -12°C", " -05°C", " -12 °C", " +10 % load", " +1000%", " -1200€", " -11℃"];
     let ambiguous_numbers = [" +10/s", " +12/-3 lines", " -1000/5000", " +01/-02", " +1000/INFO"];
-    let padded_offsets = [" +0200/INFO", " +0200/512", " +02:00/512", " +02/postgres", " +0200%SYS-5"];
+    let padded_offsets =
+        [" +0200/INFO", " +0200/512", " +02:00/512", " +02/postgres", " +0200%SYS-5", " +02%app", " +02$ ls"];
     let other_offsets = ["+10/P1D", " GMT+10/a", " +10:00/a", " +10 %SYS-5", " +1000 $ ls", " +1000 /a"];
     let delimited_offsets =
         ["", " a", "\ta", "] a", ") a", ": a", ",5,a", ";a", "|a", "\"", "-a", "[1]", "│a"]
@@ -285,6 +286,10 @@ async fn distinguishes_signed_quantity_from_zone_offset() {
             assert_eq!(read_file(&line, &[]).await.1.len(), expected_note_count, "{line}");
         }
     }
+    assert_eq!(
+        read_field("Jan  2 03:04:05 2019%SYS-5", &[], "@timestamp").await,
+        json!(["2019-01-02T03:04:05Z"])
+    );
     assert_eq!(
         read_field("Jan  2 03:04:05 2000°C", &[], "@timestamp").await,
         json!(["2026-01-02T03:04:05Z"])
