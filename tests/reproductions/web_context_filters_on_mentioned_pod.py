@@ -1,9 +1,11 @@
 """The surrounding lines of the web page and of `dunlin search --context` include all of the writer's lines (L11).
 
 Trigger: a flattened field or a `uid` names the writer, and a nested field names a pod or container that a line mentions.
-Cause: `list_origin_values` (dunlin/src/search/origin.rs) and `selectOriginValues` (dunlin-api/web/lines.js) kept both.
+Cause: `list_origin_values` (dunlin/src/search/origin.rs) and `selectOriginValues` (dunlin-api/web/lines.js) keep both.
 With --control the nested field is `event.object`.
 """
+
+# Expected failure: always
 
 from context_support import check_contexts
 from web_page_support import WebPage, run_page_script

@@ -128,23 +128,20 @@ function listOriginValues(hit) {
 /** @param {Hit} hit */
 function selectOriginValues(hit) {
   const values = listOriginValues(hit);
+  // A pod or a container's id implies its host, so a field such as `nginx.host` adds nothing.
   // `container.uid` may be a user id.
-  const writerValues = values.filter(
-    ({ name, kind, rank }) => rank !== NESTED_NAME_RANK && !(kind === "container" && /uid$/i.test(name)),
+  const impliesHost = values.some(
+    ({ name, kind, rank }) =>
+      (kind === "pod" && rank !== NESTED_NAME_RANK) ||
+      (kind === "container" && rank === ID_RANK && !/uid$/i.test(name)),
   );
-  const impliesHost = writerValues.some(
-    ({ kind, rank }) => kind === "pod" || (kind === "container" && rank === ID_RANK),
-  );
-  // A pod or a container's id implies its host, and a container's name is unique within its pod. A field such as
-  // `nginx.host` then adds nothing, and neither does `event.pod` beside `kubernetes_pod_name`.
-  const identifiedKinds = new Set(impliesHost ? ["host", ...writerValues.map(({ kind }) => kind)] : []);
   return values
     .filter(({ kind, rank, isSupplementary }) =>
       values.every(
         (other) => other.kind !== kind || other.rank >= rank || (other.isSupplementary && !isSupplementary),
       ),
     )
-    .filter(({ kind, rank }) => rank !== NESTED_NAME_RANK || !identifiedKinds.has(kind));
+    .filter(({ kind, rank }) => !impliesHost || kind !== "host" || rank !== NESTED_NAME_RANK);
 }
 
 /**

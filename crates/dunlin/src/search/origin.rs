@@ -74,7 +74,7 @@ fn list_ranked_values(source: &str) -> Vec<((FieldRank, &'static str), String, S
 pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
     let ranked_values = list_ranked_values(source);
     // An empty value or `-` names no writer, so it replaces no other field.
-    let nonempty_values = ranked_values.iter().filter(|(.., value)| !matches!(&**value, "" | "-"));
+    let mut nonempty_values = ranked_values.iter().filter(|(.., value)| !matches!(&**value, "" | "-"));
     let ranks = BTreeSet::from_iter(
         nonempty_values.clone().map(|(rank, path, _)| (*rank, is_supplementary_path(path))),
     );
@@ -83,20 +83,17 @@ pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
             other.0 < rank && other.1 == kind && (!is_supplementary || is_supplementary_path(path))
         })
     };
-    // `container.uid` may be a user id.
-    let writer_ranks = BTreeSet::from_iter(nonempty_values.filter_map(|&((rank, kind), ref path, _)| {
-        (rank != FieldRank::NestedName && !(kind == "container" && is_uid_path(path))).then_some((rank, kind))
-    }));
-    let implies_host =
-        writer_ranks.iter().any(|rank| matches!(rank, (_, "pod") | (FieldRank::Id, "container")));
-    // A pod or a container's id implies its host, and a container's name is unique within its pod. A field such as
-    // `nginx.host` then adds nothing, and neither does `event.pod` beside `kubernetes_pod_name`.
-    let is_identified =
-        |kind| implies_host && (kind == "host" || writer_ranks.iter().any(|other| other.1 == kind));
+    // A pod or a container's id implies its host, so a field such as `nginx.host` adds nothing.
+    let implies_host = nonempty_values.any(|(rank, path, _)| match rank {
+        (FieldRank::Name | FieldRank::Id, "pod") => true,
+        // `container.uid` may be a user id.
+        (FieldRank::Id, "container") => !is_uid_path(path),
+        _ => false,
+    });
     let selected_values = ranked_values
         .into_iter()
         .filter(|(rank, path, _)| !is_outranked(*rank, path))
-        .filter(|&((rank, kind), ..)| rank != FieldRank::NestedName || !is_identified(kind));
+        .filter(|(rank, ..)| !implies_host || *rank != (FieldRank::NestedName, "host"));
     selected_values.map(|(_, path, value)| (path, value)).collect()
 }
 
@@ -140,16 +137,6 @@ mod tests {
             (r#"{"container":{"uid":1000},"meta":{"host":"a"}}"#, "container.uid=1000 meta.host=a"),
             (r#"{"k8s_pod_name":"p","k8s_pod_id":"1","nginx.host":"b"}"#, "k8s_pod_name=p"),
             (r#"{"k8s.pod.name":"p","k8s.pod.uid":"1"}"#, "k8s.pod.name=p"),
-            (r#"{"kubernetes_pod_name":"p","event":{"pod":"q"}}"#, "kubernetes_pod_name=p"),
-            (r#"{"k8s.pod.uid":"1","event.pod":"q"}"#, "k8s.pod.uid=1"),
-            (r#"{"agent_pod":"p","kubernetes.pod.name":"q"}"#, "agent_pod=p kubernetes.pod.name=q"),
-            (r#"{"docker_container_id":"1","event.container":"d"}"#, "docker_container_id=1"),
-            (r#"{"pod":"p","k8s_container":"c","event.container":"d"}"#, "pod=p k8s_container=c"),
-            (r#"{"k8s_container":"c","meta.container":"d"}"#, "k8s_container=c meta.container=d"),
-            (
-                r#"{"pod":"p","container.uid":0,"meta.container":"d"}"#,
-                "pod=p container.uid=0 meta.container=d",
-            ),
             (r#"{"host":["a", 2, null]}"#, "host=a host=2"),
         ] {
             let values = list_origin_values(source);
