@@ -252,6 +252,16 @@ async fn fetch_page(
     }
 }
 
+/// Returns the server's `now`, in milliseconds since the epoch. The local clock may differ.
+async fn fetch_server_time(client: &ClusterClient) -> Result<i64> {
+    let date_range = json!({"field": "@timestamp", "ranges": [{"from": "now"}]});
+    let request = json!({"size": 0, "aggs": {"now": {"date_range": date_range}}});
+    // `-*` selects no index, so no mapping can refuse the aggregation.
+    let response: SearchResponse = client.post_json(&["-*", "_search"], "", request.to_string()).await?;
+    let milliseconds = response.aggregations["now"]["buckets"][0]["from"].as_f64();
+    Ok(milliseconds.context("the cluster's response lacks the aggregation [now]")? as i64)
+}
+
 pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     let SearchArguments { selection, since, until, .. } = &arguments;
     ensure!(since.zip(*until).is_none_or(|(start, end)| start < end), "--since is not before --until");
@@ -266,19 +276,10 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     request["sort"] = create_time_sort(if arguments.is_ascending() { "asc" } else { "desc" });
     request["size"] = arguments.get_limit().min(PAGE_SIZE).into();
     request["track_total_hits"] = true.into();
-    if selection.has_now_word() {
-        let ranges = json!([{"from": "now", "to": "now"}]);
-        // The field is unmapped, since an alias of `@timestamp` may have a type that refuses date math.
-        request["aggs"] = json!({"now": {"date_range": {"field": "_dunlin_now", "ranges": ranges}}});
-    }
 
     // Opening a point in time is slower than a search, and a result of one request needs none.
-    let SearchResponse { hits: Hits { total, mut hits }, shards, aggregations } =
+    let SearchResponse { hits: Hits { total, mut hits }, shards, .. } =
         selection.fetch_page(&client, "wait_for_writes=true", &mut request).await?;
-    // The server resolves `now` for each request, also in a point in time. Its clock may differ from the local one.
-    if let Some(now_milliseconds) = aggregations["now"]["buckets"][0]["from"].as_f64() {
-        request["query"]["bool"]["filter"][0]["query_string"]["now"] = (now_milliseconds as i64).into();
-    }
     if shards["total"] == 0 {
         eprintln!("note: no index matches --index [{}]", selection.index);
     }
@@ -287,6 +288,11 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     if arguments.has_next_page(&request, hit_count + excess_count, hit_count)
         || (arguments.context > 0 && hit_count > 0)
     {
+        // The server resolves `now` for each request, also in a point in time.
+        if selection.has_now_word() {
+            request["query"]["bool"]["filter"][0]["query_string"]["now"] =
+                fetch_server_time(&client).await?.into();
+        }
         let read =
             async |point_in_time: &_| write_pages(point_in_time, &arguments, request, &mut writer).await;
         (hit_count, match_count) = PointInTime::run_reader(client, &selection.index, read).await?;
