@@ -17,7 +17,7 @@ export async function createTimeRangeHint(state, signal) {
   const body = { size: 1, sort: createSort("desc"), _source: false, track_total_hits: false };
   const { hits } = await fetchJson(createIndexPath(state.index, "_search"), signal, body);
   const [newestTime, from, to] = [hits.hits[0]?.sort[0], parseTime(state.from), parseTime(state.to)];
-  if (!(newestTime < from)) return "";
+  if (newestTime === null || !(newestTime < from)) return "";
   const range = { from: formatTime(newestTime + 1 - (to - from)), to: formatTime(newestTime + 1) };
   const link = createElement("a", "", `The newest line is from ${formatTime(newestTime)}. Show that time.`);
   return Object.assign(link, { href: createFragment(range) });

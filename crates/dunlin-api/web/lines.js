@@ -56,6 +56,7 @@ function searchIndexOfHit(hit, filter, options) {
 
 /** @param {Hit} hit */
 function createTimeFilter(hit) {
+  if (hit.sort[0] === null) return { bool: { must_not: { exists: { field: "@timestamp" } } } };
   return { range: { "@timestamp": { gte: hit.sort[0], lt: hit.sort[0] + 1, format: "epoch_millis" } } };
 }
 
@@ -223,7 +224,7 @@ function createLine(hit, fields) {
   const summary = createElement(
     "summary",
     "",
-    createElement("time", "muted", formatTime(hit.sort[0])),
+    createElement("time", "muted", hit.sort[0] === null ? "-" : formatTime(hit.sort[0])),
     createElement("span", `level ${classifyLevel(level)}`, level),
     createElement("span", "muted", hit._index),
     createElement(

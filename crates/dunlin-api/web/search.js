@@ -66,7 +66,9 @@ function createLevelAggregations([field, ...otherFields]) {
  * @param {"asc" | "desc"} order
  */
 export function createSort(order) {
-  return [{ "@timestamp": { order, numeric_type: "date" } }, { _doc: order }];
+  // A line that lacks the target of a `@timestamp` alias sorts as the oldest.
+  const missing = order === "asc" ? "_first" : "_last";
+  return [{ "@timestamp": { order, missing, numeric_type: "date" } }, { _doc: order }];
 }
 
 /**
