@@ -34,6 +34,7 @@ pub struct TotalHits {
 pub struct Hit {
     pub segment: SegmentId,
     pub row: u32,
+    /// The tie-break. In a sort by a `@timestamp` alias it is the target's time, so it cannot locate the row.
     pub timestamp: Timestamp,
     pub sequence: SequenceNumber,
     pub score: Option<f32>,

@@ -260,6 +260,8 @@ pub(crate) struct HitReader<'a> {
     row_columns: Option<(NumberColumn<'a>, NumberColumn<'a>)>,
     /// Parallel to `plan.columns`, or empty if `plan.is_derived`.
     sort_columns: Vec<Vec<ValueColumn<'a>>>,
+    /// The stored columns of `plan.tie_time_column`.
+    tie_time_columns: Vec<ValueColumn<'a>>,
     first_row: u32,
     /// Reused for every row, and cloned only for those that are kept.
     candidate: Hit,
@@ -317,6 +319,7 @@ impl<'a> HitReader<'a> {
             plan,
             row_columns: None,
             sort_columns: (0..value_count).map(|_| Vec::new()).collect(),
+            tie_time_columns: Vec::new(),
             first_row: 0,
             candidate: Hit {
                 segment,
@@ -338,6 +341,9 @@ impl<'a> HitReader<'a> {
             if let Some(column) = column {
                 reader.read_field(&column.field, stored)?;
             }
+        }
+        if let Some(column) = &self.plan.tie_time_column {
+            reader.read_field(&column.field, &mut self.tie_time_columns)?;
         }
         Ok(())
     }
@@ -585,6 +591,13 @@ impl<'a> HitReader<'a> {
             candidate.row = self.first_row + row;
             candidate.sequence = SequenceNumber(sequences.get_i64(row) as u64);
             candidate.score = plan.has_scores.then(|| get_score(row));
+            if let Some(column) = &plan.tie_time_column {
+                let mut value = Value::Missing;
+                read_sort_value(column, &self.tie_time_columns, row, &mut self.buffer, &mut value);
+                if let Value::DateNanos(timestamp) = value {
+                    candidate.timestamp = timestamp;
+                }
+            }
             for (index, stored) in self.sort_columns.iter().enumerate() {
                 if is_step_interrupted(1) {
                     return ControlFlow::Break(());

@@ -181,6 +181,8 @@ pub(crate) struct HitPlan {
     pub sort: Vec<SortField>,
     /// One for each sort key, then one for each metric field. `None` for the score and `_doc`.
     pub columns: Vec<Option<SortColumn>>,
+    /// If a sort key is a `@timestamp` alias, its target in nanoseconds, which replaces the row's time as the tie-break.
+    pub tie_time_column: Option<SortColumn>,
     /// Every value follows from a hit's timestamp, sequence number and score, so none is stored.
     pub is_derived: bool,
     /// Hits are ordered by time first, so a segment is read from one end until enough are found.
@@ -287,7 +289,7 @@ impl Compiler<'_> {
     ) -> Result<HitPlan> {
         let sort = HitOrder::new(sort).fields.to_vec();
         let mut is_derived = metric_keys.is_empty();
-        let mut columns = Vec::new();
+        let (mut columns, mut tie_time_column) = (Vec::new(), None);
         for key in sort.iter().chain(metric_keys) {
             let SortKey::Field(name) = &key.key else {
                 columns.push(None);
@@ -311,14 +313,19 @@ impl Compiler<'_> {
             };
             let default_mode = if key.order == SortOrder::Ascending { SortMode::Min } else { SortMode::Max };
             let mode = key.mode.unwrap_or(default_mode);
-            columns.push(Some(SortColumn {
+            let column = SortColumn {
                 field,
                 missing,
                 mode,
                 uses_nanoseconds: key.uses_nanoseconds(),
                 keeps_booleans: false,
                 is_collapse_key: false,
-            }));
+            };
+            if key.is_timestamp() && !column.field.is_timestamp() && columns.len() < sort.len() {
+                let field = self.resolve_values(name, Usage::Sort { has_nanoseconds: Some(true) })?;
+                tie_time_column.get_or_insert(SortColumn { field, missing: Value::Missing, ..column });
+            }
+            columns.push(Some(column));
         }
         let is_ordered_by_ties =
             self.constant_score.is_some() && sort.iter().all(|field| field.key == SortKey::Score);
@@ -330,6 +337,7 @@ impl Compiler<'_> {
             has_scores: HitOrder::new(&sort).uses_scores(),
             sort,
             columns,
+            tie_time_column,
             is_derived,
             is_collapsed: false,
             limit,
