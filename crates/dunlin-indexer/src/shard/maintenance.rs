@@ -302,16 +302,16 @@ impl GarbageCollector<'_> {
             .buffered(CONCURRENT_READ_COUNT)
             .collect()
             .await;
-        let mut damaged_ranges = BTreeMap::<ObjectId, Vec<_>>::new();
+        let mut failed_segments = BTreeMap::<ObjectId, Vec<_>>::new();
         for (Segment { entry, .. }, result) in segments.iter().zip(&results) {
             if let SegmentLocation::Committed { object, offset } = entry.location
                 && result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt)
             {
-                damaged_ranges.entry(object).or_default().push(offset..offset + entry.summary.byte_count);
+                failed_segments.entry(object).or_default().push((offset, &entry.summary));
             }
         }
-        for (object, ranges) in damaged_ranges {
-            self.erase_dropped_segments(object, &ranges).await?;
+        for (object, segments) in failed_segments {
+            self.erase_dropped_segments(object, &segments).await?;
         }
         results.into_iter().collect()
     }

@@ -9,6 +9,15 @@ use crate::harness::*;
 /// It has no repetition, so a manifest page's compression keeps it as it is.
 const DOCUMENT_ID: &str = "alice.7f3a9c@example.com";
 
+fn get_location(entry: &SegmentEntry) -> (ObjectId, std::ops::Range<usize>) {
+    match entry.location {
+        SegmentLocation::Committed { object, offset } => {
+            (object, offset as usize..(offset + entry.summary.byte_count) as usize)
+        }
+        SegmentLocation::Fresh => panic!("a committed view lists {entry:?}"),
+    }
+}
+
 async fn list_keys_with_bytes(cluster: &Cluster, needle: &[u8]) -> Vec<String> {
     let mut keys = Vec::new();
     for key in cluster.list_keys("") {
@@ -79,12 +88,6 @@ async fn erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable()
         let view = cluster.get_view(&create_view_request(index, ViewRequirement::Committed)).await;
         entries.extend_from_slice(get_full_list(&view));
     }
-    let get_location = |entry: &SegmentEntry| match entry.location {
-        SegmentLocation::Committed { object, offset } => {
-            (object, offset as usize..(offset + entry.summary.byte_count) as usize)
-        }
-        SegmentLocation::Fresh => panic!("a committed view lists {entry:?}"),
-    };
     let [key] = &cluster.list_keys("data-")[..] else { panic!("expected one bundle") };
     let original = cluster.store.get_object(key).await.unwrap().unwrap().bytes;
     let mut damaged = original.to_vec();
@@ -108,4 +111,61 @@ async fn erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable()
     cluster.sleep_seconds(70.0).await;
     assert!(!cluster.list_keys("data-").contains(key));
     cluster.assert_lines(damaged_index, 10).await;
+}
+
+/// Reads of a sparse bundle are corrupted in transit for longer than the rewrite and deletion delays together.
+async fn assert_bundle_survives_corrupted_reads(has_damaged_segment: bool, corrupts_full_reads: bool) {
+    let config =
+        IndexerConfig { commit_interval: std::time::Duration::from_secs(10), ..create_short_config() };
+    let cluster = Cluster::start(3, 1, config).await;
+    let (indexes, lines) = ([1, 2, 3].map(|uuid| create_index(uuid, 1)), create_lines(0..10));
+    let [deleted_index, _, intact_index] = &indexes;
+    futures::future::join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines))).await;
+    cluster.get_node(0).indexer.drain().await;
+    cluster.restart_all_nodes().await;
+    let mut ranges = Vec::new();
+    for index in &indexes {
+        let view = cluster.get_view(&create_view_request(index, ViewRequirement::Committed)).await;
+        ranges.push(get_location(&get_full_list(&view)[0]).1);
+    }
+    let [key] = &cluster.list_keys("data-")[..] else { panic!("expected one bundle") };
+    let mut bundle_bytes = cluster.store.get_object(key).await.unwrap().unwrap().bytes.to_vec();
+    bundle_bytes[ranges[1].start + 20] ^= u8::from(has_damaged_segment);
+    cluster.store.put_object(key, vec![bundle_bytes.clone().into()]).await.unwrap();
+    cluster.kill_node(1);
+    let owner_number = cluster.start_node().await;
+    let backend = &cluster.get_node(owner_number).backend;
+    let corrupted_key = key.clone();
+    backend.set_corruption_rule(move |key, range| {
+        key == corrupted_key && (corrupts_full_reads || range.is_some())
+    });
+    cluster.assign_all_shards(owner_number);
+    cluster.change_index(ShardId(1), IndexChange::Delete(deleted_index.uuid)).await;
+
+    cluster.sleep_seconds(120.0).await;
+    assert_eq!(
+        list_keys_with_bytes(&cluster, &bundle_bytes).await,
+        [key.as_str()],
+        "the bundle was overwritten"
+    );
+
+    backend.set_corruption_rule(|_, _| false);
+    cluster.sleep_seconds(70.0).await;
+    assert_eq!(list_keys_with_bytes(&cluster, &bundle_bytes[ranges[0].clone()]).await, [""; 0]);
+    assert_eq!(cluster.list_keys("data-").contains(key), has_damaged_segment);
+    cluster.assert_lines(intact_index, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn does_not_overwrite_a_bundle_with_a_segment_that_is_corrupted_only_in_transit() {
+    for has_damaged_segment in [false, true] {
+        assert_bundle_survives_corrupted_reads(has_damaged_segment, false).await;
+    }
+}
+
+/// Expected failure: see journal/bug-intact-bundle-loses-directory.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the bundle was overwritten")]
+async fn does_not_overwrite_a_bundle_whose_reads_are_all_corrupted_identically() {
+    assert_bundle_survives_corrupted_reads(false, true).await;
 }

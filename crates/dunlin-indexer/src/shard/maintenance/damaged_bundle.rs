@@ -1,26 +1,26 @@
 //! Erases the dropped segments of a bundle that cannot be rewritten, because its last live segments are damaged.
 //!
 //! Invariant: the bundle keeps its key and the bytes of its live segments, so a backup of the object still restores
-//! them. The other bytes become zeros, under the conditions of a deletion.
+//! them. The other bytes become zeros, under the conditions of a deletion. They include the directory, which only
+//! `verify_store` reads, so a bundle is never overwritten while one of its live segments passes its checksums.
 
-use std::ops::Range;
-
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, SegmentSummary, format_error};
 use dunlin_protocol::ObjectId;
+use dunlin_segment::verify_segment;
 use dunlin_store::SwapOutcome;
 
 use super::GarbageCollector;
 use crate::format::format_object_key;
 
 impl GarbageCollector<'_> {
-    /// `damaged_ranges` are the live segments of `object` that have just failed to be read.
+    /// `failed_segments` has the offset and summary of each live segment of `object` whose read has just failed.
     pub(super) async fn erase_dropped_segments(
         &self,
         object: ObjectId,
-        damaged_ranges: &[Range<u64>],
+        failed_segments: &[(u64, &SegmentSummary)],
     ) -> Result<()> {
         let (node, objects) = (&self.shard.node, &self.history.objects);
-        let damaged_bytes = damaged_ranges.iter().map(|range| range.end - range.start).sum();
+        let damaged_bytes = failed_segments.iter().map(|(_, summary)| summary.byte_count).sum();
         {
             let _state = self.shard.lock_served_state()?;
             if !objects.lock().schedule_erasure(object, damaged_bytes, node.get_time()) {
@@ -38,8 +38,13 @@ impl GarbageCollector<'_> {
                 return Err(create_error());
             }
             let mut bytes = vec![0; stored.bytes.len()];
-            for range in damaged_ranges {
-                let [start, end] = [range.start, range.end].map(|offset| bytes.len().min(offset as usize));
+            for &(offset, summary) in failed_segments {
+                let [start, end] =
+                    [offset, offset + summary.byte_count].map(|offset| bytes.len().min(offset as usize));
+                if verify_segment(summary, &stored.bytes.slice(start..end)).is_ok() {
+                    // The failed read was corrupted in transit, or `object` was restored. The rewrite is retried.
+                    return Ok(());
+                }
                 bytes[start..end].copy_from_slice(&stored.bytes[start..end]);
             }
             if bytes != stored.bytes

@@ -32,12 +32,14 @@ pub enum Fault {
 }
 
 type FaultRule = Box<dyn FnMut(Method, &str) -> Option<Fault> + Send>;
+type CorruptionRule = Box<dyn Fn(&str, Option<&Range<u64>>) -> bool + Send>;
 
 #[derive(Clone)]
 pub struct FaultBackend {
     environment: Environment,
     inner: Arc<Mutex<MemoryBackend>>,
     rule: Arc<Mutex<FaultRule>>,
+    corruption_rule: Arc<Mutex<CorruptionRule>>,
     requests: Arc<Mutex<Vec<(Method, String)>>>,
 }
 
@@ -47,6 +49,7 @@ impl FaultBackend {
             environment,
             inner: Arc::new(Mutex::new(inner)),
             rule: Arc::new(Mutex::new(Box::new(|_, _| None))),
+            corruption_rule: Arc::new(Mutex::new(Box::new(|_, _| false))),
             requests: Arc::default(),
         }
     }
@@ -66,6 +69,11 @@ impl FaultBackend {
 
     pub fn clear_rule(&self) {
         self.set_rule(|_, _| None);
+    }
+
+    /// `rule` takes the key and range of a read. If it returns true, every 64th byte of the response has a flipped bit.
+    pub fn set_corruption_rule(&self, rule: impl Fn(&str, Option<&Range<u64>>) -> bool + Send + 'static) {
+        *self.corruption_rule.lock() = Box::new(rule);
     }
 
     /// The requests since the last call, without the probes of seal markers.
@@ -98,7 +106,14 @@ impl FaultBackend {
 impl StoreBackend for FaultBackend {
     async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
         self.apply_rule(Method::Get, key).await?;
-        self.get_bucket().get_object(key, range).await
+        let is_corrupted = self.corruption_rule.lock()(key, range.as_ref());
+        let mut object = self.get_bucket().get_object(key, range).await?;
+        if is_corrupted {
+            let mut bytes = object.bytes.to_vec();
+            bytes.iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
+            object.bytes = bytes.into();
+        }
+        Ok(object)
     }
 
     async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {

@@ -1,0 +1,16 @@
+# Corrupted reads made the owner zero an intact bundle's directory
+
+- **Found by** the simulation: seed 1295 at commit 56f29988, 1 of 2,000 seeds.
+- **Symptom.** After a period of flipped bits in store responses, `verify_store` reported "bundle directory of 0 bytes is truncated". No document was lost.
+- **Cause.** A rewrite whose read failed its checksums took the segment for damaged. `erase_dropped_segments` then got two equal, intact reads, and zeroed
+  all but the live segments without verifying them.
+- **Fix.** It verifies each live segment in the bytes that it would write back. If any passes, it writes nothing, and the next round retries the rewrite.
+- **The directory** is read only by `verify_store`, that is by `dunlin verify` and the simulation. Nodes take offsets from the manifest. A damaged bundle still
+  loses it, since it holds the summaries of the dropped segments. `dunlin verify` reports the damaged segment first, and restoring the object restores both.
+- **Live segments are not zeroed.** The kept ranges must add up to the bundle's live bytes, and each change of those restarts the deletion delay.
+- **Cost.** One checksum pass over the live segments before an erasure.
+- **Open.** If the rewrite's reads fail, and both full reads have identical corruption in transit in every live segment, that corruption is written back, and only
+  a backup restores the segments. The owner cannot distinguish it from damage at rest. Two fixes were considered and not implemented. Comparing the content with
+  the ETag also rejects damage at rest, and not every ETag is an MD5. Never overwriting [keeps deleted indexes](bug-damaged-segment-keeps-deleted-index.md).
+- **Tests.** `does_not_overwrite_a_bundle_with_a_segment_that_is_corrupted_only_in_transit` in `dunlin-indexer`. The open case is the expected failure
+  `does_not_overwrite_a_bundle_whose_reads_are_all_corrupted_identically`.
