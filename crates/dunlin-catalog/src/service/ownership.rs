@@ -40,6 +40,8 @@ pub(super) struct Ownership {
     shard: Arc<dyn CatalogShard>,
     change_sender: ChangeSender,
     id: u64,
+    /// 1 if the first batch upgrades entries of an earlier release, and otherwise 0.
+    upgrade_batch_count: u64,
     writer: Mutex<Writer>,
     /// A running read on the CPU pool holds a snapshot, so a change then applies to a copy.
     durable_state: RwLock<Arc<CatalogState>>,
@@ -76,6 +78,7 @@ impl Ownership {
         changes_queued.notify_one();
         Self {
             id: environment.generate_random_u64(),
+            upgrade_batch_count: u64::from(!working.queued_changes.is_empty()),
             change_sender: ChangeSender::new(environment.clone(), membership.clone()),
             environment,
             membership,
@@ -382,15 +385,17 @@ impl Ownership {
         }
     }
 
-    /// Returns once `shard` has logged the changes that came after its `versions`.
+    /// Returns once `shard` has logged the changes that came after its `versions`, including pending ones.
+    /// The shard then starts to expire lines, so it must have every retention that an upgrade lengthens.
     pub async fn redeliver_changes(
         &self,
         RedeliveryRequest { shard, versions }: RedeliveryRequest,
     ) -> Result<()> {
         let comparison = self.writer.lock().working.record_lost_versions(shard, &versions);
+        self.wait_until(|| self.writer.lock().durable_batch_count >= self.upgrade_batch_count).await?;
         let create_plan = |state: &CatalogState| {
             let find_newer_record = |&(uuid, version): &(IndexUuid, u64)| {
-                state.find_record(uuid).filter(|record| record.current.number > version).cloned()
+                state.find_record(uuid).filter(|record| record.get_latest_version().number > version).cloned()
             };
             group_changes(state, &Vec::from_iter(versions.iter().filter_map(find_newer_record)))
         };

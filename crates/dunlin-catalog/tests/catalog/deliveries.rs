@@ -109,3 +109,30 @@ async fn only_a_named_retention_replaces_one_that_the_catalog_does_not_know() {
     fixture.advance_time(std::time::Duration::from_secs(60)).await;
     assert_eq!(get_limits(), [20]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn redelivery_succeeds_only_once_the_shard_has_logged_an_upgraded_retention() {
+    let fixture = Fixture::start().await;
+    let source = r#"{"phases":{"cold":{"min_age":"9d","actions":{}},"delete":{"min_age":"10s","actions":{"delete":{}}}}}"#;
+    // Release 0.3.0 stored this `delete_after_seconds` for `source`.
+    let policy =
+        LifecyclePolicy { name: "policy".to_owned(), delete_after_seconds: Some(10), source: source.into() };
+    fixture.client.put_lifecycle_policy(policy).await.unwrap();
+    let settings = IndexSettings { lifecycle_policy: Some("policy".to_owned()), ..Default::default() };
+    let definition = IndexDefinition { settings, ..Default::default() };
+    let index = fixture.client.create_index("logs", definition).await.unwrap();
+    let request = RedeliveryRequest { shard: index.shards[0], versions: vec![(index.uuid, index.version)] };
+
+    fixture.storage.lock().unavailable_shard = Some(request.shard);
+    fixture.move_catalog();
+    assert!(fixture.request_redelivery(&request).await.is_err(), "the longer retention is not durable");
+    assert!(fixture.request_redelivery(&request).await.is_err(), "the longer retention is pending");
+
+    fixture.storage.lock().unavailable_shard = None;
+    fixture.request_redelivery(&request).await.unwrap();
+    let storage = fixture.storage.lock();
+    let Some((_, IndexChange::Update(logged))) = storage.logged_changes.last() else {
+        panic!("logged_changes does not end with an update");
+    };
+    assert_eq!(logged.retention_seconds, Some(9 * 86_400));
+}
