@@ -27,8 +27,10 @@ use crate::stored_bytes::resolve_indexes;
 use crate::tree::{ENCODED_BYTES_PER_ENTRY, TreeNode, list_counting_members};
 
 pub const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
-/// Bounds the delay that an outage of the catalog, or an optional listing of the store, adds to a round.
+/// Bounds the delay that an outage of the catalog adds to a round.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Less than `COLLECTION_INTERVAL`, so that a stalled listing of final batches delays no regular round.
+const CONCURRENT_LISTING_TIMEOUT: Duration = Duration::from_secs(4);
 /// The ledger marker is rewritten after a swap at most this often, since it may have been deleted.
 const MARKER_INTERVAL: Duration = Duration::from_secs(300);
 /// Longer than a flush, which can name a node that has left since it began.
@@ -261,11 +263,49 @@ impl Collector {
         node.run_sized_job(entry_count, decode).await
     }
 
-    /// After an error `stored_ledger` is `None`, unless only the listing of final batches failed.
+    /// A node that was removed during a partition uploads its final batches without a topology change. The listing
+    /// that finds them is concurrent with the collection, so that it neither delays nor prevents the swap.
     async fn run_round(
         &mut self,
         state: &ClusterState,
         is_flush: bool,
+        measurement_timeout: impl Future<Output = ()>,
+    ) -> RoundResult {
+        let needs_concurrent_listing = self.listed_topology_version == Some(state.topology_version)
+            && self
+                .stored_ledger
+                .as_ref()
+                .is_some_and(|(ledger, _)| is_flush || ledger.has_former_member(state));
+        if !needs_concurrent_listing {
+            return self.collect_batches(state, None, measurement_timeout).await;
+        }
+        let (store, environment) = (self.store.clone(), self.node.environment.clone());
+        let listing =
+            environment.run_with_timeout(CONCURRENT_LISTING_TIMEOUT, Self::list_stopped_nodes(&store));
+        let (result, listing) = join(self.collect_batches(state, None, measurement_timeout), listing).await;
+        let current_nodes = result?;
+        let listing = listing.unwrap_or_else(|| {
+            Err(format_error!(
+                Unavailable,
+                "cannot list [{FINAL_USAGE_PREFIX}] within {CONCURRENT_LISTING_TIMEOUT:?}"
+            ))
+        });
+        match listing {
+            Ok(nodes) if nodes.iter().any(|node| self.stopped_nodes.get(node) != Some(&true)) => {
+                self.listed_topology_version = None;
+                self.collect_batches(state, Some(nodes), std::future::ready(())).await
+            }
+            Err(error) if is_flush => Err(error),
+            _ => Ok(current_nodes),
+        }
+    }
+
+    /// Pulls and stores all batches. If `listed_nodes` is `None`, it lists final batches after a topology change.
+    /// After an error `stored_ledger` is `None`, unless only that listing failed.
+    async fn collect_batches(
+        &mut self,
+        state: &ClusterState,
+        mut listed_nodes: Option<Vec<NodeId>>,
         measurement_timeout: impl Future<Output = ()>,
     ) -> RoundResult {
         let (mut ledger, mut etag) = match self.stored_ledger.take() {
@@ -297,16 +337,11 @@ impl Collector {
         let members = list_counting_members(state).map(|member| member.id).collect();
         let (mut round, mut read_nodes) =
             (Round { summary, sum, members, drained_nodes: Vec::new() }, Vec::new());
-        let listed_nodes = if is_flush || self.listed_topology_version != Some(state.topology_version) {
-            let listing = self.list_stopped_nodes().await;
-            Some(listing.inspect_err(|_| self.stored_ledger = Some((ledger.clone(), etag.clone())))?)
-        } else if ledger.has_former_member(state) {
-            // A node that was removed during a partition uploads its final batches without a topology change.
-            let listing = self.list_stopped_nodes();
-            self.node.environment.run_with_timeout(LISTING_TIMEOUT, listing).await.and_then(Result::ok)
-        } else {
-            None
-        };
+        if listed_nodes.is_none() && self.listed_topology_version != Some(state.topology_version) {
+            let listing = Self::list_stopped_nodes(&self.store).await;
+            listed_nodes =
+                Some(listing.inspect_err(|_| self.stored_ledger = Some((ledger.clone(), etag.clone())))?);
+        }
         if let Some(nodes) = listed_nodes {
             (round, read_nodes) = self.read_final_batches(nodes, round, &ledger).await?;
         }
@@ -370,8 +405,8 @@ impl Collector {
         }));
     }
 
-    async fn list_stopped_nodes(&self) -> Result<Vec<NodeId>> {
-        let objects = self.store.list_objects(FINAL_USAGE_PREFIX, None).await?;
+    async fn list_stopped_nodes(store: &Store) -> Result<Vec<NodeId>> {
+        let objects = store.list_objects(FINAL_USAGE_PREFIX, None).await?;
         Ok(Vec::from_iter(objects.iter().filter_map(|object| match layout::parse_key(&object.key)? {
             ParsedKey::FinalUsage { node } => Some(node),
             _ => None,
