@@ -14,7 +14,7 @@ use dunlin_core::{
 };
 use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, LEDGER_MARKER_KEY, ParsedKey, USAGE_LEDGER_KEY};
 use dunlin_store::{ETag, Store, StoredObject, SwapOutcome};
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -38,6 +38,8 @@ const DRAINED_NODE_RETENTION: Duration = Duration::from_secs(60);
 /// While a flush is pending, a round waits at most this long for the size measurement.
 const FLUSH_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_FINAL_OBJECTS_PER_ROUND: usize = 256;
+/// One former member in the ledger is enough for every round to list final batches.
+const MAX_REMOVED_NODE_COUNT: usize = 64;
 const MAX_QUEUED_FLUSH_COUNT: usize = 64;
 const MAX_CONCURRENT_READS: usize = 32;
 const MAX_CONCURRENT_TABLE_READS: usize = 4;
@@ -67,6 +69,8 @@ pub(crate) struct Collector {
     stopped_nodes: HashMap<NodeId, bool>,
     /// When this collector stored each node's final batches, within `DRAINED_NODE_RETENTION`.
     drain_times: HashMap<NodeId, MonotonicTime>,
+    /// Former members, which a round registers in the ledger. They may have joined after the previous round began.
+    removed_nodes: Arc<Mutex<Vec<NodeId>>>,
     _deletion_task: Option<TaskGuard>,
     /// Writes the ledger marker. It starts once a ledger is known to be stored.
     marker_task: Option<TaskGuard>,
@@ -80,6 +84,7 @@ pub(crate) struct Collector {
 struct Round {
     summary: PullSummary,
     sum: Batch,
+    /// The current members and `Collector::removed_nodes`.
     members: Vec<NodeId>,
     /// The nodes whose final batches are in `sum` or in the ledger.
     drained_nodes: Vec<NodeId>,
@@ -105,6 +110,20 @@ pub async fn read_ledger_object(store: &Store) -> Result<Option<StoredObject>> {
             "[{USAGE_LEDGER_KEY}] is missing; restore it, or delete [{LEDGER_MARKER_KEY}] to restart all counts from 0"
         )
     })
+}
+
+/// Runs on every indexer, since any of them can be the next collector.
+async fn track_removed_nodes(node: &TreeNode, removed_nodes: &Mutex<Vec<NodeId>>) {
+    let mut previous_state = node.membership.get_state();
+    loop {
+        let topology_version = previous_state.topology_version;
+        let state = node.membership.wait_until(|state| state.topology_version != topology_version).await;
+        let mut removed_nodes = removed_nodes.lock();
+        removed_nodes.extend(list_counting_members(&previous_state).map(|member| member.id));
+        removed_nodes.retain(|&node_id| state.get_member(node_id).is_none());
+        removed_nodes.truncate(MAX_REMOVED_NODE_COUNT);
+        previous_state = state;
+    }
 }
 
 impl Round {
@@ -137,6 +156,7 @@ impl Collector {
             update_time: environment.get_monotonic_time(),
             provisional_amounts: Arc::default(),
         }));
+        let removed_nodes = Arc::new(Mutex::new(Vec::new()));
         let collector = Self {
             node: node.clone(),
             store,
@@ -147,6 +167,7 @@ impl Collector {
             listed_topology_version: None,
             stopped_nodes: HashMap::default(),
             drain_times: HashMap::default(),
+            removed_nodes: removed_nodes.clone(),
             _deletion_task: None,
             marker_task: None,
             next_marker_time: MonotonicTime::default(),
@@ -174,7 +195,8 @@ impl Collector {
         });
         environment.spawn_guarded_task(async move {
             let previews = run_previews(&node, &preview_state, SizeMeter::new(node.clone(), catalog));
-            join(collector.run_rounds(flush_receiver), previews).await;
+            let removals = track_removed_nodes(&node, &removed_nodes);
+            join3(removals, collector.run_rounds(flush_receiver), previews).await;
         })
     }
 
@@ -334,7 +356,8 @@ impl Collector {
         let (summary, sum) = pull.await?;
         let mut current_nodes = HashSet::from_iter(summary.current_nodes.iter().copied());
         let is_current = current_nodes.len() == summary.response_count;
-        let members = list_counting_members(state).map(|member| member.id).collect();
+        let mut members = self.removed_nodes.lock().clone();
+        members.extend(list_counting_members(state).map(|member| member.id));
         let (mut round, mut read_nodes) =
             (Round { summary, sum, members, drained_nodes: Vec::new() }, Vec::new());
         if listed_nodes.is_none() && self.listed_topology_version != Some(state.topology_version) {
