@@ -1,6 +1,6 @@
 """With the manual's configuration, rsyslog must deliver every line of a file through a 20 s store outage.
 
-The file grows by 110,000 lines during the outage, which is more than the action's `queue.size`. Without
+The file grows by 110,000 lines during the outage, which is more than the ruleset's `queue.size`. Without
 `queue.timeoutEnqueue`, rsyslog discards a line whenever the queue has been full for 2 s.
 
 Environment: RSYSLOG_BINARY, RSYSLOG_MODULE_DIRECTORY, and DUNLIN_CLIENTS_MANUAL, the path of docs/clients.md.
@@ -23,9 +23,12 @@ OUTAGE_SECONDS = 20
 def compute_results(is_control: bool) -> tuple[int, int]:
     with LocalCluster() as cluster:
         port, directory = get_api_port(cluster), Path(cluster.directory)
+        command, config_path = create_rsyslog_command(directory, port), directory / "rsyslog.conf"
+        # imfile pauses before its own ruleset's queue is full. Lines that pass through `call dunlin` can fill it.
+        config_path.write_text(config_path.read_text().replace(' ruleset="dunlin"', ""))
         with (
             (directory / "app.log").open("w", buffering=1) as log_file,
-            subprocess.Popen(create_rsyslog_command(directory, port)) as process,
+            subprocess.Popen(command) as process,
         ):
             try:
                 cluster.set_store_faults({"outage": not is_control})
