@@ -17,6 +17,10 @@ const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) const MAX_STALL_INTERVAL: Duration = Duration::from_secs(5);
 /// Uploads that take longer than this on average miss the latency target anyway, and suggest a saturated network.
 pub(crate) const CONGESTED_UPLOAD_DURATION: Duration = Duration::from_millis(270);
+/// Socket buffers hold most of a smaller upload, so cancelling it would free little bandwidth.
+pub(crate) const MIN_CANCELLED_BYTES: u64 = 8_000_000;
+/// Multiplies the interval after a slow repeat of `MIN_CANCELLED_BYTES`, which sends megabytes even if it is cancelled.
+const SLOW_REPEAT_INTERVAL_FACTOR: u32 = 4;
 
 pub(crate) struct PendingAttempt {
     pub slot: u64,
@@ -99,7 +103,9 @@ pub(crate) fn compute_upload_interval(
         // The mean lags while no upload finishes. This doubles the interval with each further attempt.
         let unconfirmed_duration = newest.start_time - oldest.start_time;
         if unconfirmed_duration > CONGESTED_UPLOAD_DURATION {
-            interval = interval.max(unconfirmed_duration);
+            let is_slow_repeat = newest.byte_count >= MIN_CANCELLED_BYTES && newest.slot <= state.slow_slot;
+            let factor = if is_slow_repeat { SLOW_REPEAT_INTERVAL_FACTOR } else { 1 };
+            interval = interval.max(unconfirmed_duration * factor);
         }
         interval = interval.max(newest.expected_duration);
     }

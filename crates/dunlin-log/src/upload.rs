@@ -16,7 +16,7 @@ use futures::future::{abortable, join_all, pending};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::format::is_marker;
-use crate::pacing::{MAX_STALL_INTERVAL, PendingAttempt, compute_upload_interval};
+use crate::pacing::{MAX_STALL_INTERVAL, MIN_CANCELLED_BYTES, PendingAttempt, compute_upload_interval};
 use crate::prefixes::find_avoidable_store;
 use crate::state::SlotUpload;
 use crate::upload_health::UploadOutcome;
@@ -40,8 +40,6 @@ const LATENCY_SAMPLE_COUNT: u32 = 3;
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The duration of a smaller upload is attributed to latency, which concurrent attempts do not raise.
 const MIN_SLOW_TRANSFER_BYTES: u64 = 1_000_000;
-/// Socket buffers hold most of a smaller upload, so cancelling it would free little bandwidth.
-const MIN_CANCELLED_BYTES: u64 = 8_000_000;
 /// Multiplies the duration that the last slow transfer predicts, since a commit may take half of the bandwidth.
 const EXPECTED_DURATION_FACTOR: f64 = 2.5;
 
@@ -134,36 +132,40 @@ pub(crate) async fn run_uploads(stream: &Stream) {
                     if outcome.is_some() || is_timeout_ignored {
                         record_outcome(stream, slot, now, outcome.unwrap_or(UploadOutcome::Failed));
                     }
+                    outcome
                 };
-                (now, slot, outcome, outcome.is_none().then_some(continue_upload))
+                (now, outcome, outcome.is_none().then_some(continue_upload))
             });
             continue;
         }
-        tokio::select! {
+        let (attempt, outcome) = tokio::select! {
             biased;
-            Some((start_time, slot, outcome, overdue_upload)) = attempts.next() => {
+            Some((start_time, outcome, overdue_upload)) = attempts.next() => {
                 let attempt = pending_attempts.extract_if(.., |attempt| attempt.start_time == start_time).next();
                 let Some(attempt) = attempt.filter(|attempt| !attempt.request.is_aborted()) else { continue };
-                let (state, now) = (stream.state.lock(), environment.get_monotonic_time());
-                let is_rate_sample = outcome == Some(UploadOutcome::Succeeded)
-                    && is_slow_transfer(&attempt, now)
-                    && state.confirmed.slot == slot
-                    && start_time >= state.outage_end_time;
-                drop(state);
-                if is_rate_sample {
-                    expected_seconds_per_byte =
-                        EXPECTED_DURATION_FACTOR * (now - start_time).as_secs_f64() / attempt.byte_count as f64;
-                    let repeats = pending_attempts.extract_if(.., |attempt| attempt.byte_count >= MIN_CANCELLED_BYTES);
-                    repeats.for_each(|attempt| attempt.request.abort());
-                }
                 if let Some(upload) = overdue_upload.filter(|_| overdue_uploads.is_empty()) {
-                    overdue_slot = slot;
-                    overdue_uploads.push(upload);
+                    overdue_slot = attempt.slot;
+                    overdue_uploads.push(async move { (attempt, upload.await) });
+                    continue;
                 }
+                (attempt, outcome)
             }
-            Some(()) = overdue_uploads.next() => {}
-            () = stream.upload_signal.notified() => {}
-            () = async { environment.sleep_until(start_time.unwrap_or(now)).await }, if start_time.is_some() => {}
+            Some(completion) = overdue_uploads.next() => completion,
+            () = stream.upload_signal.notified() => continue,
+            () = async { environment.sleep_until(start_time.unwrap_or(now)).await }, if start_time.is_some() => continue,
+        };
+        let (state, now) = (stream.state.lock(), environment.get_monotonic_time());
+        let is_rate_sample = outcome == Some(UploadOutcome::Succeeded)
+            && is_slow_transfer(&attempt, now)
+            && state.confirmed.slot == attempt.slot
+            && attempt.start_time >= state.outage_end_time;
+        drop(state);
+        if is_rate_sample {
+            expected_seconds_per_byte = EXPECTED_DURATION_FACTOR * (now - attempt.start_time).as_secs_f64()
+                / attempt.byte_count as f64;
+            let repeats =
+                pending_attempts.extract_if(.., |attempt| attempt.byte_count >= MIN_CANCELLED_BYTES);
+            repeats.for_each(|attempt| attempt.request.abort());
         }
     }
 }

@@ -20,7 +20,34 @@ struct SharedLinkBackend {
     max_upload_bytes: usize,
     upload_latency: Duration,
     /// It is fair, so uploads send their packets in turn.
-    link: tokio::sync::Mutex<()>,
+    link: Arc<tokio::sync::Mutex<()>>,
+    /// An upload sends this much even if it is cancelled.
+    buffered_bytes: usize,
+}
+
+impl SharedLinkBackend {
+    fn new(bytes_per_second: f64) -> Self {
+        Self {
+            environment: Environment::create_seeded(1),
+            memory: MemoryBackend::new(),
+            packet_duration: Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second),
+            max_upload_bytes: usize::MAX,
+            upload_latency: Duration::ZERO,
+            link: Default::default(),
+            buffered_bytes: 0,
+        }
+    }
+
+    fn send_packets(&self, byte_count: usize) -> impl Future<Output = ()> + use<> {
+        let (environment, link, packet_duration) =
+            (self.environment.clone(), self.link.clone(), self.packet_duration);
+        async move {
+            for _ in 0..byte_count / PACKET_BYTES {
+                let _guard = link.lock().await;
+                environment.sleep(packet_duration).await;
+            }
+        }
+    }
 }
 
 #[async_trait]
@@ -34,10 +61,17 @@ impl StoreBackend for SharedLinkBackend {
         if byte_count > self.max_upload_bytes {
             return std::future::pending().await;
         }
-        for _ in 0..byte_count / PACKET_BYTES {
-            let _guard = self.link.lock().await;
-            self.environment.sleep(self.packet_duration).await;
+        let buffered_bytes = byte_count.min(self.buffered_bytes);
+        if buffered_bytes > 0 {
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            let transfer = self.send_packets(buffered_bytes);
+            self.environment.spawn_task(async move {
+                transfer.await;
+                let _ = sender.send(());
+            });
+            receiver.await.unwrap();
         }
+        self.send_packets(byte_count - buffered_bytes).await;
         if !self.upload_latency.is_zero() {
             self.environment.sleep(self.upload_latency).await;
         }
@@ -66,15 +100,16 @@ async fn start_delayed_writer(
     max_upload_bytes: usize,
     upload_latency: Duration,
 ) -> (Environment, LogWriter) {
-    let environment = Environment::create_seeded(1);
-    let backend = SharedLinkBackend {
-        environment: environment.clone(),
-        memory: MemoryBackend::new(),
-        packet_duration: Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second),
+    start_backend_writer(SharedLinkBackend {
         max_upload_bytes,
         upload_latency,
-        link: Default::default(),
-    };
+        ..SharedLinkBackend::new(bytes_per_second)
+    })
+    .await
+}
+
+async fn start_backend_writer(backend: SharedLinkBackend) -> (Environment, LogWriter) {
+    let environment = backend.environment.clone();
     let store = Store::new(environment.clone(), Arc::new(backend));
     let writer = LogWriter::start(&environment, &store, LogConfig::default(), LogMetrics::default());
     environment.sleep(Duration::from_secs(5)).await;
@@ -137,22 +172,47 @@ async fn distinguishes_hung_from_slow_uploads_despite_latency() {
     }
 }
 
-/// Two records are unconfirmed at a time, as in a bulk of updates.
+/// Logs four records, of which two are unconfirmed at a time, as in a bulk of updates.
+async fn measure_bulk_duration(
+    environment: &Environment,
+    writer: &LogWriter,
+    record_bytes: usize,
+) -> Duration {
+    let start_time = environment.get_monotonic_time();
+    let append_record = || writer.append(ShardId(1), Epoch(1), vec![0; record_bytes], LogPayload::default());
+    let mut position = append_record();
+    for _ in 0..3 {
+        environment.sleep(Duration::from_millis(200)).await;
+        writer.wait_until_durable(std::mem::replace(&mut position, append_record())).await.unwrap();
+    }
+    writer.wait_until_durable(position).await.unwrap();
+    environment.get_monotonic_time() - start_time
+}
+
 #[tokio::test(start_paused = true)]
 async fn repeats_of_large_records_use_at_most_half_of_the_bandwidth() {
     for (bytes_per_second, record_bytes) in [(400e3, 8_000_000), (250e3, 4_000_000)] {
         let (environment, writer) = start_writer(bytes_per_second).await;
-        let start_time = environment.get_monotonic_time();
-        let append_record =
-            || writer.append(ShardId(1), Epoch(1), vec![0; record_bytes], LogPayload::default());
-        let mut position = append_record();
-        for _ in 0..3 {
-            environment.sleep(Duration::from_millis(200)).await;
-            writer.wait_until_durable(std::mem::replace(&mut position, append_record())).await.unwrap();
-        }
-        writer.wait_until_durable(position).await.unwrap();
-        let duration = environment.get_monotonic_time() - start_time;
+        let duration = measure_bulk_duration(&environment, &writer, record_bytes).await;
         println!("{bytes_per_second} B/s: {duration:?}");
         assert!(duration.as_secs_f64() <= 2.0 * 4.0 * record_bytes as f64 / bytes_per_second);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_repeats_and_a_merge_upload_do_not_starve_large_records() {
+    let backend = SharedLinkBackend { buffered_bytes: 8 << 20, ..SharedLinkBackend::new(400e3) };
+    let _merge_upload = backend.environment.spawn_guarded_task(backend.send_packets(20_000_000));
+    let (environment, writer) = start_backend_writer(backend).await;
+    let duration = measure_bulk_duration(&environment, &writer, 8 << 20).await;
+    // The records and the merge take 134 s without repeats.
+    assert!(duration < Duration::from_secs(200), "duration={duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_do_not_starve_large_records_near_the_timeout_rate() {
+    let (environment, writer) = start_writer(150e3).await;
+    let duration = measure_bulk_duration(&environment, &writer, 8 << 20).await;
+    // The records take 224 s without repeats.
+    assert!(duration < Duration::from_secs(335), "duration={duration:?}");
 }

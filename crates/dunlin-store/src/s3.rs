@@ -37,6 +37,8 @@ const DEFAULT_REGION: &str = "us-east-1";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Short, so that idle nodes hold no connections, and below the 20 s after which S3 closes one.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The HTTP client closes the connection of a cancelled upload only after it has sent the current frame of the body.
+const MAX_FRAME_BYTES: usize = 256 << 10;
 const MAX_IDLE_CONNECTION_COUNT: usize = 128;
 
 pub struct S3Backend {
@@ -290,8 +292,10 @@ impl StoreBackend for S3Backend {
             credentials: endpoint.client.credentials().clone(),
             region: endpoint.region.clone(),
         });
-        let result =
-            endpoint.client.put_opts(&endpoint.create_path(key)?, body.into_iter().collect(), options).await;
+        let frames =
+            body.iter().flat_map(|part| part.chunks(MAX_FRAME_BYTES).map(|frame| part.slice_ref(frame)));
+        let payload = frames.collect();
+        let result = endpoint.client.put_opts(&endpoint.create_path(key)?, payload, options).await;
         match result.map_err(|error| failure.convert_error(error)) {
             // S3 answers 404 to `If-Match` on a missing key.
             Err(BackendError::NotFound) => Err(BackendError::PreconditionFailed),
