@@ -92,7 +92,8 @@ fn check_validity_period([certificate_file, _]: &PemFiles) -> Result<()> {
     let has_valid_issuer = chain
         .iter()
         .filter_map(|der| x509_parser::parse_x509_certificate(der).ok())
-        .filter(|(_, other)| other.subject() == certificate.issuer() && other.subject() != other.issuer())
+        .filter(|(_, other)| other.subject() == certificate.issuer())
+        .filter(|(_, issuer)| issuer.subject() != issuer.issuer() || issuer.validity().is_valid())
         .map(|(_, issuer)| issuer.validity().is_valid())
         .max();
     if has_valid_issuer == Some(false) {
