@@ -163,12 +163,15 @@ fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
         [b',' | b'-', b'0'..=b'9', ..] => rest[1..].trim_start_matches(|next: char| next.is_ascii_digit()),
         _ => rest,
     };
-    let has_unit = match unit_text.strip_prefix(' ') {
-        // `$` and `%` are also the prompts of shells.
-        Some(word) => {
-            starts_with_unit(word) && !word.starts_with('$') && (has_two_digits || !word.starts_with('%'))
-        }
-        None => starts_with_unit(unit_text) && !(has_leading_zero && unit_text.starts_with('$')),
+    let has_unit = match unit_text.strip_prefix(char::is_whitespace) {
+        // A message can also start with an amount such as `€25`, a shell's prompt or a status mark.
+        Some(tail) => match tail.split_whitespace().next().unwrap_or_default() {
+            word if word.starts_with(['$', '×']) => false,
+            word if word.starts_with('%') => has_two_digits && starts_with_unit(word),
+            word => word.starts_with(UNIT_SYMBOLS) && !word.contains(|next: char| next.is_ascii_digit()),
+        },
+        None if has_leading_zero => starts_with_unit(unit_text) && !unit_text.starts_with('$'),
+        None => unit_text.starts_with(UNIT_SYMBOLS),
     };
     if has_unit {
         return None;
