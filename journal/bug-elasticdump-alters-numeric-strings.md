@@ -8,5 +8,5 @@
 - **Cost.** The file is 2.2 times as large. An export and import of 20,000 lines ran at 2,800 lines/s before and after (one run each, on a busy machine).
   The transforms depend on elasticdump's own `lossless-json`. A file without `_json` is imported with its large integers in quotes.
 - **Regressions,** found by an independent model's test. The template discarded an added `--searchBody`, so `--delete` deleted every line. It now forwards that option.
-  Still open: the import ignores edits of `_source`, and quotes the large integers of other files. The fix stays, since destroying ids in a plain copy was worse.
+  Still open: the import ignores edits of `_source`, and quotes the large integers of other files. The export fails with `--searchAfter --pit` (`elasticdump_export_fails_with_search_after.py`). The fix stays, since destroying ids in a plain copy was worse.
 - **Tests.** `elasticdump_alters_numeric_strings.py`, `elasticdump_export_ignores_search_body.py`, and the expected failure `elasticdump_import_depends_on_json_copy.py`.
