@@ -14,7 +14,6 @@ pub use client::CatalogClient;
 pub use messages::RedeliveryRequest;
 pub use names::{matches_name_patterns, repair_index_name, validate_alias_name, validate_index_name};
 pub use records::{StoredIndex, decode_stored_index, is_obsolete_entry};
-pub use service::definitions::replaces_dynamic_templates;
 pub use service::retention::INTERNAL_SETTING_KEYS;
 pub use service::{CatalogService, CatalogShard};
 pub use types::*;

@@ -1,6 +1,6 @@
 //! Creating, describing, refreshing and deleting indexes.
 
-use dunlin_catalog::{IndexDefinition, IndexDescription, ResolveOptions, replaces_dynamic_templates};
+use dunlin_catalog::{IndexDefinition, IndexDescription, ResolveOptions};
 use dunlin_core::{IndexUuid, Mapping, Result, format_error};
 use dunlin_dsl::json::{Json, Node, ObjectReader};
 use serde_json::{Value, json};
@@ -153,15 +153,14 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
             let description = &group[0].description;
             let (current, equal_source) = (&*description.metadata.mapping, find_equal_source(description));
             let mut updated = current.clone();
-            let removes_templates = replaces_dynamic_templates(&source, &description.mapping_sources);
-            if removes_templates {
+            if replaces_templates && equal_source.is_none() {
                 updated.remove_dynamic_templates();
             }
             updated.merge_rules(&mapping);
             let reverts_later_update = |source| {
                 description.mapping_sources.last() != Some(&source) && has_replaced_rule(current, &updated)
             };
-            if removes_templates || equal_source.is_none_or(reverts_later_update) {
+            if equal_source.is_none_or(reverts_later_update) {
                 group.iter().try_for_each(|index| check_stored_fields(index, &mapping, &updated))?;
             }
         }

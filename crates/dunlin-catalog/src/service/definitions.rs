@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{FieldMapping, FieldType, HashSet, Mapping, Result, format_error};
+use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error};
 
 use super::retention::INTERNAL_SETTING_KEYS;
 use super::state::CatalogState;
@@ -130,38 +130,14 @@ pub(super) fn refresh_aliases(mapping: &mut Mapping, mapping_sources: &[Bytes]) 
     }
 }
 
-fn has_template_list(source: &[u8]) -> bool {
-    dunlin_dsl::strip_dynamic_templates(source).is_some()
-}
-
-fn list_template_names(source: &[u8]) -> HashSet<String> {
-    let rules = dunlin_dsl::parse_stored_mapping(source).unwrap_or_default().rules;
-    rules.into_iter().filter(|rule| rule.is_dynamic_template()).map(|rule| rule.name).collect()
-}
-
-/// Whether the update `source` removes the dynamic templates of an index with `mapping_sources` before it adds its own,
-/// as in Elasticsearch. A stored source removes nothing if it has the only list, or if later lists only extend its list.
-pub fn replaces_dynamic_templates(source: &[u8], mapping_sources: &[Bytes]) -> bool {
-    if !has_template_list(source) {
-        return false;
-    }
-    let lists = Vec::from_iter(mapping_sources.iter().filter(|stored| has_template_list(stored)));
-    let Some(position) = lists.iter().rposition(|stored| *stored == source) else { return true };
-    let later_lists = &lists[position + 1..];
-    if later_lists.is_empty() {
-        return lists.iter().any(|stored| *stored != source);
-    }
-    let names = list_template_names(source);
-    names.is_empty() || later_lists.iter().any(|later| !names.is_disjoint(&list_template_names(later)))
-}
-
 /// The schema of an existing index after a mapping update. Refuses what its segments could not answer.
 pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes) -> Result<Schema> {
     let mut mapping = Mapping::clone(&schema.mapping);
     let mut mapping_sources = schema.mapping_sources.clone();
-    if replaces_dynamic_templates(source, &mapping_sources) {
+    // As in Elasticsearch, an update's list replaces the index's. A mapping that is sent again removes nothing.
+    if !mapping_sources.contains(source) && dunlin_dsl::strip_dynamic_templates(source).is_some() {
         mapping.remove_dynamic_templates();
-        for earlier in mapping_sources.iter_mut().filter(|earlier| *earlier != source) {
+        for earlier in &mut mapping_sources {
             *earlier = dunlin_dsl::strip_dynamic_templates(earlier).map_or(earlier.clone(), Bytes::from);
         }
         mapping_sources.retain(|earlier| earlier.as_ref() != b"{}");
@@ -217,13 +193,8 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
         ));
     }
     if !source.is_empty() {
-        // A list that replaced nothing keeps its position, so that a repeat of the update has the same result.
-        let has_other_list =
-            || mapping_sources.iter().any(|stored| stored != source && has_template_list(stored));
-        let stripped = dunlin_dsl::strip_dynamic_templates(source).filter(|_| has_other_list());
-        let source = stripped.map_or(source.clone(), Bytes::from);
-        mapping_sources.retain(|earlier| *earlier != source);
-        mapping_sources.push(source);
+        mapping_sources.retain(|earlier| earlier != source);
+        mapping_sources.push(source.clone());
     }
     Ok(Schema { mapping: Arc::new(mapping), mapping_sources })
 }
@@ -231,37 +202,6 @@ pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes)
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn repeated_update_with_a_stored_template_list_is_idempotent() {
-        let create_source = |names: &str| {
-            let create_template =
-                |name: char| serde_json::json!({name: {"match": name, "mapping": {"type": "keyword"}}});
-            let templates = Vec::from_iter(names.chars().map(create_template));
-            Bytes::from(serde_json::json!({"dynamic_templates": templates}).to_string())
-        };
-        // Each character names a template.
-        for (stored_lists, update, expected) in [
-            (["a", "b"], "b", "b"),
-            (["a", ""], "", ""),
-            (["", "a"], "", ""),
-            (["ab", "a"], "a", "a"),
-            (["a", "ab"], "a", "a"),
-            (["ab", "ba"], "ba", "ba"),
-            (["a", "b"], "a", "ab"),
-        ] {
-            let definitions = stored_lists.map(|names| IndexDefinition {
-                mapping_source: create_source(names),
-                ..IndexDefinition::default()
-            });
-            let source = create_source(update);
-            let addition = dunlin_dsl::parse_mapping(&source).unwrap();
-            let schema = extend_schema(&compose_schema(definitions.iter()), &addition, &source).unwrap();
-            let names = String::from_iter(schema.mapping.rules.iter().map(|rule| rule.name.as_str()));
-            assert_eq!(names, expected, "stored_lists: {stored_lists:?}");
-            assert_eq!(extend_schema(&schema, &addition, &source).unwrap(), schema);
-        }
-    }
 
     #[test]
     fn applies_template_options_that_release_0_1_0_ignored() {

@@ -2,7 +2,7 @@
 
 mod alias_changes;
 mod definition_changes;
-pub(crate) mod definitions;
+mod definitions;
 mod delivery;
 mod index_changes;
 mod name_ranges;

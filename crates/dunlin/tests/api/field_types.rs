@@ -23,7 +23,6 @@ async fn reads_values_as_their_fields_do() {
         resolves_aliases_across_mappings,
         returns_timestamp_alias_without_source,
         replaces_dynamic_templates,
-        replaces_merged_dynamic_templates_by_a_stored_list,
         describes_number_templates_and_aliases,
     );
 }
@@ -345,27 +344,6 @@ async fn replaces_dynamic_templates(client: Client) {
     assert_eq!(mappings["dynamic_templates"], json!([create_template("host")]));
     assert_eq!(mappings["properties"]["user"]["type"], "text");
     assert_eq!(mappings["properties"]["labels"]["type"], "flattened");
-}
-
-/// An index merges the lists of its template and its creation, as releases up to 0.3.0 merged those of updates.
-async fn replaces_merged_dynamic_templates_by_a_stored_list(client: Client) {
-    let create_mapping =
-        |name: &str| json!({"dynamic_templates": [{name: {"match": name, "mapping": {"type": "keyword"}}}]});
-    let template = json!({"index_patterns": ["merged-list-*"], "mappings": create_mapping("user")});
-    client.fetch_json("PUT /_template/merged-list", template).await;
-    for (number, update) in [create_mapping("host"), json!({"dynamic_templates": []})].iter().enumerate() {
-        let index = format!("merged-list-{number}");
-        create_index(&client, &index, update.clone(), &[json!({"host": "web 1"})]).await;
-        for _ in 0..2 {
-            client.fetch_json(&format!("PUT /{index}/_mapping"), update.clone()).await;
-            client.fetch_json(&format!("PUT /{index}/_doc/1?refresh"), json!({"user": "ann lee"})).await;
-            check_hits(&client, &index, json!({"match": {"user": "ann"}}), &[1]).await;
-        }
-
-        let index = format!("merged-list-used-{number}");
-        create_index(&client, &index, update.clone(), &[json!({"user": "ann lee"})]).await;
-        client.assert_error(&format!("PUT /{index}/_mapping"), update, 400, "existing field [user]").await;
-    }
 }
 
 async fn describes_number_templates_and_aliases(client: Client) {
