@@ -9,6 +9,7 @@ Control: the body differs by its `_meta`.
 from collections.abc import Iterator
 from typing import Any
 
+from local_cluster import encode_bulk
 from queries_support import SearchClient, run_checks
 
 
@@ -20,7 +21,9 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     client.require_success(
         "PUT", "/app/_mapping", mapping | ({"_meta": {"revision": 2}} if is_control else {})
     )
-    client.require_success("POST", "/app/_doc?refresh=true", {"cause": "disk full"})
+    client.require_success(
+        "POST", "/app/_bulk?refresh=true", encode_bulk([{"create": {}}, {"cause": "disk full"}])
+    )
     result = client.require_success("POST", "/app/_count", {"query": {"match": {"cause": "disk"}}})
     yield "matches of cause:disk", 1, result["count"]
 
