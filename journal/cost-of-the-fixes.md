@@ -2,7 +2,7 @@
 
 At 4e25e03, the slowest start of a new searcher takes 2.8 times as long, the preload takes 10% longer, and the store gets 3.5% more requests.
 The medians of search latency up to 1 h, acknowledgement latency, time until searchable and plateau CPU stay inside their earlier ranges.
-The last two sections measure the later f210973 and 433cf95e, at which indexer CPU and the search p50 are higher too.
+Later sections measure f210973 and 433cf95e, at which indexer CPU and the search p50 are higher too, and 0ff99455, which has every fix.
 
 ## Method
 
@@ -226,3 +226,18 @@ All three runs of `433cf95e` lie outside the range unless stated otherwise. The 
 - `f210973` was not run again, so these runs do not show whether its higher plateau CPU and search p50 have since fallen.
 - The phases have a quarter of their normal length, so these figures do not compare with those of a full run. The table is a selection of the benchmark's figures.
 - `433cf95e` is 309 commits after `fc6d7ea`, and the differences are those of all of them together. None was profiled or traced to a particular fix.
+
+## At 0ff99455
+
+The same command ran three times for each commit, alternately, on 32 AMD EPYC cores. Every run exited with 0, and none had a failed search or bulk.
+
+| Figure | `fc6d7ea` | `0ff99455` | Median after |
+|---|---|---|---|
+| New searcher's slowest start, ms | 411, 407, 423 | 669, 1,227, 717 | **above**, +74% |
+| Store PUTs per indexer, /s | 19.3, 19.2, 19.2 | 20.1, 20.1, 20.1 | **above**, +4.7% |
+| Preload duration, s | 73.5, 77.4, 79.3 | 79.9, 80.5, 81.0 | **above**, +4.0% |
+| Whole run: CPU time of the machine, s | 659, 652, 658 | 653, 696, 669 | **above**, +1.6% |
+| Plateau indexer CPU, cores | 1.01, 0.978, 0.919 | 0.986, 1.08, 1.00 | inside |
+| Plateau searcher CPU, cores | 1.13, 1.07, 0.962 | 0.958, 1.11, 0.987 | inside |
+| Acknowledgement: p99, ms | 347, 343, 350 | 343, 350, 347 | inside |
+| Newest lines: p99, ms | 29.4, 19.9, 16.7 | 16.3, 19.0, 17.5 | inside |
