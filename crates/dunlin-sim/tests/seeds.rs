@@ -56,6 +56,13 @@ fn keeps_shards_in_place_while_the_whole_store_is_degraded() {
     }
 }
 
+/// Expected failure: see `journal/bug-new-leader-restores-outdated-members.md`.
+#[test]
+#[should_panic(expected = "all must succeed")]
+fn serves_after_a_leader_change_that_follows_several_faults() {
+    run_checked_seed(5826, None);
+}
+
 #[test]
 fn seed_replays_exactly() {
     let reports = [40, 41, 42].map(|seed| run_seed(seed, None));
