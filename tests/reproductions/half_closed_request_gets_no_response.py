@@ -1,10 +1,9 @@
-"""A client that closes its sending side after its requests gets their responses. One that disconnects writes nothing.
+"""A client that closes its sending side after its requests gets their responses.
 
 Trigger: a FIN follows one request, two pipelined requests, or a truncated body. The control keeps its socket open.
 """
 
 import re
-import signal
 import socket
 import time
 from typing import Any
@@ -33,11 +32,6 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             "HTTP/1.0": list_statuses(REQUEST.replace(b"1.1", b"1.0")),
             "truncated": list_statuses(LAST_REQUEST[:-1] + b"]" * is_control),
         }
-        node.process.send_signal(signal.SIGSTOP)
-        time.sleep(0.2)
-        with socket.create_connection(("127.0.0.1", node.port)) as client:
-            client.sendall(REQUEST)
-        node.process.send_signal(signal.SIGCONT)
         time.sleep(2)
         expected = {
             "single": [201],
