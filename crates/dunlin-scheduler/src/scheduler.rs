@@ -209,7 +209,7 @@ pub struct Ticket {
     is_heavy: AtomicBool,
     /// Set by `admit_work`.
     work_class: OnceLock<WorkClass>,
-    /// Shared by a search and its leaf requests. Two searches rarely have the same.
+    /// Shared by identical searches and their leaf requests. Different searches rarely have the same.
     pub search_id: u64,
     /// Set by `admit_store_wait`.
     store_waiter_id: OnceLock<u64>,

@@ -19,11 +19,21 @@ pub(crate) fn compute_routing_key(indexes: &[Arc<IndexMetadata>]) -> u64 {
     indexes.iter().fold(0, |key, index| key.wrapping_add(hash_index(index.uuid)))
 }
 
+fn hash_message(message: &impl Serialize) -> u64 {
+    xxh3_64(&encode_message(message).unwrap_or_default())
+}
+
+/// The value of `Ticket::search_id`. It is equal for identical searches, which read the same chunks.
+pub(crate) fn compute_search_id(
+    indexes: &[Arc<IndexMetadata>],
+    request: &SearchRequest,
+    options: &SearchOptions,
+) -> u64 {
+    hash_message(&(compute_routing_key(indexes), request, &options.hit_content, &options.known_hits))
+}
+
 /// A hash that ignores ranges and bucket bounds, so that it stays the same when a dashboard refreshes.
 pub(crate) fn hash_search_shape(request: &SearchRequest) -> u64 {
-    fn hash_message(message: &impl Serialize) -> u64 {
-        xxh3_64(&encode_message(message).unwrap_or_default())
-    }
     fn hash_query(query: &Query) -> u64 {
         match query {
             Query::Bool(query) => [&query.must, &query.filter, &query.should, &query.must_not]

@@ -18,7 +18,7 @@ use crate::messages::{RootRequest, RootResponse, RootTarget};
 use crate::node::SearcherNode;
 use crate::peers::Peers;
 use crate::peers::Reply;
-use crate::routing::compute_routing_key;
+use crate::routing::{compute_routing_key, compute_search_id};
 use crate::running::SearchTask;
 use crate::units::compute_shard_unit;
 
@@ -128,6 +128,7 @@ impl SearcherNode {
             ticket: self
                 .scheduler
                 .admit_search(tenant)?
+                .with_search_id(compute_search_id(&indexes, &call.request, options))
                 .with_timeout(options.timeout)
                 .with_source_limit(options.max_source_bytes)
                 .with_failed_prefixes(options.allow_partial_results.then_some(0)),
