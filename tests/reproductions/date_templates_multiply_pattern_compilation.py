@@ -4,6 +4,8 @@ Trigger: the mapping has 64 dynamic templates to `date_nanos` and 1,000 for stri
 compiled for each pair. The control's templates have the type `date`.
 """
 
+# Cores: exclusive
+
 import time
 from collections.abc import Iterator
 from typing import Any

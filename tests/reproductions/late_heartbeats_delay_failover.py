@@ -4,6 +4,8 @@ Trigger: one of three indexers is paused for 0.7 s, runs for 0.6 s, and then get
 Control: only the lasting SIGSTOP.
 """
 
+# Cores: exclusive
+
 from heartbeat_support import check_failover
 from script_support import run_reproduction
 

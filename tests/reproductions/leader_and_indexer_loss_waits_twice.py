@@ -4,6 +4,8 @@ Trigger: the leader and one of three indexers get SIGKILL together, on a store w
 Control: the standby is killed in place of the leader.
 """
 
+# Cores: exclusive
+
 import time
 
 from local_cluster import send_request, send_with_retries

@@ -4,6 +4,8 @@ Trigger: the leader and one of three indexers are cut off from the other nodes, 
 Control: the standby is cut off in place of the leader.
 """
 
+# Cores: exclusive
+
 import time
 
 from local_cluster import encode_bulk, send_request, send_with_retries

@@ -4,6 +4,8 @@ Trigger: the leader and one of three indexers get SIGSTOP together, on a store w
 Control: the standby is paused in place of the leader.
 """
 
+# Cores: exclusive
+
 import signal
 import time
 

@@ -7,6 +7,7 @@ Comments in a script say how it is judged and run:
     # Expected failure: always              The bug is open. A pass fails the run, so that this line is removed.
     # Expected failure: depends on timing   The bug is open, and need not show in every run.
     # Duration: 420 s                       Longer scripts start first.
+    # Cores: exclusive                      The script has a limit on latency. It runs first, and shares no core.
     # Variants: --first --second            The script also runs with each of these arguments.
 """
 
@@ -56,6 +57,7 @@ class Reproduction:
     arguments: list[str]
     expected_failure: str | None
     duration_seconds: int
+    has_exclusive_cores: bool
 
     def get_name(self) -> str:
         return " ".join([self.path.stem, *self.arguments])
@@ -64,13 +66,20 @@ class Reproduction:
 def read_reproductions(path: Path, is_control: bool) -> list[Reproduction]:
     """Returns one run for each variant of the script at `path`. No control is expected to fail."""
     comments = dict(
-        re.findall(r"^# (Expected failure|Duration|Variants): (.*)$", path.read_text(), re.MULTILINE)
+        re.findall(r"^# (Expected failure|Duration|Cores|Variants): (.*)$", path.read_text(), re.MULTILINE)
     )
     expected_failure = None if is_control else comments.get("Expected failure")
     duration_seconds = int(comments.get("Duration", "0").removesuffix(" s"))
+    has_exclusive_cores = comments.get("Cores") == "exclusive"
     variants = [[], *([variant] for variant in comments.get("Variants", "").split())]
     return [
-        Reproduction(path, variant + ["--control"] * is_control, expected_failure, duration_seconds)
+        Reproduction(
+            path,
+            variant + ["--control"] * is_control,
+            expected_failure,
+            duration_seconds,
+            has_exclusive_cores,
+        )
         for variant in variants
     ]
 
@@ -133,19 +142,18 @@ def select_reproductions(options: argparse.Namespace) -> list[Reproduction]:
     return sorted(reproductions, key=lambda reproduction: -reproduction.duration_seconds)
 
 
-def main() -> int:
-    options = parse_arguments()
-    options.output_directory.mkdir(parents=True, exist_ok=True)
+def run_concurrently(reproductions: list[Reproduction], job_count: int, output_directory: Path) -> list[str]:
+    """Prints and returns the outcome of each of `reproductions`."""
     cores = sorted(os.sched_getaffinity(0))
     core_sets: queue.Queue[str] = queue.Queue()
-    for first_index in range(0, options.jobs * CORES_PER_JOB, CORES_PER_JOB):
+    for first_index in range(0, job_count * CORES_PER_JOB, CORES_PER_JOB):
         core_sets.put(
             ",".join(str(cores[(first_index + offset) % len(cores)]) for offset in range(CORES_PER_JOB))
         )
 
     def report_outcome(reproduction: Reproduction) -> str:
         core_set, start_time = core_sets.get(), time.monotonic()
-        log_path = options.output_directory / f"{reproduction.get_name().replace(' ', '_')}.log"
+        log_path = output_directory / f"{reproduction.get_name().replace(' ', '_')}.log"
         status = run_reproduction(reproduction, core_set, log_path)
         core_sets.put(core_set)
         outcome = (
@@ -164,8 +172,18 @@ def main() -> int:
         print("\n    ".join(lines), flush=True)
         return outcome
 
-    with ThreadPoolExecutor(options.jobs) as pool:
-        outcomes = list(pool.map(report_outcome, select_reproductions(options)))
+    with ThreadPoolExecutor(job_count) as pool:
+        return list(pool.map(report_outcome, reproductions))
+
+
+def main() -> int:
+    options = parse_arguments()
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    reproductions, outcomes = select_reproductions(options), list[str]()
+    exclusive_job_count = min(options.jobs, max(len(os.sched_getaffinity(0)) // CORES_PER_JOB, 1))
+    for has_exclusive_cores, job_count in ((True, exclusive_job_count), (False, options.jobs)):
+        group = [item for item in reproductions if item.has_exclusive_cores == has_exclusive_cores]
+        outcomes += run_concurrently(group, job_count, options.output_directory)
     print(f"Open bugs: {outcomes.count('expected failure')} showed, {outcomes.count('did not show')} did not")
     print(f"{outcomes.count('passed')} passed, {outcomes.count('FAILED')} failed")
     return int("FAILED" in outcomes or not outcomes)

@@ -5,6 +5,8 @@ searchers with the lowest node ids, which are random.
 Control: they are the 5 with the highest ids.
 """
 
+# Cores: exclusive
+
 import re
 import time
 

@@ -6,6 +6,8 @@ With `--control` the first search names the index itself during the same failove
 killed.
 """
 
+# Cores: exclusive
+
 from typing import Any
 
 from local_cluster import LocalCluster, send_request
