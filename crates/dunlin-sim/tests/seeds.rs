@@ -56,9 +56,8 @@ fn keeps_shards_in_place_while_the_whole_store_is_degraded() {
     }
 }
 
-/// Expected failure: see `journal/bug-new-leader-restores-outdated-members.md`.
+/// See `journal/bug-new-leader-restores-outdated-members.md`.
 #[test]
-#[should_panic(expected = "all must succeed")]
 fn serves_after_a_leader_change_that_follows_several_faults() {
     run_checked_seed(5826, None);
 }

@@ -290,6 +290,9 @@ impl SharedState {
             for (indexer, searcher) in outcome.searcher_probes {
                 probes.push(self.probe_searcher(indexer, searcher).boxed());
             }
+            for claimant in outcome.address_claimants {
+                probes.push(self.probe_claimant(claimant).boxed());
+            }
             let run_probes = async {
                 while probes.next().await.is_some() {}
                 std::future::pending::<()>().await
@@ -318,6 +321,14 @@ impl SharedState {
         if client.call(&indexer.rpc_address, &request, super::silence::MAX_TIMEOUT).await.is_ok() {
             let now = self.environment.get_monotonic_time();
             let _ = self.with_leader(|leader| leader.handle_ping_response(indexer.id, send_time, now));
+        }
+    }
+
+    /// Tells the leader if a new connection to the address of `claimant` reaches it. The handshake compares the node id.
+    async fn probe_claimant(&self, claimant: crate::Member) {
+        if self.membership.get_rpc_client().probe_address(&claimant.rpc_address).await {
+            let now = self.environment.get_monotonic_time();
+            let _ = self.with_leader(|leader| leader.confirm_address(&claimant, now));
         }
     }
 

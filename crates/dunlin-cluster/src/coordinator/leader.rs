@@ -109,7 +109,7 @@ struct Tracker {
     /// From the last heartbeat, or from an adopted state.
     member: Member,
     heartbeat_time: MonotonicTime,
-    /// False while `heartbeat_time` is that of the adoption.
+    /// False while `heartbeat_time` is that of the adoption, or of a probe of its address.
     has_heartbeat: bool,
     /// `heartbeat_time` is that of a request before the election, and the node has been silent since.
     was_silent_before_election: bool,
@@ -193,6 +193,8 @@ pub(super) struct TickOutcome {
     pub ping_targets: Vec<Arc<Member>>,
     /// Silent searchers, each after the indexer that should probe it.
     pub searcher_probes: Vec<(Address, Member)>,
+    /// Nodes that advertise a member's address. Each is admitted if a new connection to that address reaches it.
+    pub address_claimants: Vec<Member>,
 }
 
 pub(super) struct Leader {
@@ -210,6 +212,8 @@ pub(super) struct Leader {
     trackers: BTreeMap<NodeId, Tracker>,
     /// Nodes whose heartbeat differs from their entry in `state`, in arrival order.
     changed_nodes: Vec<NodeId>,
+    /// Nodes whose heartbeats since the last sample were ignored because a member has their address.
+    address_claimants: BTreeMap<NodeId, Member>,
     departure_times: HashMap<NodeId, MonotonicTime>,
     indexer_silence: IndexerSilence,
     pub reach_monitor: ReachMonitor,
@@ -294,6 +298,7 @@ impl Leader {
             is_assignment_current: true,
             trackers: BTreeMap::new(),
             changed_nodes: Vec::new(),
+            address_claimants: BTreeMap::new(),
             departure_times: HashMap::default(),
             indexer_silence: IndexerSilence::default(),
             reach_monitor: ReachMonitor::default(),
@@ -442,17 +447,9 @@ impl Leader {
         if let Some((_, indexer_ids)) = &mut self.inherited_added_shard {
             indexer_ids.remove(&member.id);
         }
-        if !self.departure_times.contains_key(&member.id) && !self.is_replaced(&member, known_stamp) {
-            if self.state.get_member(member.id).is_none_or(|listed| listed.status != member.status) {
-                self.changed_nodes.push(member.id);
-            }
-            let tracker = self.trackers.entry(member.id).or_insert_with(|| {
-                if member.role == Role::Indexer && known_stamp.term > 0 && self.recovery_deadline.is_none() {
-                    self.probation_deadline = now + REJOIN_PROBATION;
-                }
-                self.reach_monitor.record_arrival(&member.rpc_address);
-                Tracker::new(member.clone(), now)
-            });
+        if self.is_replaced(&member, known_stamp) {
+            self.address_claimants.insert(member.id, member);
+        } else if let Some(tracker) = self.track_member(&member, known_stamp.term > 0, now) {
             tracker.store_failure_time =
                 load.is_store_unreachable.then(|| tracker.store_failure_time.unwrap_or(now));
             (tracker.member, tracker.heartbeat_time, tracker.has_heartbeat) = (member, now, true);
@@ -465,8 +462,31 @@ impl Leader {
         }
     }
 
-    /// Whether `member` is a former member whose address now belongs to another process. Only a new process, which has
-    /// no state yet, evicts the holder of its address, unless that one is cut off.
+    /// Returns the tracker of `member`, which the next tick admits or updates. Returns `None` if the node has left.
+    fn track_member(&mut self, member: &Member, is_rejoin: bool, now: MonotonicTime) -> Option<&mut Tracker> {
+        if self.departure_times.contains_key(&member.id) {
+            return None;
+        }
+        if self.state.get_member(member.id).is_none_or(|listed| listed.status != member.status) {
+            self.changed_nodes.push(member.id);
+        }
+        Some(self.trackers.entry(member.id).or_insert_with(|| {
+            if member.role == Role::Indexer && is_rejoin && self.recovery_deadline.is_none() {
+                self.probation_deadline = now + REJOIN_PROBATION;
+            }
+            self.reach_monitor.record_arrival(&member.rpc_address);
+            Tracker::new(member.clone(), now)
+        }))
+    }
+
+    /// Called once a new connection to the address of `claimant` has reached it. The next tick evicts the holder.
+    pub fn confirm_address(&mut self, claimant: &Member, now: MonotonicTime) {
+        self.track_member(claimant, true, now);
+    }
+
+    /// Whether `member` is a former member whose address `state` gives to another process. Only a new process, which has
+    /// no state yet, evicts the holder of its address at once, unless that one is cut off. Any other needs
+    /// [`Self::confirm_address`], since heartbeats do not show which of the two processes is the newer one.
     fn is_replaced(&self, member: &Member, known_stamp: StateStamp) -> bool {
         let holds_address = |other: &Arc<Member>| {
             other.id != member.id
@@ -760,6 +780,7 @@ impl Leader {
             self.detect_store_isolation(Role::Indexer, now);
             self.detect_store_isolation(Role::Searcher, now);
             if is_sample_due {
+                outcome.address_claimants.extend(std::mem::take(&mut self.address_claimants).into_values());
                 self.judge_links(now, is_record_fresh);
                 self.update_ejections(now);
             }

@@ -129,6 +129,68 @@ async fn replaced_process_does_not_evict_its_replacement() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_with_outdated_members_admits_the_workers_that_restarted_at_their_addresses() {
+    let (mut cluster, Nodes { mut coordinators, mut indexers, mut searchers }) = start_cluster().await;
+    coordinators.sort_by_key(|node| !node.is_leader());
+    coordinators.truncate(2);
+    cluster.network.isolate_address(coordinators[1].server.get_address());
+    cluster.advance_time(1.0).await;
+    for (role, workers) in [(Role::Indexer, &mut indexers), (Role::Searcher, &mut searchers)] {
+        for worker in workers {
+            *worker = cluster.start_node_at(role, worker.server.get_address().as_str()).await;
+        }
+    }
+    cluster.advance_time(3.0).await;
+    assert!(coordinators.remove(0).is_leader());
+    let standby = &coordinators[0];
+    let outdated_state = standby.membership.wait_until(|state| state.leader == Some(standby.id)).await;
+    assert!(indexers.iter().chain(&searchers).all(|worker| !outdated_state.is_live(worker.id)));
+    cluster.network.restore_links();
+    cluster.advance_time(4.0).await;
+    assert_eq!(searchers[0].count_shards(&indexers), [8, 8, 8]);
+    let state = standby.membership.get_state();
+    assert!(searchers.iter().all(|searcher| state.is_live(searcher.id)));
+    Nodes::assert_layout_is_stable(&indexers, &searchers, cluster.advance_time(60.0)).await;
+}
+
+/// A leader without a state admits both processes of an address, and the later one evicts the other.
+#[tokio::test(start_paused = true)]
+async fn replacement_regains_its_address_from_a_replaced_process_that_heartbeats() {
+    for role in [Role::Indexer, Role::Searcher] {
+        let mut cluster = TestCluster::new();
+        let mut coordinator = cluster.start_node(Role::Coordinator).await;
+        let replaced_node = cluster.start_node_at(role, "worker:1").await;
+        cluster.advance_time(8.0).await;
+        let replacement = cluster.start_node_at(role, "worker:1").await;
+        for restart_count in 0..10 {
+            cluster.advance_time(10.0).await;
+            let state = coordinator.membership.get_state();
+            assert!(
+                state.is_live(replacement.id) && !state.is_live(replaced_node.id),
+                "role={role:?}, restart_count={restart_count}"
+            );
+            let address = coordinator.server.get_address().as_str();
+            coordinator = cluster.start_node_at(Role::Coordinator, address).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_process_does_not_evict_a_replacement_that_timed_out_during_a_pause() {
+    let (mut cluster, nodes) = start_cluster().await;
+    let address = nodes.indexers[0].server.get_address().as_str();
+    let _replacement = cluster.start_node_at(Role::Indexer, address).await;
+    cluster.advance_time(10.0).await;
+    let action = async {
+        for seconds in 3..13 {
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            cluster.advance_time(10.0).await;
+        }
+    };
+    Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, action).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn searchers_without_store_are_cut_off_only_while_they_are_a_minority() {
     let (cluster, nodes) = start_cluster().await;
     for (failing_count, expected_count) in [(1, 1), (4, 0), (2, 2), (0, 0)] {
