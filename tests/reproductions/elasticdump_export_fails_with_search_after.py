@@ -4,8 +4,6 @@ Trigger: with `--big-int-fields=_none`, elasticdump sends the numbers of `search
 With --control the command has no `--big-int-fields`.
 """
 
-# Expected failure: always
-
 import os
 import shlex
 import subprocess

@@ -1,11 +1,11 @@
 """The elasticdump import of docs/clients.md stores the `_source` of each line of its file.
 
-Trigger: the file comes from an export without transforms, so it has no `_json`. The import stores its large integer as
-a string. With --edited the file comes from the current export, and a field is then removed from `_source`. The import
-restores that field from `_json`. With --control the file comes from the current export, and is not edited.
+Trigger: the file comes from another export command. With --edited it comes from the documented export, and a field is
+then removed from `_source`.
+Cause: the import read a copy of each line in `_json`, and quoted the large integers of a line without one.
+With --control the file comes from the current export, and is not edited.
 """
 
-# Expected failure: always
 # Variants: --edited
 
 import json
