@@ -5,5 +5,5 @@
 - **Cause.** A flattened name or a `uid` replaced a nested name of its kind, in the command and in the web page.
 - **Fix.** That fix is reverted.
 - **Rejected.** Exempting `agent` fields, which leaves `kubernetes_pod_name` beside `labels.pod` wrong.
-- **Cost.** A mentioned pod narrows the context again.
+- **Cost.** A mentioned pod narrows the context again, unless it is in an object such as `event`.
 - **Test.** `tests/reproductions/context_mixes_writers_beside_collector_pod.py`.

@@ -25,6 +25,9 @@ const WRITER_PREFIX =
 /** Objects that describe a request or its other party. */
 const REMOTE_PREFIX =
   /(?:^|\.)(?:backend|client|database|db|dest|destination|dns|dst|err|error|exception|headers?|http|net|peer|proxy|redis|remote|req|request|res|response|target|upstream|uri|url)\./i;
+/** A pod or a container in an object that describes the subject of a line. */
+const SUBJECT_FIELD =
+  /(?:^|\.)(?:alert|event|involvedobject|object|subject)\._?(?:pod|container)(?:[._]?name)?$/i;
 /** For each kind, the fields of the lowest rank identify the writer. An id changes when a container restarts. */
 const [NAME_RANK, ID_RANK, NESTED_NAME_RANK] = [0, 1, 2];
 /** The sizes of the requests for one side's neighbours. A `text` field also matches other hosts' lines. */
@@ -103,7 +106,7 @@ async function addMatchingFilter(hit, filter) {
 
 /**
  * A supplementary field is flattened, such as `syslog_host`, or a `uid`. Several writers may share its value,
- * so it outranks only other supplementary fields.
+ * so it outranks only other supplementary fields and, unless it names the collector, a `SUBJECT_FIELD`.
  * @typedef {{name: string, value: string, kind: string, rank: number, isSupplementary: boolean}} OriginValue
  */
 
@@ -126,6 +129,17 @@ function listOriginValues(hit) {
   });
 }
 
+/**
+ * @param {OriginValue} value
+ * @param {OriginValue} other
+ */
+function isOutranked({ name, kind, rank, isSupplementary }, other) {
+  if (other.kind !== kind || other.rank >= rank) return false;
+  return (
+    !other.isSupplementary || isSupplementary || (SUBJECT_FIELD.test(name) && !/agent/i.test(other.name))
+  );
+}
+
 /** @param {Hit} hit */
 function selectOriginValues(hit) {
   const values = listOriginValues(hit);
@@ -137,11 +151,7 @@ function selectOriginValues(hit) {
       (kind === "container" && rank === ID_RANK && !/uid$/i.test(name)),
   );
   return values
-    .filter(({ kind, rank, isSupplementary }) =>
-      values.every(
-        (other) => other.kind !== kind || other.rank >= rank || (other.isSupplementary && !isSupplementary),
-      ),
-    )
+    .filter((value) => !values.some((other) => isOutranked(value, other)))
     .filter(({ kind, rank }) => !impliesHost || kind !== "host" || rank !== NESTED_NAME_RANK);
 }
 

@@ -13,6 +13,8 @@ const WRITER_OBJECTS: &str = "agent attributes beat container docker fields host
 const REMOTE_OBJECTS: &str = "backend client database db dest destination dns dst err error exception header \
                               headers http net peer proxy redis remote req request res response target upstream \
                               uri url";
+/// Objects that describe the subject of a line. They may also wrap a whole line, and then name its writer.
+const SUBJECT_OBJECTS: &str = "alert event involvedobject object subject";
 
 /// For each of host, pod and container, the fields of the lowest rank identify the writer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,12 +51,20 @@ fn is_uid_path(path: &str) -> bool {
 }
 
 /// Whether `path` is flattened, such as `syslog_host`, or a `uid`. Several writers may share its value, so it outranks
-/// only other supplementary paths.
+/// only other supplementary paths and subject paths.
 fn is_supplementary_path(path: &str) -> bool {
     let path = path.to_ascii_lowercase();
     let count_words =
         |name: &str| name.split('_').filter(|word| !matches!(*word, "" | "id" | "name")).count();
     !is_ambiguous_path(&path) && (is_uid_path(&path) || path.split('.').any(|name| count_words(name) > 1))
+}
+
+/// Whether `path` names a pod or a container directly in one of `SUBJECT_OBJECTS`, such as `event.pod`.
+fn is_subject_path(path: &str) -> bool {
+    let path = path.to_ascii_lowercase();
+    let parent = path.strip_suffix(".name").unwrap_or(&path).rsplit('.').nth(1);
+    matches!(rank_field(&path), Some((FieldRank::NestedName, "pod" | "container")))
+        && SUBJECT_OBJECTS.split(' ').any(|name| Some(name) == parent)
 }
 
 /// Each path of `source` that has a rank, with each of its strings, numbers and booleans.
@@ -75,12 +85,16 @@ pub fn list_origin_values(source: &str) -> Vec<(String, String)> {
     let ranked_values = list_ranked_values(source);
     // An empty value or `-` names no writer, so it replaces no other field.
     let mut nonempty_values = ranked_values.iter().filter(|(.., value)| !matches!(&**value, "" | "-"));
-    let ranks = BTreeSet::from_iter(
-        nonempty_values.clone().map(|(rank, path, _)| (*rank, is_supplementary_path(path))),
-    );
+    let ranks = BTreeSet::from_iter(nonempty_values.clone().map(|(rank, path, _)| {
+        (*rank, is_supplementary_path(path), path.to_ascii_lowercase().contains("agent"))
+    }));
     let is_outranked = |(rank, kind): (FieldRank, &str), path: &str| {
-        ranks.iter().any(|&(other, is_supplementary)| {
-            other.0 < rank && other.1 == kind && (!is_supplementary || is_supplementary_path(path))
+        ranks.iter().any(|&(other, is_supplementary, is_collector)| {
+            other.0 < rank
+                && other.1 == kind
+                && (!is_supplementary
+                    || is_supplementary_path(path)
+                    || (!is_collector && is_subject_path(path)))
         })
     };
     // A pod or a container's id implies its host, so a field such as `nginx.host` adds nothing.
@@ -137,6 +151,14 @@ mod tests {
             (r#"{"container":{"uid":1000},"meta":{"host":"a"}}"#, "container.uid=1000 meta.host=a"),
             (r#"{"k8s_pod_name":"p","k8s_pod_id":"1","nginx.host":"b"}"#, "k8s_pod_name=p"),
             (r#"{"k8s.pod.name":"p","k8s.pod.uid":"1"}"#, "k8s.pod.name=p"),
+            (r#"{"k8s_pod_name":"p","event":{"pod":{"name":"q"}}}"#, "k8s_pod_name=p"),
+            (r#"{"docker_container_id":"1","alert.container_name":"c"}"#, "docker_container_id=1"),
+            (r#"{"agent_pod_name":"p","event.pod":"q"}"#, "agent_pod_name=p event.pod=q"),
+            (r#"{"k8s_pod_name":"p","event.labels.pod":"q"}"#, "k8s_pod_name=p event.labels.pod=q"),
+            (
+                r#"{"syslog_host":"r","event":{"host":"a","pod":"q"}}"#,
+                "syslog_host=r event.host=a event.pod=q",
+            ),
             (r#"{"host":["a", 2, null]}"#, "host=a host=2"),
         ] {
             let values = list_origin_values(source);
