@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::origin::{has_origin_values, is_ambiguous_path, list_origin_values};
 use super::output::HitWriter;
 use super::point_in_time::PointInTime;
-use super::{Hit, MISSING_TIME, PAGE_SIZE, create_time_sort, format_cursor};
+use super::{Hit, MISSING_TIME, PAGE_SIZE, create_time_sort};
 use crate::json_members::flatten_members;
 
 const CONCURRENT_HIT_COUNT: usize = 4;
@@ -54,17 +54,17 @@ async fn fetch_neighbors(
     order: &str,
     line_count: usize,
 ) -> Result<Vec<Hit>> {
-    let (mut neighbors, mut cursor, mut page_size) = (Vec::new(), Some(hit.sort), line_count);
+    let (mut neighbors, mut cursor, mut page_size) = (Vec::new(), Some(hit.create_cursor()), line_count);
     while let Some(key) = cursor.filter(|_| neighbors.len() < line_count) {
         let request = json!({
             "query": {"bool": {"filter": filters}},
             "sort": create_time_sort(order),
-            "search_after": format_cursor(key),
+            "search_after": key,
             "size": page_size,
             "track_total_hits": false,
         });
         let page = point_in_time.send_search(request).await?.hits.hits;
-        cursor = page.last().filter(|_| page.len() == page_size).map(|line| line.sort);
+        cursor = page.last().filter(|_| page.len() == page_size).map(Hit::create_cursor);
         neighbors.extend(page.into_iter().filter(|line| has_origin_values(line.source.get(), origin_values)));
         page_size = PAGE_SIZE.min(page_size * 4);
     }

@@ -14,10 +14,6 @@ use super::output::format_time;
 use crate::json_members::{decode_value, flatten_members};
 use crate::terminal::escape_text;
 
-/// The start of 1971. A smaller sort value is from the target of a `@timestamp` alias, which has its own column and may
-/// be a `long` in seconds, milliseconds or microseconds.
-const MIN_ARRIVAL_NANOSECONDS: u128 = 365 * 86_400 * 1_000_000_000;
-
 pub struct CsvWriter {
     column_indexes: HashMap<String, usize>,
     header: String,
@@ -48,8 +44,7 @@ impl CsvWriter {
         let mut members = flatten_members(hit.source.get());
         let is_absent = |json: &str| matches!(json.trim_matches(['[', ']']).trim(), "" | "null");
         members.retain(|(path, value)| path != TIMESTAMP_FIELD || !is_absent(value));
-        let has_own_time = members.iter().any(|(path, _)| path == TIMESTAMP_FIELD)
-            || hit.sort.0.unsigned_abs() < MIN_ARRIVAL_NANOSECONDS;
+        let has_own_time = members.iter().any(|(path, _)| path == TIMESTAMP_FIELD);
         let assigned_time =
             if has_own_time { None } else { format_time(hit).map(|time| format!("\"{time}\"")) };
         members.extend(assigned_time.as_deref().map(|time| (TIMESTAMP_FIELD.to_owned(), time)));

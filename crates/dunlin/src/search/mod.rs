@@ -9,7 +9,7 @@ mod point_in_time;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::{Span, SpanRelativeTo, Timestamp};
-use serde::{Deserialize, Deserializer};
+use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -23,6 +23,9 @@ const PAGE_SIZE: usize = 2_000;
 pub const MAX_PAGE_BYTES: usize = 64 << 20;
 /// Represents the sort value `null`: `@timestamp` is a field alias, and the line lacks its target.
 const MISSING_TIME: i128 = i128::MIN;
+/// The start of 1971. A smaller sort value may be from a `@timestamp` alias of a `long` in seconds, milliseconds or
+/// microseconds.
+const MIN_UNAMBIGUOUS_NANOSECONDS: u128 = 365 * 86_400 * 1_000_000_000;
 
 #[derive(Args, Debug)]
 pub struct QueryArguments {
@@ -83,18 +86,53 @@ pub struct Hits {
 }
 
 #[derive(Deserialize)]
-pub struct Hit {
+struct RawHit {
     #[serde(rename = "_index")]
-    pub index: String,
+    index: String,
     #[serde(rename = "_source", default)]
     source: Box<RawValue>,
-    /// The timestamp in nanoseconds or `MISSING_TIME`, and `_doc`.
-    #[serde(deserialize_with = "deserialize_sort_values")]
-    pub sort: (i128, i128),
+    sort: Vec<Box<RawValue>>,
+    #[serde(default)]
+    fields: Value,
 }
 
-fn deserialize_sort_values<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(i128, i128), D::Error> {
-    Ok(<[Option<i128>; 2]>::deserialize(deserializer)?.map(|value| value.unwrap_or(MISSING_TIME)).into())
+#[derive(Default, Deserialize)]
+#[serde(try_from = "RawHit")]
+pub struct Hit {
+    pub index: String,
+    source: Box<RawValue>,
+    /// The timestamp in nanoseconds or `MISSING_TIME`, and `_doc`. With `is_non_date`, a number has no unit.
+    pub sort: (i128, i128),
+    /// `@timestamp` is an alias of a field that is no date.
+    is_non_date: bool,
+    /// The sort values, if `sort` cannot represent them: a float, a string, or the additional element that the server
+    /// appends when the indexes differ in the field's type.
+    exact_cursor: Option<Vec<Value>>,
+}
+
+impl TryFrom<RawHit> for Hit {
+    type Error = anyhow::Error;
+
+    fn try_from(RawHit { index, source, sort: sort_values, fields }: RawHit) -> Result<Self> {
+        let pair = sort_values.first_chunk::<2>().context("a hit has fewer than 2 sort values")?;
+        let mut has_non_integer = false;
+        let sort = pair.each_ref().map(|value| match value.get() {
+            "null" => MISSING_TIME,
+            json => json.parse().unwrap_or_else(|_| {
+                has_non_integer = true;
+                json.parse().map_or(MISSING_TIME, |number: f64| i128::from(number.floor() as i64))
+            }),
+        });
+        let exact_cursor = (has_non_integer || sort_values.len() > 2)
+            .then(|| sort_values.iter().map(|value| parse_cursor_value(value.get())).collect())
+            .transpose()?;
+        let is_non_date = has_non_integer || fields["@timestamp"][0].is_number();
+        Ok(Self { index, source, sort: sort.into(), is_non_date, exact_cursor })
+    }
+}
+
+fn parse_cursor_value(json: &str) -> serde_json::Result<Value> {
+    json.parse().map(format_cursor_integer).or_else(|_| serde_json::from_str(json))
 }
 
 /// `--since` and `--until`, in nanoseconds since the epoch.
@@ -152,9 +190,18 @@ pub fn parse_time_bound(text: &str) -> Result<i128> {
     Ok(i128::from(time.as_millisecond()) * 1_000_000)
 }
 
-/// The values are strings, because the nanoseconds of a distant year exceed the 64 bits of a JSON number here.
+/// The nanoseconds of a distant year exceed the 64 bits of a JSON number here, and become a string. Any other `value` is a
+/// number, since each index converts a string to its own field type.
+fn format_cursor_integer(value: i128) -> Value {
+    serde_json::Number::from_i128(value).map_or_else(|| value.to_string().into(), Value::Number)
+}
+
 pub fn format_cursor((first, second): (i128, i128)) -> Value {
-    json!([first, second].map(|value| (value != MISSING_TIME).then(|| value.to_string())))
+    match [first, second].map(|value| (value != MISSING_TIME).then(|| format_cursor_integer(value))) {
+        // The third element marks the string as a date, also for an index of keywords. See `dunlin_dsl`'s cursor format.
+        [Some(Value::String(time)), doc] => json!([time, doc, format!("exact:{time},")]),
+        values => json!(values),
+    }
 }
 
 /// A total order, so that `search_after` can page. It agrees with the order of `Hit::sort`.
@@ -217,6 +264,13 @@ impl SearchArguments {
         self.all || self.oldest_first
     }
 
+    /// `hits` are in the order of the request's sort.
+    fn order_oldest_first(&self, hits: &mut [Hit]) {
+        if !self.is_ascending() {
+            hits.reverse();
+        }
+    }
+
     /// `request` fetched the latest page, of `page_length` hits. `hit_count` includes those within the time bounds.
     fn has_next_page(&self, request: &Value, page_length: usize, hit_count: usize) -> bool {
         request["size"] == page_length && hit_count < self.get_limit()
@@ -224,6 +278,10 @@ impl SearchArguments {
 }
 
 impl Hit {
+    pub fn create_cursor(&self) -> Value {
+        self.exact_cursor.clone().map_or_else(|| format_cursor(self.sort), Value::Array)
+    }
+
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>() + self.index.len() + self.source.get().len()
     }
@@ -233,6 +291,22 @@ impl Hit {
 pub fn compute_next_page_size(page: &[Hit], max_page_size: usize) -> usize {
     let page_size = (MAX_PAGE_BYTES / 2 * page.len()).checked_div(page.iter().map(Hit::count_bytes).sum());
     page_size.unwrap_or(max_page_size).clamp(1, max_page_size)
+}
+
+fn is_ambiguous_time(sort_value: i128) -> bool {
+    sort_value.unsigned_abs() < MIN_UNAMBIGUOUS_NANOSECONDS
+}
+
+/// A sort value has no type, whereas `docvalue_fields` returns a date as a string. Adds that option to `request` if a hit
+/// of its `response` needs it, and returns whether `request` must be sent again.
+fn add_time_field(request: &mut Value, response: &SearchResponse) -> bool {
+    let is_time_first = request["sort"][0].get("@timestamp").is_some();
+    let mut times = response.hits.hits.iter().map(|hit| if is_time_first { hit.sort.0 } else { hit.sort.1 });
+    let is_required = request.get("docvalue_fields").is_none() && times.any(is_ambiguous_time);
+    if is_required {
+        request["docvalue_fields"] = json!(["@timestamp"]);
+    }
+    is_required
 }
 
 /// Lowers the `size` of `request` until the response has at most `MAX_PAGE_BYTES`, or one hit.
@@ -247,6 +321,7 @@ async fn fetch_page(
         let max_bytes = if page_size > 1 { MAX_PAGE_BYTES } else { usize::MAX };
         match client.post_limited_json(path_segments, parameters, request.to_string(), max_bytes).await {
             Err(error) if error.is::<OversizedResponse>() => request["size"] = page_size.div_ceil(8).into(),
+            Ok(response) if add_time_field(request, &response) => {}
             result => return result,
         }
     }
@@ -297,7 +372,7 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
             async |point_in_time: &_| write_pages(point_in_time, &arguments, request, &mut writer).await;
         (hit_count, match_count) = PointInTime::run_reader(client, &selection.index, read).await?;
     } else {
-        hits.sort_unstable_by_key(|hit| hit.sort);
+        arguments.order_oldest_first(&mut hits);
         writer.write_hits(&hits)?;
     }
     writer.finish_output()?;
@@ -322,11 +397,11 @@ async fn write_pages(
     let (mut hits, mut hit_count, mut excess_count) = (Vec::new(), 0, 0);
     loop {
         let next_page_size = compute_next_page_size(&page, PAGE_SIZE);
-        let (page_length, last_key) = (page.len(), page.last().map(|hit| hit.sort));
+        let (page_length, cursor) = (page.len(), page.last().map(Hit::create_cursor));
         excess_count += arguments.get_time_bounds().remove_excess_hits(&mut page);
         page.truncate(arguments.get_limit() - hit_count);
         hit_count += page.len();
-        let cursor = last_key.filter(|_| arguments.has_next_page(&request, page_length, hit_count));
+        let cursor = cursor.filter(|_| arguments.has_next_page(&request, page_length, hit_count));
         if arguments.is_ascending() && arguments.context == 0 {
             writer.write_hits(&page)?;
         } else {
@@ -335,10 +410,10 @@ async fn write_pages(
         let Some(cursor) = cursor else { break };
         // Pages grow while they hold only excess hits, so that a small limit needs few requests.
         request["size"] = next_page_size.min((arguments.get_limit() - hit_count).max(excess_count)).into();
-        request["search_after"] = format_cursor(cursor);
+        request["search_after"] = cursor;
         page = point_in_time.fetch_page(&mut request).await.context("the output is incomplete")?.hits.hits;
     }
-    hits.sort_unstable_by_key(|hit| hit.sort);
+    arguments.order_oldest_first(&mut hits);
     match arguments.context {
         0 => writer.write_hits(&hits)?,
         line_count => context::write_contexts(point_in_time, &hits, line_count, writer).await?,

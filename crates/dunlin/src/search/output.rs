@@ -6,7 +6,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::csv::CsvWriter;
-use super::{Hit, MISSING_TIME};
+use super::{Hit, MISSING_TIME, is_ambiguous_time};
 use crate::json_members::{decode_value, list_members};
 use crate::terminal::{escape_json, escape_text};
 
@@ -61,7 +61,7 @@ pub fn ignore_broken_pipe(error: anyhow::Error) -> anyhow::Result<()> {
 }
 
 pub fn format_time(hit: &Hit) -> Option<String> {
-    if hit.sort.0 == MISSING_TIME {
+    if hit.sort.0 == MISSING_TIME || (hit.is_non_date && is_ambiguous_time(hit.sort.0)) {
         return None;
     }
     // `Timestamp` lacks the last day of the year 9999.
@@ -109,8 +109,11 @@ mod tests {
     #[test]
     fn text_output_keeps_nested_numbers() {
         let source = r#"{"a": { "b": [1.10, 1e400, 18446744073709551617], "c": "\u00e9" }, "message": "m"}"#;
-        let hit =
-            Hit { index: "app".into(), source: RawValue::from_string(source.into()).unwrap(), sort: (0, 0) };
+        let hit = Hit {
+            index: "app".into(),
+            source: RawValue::from_string(source.into()).unwrap(),
+            ..Hit::default()
+        };
         let expected_text =
             r#"1970-01-01T00:00:00.000Z app m a={"b":[1.10,1e400,18446744073709551617],"c":"é"}"#;
         assert_eq!(format_hit(&hit), expected_text);

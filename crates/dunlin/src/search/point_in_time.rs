@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 
-use super::{SearchResponse, fetch_page};
+use super::{SearchResponse, add_time_field, fetch_page};
 use crate::client::{ClusterClient, FailedAttempt, RetrySchedule};
 
 /// How long the cluster holds the point in time of a command that was killed or suspended.
@@ -116,6 +116,7 @@ impl PointInTime {
         loop {
             match self.client.post_json(&["_search"], "", request.to_string()).await {
                 Err(error) => self.replace_lost_id(&mut request, error, &mut schedule).await?,
+                Ok(response) if add_time_field(&mut request, &response) => {}
                 response => return response,
             }
         }
