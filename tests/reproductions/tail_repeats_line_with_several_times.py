@@ -2,13 +2,14 @@
 
 Trigger: `@timestamp` is a field alias, and a line's target has values in two time buckets.
 
-With --control the target has one value.
+With --before-since its least value is before `--since`. With --control the target has one value.
 """
 
-# Expected failure: depends on timing
+# Variants: --before-since
 
 import json
 import subprocess
+import sys
 import time
 
 from clients_support import create_command, get_api_port
@@ -18,7 +19,8 @@ from script_support import run_script
 
 def list_printed_numbers(is_control: bool) -> tuple[object, object]:
     mappings = {"properties": {"time": {"type": "date"}, "@timestamp": {"type": "alias", "path": "time"}}}
-    times = ["2025-01-01"] if is_control else ["2025-01-01", "2025-02-01"]
+    least_time = "2019-01-01" if "--before-since" in sys.argv else "2025-01-01"
+    times = ["2025-01-01"] if is_control else [least_time, "2025-02-01"]
     numbers = []
     with LocalCluster() as cluster:
         port = get_api_port(cluster)

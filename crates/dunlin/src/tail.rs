@@ -6,6 +6,9 @@
 //!
 //! A delete or an overwrite can cancel out a new line in a count. Each poll therefore also lists the new `_doc` values
 //! of at least one shard, in rotation, and invalidates the count of any bucket that has an unprinted one.
+//!
+//! The histogram counts a line with several times in the bucket of each, even before the start. Only the bucket of its
+//! least time, which is its sort value, prints it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -74,6 +77,13 @@ fn get_bucket_key(hit: &Hit) -> i64 {
     (hit.sort.1.div_euclid(1_000_000) as i64).div_euclid(BUCKET_MILLISECONDS) * BUCKET_MILLISECONDS
 }
 
+/// The histogram reads a `@timestamp` alias of a number as milliseconds, and its sort value is that number.
+fn is_least_time_in_bucket(hit: &Hit, bucket_key: i64) -> bool {
+    let start = i128::from(bucket_key);
+    get_bucket_key(hit) == bucket_key
+        || (start..start + i128::from(BUCKET_MILLISECONDS)).contains(&hit.sort.1)
+}
+
 /// Selects the lines of the buckets from `first_key` to `last_key`.
 fn create_bucket_request(
     selection: &QueryArguments,
@@ -129,11 +139,12 @@ impl BucketProgress {
         loop {
             request["size"] = self.next_page_size.unwrap_or(PAGE_SIZE).into();
             let hits = selection.fetch_page(client, SEARCH_PARAMETERS, &mut request).await?.hits.hits;
-            let cursor =
-                hits.last().filter(|_| request["size"] == hits.len()).map(|hit| format_cursor(hit.sort));
+            let cursor = hits.last().filter(|_| request["size"] == hits.len()).map(Hit::create_cursor);
             self.next_page_size = Some(compute_next_page_size(&hits, PAGE_SIZE));
             for hit in hits {
-                if self.record_hit(&hit) {
+                if !is_least_time_in_bucket(&hit, bucket_key) {
+                    self.line_count += 1;
+                } else if self.record_hit(&hit) {
                     new_hit_bytes += hit.count_bytes();
                     new_hits.push(hit);
                     if new_hit_bytes >= MAX_PAGE_BYTES {
@@ -196,17 +207,21 @@ impl ShardScan {
     }
 }
 
-/// Returns the start and the line count of the oldest `MAX_POLL_BUCKET_COUNT` buckets that have a line.
+/// Returns the start and the line count of the oldest `MAX_POLL_BUCKET_COUNT` buckets after `evicted_key` that have a line.
 async fn fetch_bucket_counts(
     client: &ClusterClient,
     selection: &QueryArguments,
     start_milliseconds: i64,
+    evicted_key: Option<i64>,
 ) -> Result<Vec<(i64, u64)>> {
     let mut request = selection.create_request(json!({"gte": start_milliseconds}));
     let interval = format!("{BUCKET_MILLISECONDS}ms");
     let histogram = json!({"field": "@timestamp", "fixed_interval": interval});
     let sources = json!([{"time": {"date_histogram": histogram}}]);
     request["aggs"] = json!({"times": {"composite": {"size": MAX_POLL_BUCKET_COUNT, "sources": sources}}});
+    if let Some(key) = evicted_key {
+        request["aggs"]["times"]["composite"]["after"] = json!({"time": key});
+    }
     request["size"] = 0.into();
     let aggregations = selection.send_search(client, SEARCH_PARAMETERS, &request).await?.aggregations;
     let read_bucket = |bucket: &Value| bucket["key"]["time"].as_i64().zip(bucket["doc_count"].as_u64());
@@ -238,14 +253,14 @@ fn batch_changed_buckets(counts: Vec<(i64, u64)>, buckets: &BTreeMap<i64, Bucket
 
 pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     let (client, selection) = (ClusterClient::new(&arguments.cluster)?, &arguments.selection);
-    let since_milliseconds = arguments.since.div_euclid(1_000_000) as i64;
-    let mut start_milliseconds = since_milliseconds;
+    let mut start_milliseconds = arguments.since.div_euclid(1_000_000) as i64;
+    let mut evicted_key = None;
     let mut writer = selection.create_writer();
     let mut buckets = BTreeMap::<i64, BucketProgress>::new();
     let mut scan = ShardScan::default();
     loop {
         scan.invalidate_stale_buckets(&client, selection, start_milliseconds, &mut buckets).await?;
-        let counts = fetch_bucket_counts(&client, selection, start_milliseconds).await?;
+        let counts = fetch_bucket_counts(&client, selection, start_milliseconds, evicted_key).await?;
         for keys in batch_changed_buckets(counts, &buckets) {
             if let [first_key, .., last_key] = keys[..] {
                 let mut request = create_bucket_request(selection, start_milliseconds, first_key, last_key);
@@ -253,7 +268,9 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
                 let mut hits =
                     selection.fetch_page(&client, SEARCH_PARAMETERS, &mut request).await?.hits.hits;
                 // Pages are not in time order, so a batch that needs several is read bucket by bucket.
-                if request["size"] != hits.len() {
+                // So is one with a line that another bucket prints.
+                let is_in_batch = |hit| (first_key..=last_key).contains(&get_bucket_key(hit));
+                if request["size"] != hits.len() && hits.iter().all(is_in_batch) {
                     buckets.range_mut(first_key..=last_key).for_each(|(_, progress)| progress.line_count = 0);
                     hits.retain(|hit| buckets.entry(get_bucket_key(hit)).or_default().record_hit(hit));
                     write_sorted_hits(hits, arguments.since, &mut writer)?;
@@ -265,7 +282,7 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
                 progress.write_new_hits(&client, &arguments, start_milliseconds, key, &mut writer).await?;
             }
         }
-        if buckets.len() > MAX_BUCKET_COUNT && start_milliseconds == since_milliseconds {
+        if buckets.len() > MAX_BUCKET_COUNT && evicted_key.is_none() {
             eprintln!(
                 "note: --since now moves forward; a line that arrives over 69 hours late can be omitted"
             );
@@ -273,7 +290,8 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
         while buckets.len() > MAX_BUCKET_COUNT
             && let Some((key, _)) = buckets.pop_first()
         {
-            start_milliseconds = key + BUCKET_MILLISECONDS;
+            start_milliseconds = start_milliseconds.max(key + BUCKET_MILLISECONDS);
+            evicted_key = Some(key);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
