@@ -5,5 +5,6 @@
 - **Cause.** In `extend_schema`, an update whose body is already stored never replaces the list. A schema does not record whether a source was an update.
 - **Failed attempts.** Always replacing failed `lists_dynamic_templates_in_the_order_in_which_they_apply`. Replacing unless later lists only add names (24da9899) was reverted:
   without any upgrade, an index under a component template then refused its own mapping, as `repeated_mapping_gets_400_under_template.py` shows.
+- **Rejected**, from the design. Replacing only if no stored field would change avoids that 400. The result of one request would then depend on whether a write came first, and an index that uses the old template would keep it.
 - **Workaround.** Change the body, for example its `_meta`.
 - **Test.** `repeated_mapping_keeps_dynamic_templates.py`, an expected failure that needs no earlier release.
