@@ -1,8 +1,9 @@
-# A slow listing fails a usage flush and delays final counts (open)
+# A slow listing failed a usage flush and delayed final counts
 
 - **Found by** an independent model's test of the fixes for usage. No release has it.
-- **Symptom.** With listings of 2.8 s, a flush that arrives early in a collection gets 503. With 4.5 s, a partitioned node that stops is not counted until the latency ends. No count is lost.
-- **Cause.** `run_round` awaits its listing of `usage/final/` for `CONCURRENT_LISTING_TIMEOUT`, also if a flush is queued, and then cancels it.
-- **No fix was tried.** The listing stays, since without it a flush succeeded with a node's lines missing.
-- **Left to try.** Keep a pending listing across rounds.
-- **Tests.** `slow_listing_fails_queued_usage_flush.py` and `slow_listing_omits_final_usage.py`, expected to fail.
+- **Symptom.** With listings of 2.8 s, a flush that arrived early in a collection got 503. With 4.5 s, a partitioned node that stopped was not counted until the latency ended. No count was lost.
+- **Cause.** A round awaited its listing of `usage/final/` for 4 s, also if a flush was queued, and then cancelled it.
+- **Fix.** Each flush, and a loop every 5 s, lists outside the rounds, and requests a round for any unread objects. Only the store's timeout ends the loop's listing.
+- **Rejected.** One pending listing across rounds: a flush cannot use a listing that began before it, so overlapping flushes would still wait for each other.
+- **Cost.** Concurrent flushes, at most 64, no longer share one LIST. A round after a topology change lists in addition to them.
+- **Tests.** `slow_listing.rs` in `dunlin-usage`, `slow_listing_fails_queued_usage_flush.py` and `slow_listing_omits_final_usage.py`.

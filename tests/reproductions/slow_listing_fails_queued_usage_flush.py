@@ -4,7 +4,6 @@ Trigger: each such LIST takes 2.8 s, a node has left, and the flush arrives as a
 Control: each such LIST takes 1 s.
 """
 
-# Expected failure: depends on timing
 # Duration: 60 s
 
 import signal

@@ -4,7 +4,6 @@ Trigger: each LIST of `usage/final/` takes 4.5 s. A client repeats `_usage/flush
 Control: each such LIST takes 1 s.
 """
 
-# Expected failure: depends on timing
 # Duration: 70 s
 
 import signal

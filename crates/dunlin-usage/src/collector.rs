@@ -1,7 +1,7 @@
 //! The collector's rounds: pull every node's batch, measure storage quotas, and swap the ledger.
 //!
 //! Invariant: after the first swap, a round without usage, and without a change of members or of a measured size, writes nothing.
-//! It makes no store request at all, unless it serves a flush or the ledger names a former member.
+//! The collector then makes no store request at all, unless it serves a flush or the ledger names a former member.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,7 +14,7 @@ use dunlin_core::{
 };
 use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, LEDGER_MARKER_KEY, ParsedKey, USAGE_LEDGER_KEY};
 use dunlin_store::{ETag, Store, StoredObject, SwapOutcome};
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all, join4};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -29,8 +29,6 @@ use crate::tree::{ENCODED_BYTES_PER_ENTRY, TreeNode, list_counting_members};
 pub const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the delay that an outage of the catalog adds to a round.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
-/// Less than `COLLECTION_INTERVAL`, so that a stalled listing of final batches delays no regular round.
-const CONCURRENT_LISTING_TIMEOUT: Duration = Duration::from_secs(4);
 /// The ledger marker is rewritten after a swap at most this often, since it may have been deleted.
 const MARKER_INTERVAL: Duration = Duration::from_secs(300);
 /// Longer than a flush, which can name a node that has left since it began.
@@ -65,8 +63,7 @@ pub(crate) struct Collector {
     stored_ledger: Option<(Arc<Ledger>, Option<ETag>)>,
     /// The topology version before the last listing that left no final batches.
     listed_topology_version: Option<u64>,
-    /// The nodes that had final batches in the last listing, and whether `stored_ledger` is known to have them.
-    stopped_nodes: HashMap<NodeId, bool>,
+    stopped_nodes: Arc<StoppedNodes>,
     /// When this collector stored each node's final batches, within `DRAINED_NODE_RETENTION`.
     drain_times: HashMap<NodeId, MonotonicTime>,
     /// Former members, which a round registers in the ledger. They may have joined after the previous round began.
@@ -92,6 +89,72 @@ struct Round {
 
 /// The nodes whose counts up to the start of the round are all stored.
 type RoundResult = Result<Arc<HashSet<NodeId>>>;
+
+/// The nodes whose final batches were listed, and whether the stored ledger is known to have them. Only rounds modify it.
+type StoppedNodes = Mutex<HashMap<NodeId, bool>>;
+
+struct RoundRequest {
+    /// The nodes whose final batches the round must read.
+    listed_nodes: Vec<NodeId>,
+    result_sender: oneshot::Sender<RoundResult>,
+}
+
+/// A node that was removed during a partition uploads its final batches without a topology change. The listings that
+/// find them run outside the rounds, so that they delay neither a swap nor another flush.
+struct FinalBatchLister {
+    store: Store,
+    served_ledger: Arc<Mutex<Result<Arc<Ledger>>>>,
+    stopped_nodes: Arc<StoppedNodes>,
+    request_sender: mpsc::Sender<RoundRequest>,
+    flush_permits: Semaphore,
+}
+
+impl FinalBatchLister {
+    /// Each flush has its own listing, since an earlier one can omit an upload that preceded the flush.
+    async fn serve_flush(&self, nodes: &[NodeId]) -> Result<()> {
+        self.served_ledger.lock().clone()?;
+        let _permit = (self.flush_permits.try_acquire())
+            .map_err(|_| format_error!(Overloaded, "{MAX_QUEUED_FLUSH_COUNT} flushes are queued"))?;
+        let (result, listing) =
+            join(self.request_round(Vec::new()), Collector::list_stopped_nodes(&self.store)).await;
+        let (mut current_nodes, listed_nodes) = (result?, listing?);
+        if self.has_unstored_batches(&listed_nodes) {
+            current_nodes = self.request_round(listed_nodes).await?;
+        }
+        match nodes.iter().find(|node| !current_nodes.contains(node)) {
+            Some(node) => Err(format_error!(Unavailable, "node {node} has not delivered its counts")),
+            None => Ok(()),
+        }
+    }
+
+    async fn run_regular_listings(&self, node: &TreeNode) {
+        loop {
+            let state = node.membership.wait_until(|state| node.is_collector(state)).await;
+            let next_listing_time = node.environment.get_monotonic_time() + COLLECTION_INTERVAL;
+            if self.served_ledger.lock().as_ref().is_ok_and(|ledger| ledger.has_former_member(&state))
+                && let Ok(listed_nodes) = Collector::list_stopped_nodes(&self.store).await
+                && self.has_unstored_batches(&listed_nodes)
+            {
+                // `run_rounds` reports a failure.
+                let _ = self.request_round(listed_nodes).await;
+            }
+            node.environment.sleep_until(next_listing_time).await;
+        }
+    }
+
+    fn has_unstored_batches(&self, listed_nodes: &[NodeId]) -> bool {
+        let stopped_nodes = self.stopped_nodes.lock();
+        listed_nodes.iter().any(|node| stopped_nodes.get(node) != Some(&true))
+    }
+
+    /// Returns the result of a round that starts after this call.
+    async fn request_round(&self, listed_nodes: Vec<NodeId>) -> RoundResult {
+        let (result_sender, result_receiver) = oneshot::channel();
+        // A failure drops `result_sender`.
+        drop(self.request_sender.send(RoundRequest { listed_nodes, result_sender }).await);
+        result_receiver.await.map_err(|_| create_not_loaded_error())?
+    }
+}
 
 fn create_not_loaded_error() -> Error {
     format_error!(NotOwner, "the indexer has not loaded it yet")
@@ -165,7 +228,7 @@ impl Collector {
             has_swapped: Arc::default(),
             stored_ledger: None,
             listed_topology_version: None,
-            stopped_nodes: HashMap::default(),
+            stopped_nodes: Arc::default(),
             drain_times: HashMap::default(),
             removed_nodes: removed_nodes.clone(),
             _deletion_task: None,
@@ -176,27 +239,24 @@ impl Collector {
             rotation: 0,
         };
         collector.register_readers(server);
-        let (flush_sender, flush_receiver) = mpsc::channel(MAX_QUEUED_FLUSH_COUNT);
-        let served_ledger = collector.served_ledger.clone();
+        let (request_sender, flush_receiver) = mpsc::channel(MAX_QUEUED_FLUSH_COUNT);
+        let lister = Arc::new(FinalBatchLister {
+            store: collector.store.clone(),
+            served_ledger: collector.served_ledger.clone(),
+            stopped_nodes: collector.stopped_nodes.clone(),
+            request_sender,
+            flush_permits: Semaphore::new(MAX_QUEUED_FLUSH_COUNT),
+        });
+        let handler_lister = lister.clone();
         server.register_handler(move |FlushRequest(nodes)| {
-            let (ledger, flush_sender) = (served_ledger.lock().clone(), flush_sender.clone());
-            async move {
-                let (sender, receiver) = ledger.map(|_| oneshot::channel())?;
-                flush_sender
-                    .try_send(sender)
-                    .map_err(|_| format_error!(Overloaded, "{MAX_QUEUED_FLUSH_COUNT} flushes are queued"))?;
-                let result: RoundResult = receiver.await.map_err(|_| create_not_loaded_error())?;
-                let current_nodes = result?;
-                match nodes.iter().find(|node| !current_nodes.contains(node)) {
-                    Some(node) => Err(format_error!(Unavailable, "node {node} has not delivered its counts")),
-                    None => Ok(()),
-                }
-            }
+            let lister = handler_lister.clone();
+            async move { lister.serve_flush(&nodes).await }
         });
         environment.spawn_guarded_task(async move {
             let previews = run_previews(&node, &preview_state, SizeMeter::new(node.clone(), catalog));
             let removals = track_removed_nodes(&node, &removed_nodes);
-            join3(removals, collector.run_rounds(flush_receiver), previews).await;
+            let listings = lister.run_regular_listings(&node);
+            join4(removals, collector.run_rounds(flush_receiver), previews, listings).await;
         })
     }
 
@@ -238,14 +298,14 @@ impl Collector {
         });
     }
 
-    async fn run_rounds(mut self, mut flush_receiver: mpsc::Receiver<oneshot::Sender<RoundResult>>) {
+    async fn run_rounds(mut self, mut flush_receiver: mpsc::Receiver<RoundRequest>) {
         let node = self.node.clone();
         let TreeNode { environment, membership, .. } = &*node;
         let help = "Collections of usage that could not be stored; the next one repeats them";
         let failure_count =
             environment.register_metric("usage_failed_collections", help, Counter::<u64>::default());
         let is_collector = |state: &ClusterState| node.is_collector(state);
-        let mut flushes = Vec::<oneshot::Sender<_>>::new();
+        let mut flushes = Vec::<RoundRequest>::new();
         loop {
             let state = membership.wait_until(is_collector).await;
             let next_round_time = environment.get_monotonic_time() + COLLECTION_INTERVAL;
@@ -257,8 +317,10 @@ impl Collector {
                 }
                 environment.sleep(FLUSH_MEASUREMENT_TIMEOUT).await;
             };
-            let result = self.run_round(&state, is_flush, measurement_timeout).await;
-            round_flushes.into_iter().for_each(|sender| drop(sender.send(result.clone())));
+            let listed_nodes =
+                round_flushes.iter().flat_map(|request| &request.listed_nodes).copied().collect();
+            let result = self.collect_batches(&state, listed_nodes, measurement_timeout).await;
+            round_flushes.into_iter().for_each(|request| drop(request.result_sender.send(result.clone())));
             if let Err(error) = result {
                 failure_count.inc();
                 tracing::warn!(%error, "cannot store usage");
@@ -285,55 +347,18 @@ impl Collector {
         node.run_sized_job(entry_count, decode).await
     }
 
-    /// A node that was removed during a partition uploads its final batches without a topology change. The listing
-    /// that finds them is concurrent with the collection, so that it neither delays nor prevents the swap.
-    async fn run_round(
-        &mut self,
-        state: &ClusterState,
-        is_flush: bool,
-        measurement_timeout: impl Future<Output = ()>,
-    ) -> RoundResult {
-        let needs_concurrent_listing = self.listed_topology_version == Some(state.topology_version)
-            && self
-                .stored_ledger
-                .as_ref()
-                .is_some_and(|(ledger, _)| is_flush || ledger.has_former_member(state));
-        if !needs_concurrent_listing {
-            return self.collect_batches(state, None, measurement_timeout).await;
-        }
-        let (store, environment) = (self.store.clone(), self.node.environment.clone());
-        let listing =
-            environment.run_with_timeout(CONCURRENT_LISTING_TIMEOUT, Self::list_stopped_nodes(&store));
-        let (result, listing) = join(self.collect_batches(state, None, measurement_timeout), listing).await;
-        let current_nodes = result?;
-        let listing = listing.unwrap_or_else(|| {
-            Err(format_error!(
-                Unavailable,
-                "cannot list [{FINAL_USAGE_PREFIX}] within {CONCURRENT_LISTING_TIMEOUT:?}"
-            ))
-        });
-        match listing {
-            Ok(nodes) if nodes.iter().any(|node| self.stopped_nodes.get(node) != Some(&true)) => {
-                self.listed_topology_version = None;
-                self.collect_batches(state, Some(nodes), std::future::ready(())).await
-            }
-            Err(error) if is_flush => Err(error),
-            _ => Ok(current_nodes),
-        }
-    }
-
-    /// Pulls and stores all batches. If `listed_nodes` is `None`, it lists final batches after a topology change.
+    /// Pulls and stores all batches, and the final batches of `listed_nodes`. It lists those itself after a topology change.
     /// After an error `stored_ledger` is `None`, unless only that listing failed.
     async fn collect_batches(
         &mut self,
         state: &ClusterState,
-        mut listed_nodes: Option<Vec<NodeId>>,
+        listed_nodes: Vec<NodeId>,
         measurement_timeout: impl Future<Output = ()>,
     ) -> RoundResult {
         let (mut ledger, mut etag) = match self.stored_ledger.take() {
             Some(stored) => stored,
             None => {
-                (self.listed_topology_version, self.stopped_nodes) = Default::default();
+                (self.listed_topology_version, *self.stopped_nodes.lock()) = Default::default();
                 self.size_meter.cancel_measurement();
                 self.has_swapped.store(false, Ordering::Release);
                 let result = Self::load_ledger(&self.node, &self.store).await;
@@ -358,16 +383,18 @@ impl Collector {
         let is_current = current_nodes.len() == summary.response_count;
         let mut members = self.removed_nodes.lock().clone();
         members.extend(list_counting_members(state).map(|member| member.id));
-        let (mut round, mut read_nodes) =
-            (Round { summary, sum, members, drained_nodes: Vec::new() }, Vec::new());
-        if listed_nodes.is_none() && self.listed_topology_version != Some(state.topology_version) {
+        let round = Round { summary, sum, members, drained_nodes: Vec::new() };
+        if self.listed_topology_version != Some(state.topology_version) {
             let listing = Self::list_stopped_nodes(&self.store).await;
-            listed_nodes =
-                Some(listing.inspect_err(|_| self.stored_ledger = Some((ledger.clone(), etag.clone())))?);
+            let nodes = listing.inspect_err(|_| self.stored_ledger = Some((ledger.clone(), etag.clone())))?;
+            let mut stopped_nodes = self.stopped_nodes.lock();
+            *stopped_nodes =
+                nodes.iter().map(|node| (*node, stopped_nodes.get(node) == Some(&true))).collect();
         }
-        if let Some(nodes) = listed_nodes {
-            (round, read_nodes) = self.read_final_batches(nodes, round, &ledger).await?;
+        for node in listed_nodes {
+            self.stopped_nodes.lock().entry(node).or_insert(false);
         }
+        let (mut round, read_nodes) = self.read_final_batches(round, &ledger).await?;
         let drained_nodes = std::mem::take(&mut round.drained_nodes);
         let mut sizes = self.size_meter.measure_sizes(&ledger, &round.sum, measurement_timeout).await;
         sizes.retain(|(key_id, size)| ledger.keys.get(key_id).is_none_or(|key| key.stored_bytes != *size));
@@ -405,10 +432,10 @@ impl Collector {
         self.drain_times.extend(drained_nodes.into_iter().map(|node| (node, now)));
         current_nodes.extend(self.drain_times.keys());
         if !read_nodes.is_empty() {
-            self.stopped_nodes.extend(read_nodes.into_iter().map(|node| (node, true)));
+            self.stopped_nodes.lock().extend(read_nodes.into_iter().map(|node| (node, true)));
             self.delete_final_batches();
         }
-        if self.stopped_nodes.values().any(|is_stored| !is_stored) {
+        if self.stopped_nodes.lock().values().any(|is_stored| !is_stored) {
             return Ok(Arc::default());
         }
         self.listed_topology_version = Some(state.topology_version);
@@ -417,7 +444,8 @@ impl Collector {
 
     /// It runs in the background, so that a store that denies deletions delays no round.
     fn delete_final_batches(&mut self) {
-        let nodes = self.stopped_nodes.iter().filter(|(_, is_stored)| **is_stored);
+        let stopped_nodes = self.stopped_nodes.lock();
+        let nodes = stopped_nodes.iter().filter(|(_, is_stored)| **is_stored);
         let mut keys = Vec::from_iter(nodes.map(|(&node, _)| layout::format_final_usage_key(node)));
         keys.sort_unstable();
         let store = self.store.clone();
@@ -436,16 +464,16 @@ impl Collector {
         })))
     }
 
-    /// Adds what the stopped `nodes` have uploaded to `round`, and returns the nodes that it read.
+    /// Adds the unstored final batches of `stopped_nodes` to `round`, and returns the nodes that it read.
     async fn read_final_batches(
         &mut self,
-        mut nodes: Vec<NodeId>,
         mut round: Round,
         ledger: &Ledger,
     ) -> Result<(Round, Vec<NodeId>)> {
-        self.stopped_nodes =
-            nodes.iter().map(|node| (*node, self.stopped_nodes.get(node) == Some(&true))).collect();
-        nodes.retain(|node| !self.stopped_nodes[node]);
+        let mut nodes = Vec::from_iter(
+            self.stopped_nodes.lock().iter().filter(|(_, is_stored)| !**is_stored).map(|(&node, _)| node),
+        );
+        nodes.sort_unstable();
         nodes.truncate(MAX_FINAL_OBJECTS_PER_ROUND);
         for chunk in nodes.chunks(MAX_CONCURRENT_READS) {
             let keys = Vec::from_iter(chunk.iter().map(|&node| layout::format_final_usage_key(node)));
@@ -492,7 +520,7 @@ impl Collector {
             if ledger.is_pruning_due() { self.list_existing_indexes().await } else { None };
         let (today, nonce) = (self.node.get_today(), self.node.environment.generate_random_u64());
         let entry_count = ledger.count_entries() + sum.count_entries();
-        let stopped_nodes = self.stopped_nodes.clone();
+        let stopped_nodes = self.stopped_nodes.lock().clone();
         let create_successor = move || {
             let version = ledger.version.max(summary.ledger_version) + 1;
             let mut ledger = Ledger::clone(&ledger);

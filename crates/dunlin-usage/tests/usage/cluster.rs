@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::{ClusterState, Member, Membership, MemoryNetwork, Role, RpcServer};
 use dunlin_core::{Environment, IndexUuid, NodeId, TaskGuard, UsageCounters};
-use dunlin_store::{MemoryBackend, Store};
+use dunlin_store::{Store, StoreBackend};
 use dunlin_usage::{Usage, UsageRequest, UsageService};
 
 pub const KEY_ID: &str = "key";
@@ -48,7 +48,7 @@ impl Cluster {
     /// Node 0 is the collector. Only the first three nodes get the cluster state, which relays do not need.
     pub async fn start(
         network: &MemoryNetwork,
-        backend: &MemoryBackend,
+        backend: &(impl StoreBackend + Clone),
         environments: impl Iterator<Item = Environment>,
     ) -> Self {
         let mut nodes = Vec::new();

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod slow_catalog;
+mod slow_listing;
 
 use std::sync::Arc;
 use std::time::Duration;
