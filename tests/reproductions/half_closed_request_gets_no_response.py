@@ -1,9 +1,14 @@
 """A client that closes its sending side after its requests gets their responses.
 
+One that sends a write on an accepted connection and disconnects before the node reads it writes nothing.
+
 Trigger: a FIN follows one request, two pipelined requests, or a truncated body. The control keeps its socket open.
 """
 
+import http.client
+import os
 import re
+import signal
 import socket
 import time
 from typing import Any
@@ -32,13 +37,22 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             "HTTP/1.0": list_statuses(REQUEST.replace(b"1.1", b"1.0")),
             "truncated": list_statuses(LAST_REQUEST[:-1] + b"]" * is_control),
         }
+        connection = http.client.HTTPConnection("127.0.0.1", node.port, timeout=30)
+        connection.request("POST", "/logs/_doc", b"{}")
+        with connection.getresponse() as response:
+            assert response.read() and response.status == 201
+        node.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+        connection.send(REQUEST)
+        connection.close()
+        node.process.send_signal(signal.SIGCONT)
         time.sleep(2)
         expected = {
             "single": [201],
             "pipelined": [201, 201],
             "HTTP/1.0": [201],
             "truncated": [400],
-            "count": 4,
+            "count": 5,
         }
         return select_differences(expected, actual | {"count": count_documents(node.port, "logs")})
 
