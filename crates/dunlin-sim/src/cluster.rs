@@ -47,7 +47,7 @@ pub struct RunningNode {
     pub disk: Arc<MemoryDisk>,
     /// Present while the node is ready.
     pub clients: Option<NodeClients>,
-    membership: Option<Membership>,
+    pub membership: Option<Membership>,
     /// Held for as long as a request runs on the node. A draining node waits for those.
     pub request_guard: Arc<()>,
     drain_requested: Arc<Notify>,

@@ -9,6 +9,8 @@ fn run_checked_load(arguments: &str) -> LoadReport {
     let report =
         run_load(0, LoadOptions::parse_from(["load"].into_iter().chain(arguments.split_whitespace())));
     assert!(report.violations.is_empty(), "{report}");
+    // No disturbance blocks a link. Clients avoid a node that is cut off, which would hide its failures.
+    assert_eq!(report.cut_off_machines, BTreeSet::new(), "{report}");
     report
 }
 

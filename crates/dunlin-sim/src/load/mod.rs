@@ -145,6 +145,11 @@ impl LoadRun {
     }
 
     fn poll_readiness(&self) {
+        for node in self.cluster.list_nodes(None) {
+            if node.clients.is_some() && node.membership.is_some_and(|membership| membership.is_cut_off()) {
+                self.report.lock().cut_off_machines.insert(node.process.machine);
+            }
+        }
         let avoided_machines = self.avoided_machines.lock();
         *self.ready_machines.lock() = [Role::Indexer, Role::Searcher].map(|role| {
             let nodes = self.cluster.list_nodes(Some(role)).into_iter().filter(|node| node.is_ready());

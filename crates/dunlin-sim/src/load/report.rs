@@ -1,6 +1,6 @@
 //! What a load run measured, in virtual time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ pub struct ShardMove {
 pub struct LoadReport {
     pub windows: Vec<Window>,
     pub shard_moves: Vec<ShardMove>,
+    /// The machines that clients avoided at some time because of `Membership::is_cut_off`.
+    pub cut_off_machines: BTreeSet<usize>,
     /// How much each counter rose on the plateau, by role and name.
     pub plateau_counts: BTreeMap<String, f64>,
     pub plateau_search_count: usize,
