@@ -6,9 +6,9 @@ use std::time::Duration;
 use dunlin_cluster::Role;
 use dunlin_core::ShardId;
 
-use crate::check::format_violation;
+use crate::check::{check_progress, format_violation};
 use crate::faults::{Fault, block_links, find_leader, finish_pause, inject_fault, list_processes};
-use crate::history::{Request, RequestKind};
+use crate::history::{Request, RequestKind, Span};
 use crate::process::{Step, UploadFault};
 use crate::run::Run;
 use crate::settings::Settings;
@@ -252,6 +252,7 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
         _ => {}
     }
     run.end_calm_span();
+    let start_time = executor.get_time();
     let detection_duration =
         if scenario == Scenario::CommitUploadsFail { COMMIT_DETECTION_DURATION } else { DETECTION_DURATION };
     let check_service = async {
@@ -292,6 +293,9 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
     indexer.faults.lock().upload_fault = None;
     searcher.faults.lock().store_request_block_count = 0;
     executor.sleep_seconds(45.0).await;
+    if scenario == Scenario::CommitUploadsFail {
+        check_requests_without_commit(run, start_time);
+    }
     let owners = cluster.list_owner_machines();
     for node in cluster.list_nodes(None).iter().filter(|node| node.process.role != Role::Coordinator) {
         let has_shards = owners.iter().any(|(_, machine)| *machine == node.process.machine);
@@ -303,6 +307,19 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
             ));
         }
     }
+}
+
+/// Only `OpenPointInTime` needs a commit, so every other request must succeed from `DETECTION_DURATION` after
+/// `fault_time`. Reports how long after `fault_time` the last failed `OpenPointInTime` was sent.
+fn check_requests_without_commit(run: &Run, fault_time: Duration) {
+    let (history, mut report) = (run.workload.history.lock(), run.report.lock());
+    let (open_requests, other_requests): (Vec<_>, Vec<_>) =
+        history.requests.iter().partition(|request| request.kind == RequestKind::OpenPointInTime);
+    let span = Span { start: fault_time + DETECTION_DURATION, end: Duration::MAX };
+    report.violations.extend(check_progress(&history, other_requests.into_iter(), span));
+    let failures = open_requests.iter().filter(|request| request.result != Some(Ok(())));
+    let failure_time = failures.map(|request| request.span.start).max().unwrap_or_default();
+    report.durations.insert("last failed OpenPointInTime", failure_time.saturating_sub(fault_time));
 }
 
 async fn run_rejected_commits(run: &Run) {
