@@ -5,5 +5,5 @@
 - **Cause.** If every other store was already unreachable, an interruption of the record's store required no evidence that the cluster still used it.
 - **Fix.** The indexer then waits for a check or for a new write of the leader record. A move stops the coordinators, so the old copy gets none.
 - **Cost.** In that state, writes resume one renewal later, by design about 1 s, and only if a coordinator runs.
-- **Limit,** from the code. A coordinator that is also left running on the old copy renews the record. The two then form a second cluster that shares a store, which is not detected.
+- **Limit,** from the code. A coordinator that is also left running on the old copy renews the record. The two then form a second cluster that shares a store, which is not detected. [A later fix](bug-partitioned-coordinator-renews-moved-store.md) covers a partition of over 6 s.
 - **Tests.** `gradually_partitioned_indexer_uses_moved_store.py`, and `renewal_restores_the_record_store_while_the_other_is_down_except_after_a_pause` in `dunlin-store`.

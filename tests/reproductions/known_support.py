@@ -166,8 +166,11 @@ class KnownCluster(LocalCluster):
     def set_store_faults(self, faults: dict[str, Any]) -> None:
         require_success(self.store.port, "PUT", "/_admin/faults", faults)
 
-    def cut_links(self, links: list[Any]) -> None:
-        """Drops the connections that `source` opens to `target`, for each pair in `links`."""
+    def cut_links(self, links: list[Any], replaces_rules: bool = False) -> None:
+        """Drops the connections that `source` opens to `target`, for each pair in `links`.
+
+        With `replaces_rules`, the same nftables transaction allows new connections on every other link.
+        """
         if [name for _, name in socket.if_nameindex() if name.startswith(("e", "w", "docker", "veth"))]:
             raise RuntimeError("cut_links must run in a network namespace that has only loopback")
         pairs = [(source.port, target.port + (target is not self.store)) for source, target in links]
@@ -175,7 +178,8 @@ class KnownCluster(LocalCluster):
             "ct mark 1 drop"
         ]
         script = (
-            "table ip cut {\nchain output {\ntype filter hook output priority 0;\n"
+            ("flush table ip cut\n" if replaces_rules else "")
+            + "table ip cut {\nchain output {\ntype filter hook output priority 0;\n"
             + "\n".join(rules)
             + "\n}\n}\n"
         )

@@ -5,7 +5,6 @@ a copy of the latter. The partition from the old copy ends. object-store.md requ
 Control: the old coordinator is stopped before the move.
 """
 
-# Expected failure: depends on timing
 # Duration: 80 s
 
 import time
@@ -56,8 +55,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             node.start_process()
         wait_until_green(new_nodes)
         acknowledged |= write_documents(new_nodes[-1].port, [(name, "moved") for name in INDEX_NAMES])
-        network.restore_links()
-        network.cut_links(links)
+        network.cut_links(links, replaces_rules=True)
         deadline = time.monotonic() + 20
         while time.monotonic() < deadline:
             pairs = [(name, str(time.monotonic())) for name in INDEX_NAMES]

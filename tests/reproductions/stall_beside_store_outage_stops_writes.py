@@ -20,7 +20,7 @@ INDEX_NAMES = [f"logs-{number}" for number in range(20)]
 OUTAGE_SECONDS, STALL_SECONDS, RECOVERY_SECONDS = 20, 3, 30
 
 
-def check_behaviour(is_control: bool) -> tuple[Any, Any]:
+def check_behaviour(is_control: bool, stall_seconds: int = STALL_SECONDS) -> tuple[Any, Any]:
     with ManualCluster() as cluster, ThreadPoolExecutor(len(INDEX_NAMES)) as pool:
         other_store = cluster.start_second_store(cluster.store.port + 1)
         store_url = f"{Bucket(other_store.port).url},{Bucket(cluster.store.port).url}"
@@ -42,7 +42,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         assert count_write_statuses() == expected
         if not is_control:
             cluster.store.process.send_signal(signal.SIGSTOP)
-            time.sleep(STALL_SECONDS)
+            time.sleep(stall_seconds)
             cluster.store.process.send_signal(signal.SIGCONT)
         time.sleep(RECOVERY_SECONDS)
         return expected, count_write_statuses()

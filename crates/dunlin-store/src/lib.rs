@@ -35,5 +35,5 @@ pub use gated_backend::GatedBackend;
 pub use memory::{LatencyProfile, MemoryBackend};
 pub use s3::{ACCESS_KEY_ID, S3Backend, is_loopback_url};
 pub use store::{CreateOutcome, ReadOptions, Store, SwapOutcome};
-pub use store_generations::{StoreAccess, StoreGenerations};
+pub use store_generations::{InterruptionKind, StoreAccess, StoreGenerations};
 pub use store_list::{MissingListAction, StoreList};

@@ -52,6 +52,17 @@ pub enum StoreAccess {
     Write,
 }
 
+/// Why a node got no response from a store. A later variant needs more evidence that the store was not moved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum InterruptionKind {
+    #[default]
+    Stall,
+    /// No store responded for long enough to copy one and start a cluster on the copy.
+    LongOutage,
+    /// The node's own process was paused.
+    Pause,
+}
+
 #[derive(Default)]
 struct AccessState {
     access: StoreAccess,
@@ -131,14 +142,15 @@ impl StoreGenerations {
     /// Revokes the access to the store at `index`, which may have been moved. [`Self::run_advances`] restores
     /// `Read` after a check and `Write` after an advance. The record's store needs only a check of any other.
     ///
-    /// A node that was already running on the record's store alone has no check to resume. Unless it was paused, it
-    /// also resumes once a leader has renewed the record in that store.
-    pub fn record_interruption(&self, index: usize, is_pause: bool) {
+    /// A node that was already running on the record's store alone has no check to resume. After a `Stall`, it
+    /// also resumes once a leader has renewed the record in that store. After any other `kind`, that leader may have
+    /// been interrupted with this node, and so have missed the move too.
+    pub fn record_interruption(&self, index: usize, kind: InterruptionKind) {
         let Some(endpoint) = self.endpoints.get(index) else { return };
         let is_check_possible =
             || self.list_indexes().iter().any(|&other| !self.endpoints[other].state.lock().is_unreachable);
         if index == self.record_index {
-            let is_renewal_sufficient = !is_pause && !is_check_possible();
+            let is_renewal_sufficient = kind == InterruptionKind::Stall && !is_check_possible();
             for other in self.endpoints.iter().filter(|other| other.state.lock().interruption_count.is_some())
             {
                 let mut interruption = self.record_interruption.lock();
@@ -154,13 +166,13 @@ impl StoreGenerations {
         let mut state = endpoint.state.lock();
         if let Some(count) = state.interruption_count {
             (state.access, state.interruption_count) = (StoreAccess::None, Some(count + 1));
-            state.is_check_required |= is_pause && !state.is_unreachable;
+            state.is_check_required |= kind == InterruptionKind::Pause && !state.is_unreachable;
             endpoint.interrupted.notify_one();
         }
     }
 
-    pub fn record_interruption_of_all_stores(&self, is_pause: bool) {
-        (0..self.endpoints.len()).for_each(|index| self.record_interruption(index, is_pause));
+    pub fn record_interruption_of_all_stores(&self, kind: InterruptionKind) {
+        (0..self.endpoints.len()).for_each(|index| self.record_interruption(index, kind));
     }
 
     /// Fails with `InvalidArgument` if the store at `index` or the record's is an outdated copy. It writes nothing.
@@ -406,7 +418,7 @@ mod tests {
         let environment = Environment::create_seeded(1);
         let node = create_node(&environment, [&MemoryBackend::new(), &MemoryBackend::new()]);
         node.advance_generation(1).await.unwrap();
-        node.record_interruption(0, false);
+        node.record_interruption(0, InterruptionKind::Stall);
         environment.sleep(Duration::from_secs(600)).await;
         assert_eq!(node.get_access(0).0, StoreAccess::None);
         node.check_generation(1).await.unwrap();
@@ -415,6 +427,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn renewal_restores_the_record_store_while_the_other_is_down_except_after_a_pause() {
+        assert_renewal_is_insufficient_after(InterruptionKind::Pause).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn renewal_does_not_restore_the_record_store_after_a_long_outage() {
+        assert_renewal_is_insufficient_after(InterruptionKind::LongOutage).await;
+    }
+
+    async fn assert_renewal_is_insufficient_after(kind: InterruptionKind) {
         let stores = [(); 2].map(|()| MemoryBackend::new());
         let node = create_node(&Environment::create_seeded(1), stores.each_ref());
         node.advance_generation(1).await.unwrap();
@@ -427,15 +448,22 @@ mod tests {
             stores[0].put_object(COORDINATOR_KEY, vec![number.to_string().into()], condition)
         };
         let mut etag = write_record(0, PutCondition::IfAbsent).await.unwrap();
-        let cases = [(false, StoreAccess::Write), (true, StoreAccess::None), (false, StoreAccess::None)];
-        for (index, (is_pause, expected_access)) in cases.into_iter().enumerate() {
-            node.record_interruption_of_all_stores(is_pause);
+        let cases = [
+            (InterruptionKind::Stall, StoreAccess::Write),
+            (kind, StoreAccess::None),
+            (InterruptionKind::Stall, StoreAccess::None),
+        ];
+        for (index, (kind, expected_access)) in cases.into_iter().enumerate() {
+            node.record_interruption_of_all_stores(kind);
             node.environment.sleep(Duration::from_secs(60)).await;
             assert_eq!(node.get_access(0).0, StoreAccess::None);
             etag = write_record(index + 1, PutCondition::IfMatch(etag)).await.unwrap();
             node.environment.sleep(Duration::from_secs(1)).await;
             assert_eq!(node.get_access(0).0, expected_access);
         }
+        stores[1].set_outage(false);
+        node.environment.sleep(Duration::from_secs(1)).await;
+        assert_eq!(node.get_access(0).0, StoreAccess::Write);
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,8 +16,8 @@ use bytes::Bytes;
 use dunlin_core::{Environment, MonotonicTime};
 use dunlin_store::layout::COORDINATOR_KEY;
 use dunlin_store::{
-    BackendError, BackendResult, ETag, KeySelection, ListPage, PutCondition, StoreAccess, StoreBackend,
-    StoreGenerations, StoredObject,
+    BackendError, BackendResult, ETag, InterruptionKind, KeySelection, ListPage, PutCondition, StoreAccess,
+    StoreBackend, StoreGenerations, StoredObject,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -28,6 +28,8 @@ use super::Lineage;
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(700);
 /// Every store was down if none has responded for this long. It exceeds the latency at which an indexer still serves.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
+/// A longer outage of every store may include a move: a copy, an election timeout on it, and an indexer's start.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(6);
 /// One store was down if it has not responded for this long and a connection to it has failed, as when it restarts.
 const MIN_DISCONNECTION_DURATION: Duration = Duration::from_millis(300);
 /// Reads of the record overlap, so that a stalled one delays nothing for long.
@@ -49,8 +51,8 @@ struct GuardState {
     response_time: MonotonicTime,
     /// When an interruption was detected, until a read that started no earlier confirms the lineage.
     interruption_time: Option<MonotonicTime>,
-    /// Whether that interruption included a pause of this process.
-    is_pause: bool,
+    /// The highest kind that this interruption included.
+    interruption_kind: InterruptionKind,
     /// By index in `--store`.
     stores: BTreeMap<usize, StoreState>,
     next_read_time: MonotonicTime,
@@ -68,9 +70,12 @@ struct StoreState {
 impl GuardState {
     fn record_activity(&mut self, now: MonotonicTime) {
         if now - std::mem::replace(&mut self.activity_time, now) > MIN_PAUSE_DURATION {
-            (self.interruption_time, self.is_pause) = (Some(now), true);
+            (self.interruption_time, self.interruption_kind) = (Some(now), InterruptionKind::Pause);
         } else if now - self.response_time > MIN_OUTAGE_DURATION {
             self.interruption_time.get_or_insert(now);
+            if now - self.response_time > MAX_STALL_DURATION {
+                self.interruption_kind = self.interruption_kind.max(InterruptionKind::LongOutage);
+            }
         }
     }
 
@@ -94,11 +99,11 @@ impl GuardState {
     /// Ends the interruptions that were detected no later than `end_time`.
     fn end_interruptions(&mut self, end_time: MonotonicTime, generations: &StoreGenerations) {
         if self.interruption_time.take_if(|time| *time <= end_time).is_some() {
-            generations.record_interruption_of_all_stores(std::mem::take(&mut self.is_pause));
+            generations.record_interruption_of_all_stores(std::mem::take(&mut self.interruption_kind));
         }
         for (&index, store) in &mut self.stores {
             if store.interruption_time.take_if(|time| *time <= end_time).is_some() {
-                generations.record_interruption(index, false);
+                generations.record_interruption(index, InterruptionKind::Stall);
             }
         }
     }
