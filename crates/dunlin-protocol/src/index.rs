@@ -56,7 +56,7 @@ pub struct ChangeIndexesRequest {
     pub shard: ShardId,
     pub changes: Vec<IndexChange>,
     /// In seconds. If the shard has a longer retention for one of these indexes, the catalog has lost it, and the
-    /// update does not shorten it.
+    /// update does not shorten it. A request without `changes` then fails with `Corrupt`, and logs nothing in any case.
     pub max_replaced_retentions: BTreeMap<IndexUuid, u64>,
 }
 

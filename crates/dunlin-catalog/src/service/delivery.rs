@@ -63,6 +63,16 @@ pub(super) fn group_changes(state: &CatalogState, records: &[Arc<IndexRecord>]) 
     Ok(plan)
 }
 
+/// Requests without changes, which fail on each shard of `record` that has a retention that the catalog has lost.
+pub(super) fn plan_retention_checks(record: &IndexRecord) -> DeliveryPlan {
+    let Some(seconds) = record.get_max_delivered_retention() else { return DeliveryPlan::new() };
+    let create_parts = |&shard: &ShardId| {
+        let max_replaced_retentions = [(record.identity.uuid, seconds)].into();
+        (shard, vec![(ChangeIndexesRequest { shard, changes: Vec::new(), max_replaced_retentions }, 0)])
+    };
+    record.get_latest_version().shards.iter().map(create_parts).collect()
+}
+
 /// All changes of `addition` have one mapping of `mapping_bytes`.
 fn append_changes(parts: &mut Vec<DeliveryPart>, addition: ChangeIndexesRequest, mapping_bytes: usize) {
     match parts.last_mut() {

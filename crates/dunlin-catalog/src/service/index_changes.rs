@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{IndexUuid, Mapping, Result, ShardId, format_error};
+use dunlin_core::{IndexUuid, Mapping, MonotonicTime, Result, ShardId, format_error};
 
 use super::definitions::{compose_schema, extend_schema};
 use super::retention::REPLACED_RETENTION_KEY;
@@ -20,6 +20,33 @@ use crate::types::*;
 /// Lets writers learn of a new placement, and the load settle, before an index grows again.
 const GROWTH_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_COMPOSED_SCHEMA_COUNT: usize = 256;
+
+impl WorkingState {
+    /// How many shards a `Mutation::GrowIndex` adds to `record` at `now`.
+    pub fn count_added_shards(
+        &self,
+        record: &IndexRecord,
+        known_shard_count: usize,
+        is_newest_shard_hot: bool,
+        now: MonotonicTime,
+    ) -> usize {
+        let (uuid, latest) = (record.identity.uuid, record.get_latest_version());
+        let shard_count = latest.shards.len();
+        // A new version would replace the later settings that only the shards have.
+        if self.outdated_version_numbers.get(&uuid) == Some(&latest.number) || shard_count > known_shard_count
+        {
+            return 0;
+        }
+        // Every shard adds a view check and segments to each search, and the set never shrinks.
+        match self.growth_times.get(&uuid).filter(|(time, _)| now - *time < GROWTH_INTERVAL) {
+            None => shard_count.div_ceil(2),
+            // An owner's average rate starts at zero and has a time constant of 15 s. So a shard that is hot within
+            // `GROWTH_INTERVAL` of its addition gets over twice the threshold.
+            Some(&(_, previous_count)) if is_newest_shard_hot && previous_count < shard_count => shard_count,
+            Some(_) => 0,
+        }
+    }
+}
 
 impl Transaction<'_> {
     /// Creates `name` for a write, unless it is an index or an alias.
@@ -172,22 +199,12 @@ impl Transaction<'_> {
         is_newest_shard_hot: bool,
     ) -> Result<()> {
         let mut record = self.copy_existing_record(uuid)?;
-        // A new version would replace the later settings that only the shards have.
-        if self.working.outdated_version_numbers.get(&uuid) == Some(&record.get_latest_version().number) {
-            return Ok(());
-        }
         let now = self.environment.get_monotonic_time();
         self.working.growth_times.retain(|_, (time, _)| now - *time < GROWTH_INTERVAL);
         let shard_count = record.get_latest_version().shards.len();
-        // Every shard adds a view check and segments to each search, and the set never shrinks.
-        let added_count = match self.working.growth_times.get(&uuid) {
-            None => shard_count.div_ceil(2),
-            // An owner's average rate starts at zero and has a time constant of 15 s. So a shard that is hot within
-            // `GROWTH_INTERVAL` of its addition gets over twice the threshold.
-            Some(&(_, previous_count)) if is_newest_shard_hot && previous_count < shard_count => shard_count,
-            Some(_) => return Ok(()),
-        };
-        if shard_count <= known_shard_count {
+        let added_count =
+            self.working.count_added_shards(&record, known_shard_count, is_newest_shard_hot, now);
+        if added_count > 0 {
             self.working.growth_times.insert(uuid, (now, shard_count));
             record.change_version(self.working.min_version_number, |version| {
                 self.place_index(&mut version.shards, shard_count + added_count)

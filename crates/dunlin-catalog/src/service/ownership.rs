@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use super::CatalogShard;
-use super::delivery::{ChangeSender, DeliveryPlan, group_changes};
+use super::delivery::{ChangeSender, DeliveryPlan, group_changes, plan_retention_checks};
 use super::name_ranges::list_range_starts;
 use super::state::CatalogState;
 use super::transaction::{Transaction, WorkingState};
@@ -290,10 +290,11 @@ impl Ownership {
 
     pub async fn handle_mutation(
         &self,
-        MutationRequest { id, mutation, quota }: MutationRequest,
+        MutationRequest { id, mut mutation, quota }: MutationRequest,
     ) -> Result<()> {
         // Keeps changes from queueing while the store is down.
         self.read_state(|_| Ok(())).await?;
+        self.check_growth(&mut mutation).await?;
         let apply_request = |transaction: &mut Transaction| {
             transaction.apply_request(id, &mutation, quota.as_ref())?;
             Ok(list_awaited_versions(transaction.get_state(), &mutation))
@@ -317,6 +318,27 @@ impl Ownership {
             awaited_versions.is_empty()
         })
         .await
+    }
+
+    /// Fails a `Mutation::GrowIndex` unless every shard of its index confirms the catalog's retention, which the added
+    /// shards receive.
+    async fn check_growth(&self, mutation: &mut Mutation) -> Result<()> {
+        let Mutation::GrowIndex { index, known_shard_count, is_newest_shard_hot } = mutation else {
+            return Ok(());
+        };
+        let growing_record = {
+            let (working, now) = (&self.writer.lock().working, self.environment.get_monotonic_time());
+            let record = working.state.find_record(*index).cloned();
+            record.filter(|record| {
+                working.count_added_shards(record, *known_shard_count, *is_newest_shard_hot, now) > 0
+            })
+        };
+        let Some(record) = growing_record else {
+            // The mutation then only waits for a pending version, even if `GROWTH_INTERVAL` ends before it is applied.
+            *known_shard_count = 0;
+            return Ok(());
+        };
+        self.change_sender.send_changes(plan_retention_checks(&record)).await.1.map_or(Ok(()), Err)
     }
 
     /// Writes one batch at a time. A failed write is repeated, since it may have taken effect.

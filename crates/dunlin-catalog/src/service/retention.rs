@@ -38,6 +38,13 @@ impl IndexRecord {
         stored.into_iter().fold(self.current.retention_seconds, select_longer_retention)
     }
 
+    /// The longest retention that a shard can have from the current or a pending version. `None` is no limit.
+    pub(super) fn get_max_delivered_retention(&self) -> Option<u64> {
+        self.pending.as_ref().map_or(self.current.retention_seconds, |pending| {
+            select_longer_retention(pending.retention_seconds, self.get_max_replaced_retention())
+        })
+    }
+
     /// Lets the pending version, if any, also replace a retention of `seconds`.
     pub(super) fn raise_max_replaced_retention(&mut self, seconds: Option<u64>) {
         if get_length(seconds) > get_length(self.get_max_replaced_retention()) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use dunlin_catalog::*;
-use dunlin_core::FieldType;
+use dunlin_core::{ErrorKind, FieldType};
 use dunlin_protocol::IndexChange;
 
 use crate::create_mapping;
@@ -78,6 +78,22 @@ async fn index_with_a_lost_version_grows_only_after_its_settings_are_updated() {
         assert_eq!(index.shards.len() > 1, is_updated);
         assert_eq!(fixture.request_redelivery(&request).await.is_ok(), is_updated);
         fixture.client.update_settings(vec![index.uuid], IndexSettings::default()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_grows_only_if_every_shard_confirms_its_retention() {
+    let fixture = Fixture::start().await;
+    let retention = Some(Retention::Seconds(30));
+    let settings = IndexSettings { retention, home_shard_count: Some(2), ..Default::default() };
+    let definition = IndexDefinition { settings, ..Default::default() };
+    let index = fixture.client.create_index("logs", definition).await.unwrap();
+    for (kind, expected_count) in [(Some(ErrorKind::Corrupt), 2), (Some(ErrorKind::NotOwner), 2), (None, 3)] {
+        fixture.storage.lock().failing_retention_check = kind.map(|kind| (index.shards[1], kind));
+        fixture.create_client().request_growth(&index, index.shards[0]);
+        fixture.advance_time(std::time::Duration::from_secs(120)).await;
+        let shard_count = fixture.create_client().get_index("logs").await.unwrap().shards.len();
+        assert_eq!(shard_count, expected_count, "kind={kind:?}");
     }
 }
 

@@ -28,7 +28,10 @@ pub struct Storage {
     pub change_request_lengths: Vec<usize>,
     /// Of the last request to any shard.
     pub max_replaced_retentions: Vec<u64>,
+    /// It logs no change.
     pub unavailable_shard: Option<ShardId>,
+    /// It fails each request without changes, with this kind.
+    pub failing_retention_check: Option<(ShardId, dunlin_core::ErrorKind)>,
 }
 
 struct TestShard {
@@ -101,6 +104,12 @@ impl Fixture {
             server.register_handler(
                 move |ChangeIndexesRequest { shard, changes, max_replaced_retentions }| {
                     let mut storage = storage.lock();
+                    if changes.is_empty() {
+                        let failure = storage.failing_retention_check.filter(|(id, _)| *id == shard);
+                        let error =
+                            failure.map(|(_, kind)| dunlin_core::Error::new(kind, "the check failed"));
+                        return std::future::ready(error.map_or(Ok(()), Err));
+                    }
                     if storage.unavailable_shard == Some(shard) {
                         return std::future::ready(Err(format_error!(NotOwner, "the shard is failing over")));
                     }

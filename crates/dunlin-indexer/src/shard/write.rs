@@ -464,6 +464,9 @@ impl Shard {
     }
 
     pub(crate) async fn change_indexes(&self, request: ChangeIndexesRequest) -> Result<()> {
+        if request.changes.is_empty() {
+            return self.check_retentions(&request);
+        }
         let resolve_change = |state: &ShardState, change: &IndexChange| match change {
             IndexChange::Update(metadata) => {
                 let mut settings = IndexSettings::from(&**metadata);
@@ -485,6 +488,23 @@ impl Shard {
         let sequence = self.write_metadata(fill_record).await?;
         self.compare_retentions(&request.changes);
         self.reveal_record(sequence).await;
+        Ok(())
+    }
+
+    /// Fails if an index has a longer retention than its entry in `max_replaced_retentions`.
+    fn check_retentions(&self, request: &ChangeIndexesRequest) -> Result<()> {
+        let state = self.lock_writable_state()?;
+        for (uuid, &max_seconds) in &request.max_replaced_retentions {
+            if let Some(index) = state.indexes.get(uuid)
+                && index.settings.retention_seconds.is_none_or(|seconds| seconds > max_seconds)
+            {
+                return Err(format_error!(
+                    Corrupt,
+                    "shard {} has a longer retention of index {uuid} than the catalog's {max_seconds}s; set it again",
+                    self.id
+                ));
+            }
+        }
         Ok(())
     }
 

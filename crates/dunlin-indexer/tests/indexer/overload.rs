@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_catalog::{CatalogClient, IndexDefinition, IndexSettings, Retention};
 use dunlin_core::ErrorKind;
 use dunlin_indexer::IndexerConfig;
 use dunlin_protocol::*;
@@ -107,6 +108,32 @@ async fn reports_a_recovered_index_as_hot_only_if_the_catalog_has_its_retention(
             matches!(response, BatchResponse::Applied(outcome, ..) if outcome.hot_indexes.contains(&index.uuid) == is_hot),
             "catalog_seconds={catalog_seconds:?}"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_does_not_grow_while_a_running_owner_has_a_retention_that_the_catalog_lacks() {
+    for lost_seconds in [Some(9_000), None] {
+        let cluster = Cluster::start(3, 1, create_short_config()).await;
+        let create_client =
+            || CatalogClient::new(&cluster.environment, cluster.get_node(0).membership.clone());
+        let settings = IndexSettings { retention: Some(Retention::Seconds(30)), ..Default::default() };
+        let definition = IndexDefinition { settings: settings.clone(), ..Default::default() };
+        let index = create_client().create_index("logs", definition).await.unwrap();
+        // The owner reports its versions to the catalog only before its first expiry round.
+        cluster.sleep_seconds(20.0).await;
+        let lost =
+            IndexMetadata { version: 2, retention_seconds: lost_seconds, ..IndexMetadata::clone(&index) };
+        cluster.change_index(index.shards[0], IndexChange::Update(Arc::new(lost))).await;
+        for expected_count in [1, 2] {
+            create_client().request_growth(&index, index.shards[0]);
+            cluster.sleep_seconds(20.0).await;
+            assert_eq!(create_client().get_index("logs").await.unwrap().shards.len(), expected_count);
+            // The first update gets the lost version's number, so the shard applies only the second.
+            for _ in 0..2 {
+                create_client().update_settings(vec![index.uuid], settings.clone()).await.unwrap();
+            }
+        }
     }
 }
 
