@@ -79,6 +79,11 @@ impl MemoryBackend {
         self.state.lock().has_outage = has_outage;
     }
 
+    /// Changes the content of `key` but not its ETag, like a failing disk.
+    pub fn replace_bytes(&self, key: &str, bytes: Bytes) {
+        self.state.lock().objects.entry(key.to_owned()).and_modify(|object| object.bytes = bytes);
+    }
+
     /// Every key, in order.
     pub fn list_keys(&self) -> Vec<String> {
         self.state.lock().objects.keys().cloned().collect()
@@ -118,6 +123,11 @@ impl MemoryBackend {
     }
 }
 
+/// It is not an MD5, which would slow down simulations.
+pub(crate) fn compute_etag(bytes: &[u8]) -> ETag {
+    ETag(format!("\"{:032x}\"", xxhash_rust::xxh3::xxh3_128(bytes)))
+}
+
 #[async_trait]
 impl StoreBackend for MemoryBackend {
     async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
@@ -151,7 +161,7 @@ impl StoreBackend for MemoryBackend {
                 return Err(BackendError::PreconditionFailed);
             }
             let bytes = Bytes::from(body.concat());
-            let etag = ETag(format!("\"{:032x}\"", xxhash_rust::xxh3::xxh3_128(&bytes)));
+            let etag = compute_etag(&bytes);
             objects.insert(key, StoredObject { bytes, etag: etag.clone(), last_modified });
             Ok(etag)
         })

@@ -1,4 +1,4 @@
-//! The checksum of an upload, which makes the store refuse a body that has changed in transit.
+//! The checksum of an upload, which makes the store refuse a body that has changed in transit, and often becomes its ETag.
 //!
 //! It is `Content-MD5`, since SeaweedFS ignores the `x-amz-checksum-*` headers. S3 requires that header to be signed, and
 //! `object_store` cannot set it, so the transport adds it and signs the request again.
@@ -12,6 +12,8 @@ use md5::{Digest, Md5};
 use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::HttpRequest;
 
+use crate::StoredObject;
+
 /// Hashed without yielding to other tasks, in about half a millisecond.
 const HASH_STEP_BYTES: usize = 256 << 10;
 
@@ -24,6 +26,10 @@ pub(crate) struct UploadChecksum {
 }
 
 pub(crate) async fn compute_content_md5(body: &[Bytes]) -> String {
+    BASE64_STANDARD.encode(compute_md5(body).await)
+}
+
+async fn compute_md5(body: &[Bytes]) -> [u8; 16] {
     let (mut hasher, mut step_byte_count) = (Md5::new(), 0);
     for chunk in body.iter().flat_map(|part| part.chunks(HASH_STEP_BYTES)) {
         if step_byte_count >= HASH_STEP_BYTES {
@@ -33,7 +39,17 @@ pub(crate) async fn compute_content_md5(body: &[Bytes]) -> String {
         hasher.update(chunk);
         step_byte_count += chunk.len();
     }
-    BASE64_STANDARD.encode(hasher.finalize())
+    hasher.finalize().into()
+}
+
+impl StoredObject {
+    /// Whether `etag` proves that `bytes` is the whole object as it was uploaded. It never does if the store's ETag
+    /// is not an MD5, as with SSE-KMS or after a multipart upload.
+    pub async fn matches_etag(&self) -> bool {
+        let md5 = u128::from_be_bytes(compute_md5(std::slice::from_ref(&self.bytes)).await);
+        u128::from_str_radix(self.etag.0.trim_matches('"'), 16) == Ok(md5)
+            || self.etag == crate::memory::compute_etag(&self.bytes)
+    }
 }
 
 impl UploadChecksum {
@@ -61,6 +77,20 @@ mod tests {
     use object_store::client::HttpRequestBody;
 
     use super::*;
+
+    #[tokio::test]
+    async fn object_matches_only_the_md5_of_its_bytes() {
+        for (text, etag, expected) in [
+            ("a", "\"0cc175b9c0f1b6a831c399e269772661\"", true),
+            ("a", "0CC175B9C0F1B6A831C399E269772661", true),
+            ("b", "\"0cc175b9c0f1b6a831c399e269772661\"", false),
+            ("a", "\"0cc175b9c0f1b6a831c399e269772661-1\"", false),
+        ] {
+            let (bytes, etag) = (Bytes::from(text), crate::ETag(etag.into()));
+            let object = StoredObject { bytes, etag, last_modified: 0 };
+            assert_eq!(object.matches_etag().await, expected, "{object:?}");
+        }
+    }
 
     #[tokio::test]
     async fn signature_covers_the_checksum_of_all_parts() {

@@ -282,6 +282,11 @@ impl ObjectTable {
                 .is_some_and(|time| time <= served_time)
     }
 
+    /// The next `schedule_erasure` of `object` starts `deletion_delay` again.
+    pub(crate) fn postpone_erasure(&mut self, object: ObjectId) {
+        self.erasure_times.remove(&object);
+    }
+
     pub(crate) fn finish_erasure(&mut self, object: ObjectId) {
         self.erasure_times.entry(object).and_modify(|time| *time = None);
     }

@@ -75,6 +75,18 @@ async fn erases_the_id_in_an_item_error_and_still_recognizes_its_batch() {
 
 #[tokio::test(start_paused = true)]
 async fn erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable() {
+    assert_erasure_beside_damaged_segment(false).await;
+}
+
+/// Expected failure: see journal/bug-intact-bundle-loses-directory.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted index is still stored")]
+async fn erases_a_deleted_index_from_a_bundle_that_does_not_match_its_etag() {
+    assert_erasure_beside_damaged_segment(true).await;
+}
+
+/// With `keeps_etag`, the bundle is damaged on the store's disk instead of by an upload.
+async fn assert_erasure_beside_damaged_segment(keeps_etag: bool) {
     let config =
         IndexerConfig { commit_interval: std::time::Duration::from_secs(10), ..create_short_config() };
     let cluster = Cluster::start(3, 1, config).await;
@@ -92,7 +104,11 @@ async fn erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable()
     let original = cluster.store.get_object(key).await.unwrap().unwrap().bytes;
     let mut damaged = original.to_vec();
     damaged[get_location(&entries[1]).1.start + 20] ^= 1;
-    cluster.store.put_object(key, vec![damaged.into()]).await.unwrap();
+    if keeps_etag {
+        cluster.bucket.replace_bytes(key, damaged.into());
+    } else {
+        cluster.store.put_object(key, vec![damaged.into()]).await.unwrap();
+    }
     cluster.restart_all_nodes().await;
     cluster.change_index(ShardId(1), IndexChange::Delete(deleted_index.uuid)).await;
 
@@ -104,7 +120,11 @@ async fn erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable()
         assert_eq!(cluster.read_documents(intact_index, &entries[2..]).await.unwrap().len(), 10);
     }
     cluster.sleep_seconds(15.0).await;
-    assert_eq!(list_keys_with_bytes(&cluster, &original[get_location(&entries[0]).1]).await, [""; 0]);
+    assert_eq!(
+        list_keys_with_bytes(&cluster, &original[get_location(&entries[0]).1]).await,
+        [""; 0],
+        "the deleted index is still stored"
+    );
     cluster.assert_lines(intact_index, 10).await;
 
     cluster.store.put_object(key, vec![original]).await.unwrap();
@@ -163,9 +183,7 @@ async fn does_not_overwrite_a_bundle_with_a_segment_that_is_corrupted_only_in_tr
     }
 }
 
-/// Expected failure: see journal/bug-intact-bundle-loses-directory.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the bundle was overwritten")]
 async fn does_not_overwrite_a_bundle_whose_reads_are_all_corrupted_identically() {
     assert_bundle_survives_corrupted_reads(false, true).await;
 }

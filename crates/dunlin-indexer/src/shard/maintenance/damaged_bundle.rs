@@ -3,6 +3,7 @@
 //! Invariant: the bundle keeps its key and the bytes of its live segments, so a backup of the object still restores
 //! them. The other bytes become zeros, under the conditions of a deletion. They include the directory, which only
 //! `verify_store` reads, so a bundle is never overwritten while one of its live segments passes its checksums.
+//! Nor is it unless its ETag proves that the bytes to write back are the stored ones.
 
 use dunlin_core::{Result, SegmentSummary, format_error};
 use dunlin_protocol::ObjectId;
@@ -30,12 +31,14 @@ impl GarbageCollector<'_> {
         self.shard.log.confirm_ownership(node.get_time()).await?;
         let key = format_object_key(self.shard.id, object);
         let erase = async {
-            let create_error =
-                || format_error!(Unavailable, "{key} changed while its dropped segments were erased");
             let Some(stored) = node.store.get_object(&key).await? else { return Ok(()) };
-            // Damage in transit must not be written back.
-            if node.store.get_object(&key).await?.is_none_or(|other| other.bytes != stored.bytes) {
-                return Err(create_error());
+            // Damage in transit must not be written back, and can be the same in every read.
+            if !stored.matches_etag().await {
+                objects.lock().postpone_erasure(object);
+                return Err(format_error!(
+                    Corrupt,
+                    "{key} does not match its ETag, so its dropped segments are not erased; restore the object"
+                ));
             }
             let mut bytes = vec![0; stored.bytes.len()];
             for &(offset, summary) in failed_segments {
@@ -51,7 +54,10 @@ impl GarbageCollector<'_> {
                 && let SwapOutcome::Conflict(_) =
                     node.store.compare_and_swap(&key, Some(stored.etag), vec![bytes.into()]).await?
             {
-                return Err(create_error());
+                return Err(format_error!(
+                    Unavailable,
+                    "{key} changed while its dropped segments were erased"
+                ));
             }
             objects.lock().finish_erasure(object);
             Ok(())
