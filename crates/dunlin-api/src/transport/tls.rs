@@ -37,7 +37,8 @@ impl TlsIdentity {
                     let new_files = read_files(&certificate_path, &key_path).await?;
                     if new_files != files {
                         let acceptor = create_acceptor(&new_files)?;
-                        check_validity_period(&new_files)?;
+                        let checks_issuer = check_validity_period(&files, true).is_ok();
+                        check_validity_period(&new_files, checks_issuer)?;
                         *identity.0.write() = acceptor;
                         files = new_files;
                         tracing::info!("reloaded --tls-cert and --tls-key");
@@ -77,7 +78,8 @@ async fn read_files(certificate_path: &Path, key_path: &Path) -> Result<PemFiles
 }
 
 /// Only a replacement is checked, so that an expired certificate does not prevent a node's restart.
-fn check_validity_period([certificate_file, _]: &PemFiles) -> Result<()> {
+/// Clients may trust an expired issuer as a root, so `checks_issuer` only protects a chain that passes that check.
+fn check_validity_period([certificate_file, _]: &PemFiles, checks_issuer: bool) -> Result<()> {
     let create_error =
         |error: &dyn std::error::Error| format_error!(InvalidArgument, "cannot parse --tls-cert: {error}");
     let der = CertificateDer::from_pem_slice(certificate_file).map_err(|error| create_error(&error))?;
@@ -96,7 +98,7 @@ fn check_validity_period([certificate_file, _]: &PemFiles) -> Result<()> {
         .filter(|(_, issuer)| issuer.subject() != issuer.issuer() || issuer.validity().is_valid())
         .map(|(_, issuer)| issuer.validity().is_valid())
         .max();
-    if has_valid_issuer == Some(false) {
+    if checks_issuer && has_valid_issuer == Some(false) {
         let issuer = certificate.issuer();
         return Err(format_error!(
             InvalidArgument,
