@@ -38,7 +38,7 @@ pub const TIME_FIELDS: [&str; 19] = [
 ];
 /// A fraction, `AM` or `PM`, a zone and a missing year may follow each. A space matches any amount of whitespace.
 const TIME_FORMATS: [&str; 15] = [
-    "%Y-%m-%dT%H:%M:%S",
+    ISO_8601_FORMAT,
     "%Y-%m-%d %H:%M:%S",
     "%b %d %H:%M:%S",        // Syslog, journalctl
     "%d/%b/%Y:%H:%M:%S",     // Access logs
@@ -56,6 +56,7 @@ const TIME_FORMATS: [&str; 15] = [
 ];
 /// Other spellings of a UTC time that a server reads: ISO 8601's basic format, and that of access logs.
 const FALLBACK_FORMATS: [&str; 2] = ["%Y%m%dT%H%M%S%.fZ", "%d/%b/%Y:%H:%M:%S%.f +0000"];
+const ISO_8601_FORMAT: &str = "%Y-%m-%dT%H:%M:%S";
 /// After the level's initial, in Kubernetes' own logs.
 const KLOG_FORMAT: &str = "%m%d %H:%M:%S";
 const LEVEL_NAMES: [&str; 8] = ["trace", "debug", "info", "notice", "warn", "warning", "error", "fatal"];
@@ -379,7 +380,11 @@ impl TimeParser {
         let (mut fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
         let rest = read_fraction(&mut fields, text.get(length..)?)?;
         // klog's time is followed by a thread id.
-        let abbreviation = if format == KLOG_FORMAT { None } else { read_time_suffix(&mut fields, rest) };
+        let abbreviation = if format == KLOG_FORMAT {
+            None
+        } else {
+            read_time_suffix(&mut fields, rest, format == ISO_8601_FORMAT)
+        };
         // `%Y` also reads the ambiguous year of `02/01/26`.
         let time = fields.year().is_none_or(|year| year >= 1_000).then(|| self.resolve_fields(&fields))??;
         let is_unknown_zone = abbreviation

@@ -29,7 +29,10 @@ pub enum TraceState {
 /// Whether `line` starts as `java.io.IOException: closed` or `TypeError: x` does.
 fn names_exception(line: &str) -> bool {
     let name = line.split(": ").next().unwrap_or(line).trim_end_matches(':');
-    !name.contains(' ') && ["Exception", "Error", "Throwable"].iter().any(|suffix| name.ends_with(suffix))
+    // A time or a column separator is no part of a type's name.
+    let is_type_name = !name.contains([' ', '\t', '"', ',', ';', '|'])
+        && !name.trim_start_matches('[').starts_with(|first: char| first.is_ascii_digit());
+    is_type_name && ["Exception", "Error", "Throwable"].iter().any(|suffix| name.ends_with(suffix))
 }
 
 fn is_go_header(line: &str) -> bool {

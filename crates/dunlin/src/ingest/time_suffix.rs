@@ -15,6 +15,8 @@ const OTHER_ABBREVIATIONS: [&str; 38] = [
 const PLAUSIBLE_YEARS: std::ops::Range<i16> = 1_970..2_100;
 /// A number before one of these is a quantity. `continues_word` covers units that start with a letter.
 const UNIT_SYMBOLS: [char; 10] = ['%', '‰', '°', '℃', '℉', '×', '$', '€', '£', '¥'];
+/// Those of `UNIT_SYMBOLS` that can also precede an amount.
+const CURRENCY_SYMBOLS: [char; 3] = ['€', '£', '¥'];
 
 const POSTGRESQL_SEVERITIES: [&str; 14] = [
     "CONTEXT",
@@ -78,10 +80,14 @@ pub fn read_fraction<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Option<&
 }
 
 /// Completes `fields` from the text after the fraction. Returns a zone abbreviation whose offset is unknown.
-pub fn read_time_suffix<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Option<&'a str> {
+pub fn read_time_suffix<'a>(
+    fields: &mut BrokenDownTime,
+    text: &'a str,
+    is_iso_8601: bool,
+) -> Option<&'a str> {
     // Syslog has neither a year nor a weekday, and a host name follows its time.
     let may_have_host = fields.year().is_none() && fields.weekday().is_none();
-    let text = read_meridiem(fields, text, may_have_host).unwrap_or(text);
+    let text = read_meridiem(fields, text, may_have_host, is_iso_8601).unwrap_or(text);
     // After a space, `EST-web01` and `-1200.50` start the message.
     let is_whole_word = |(_, rest): &(Zone, &str)| {
         let is_offset_before_hyphen = text.trim_start().starts_with(['+', '-']) && rest.starts_with('-');
@@ -118,7 +124,12 @@ pub fn read_time_suffix<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Optio
     None
 }
 
-fn read_meridiem<'a>(fields: &mut BrokenDownTime, text: &'a str, may_have_host: bool) -> Option<&'a str> {
+fn read_meridiem<'a>(
+    fields: &mut BrokenDownTime,
+    text: &'a str,
+    may_have_host: bool,
+    is_iso_8601: bool,
+) -> Option<&'a str> {
     // Java 20 and later write a narrow no-break space.
     let (name, rest) = text.strip_prefix([' ', '\u{202f}']).unwrap_or(text).split_at_checked(2)?;
     let added_hours = match (name, may_have_host) {
@@ -126,7 +137,9 @@ fn read_meridiem<'a>(fields: &mut BrokenDownTime, text: &'a str, may_have_host: 
         ("PM", _) | ("pm", false) => 12,
         _ => return None,
     };
-    let hour = fields.hour().filter(|_| !continues_word(rest))?;
+    // ISO 8601 has a 24-hour clock, so `pm[812]:`, `am/worker` and `PM:` after it name a program.
+    let is_program_name = is_iso_8601 && rest.starts_with(['[', '/', ':']);
+    let hour = fields.hour().filter(|_| !continues_word(rest) && !is_program_name)?;
     if (1..=12).contains(&hour) {
         fields.set_hour(Some(hour % 12 + added_hours)).ok()?;
     }
@@ -163,12 +176,18 @@ fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
         [b',' | b'-', b'0'..=b'9', ..] => rest[1..].trim_start_matches(|next: char| next.is_ascii_digit()),
         _ => rest,
     };
-    let has_unit = match unit_text.strip_prefix(char::is_whitespace) {
+    // A tab separates columns.
+    let has_unit = match unit_text.strip_prefix(|next: char| next.is_whitespace() && next != '\t') {
         // A message can also start with an amount such as `€25`, a shell's prompt or a status mark.
         Some(tail) => match tail.split_whitespace().next().unwrap_or_default() {
             word if word.starts_with(['$', '×']) => false,
             word if word.starts_with('%') => has_two_digits && starts_with_unit(word),
-            word => word.starts_with(UNIT_SYMBOLS) && !word.contains(|next: char| next.is_ascii_digit()),
+            word => match word.strip_prefix(CURRENCY_SYMBOLS) {
+                Some(amount) => {
+                    !has_leading_zero && split_digits(amount.trim_start_matches(['+', '-', '.'])).0.is_empty()
+                }
+                None => word.starts_with(UNIT_SYMBOLS),
+            },
         },
         None if has_leading_zero => starts_with_unit(unit_text) && !unit_text.starts_with('$'),
         None => unit_text.starts_with(UNIT_SYMBOLS),
@@ -185,6 +204,10 @@ fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
 
 /// Reads a zone after an optional space, and returns the rest too.
 fn read_zone(text: &str) -> Option<(Zone<'_>, &str)> {
+    // RFC 3339 allows a lowercase `z`.
+    if let Some(rest) = text.strip_prefix('z').filter(|rest| !rest.starts_with(char::is_alphanumeric)) {
+        return Some((Zone::Offset(Offset::UTC), rest));
+    }
     let trimmed = text.strip_prefix(' ').unwrap_or(text);
     let (name, rest) = trimmed.split_at(trimmed.bytes().take_while(u8::is_ascii_alphanumeric).count());
     if rest.starts_with('/') && name.starts_with(|first: char| first.is_ascii_uppercase()) {
@@ -195,8 +218,17 @@ fn read_zone(text: &str) -> Option<(Zone<'_>, &str)> {
             return Some((Zone::IanaName(name), rest));
         }
     }
+    // After `GMT` and a space, only `+0200` and `+10:00` are no quantity.
+    let offset_text = match rest.as_bytes() {
+        [b' ', b'+' | b'-', b'0', _, b'0'..=b'9', _, ..] | [b' ', b'+' | b'-', _, _, b':', _, _, ..]
+            if !name.is_empty() =>
+        {
+            &rest[1..]
+        }
+        _ => rest,
+    };
     let read_offset = || {
-        let (digits, tail) = split_digits(rest.strip_prefix(['+', '-'])?);
+        let (digits, tail) = split_digits(offset_text.strip_prefix(['+', '-'])?);
         let (hours, (minutes, tail)) = match (digits.len(), tail.strip_prefix(':').map(split_digits)) {
             (4, _) => (&digits[..2], (&digits[2..], tail)),
             (1 | 2, Some(minutes)) if !minutes.0.is_empty() => (digits, minutes),
@@ -204,10 +236,16 @@ fn read_zone(text: &str) -> Option<(Zone<'_>, &str)> {
             (1 | 2, _) => (digits, ("00", tail)),
             _ => return None,
         };
+        // `UTC +00:30:12` and `UTC +0200ms` are durations.
+        let has_seconds = matches!(tail.as_bytes(), [b':', b'0'..=b'9', ..]);
+        if offset_text != rest && (has_seconds || continues_word(tail)) {
+            return None;
+        }
         let (hours, minutes): (i32, i32) = (hours.parse().ok()?, minutes.parse().ok()?);
         let seconds =
             (hours <= 14 && matches!(minutes, 0 | 30 | 45)).then(|| hours * 3_600 + minutes * 60)?;
-        let offset = Offset::from_seconds(if rest.starts_with('-') { -seconds } else { seconds }).ok()?;
+        let offset =
+            Offset::from_seconds(if offset_text.starts_with('-') { -seconds } else { seconds }).ok()?;
         Some((Zone::Offset(offset), tail))
     };
     matches!(name, "" | "UTC" | "GMT").then(read_offset).flatten().or_else(|| {
