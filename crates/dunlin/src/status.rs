@@ -1,5 +1,6 @@
 //! `dunlin status`.
 
+use anstream::print;
 use anyhow::Result;
 
 use crate::client::{ClusterArguments, ClusterClient};

@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::{Value, json};

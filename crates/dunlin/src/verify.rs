@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use anstream::{eprintln, println};
 use anyhow::{Result, ensure};
 use clap::Args;
 use dunlin_core::Environment;

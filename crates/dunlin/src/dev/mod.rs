@@ -13,6 +13,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde_json::Value;

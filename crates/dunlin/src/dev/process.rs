@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal};
 use tokio::net::TcpSocket;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{Result, bail};
 use clap::ValueEnum;
 use futures::future::join_all;

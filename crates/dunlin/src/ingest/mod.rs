@@ -23,6 +23,7 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use encoding_rs::Encoding;

@@ -6,6 +6,7 @@ mod origin;
 mod output;
 mod point_in_time;
 
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::{Span, SpanRelativeTo, Timestamp};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Context, Result};
 use reqwest::Method;
 use serde::Deserialize;
