@@ -49,6 +49,8 @@ const CONGESTION_SLOWDOWN: u64 = 4;
 /// Larger ranges would delay other messages on the connection to a shard's previous owner.
 const MAX_PEER_READ_BYTES: u32 = 4 << 20;
 const PEER_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// Store reads of a chunk that fails its checksum.
+const MAX_CHUNK_READ_COUNT: usize = 3;
 
 pub(crate) struct SegmentStorage {
     environment: Environment,
@@ -78,6 +80,15 @@ pub(crate) struct SegmentStorage {
 pub(crate) struct PinnedSegment {
     pub entry: Arc<SegmentEntry>,
     pub _upload: Option<Arc<PendingUpload>>,
+}
+
+fn add_object_key(error: Error, entry: &SegmentEntry) -> Error {
+    match entry.location {
+        SegmentLocation::Committed { object, .. } => {
+            error.add_context(format_object_key(entry.summary.id.shard, object))
+        }
+        SegmentLocation::Fresh => error,
+    }
 }
 
 impl SegmentStorage {
@@ -135,7 +146,6 @@ impl SegmentStorage {
         entry: &SegmentEntry,
         range: ChunkRange,
         priority: ReadPriority,
-        verify: impl FnOnce(&Bytes) -> Result<()>,
     ) -> Result<Bytes> {
         let segment = entry.summary.id;
         let SegmentLocation::Committed { object, offset } = entry.location else {
@@ -153,12 +163,26 @@ impl SegmentStorage {
             read.await
         };
         // `NotFound` would tell a client that its document does not exist.
-        let bytes = bytes.map_err(|error| match error.kind {
+        bytes.map_err(|error| match error.kind {
             dunlin_core::ErrorKind::NotFound => format_error!(Corrupt, "{error}"),
             _ => error,
-        })?;
-        verify(&bytes).map_err(|error| error.add_context(&key))?;
-        Ok(bytes)
+        })
+    }
+
+    /// A failed checksum is `Corrupt` only if all reads return the same bytes. Otherwise they changed in transit.
+    async fn read_stored_chunk(&self, entry: &SegmentEntry, chunk: ChunkRange) -> Result<Bytes> {
+        let mut failed_reads = Vec::new();
+        loop {
+            let bytes = self.read_stored_range(entry, chunk, ReadPriority::High).await?;
+            let Err(mut error) = verify_chunk(entry.summary.id, chunk, &bytes) else { return Ok(bytes) };
+            failed_reads.push(bytes);
+            if failed_reads.len() == MAX_CHUNK_READ_COUNT {
+                if failed_reads.windows(2).any(|pair| pair[0] != pair[1]) {
+                    error.kind = dunlin_core::ErrorKind::Unavailable;
+                }
+                return Err(add_object_key(error, entry));
+            }
+        }
     }
 
     async fn read_chunk(&self, entry: &SegmentEntry, chunk: ChunkRange) -> Result<(ChunkRange, Bytes)> {
@@ -191,7 +215,7 @@ impl SegmentStorage {
         let bytes =
             match self.read_from_previous_owner(segment, chunk).await.filter(|bytes| verify(bytes).is_ok()) {
                 Some(bytes) => bytes,
-                None => self.read_stored_range(entry, chunk, ReadPriority::High, verify).await?,
+                None => self.read_stored_chunk(entry, chunk).await?,
             };
         if fills_cache {
             self.cache.insert(segment, chunk.offset, bytes.clone());
@@ -244,12 +268,7 @@ impl SegmentStorage {
             bytes.extend_from_slice(&part);
         }
         let bytes = Bytes::from(bytes);
-        verify(&bytes).map_err(|error| match entry.location {
-            SegmentLocation::Committed { object, .. } => {
-                error.add_context(format_object_key(id.shard, object))
-            }
-            SegmentLocation::Fresh => error,
-        })?;
+        verify(&bytes).map_err(|error| add_object_key(error, entry))?;
         Ok((bytes, true))
     }
 
@@ -261,7 +280,7 @@ impl SegmentStorage {
             self.environment.sleep(delay).await;
         }
         let _permit = self.background_permits.acquire().await;
-        self.read_stored_range(entry, part, ReadPriority::Low, |_| Ok(())).await
+        self.read_stored_range(entry, part, ReadPriority::Low).await
     }
 
     /// `bytes` are whole chunks.

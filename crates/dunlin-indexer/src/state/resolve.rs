@@ -328,7 +328,13 @@ impl<'a> Resolver<'a> {
                 ))
             } else {
                 let id = get_operation_id(self.batch, operation);
-                let document = self.find_document(operation.index, uuid, id)?;
+                let document = match self.find_document(operation.index, uuid, id) {
+                    Err(error) if error.kind == ErrorKind::Corrupt => {
+                        exceptions.push((operation_index - first_operation, Err(error)));
+                        continue;
+                    }
+                    result => result?,
+                };
                 if operation_index > first_operation
                     && self.needs_next_record(operation, &document)
                     && !self.extend_record(operation_index)?
@@ -370,7 +376,11 @@ impl<'a> Resolver<'a> {
         for operation in operations.filter(|operation| matches!(operation.action, Action::Update { .. })) {
             let uuid = self.batch.indexes[operation.index as usize].uuid;
             let id = get_operation_id(self.batch, operation);
-            let Document::Live(row) = self.find_document(operation.index, uuid, id)? else { continue };
+            let row = match self.find_document(operation.index, uuid, id) {
+                Ok(Document::Live(row)) => row,
+                Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
+                _ => continue,
+            };
             let sequence = row.address.sequence;
             let source_bytes =
                 if row.source.is_empty() { row.estimated_source_bytes } else { row.source.len() };

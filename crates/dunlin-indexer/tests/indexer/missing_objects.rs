@@ -122,6 +122,32 @@ async fn missing_or_truncated_segment_fails_only_the_gets_of_its_index() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn damaged_segment_fails_only_the_writes_that_need_it() {
+    for is_missing in [false, true] {
+        let (cluster, index) = (Cluster::start(3, 1, create_short_config()).await, create_index(1, 1));
+        cluster.write_document(&index, create_put("a", "{}")).await.unwrap();
+        cluster.get_view(&create_view_request(&index, ViewRequirement::Committed)).await;
+        let key = cluster.list_keys("data-").remove(0);
+        let original = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+        match is_missing {
+            true => cluster.store.delete_objects(std::slice::from_ref(&key)).await.unwrap(),
+            false => cluster.store.put_object(&key, vec![vec![0; original.len()].into()]).await.unwrap(),
+        }
+        cluster.restart_all_nodes().await;
+        let update = create_update("a", r#"{"n":1}"#);
+        let writes =
+            [create_put("", "{}"), create_put("a", "{}"), update, create_delete("a"), create_put("", "{}")];
+        let outcomes = cluster.write_documents(&index, &writes).await;
+        let [Ok(_), Err(error), Err(_), Err(_), Ok(_)] = &outcomes[..] else { panic!("{outcomes:?}") };
+        assert!(error.kind == ErrorKind::Corrupt && error.message.contains(&key), "{error:?}");
+        cluster.store.put_object(&key, vec![original]).await.unwrap();
+        assert_eq!(cluster.write_document(&index, create_put("a", "{}")).await.unwrap().version, 2);
+        cluster.restart_all_nodes().await;
+        assert_eq!(cluster.list_documents(&index).await.len(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_log_blocks_its_shards_until_it_is_restored_or_given_up() {
     for (committed_count, is_restored) in [(0, true), (3, true), (3, false)] {
         let (cluster, index) = (Cluster::start(4, 2, create_short_config()).await, create_index(1, 1));
