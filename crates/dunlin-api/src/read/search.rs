@@ -188,6 +188,7 @@ impl Request<'_> {
             call.options.session = SessionToken::default();
         }
         let spare_call = self.session.is_from_cookie().then(|| Box::new(call.clone()));
+        let mut requirement = call.options.session.clone();
         let mut result = client.search(call).await;
         if let Some(mut call) = spare_call {
             let is_foreign = match &result {
@@ -198,7 +199,8 @@ impl Request<'_> {
                 Err(error) => self.session.discard_foreign_cookie(error),
             };
             if is_foreign {
-                call.options.session = self.session.get_requirement();
+                requirement = self.session.get_requirement();
+                call.options.session = requirement.clone();
                 call.options.wait_for_writes |= self.session.waits_for_writes();
                 call.options.timeout = get_remaining_time();
                 result = Box::pin(client.search(*call)).await;
@@ -209,10 +211,15 @@ impl Request<'_> {
             None => result?,
         };
         let mut read = SessionToken::default();
-        // The response's token also echoes the request's, which only the shards that answered have checked.
-        let has_answered =
-            |shard: &&ShardId| response.failures.iter().all(|failure| failure.shard != **shard);
-        for &shard in response.indexes.iter().flat_map(|index| &index.shards).filter(has_answered) {
+        // The response's token also echoes `requirement`, which a shard with a failure may not have checked.
+        // A higher sequence number is from a view, and the connection's is from an earlier read.
+        let is_checked = |&&shard: &&ShardId| {
+            let sequence = response.session.get_sequence(shard);
+            response.failures.iter().all(|failure| failure.shard != shard)
+                || sequence > requirement.get_sequence(shard)
+                || sequence <= self.session.get_connection_sequence(shard)
+        };
+        for &shard in response.indexes.iter().flat_map(|index| &index.shards).filter(is_checked) {
             read.advance_shard(shard, response.session.get_sequence(shard));
         }
         self.session.record_search(&read);

@@ -114,6 +114,11 @@ impl Session {
         requirement
     }
 
+    /// The highest sequence number of `shard` that the connection has read.
+    pub fn get_connection_sequence(&self, shard: dunlin_core::ShardId) -> dunlin_core::SequenceNumber {
+        self.connection.0.lock().get_sequence(shard)
+    }
+
     /// Whether a search must include every acknowledged write.
     pub fn waits_for_writes(&self) -> bool {
         self.token.lock().as_ref().is_some_and(|token| token.dependency == Dependency::UnlistedWrites)
