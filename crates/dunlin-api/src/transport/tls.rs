@@ -12,6 +12,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
+use x509_parser::certificate::X509Certificate;
+use x509_parser::extensions::ParsedExtension;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -94,7 +96,7 @@ fn check_validity_period([certificate_file, _]: &PemFiles, checks_issuer: bool) 
     let has_valid_issuer = chain
         .iter()
         .filter_map(|der| x509_parser::parse_x509_certificate(der).ok())
-        .filter(|(_, other)| other.subject() == certificate.issuer())
+        .filter(|(_, other)| may_be_issuer(other, &certificate))
         .filter(|(_, issuer)| issuer.subject() != issuer.issuer() || issuer.validity().is_valid())
         .map(|(_, issuer)| issuer.validity().is_valid())
         .max();
@@ -106,6 +108,24 @@ fn check_validity_period([certificate_file, _]: &PemFiles, checks_issuer: bool) 
         ));
     }
     Ok(())
+}
+
+/// A CA may keep its name when it changes its key, so the key identifiers must match too if both are present.
+fn may_be_issuer(candidate: &X509Certificate, certificate: &X509Certificate) -> bool {
+    let authority_key_id =
+        certificate.iter_extensions().find_map(|extension| match extension.parsed_extension() {
+            ParsedExtension::AuthorityKeyIdentifier(authority) => {
+                authority.key_identifier.as_ref().map(|id| id.0)
+            }
+            _ => None,
+        });
+    let subject_key_id =
+        candidate.iter_extensions().find_map(|extension| match extension.parsed_extension() {
+            ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0),
+            _ => None,
+        });
+    candidate.subject() == certificate.issuer()
+        && authority_key_id.zip(subject_key_id).is_none_or(|(expected, actual)| expected == actual)
 }
 
 fn create_acceptor([certificate_file, key_file]: &PemFiles) -> Result<TlsAcceptor> {
