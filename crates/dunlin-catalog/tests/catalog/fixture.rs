@@ -20,6 +20,8 @@ pub const SHARD_COUNT: usize = 8;
 pub struct Storage {
     pub entries: BTreeMap<String, Bytes>,
     pub write_count: usize,
+    /// The total length of the values of the largest write.
+    pub max_write_bytes: usize,
     pub lease_check_count: usize,
     pub epoch: u64,
     /// Makes a fenced owner believe that its lease still holds.
@@ -64,7 +66,12 @@ impl CatalogShard for TestShard {
     async fn write_entries(&self, entries: Vec<(String, Option<Bytes>)>) -> Result<()> {
         self.environment.sleep(LOG_ROUND / 2).await;
         self.check_epoch()?;
-        self.storage.lock().write_count += 1;
+        {
+            let mut storage = self.storage.lock();
+            let write_bytes = entries.iter().flat_map(|(_, value)| value).map(Bytes::len).sum();
+            storage.write_count += 1;
+            storage.max_write_bytes = storage.max_write_bytes.max(write_bytes);
+        }
         for (key, value) in entries {
             let entries = &mut self.storage.lock().entries;
             entries.remove(&key);

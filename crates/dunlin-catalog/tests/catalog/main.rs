@@ -633,6 +633,33 @@ async fn takeover_lengthens_the_retention_of_a_policy_that_an_earlier_release_st
     }
 }
 
+/// Expected failure: see `journal/bug-large-catalog-batch-causes-failovers.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the largest catalog write has")]
+async fn upgrade_of_many_large_index_records_is_written_in_bounded_batches() {
+    const MAX_WRITE_BYTES: usize = 16 << 20;
+    let fixture = Fixture::start().await;
+    let source = r#"{"phases":{"delete":{"min_age":"90s","actions":{"delete":{}}}}}"#;
+    let policy =
+        LifecyclePolicy { name: "logs".to_owned(), delete_after_seconds: Some(4), source: source.into() };
+    fixture.client.put_lifecycle_policy(policy).await.unwrap();
+    let settings = IndexSettings {
+        lifecycle_policy: Some("logs".to_owned()),
+        other: BTreeMap::from([("index.query.default_field".to_owned(), "a".repeat(33_000))]),
+        ..Default::default()
+    };
+    for number in 0..600 {
+        let definition = IndexDefinition { settings: settings.clone(), ..Default::default() };
+        fixture.client.create_index(&format!("logs-{number}"), definition).await.unwrap();
+    }
+    assert!(fixture.storage.lock().max_write_bytes <= MAX_WRITE_BYTES);
+    fixture.move_catalog();
+    fixture.advance_time(Duration::from_secs(30)).await;
+    assert_eq!(fixture.create_client().get_index("logs-599").await.unwrap().retention_seconds, Some(90));
+    let write_bytes = fixture.storage.lock().max_write_bytes;
+    assert!(write_bytes <= MAX_WRITE_BYTES, "the largest catalog write has {write_bytes} bytes");
+}
+
 #[tokio::test(start_paused = true)]
 async fn upgrade_keeps_data_retention_for_a_later_shorter_policy() {
     const DAY_SECONDS: u64 = 86_400;

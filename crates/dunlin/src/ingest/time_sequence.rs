@@ -55,3 +55,21 @@ impl TimeSequence {
         self.last_read_time
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Expected failure: see `journal/bug-ingest-reorders-over-a-million-ties.md`.
+    #[test]
+    #[should_panic(expected = "line 1000001 has the time of its predecessor")]
+    fn assigns_increasing_times_to_over_a_million_lines_without_a_time() {
+        let mut sequence = TimeSequence::default();
+        let mut previous_time = sequence.assign_time(Some(Timestamp::UNIX_EPOCH));
+        for line_number in 2..=1_000_001 {
+            let time = sequence.assign_time(None);
+            assert!(time > previous_time, "line {line_number} has the time of its predecessor");
+            previous_time = time;
+        }
+    }
+}
