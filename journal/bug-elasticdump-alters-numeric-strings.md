@@ -3,7 +3,7 @@
 - **Found by** an independent model's test of the clients.
 - **Symptom.** The span id `"1815162e34210815"` became `null` in a copy, and such an `_id` was replaced. A line with `{"$ref": "#/x"}` failed the export.
 - **Cause.** `--support-big-int`, [an earlier fix](bug-elasticdump-rounds-large-integers.md), unquotes such strings (`_replacer` in lib/jsonparser.js), and its parser resolves `$ref`.
-- **Fix.** `--big-int-fields=_none` disables the unquoting, and `circularRefs: false` the pointers. The import takes each number's text from the file reader's tokenizer.
+- **Fix.** `--big-int-fields=_none` disables the unquoting, and `circularRefs: false` the pointers. The import parses each line with `lossless-json`.
 - **Failed.** `--big-int-fields=_none` alone: the file reader turns large integers into strings. A copy of each line as text in `_json`: the import ignored edits of `_source`, and quoted the large integers of other files.
 - **Cost.** The scripts depend on elasticdump's internals.
 - **Regressions,** found by an independent model's test. The template discarded an added `--searchBody`, so `--delete` deleted every line. It now forwards that option.
