@@ -6,4 +6,5 @@
 - **Fix.** Only the bucket of its least value prints it. The histogram also returns that bucket if it is before `--since`, so it now starts after the last evicted bucket.
 - **Rejected.** A set of printed lines is unbounded.
 - **Cost**, from the design: a batch with such a line, or with an alias of a number, can take one search for each bucket.
+- **Regression.** [Omitted lines](bug-tail-omits-line-outside-its-bucket.md).
 - **Test.** `tests/reproductions/tail_repeats_line_with_several_times.py`.

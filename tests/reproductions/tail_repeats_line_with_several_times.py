@@ -8,6 +8,7 @@ With --before-since its least value is before `--since`. With --control the targ
 # Variants: --before-since
 
 import json
+import select
 import subprocess
 import sys
 import time
@@ -26,10 +27,14 @@ def list_printed_numbers(is_control: bool) -> tuple[object, object]:
         port = get_api_port(cluster)
         assert send_with_retries(port, "PUT", "/logs", {"mappings": mappings}).status == 200
         command = create_command(port, "tail", "--since=2020-01-01", "--json")
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        # With `bufsize=0`, `readline` buffers no line that `select` would miss.
+        with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as process:
             for number, value in enumerate([times, "2025-03-01", "2025-04-01"]):
                 send_with_retries(port, "PUT", f"/logs/_doc/{number}", {"n": number, "time": value})
                 while number not in numbers:
+                    if not select.select([process.stdout], [], [], 120)[0]:
+                        process.kill()
+                        raise TimeoutError(f"dunlin tail did not print line {number} within 120 s")
                     numbers.append(json.loads(process.stdout.readline())["n"])
                 # A poll without a new line reads the second bucket alone.
                 time.sleep(2)

@@ -8,7 +8,7 @@
 //! of at least one shard, in rotation, and invalidates the count of any bucket that has an unprinted one.
 //!
 //! The histogram counts a line with several times in the bucket of each, even before the start. Only the bucket of its
-//! least time, which is its sort value, prints it.
+//! least time, which is its sort value, prints it. If that bucket is unknown or evicted, each bucket does.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -78,11 +78,14 @@ fn get_bucket_key(hit: &Hit) -> i64 {
     (hit.sort.1.div_euclid(1_000_000) as i64).div_euclid(BUCKET_MILLISECONDS) * BUCKET_MILLISECONDS
 }
 
+/// Whether the bucket of the least time of `hit` is after `evicted_key`, and is not `bucket_key`.
 /// The histogram reads a `@timestamp` alias of a number as milliseconds, and its sort value is that number.
-fn is_least_time_in_bucket(hit: &Hit, bucket_key: i64) -> bool {
-    let start = i128::from(bucket_key);
-    get_bucket_key(hit) == bucket_key
-        || (start..start + i128::from(BUCKET_MILLISECONDS)).contains(&hit.sort.1)
+fn is_printed_by_other_bucket(hit: &Hit, bucket_key: i64, evicted_key: Option<i64>) -> bool {
+    let (start, least_key) = (i128::from(bucket_key), get_bucket_key(hit));
+    least_key != bucket_key
+        && Some(least_key) > evicted_key
+        && !hit.has_inexact_time()
+        && !(start..start + i128::from(BUCKET_MILLISECONDS)).contains(&hit.sort.1)
 }
 
 /// Selects the lines of the buckets from `first_key` to `last_key`.
@@ -132,6 +135,7 @@ impl BucketProgress {
         TailArguments { selection, since, .. }: &TailArguments,
         poll_start_milliseconds: i64,
         bucket_key: i64,
+        evicted_key: Option<i64>,
         writer: &mut HitWriter,
     ) -> Result<()> {
         let mut request = create_bucket_request(selection, poll_start_milliseconds, bucket_key, bucket_key);
@@ -140,10 +144,19 @@ impl BucketProgress {
         loop {
             request["size"] = self.next_page_size.unwrap_or(PAGE_SIZE).into();
             let hits = selection.fetch_page(client, SEARCH_PARAMETERS, &mut request).await?.hits.hits;
+            // A `float` field can round both bounds to the bucket's only value, which `lt` excludes.
+            if hits.is_empty()
+                && self.line_count == 0
+                && let Some(bounds) = request["post_filter"]["range"]["@timestamp"].as_object_mut()
+                && bounds.remove("lt").is_some()
+            {
+                bounds.insert("lte".into(), (bucket_key + BUCKET_MILLISECONDS - 1).into());
+                continue;
+            }
             let cursor = hits.last().filter(|_| request["size"] == hits.len()).map(Hit::create_cursor);
             self.next_page_size = Some(compute_next_page_size(&hits, PAGE_SIZE));
             for hit in hits {
-                if !is_least_time_in_bucket(&hit, bucket_key) {
+                if is_printed_by_other_bucket(&hit, bucket_key, evicted_key) {
                     self.line_count += 1;
                 } else if self.record_hit(&hit) {
                     new_hit_bytes += hit.count_bytes();
@@ -262,6 +275,11 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     loop {
         scan.invalidate_stale_buckets(&client, selection, start_milliseconds, &mut buckets).await?;
         let counts = fetch_bucket_counts(&client, selection, start_milliseconds, evicted_key).await?;
+        for (key, _) in &counts {
+            buckets.entry(*key).or_default();
+        }
+        // Computed before the reads: a bucket that this poll evicts cannot print a line that arrives during it.
+        let next_evicted_key = buckets.keys().nth_back(MAX_BUCKET_COUNT).copied().or(evicted_key);
         for keys in batch_changed_buckets(counts, &buckets) {
             if let [first_key, .., last_key] = keys[..] {
                 let mut request = create_bucket_request(selection, start_milliseconds, first_key, last_key);
@@ -280,19 +298,27 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
             }
             for key in keys {
                 let progress = buckets.entry(key).or_default();
-                progress.write_new_hits(&client, &arguments, start_milliseconds, key, &mut writer).await?;
+                progress
+                    .write_new_hits(
+                        &client,
+                        &arguments,
+                        start_milliseconds,
+                        key,
+                        next_evicted_key,
+                        &mut writer,
+                    )
+                    .await?;
             }
         }
-        if buckets.len() > MAX_BUCKET_COUNT && evicted_key.is_none() {
+        if next_evicted_key.is_some() && evicted_key.is_none() {
             eprintln!(
                 "note: --since now moves forward; a line that arrives over 69 hours late can be omitted"
             );
         }
-        while buckets.len() > MAX_BUCKET_COUNT
-            && let Some((key, _)) = buckets.pop_first()
-        {
+        evicted_key = next_evicted_key;
+        if let Some(key) = evicted_key {
             start_milliseconds = start_milliseconds.max(key + BUCKET_MILLISECONDS);
-            evicted_key = Some(key);
+            buckets = buckets.split_off(&(key + BUCKET_MILLISECONDS));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

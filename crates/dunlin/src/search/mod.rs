@@ -279,6 +279,11 @@ impl SearchArguments {
 }
 
 impl Hit {
+    /// The sort value can be a `float`, whose shortest decimal form differs from the indexed value.
+    pub fn has_inexact_time(&self) -> bool {
+        self.is_non_date && self.exact_cursor.is_some()
+    }
+
     pub fn create_cursor(&self) -> Value {
         self.exact_cursor.clone().map_or_else(|| format_cursor(self.sort), Value::Array)
     }
