@@ -10,11 +10,13 @@ use std::time::Duration;
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::{ClusterState, Member, RpcServer};
 use dunlin_core::{
-    Error, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, TaskGuard, format_error,
+    Environment, Error, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, TaskGuard,
+    format_error,
 };
 use dunlin_store::layout::{self, FINAL_USAGE_PREFIX, LEDGER_MARKER_KEY, ParsedKey, USAGE_LEDGER_KEY};
 use dunlin_store::{ETag, Store, StoredObject, SwapOutcome};
-use futures::future::{join, join_all, join4};
+use futures::FutureExt;
+use futures::future::{BoxFuture, WeakShared, join, join_all, join4};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -29,6 +31,8 @@ use crate::tree::{ENCODED_BYTES_PER_ENTRY, TreeNode, list_counting_members};
 pub const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the delay that an outage of the catalog adds to a round.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Between the starts of two listings for flushes, so that many flushes do not exhaust the store's request rate.
+const MIN_FLUSH_LISTING_INTERVAL: Duration = Duration::from_millis(250);
 /// The ledger marker is rewritten after a swap at most this often, since it may have been deleted.
 const MARKER_INTERVAL: Duration = Duration::from_secs(300);
 /// Longer than a flush, which can name a node that has left since it began.
@@ -102,21 +106,46 @@ struct RoundRequest {
 /// A node that was removed during a partition uploads its final batches without a topology change. The listings that
 /// find them run outside the rounds, so that they delay neither a swap nor another flush.
 struct FinalBatchLister {
+    environment: Environment,
     store: Store,
     served_ledger: Arc<Mutex<Result<Arc<Ledger>>>>,
     stopped_nodes: Arc<StoppedNodes>,
     request_sender: mpsc::Sender<RoundRequest>,
     flush_permits: Semaphore,
+    /// The start time of the newest listing for flushes, and that listing.
+    flush_listing: Mutex<Option<(MonotonicTime, WeakShared<Listing>)>>,
 }
 
+type Listing = BoxFuture<'static, Result<Vec<NodeId>>>;
+
 impl FinalBatchLister {
-    /// Each flush has its own listing, since an earlier one can omit an upload that preceded the flush.
+    /// Returns a listing that has not started yet, since an earlier one can omit an upload that preceded the flush.
+    fn join_next_listing(&self) -> impl Future<Output = Result<Vec<NodeId>>> {
+        let mut newest = self.flush_listing.lock();
+        let now = self.environment.get_monotonic_time();
+        let start_time = match &*newest {
+            Some((start_time, listing)) if *start_time > now => match listing.upgrade() {
+                Some(listing) => return listing,
+                None => *start_time,
+            },
+            Some((start_time, _)) => now.max(*start_time + MIN_FLUSH_LISTING_INTERVAL),
+            None => now,
+        };
+        let (environment, store) = (self.environment.clone(), self.store.clone());
+        let listing = async move {
+            environment.sleep_until(start_time).await;
+            Collector::list_stopped_nodes(&store).await
+        };
+        let listing = listing.boxed().shared();
+        *newest = listing.downgrade().map(|listing| (start_time, listing));
+        listing
+    }
+
     async fn serve_flush(&self, nodes: &[NodeId]) -> Result<()> {
         self.served_ledger.lock().clone()?;
         let _permit = (self.flush_permits.try_acquire())
             .map_err(|_| format_error!(Overloaded, "{MAX_QUEUED_FLUSH_COUNT} flushes are queued"))?;
-        let (result, listing) =
-            join(self.request_round(Vec::new()), Collector::list_stopped_nodes(&self.store)).await;
+        let (result, listing) = join(self.request_round(Vec::new()), self.join_next_listing()).await;
         let (mut current_nodes, listed_nodes) = (result?, listing?);
         if self.has_unstored_batches(&listed_nodes) {
             current_nodes = self.request_round(listed_nodes).await?;
@@ -241,11 +270,13 @@ impl Collector {
         collector.register_readers(server);
         let (request_sender, flush_receiver) = mpsc::channel(MAX_QUEUED_FLUSH_COUNT);
         let lister = Arc::new(FinalBatchLister {
+            environment: environment.clone(),
             store: collector.store.clone(),
             served_ledger: collector.served_ledger.clone(),
             stopped_nodes: collector.stopped_nodes.clone(),
             request_sender,
             flush_permits: Semaphore::new(MAX_QUEUED_FLUSH_COUNT),
+            flush_listing: Mutex::default(),
         });
         let handler_lister = lister.clone();
         server.register_handler(move |FlushRequest(nodes)| {

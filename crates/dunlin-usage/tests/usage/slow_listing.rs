@@ -20,6 +20,18 @@ struct SlowListingBackend {
     environment: Environment,
     memory: MemoryBackend,
     latency_ms: Arc<AtomicU64>,
+    listing_count: Arc<AtomicU64>,
+}
+
+impl SlowListingBackend {
+    fn new() -> Self {
+        Self {
+            environment: Environment::create_seeded(4),
+            memory: MemoryBackend::new(),
+            latency_ms: Arc::default(),
+            listing_count: Arc::default(),
+        }
+    }
 }
 
 #[async_trait]
@@ -34,6 +46,7 @@ impl StoreBackend for SlowListingBackend {
 
     /// The page omits the objects that are written during the request.
     async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
+        self.listing_count.fetch_add(1, Ordering::Relaxed);
         let page = self.memory.list_page(prefix, start_after).await;
         self.environment.sleep(Duration::from_millis(self.latency_ms.load(Ordering::Relaxed))).await;
         page
@@ -46,11 +59,7 @@ impl StoreBackend for SlowListingBackend {
 
 /// Also returns a removed node that has 3 uncollected lines.
 async fn start_cluster_with_slow_listings(latency_ms: u64) -> (Cluster, Node) {
-    let backend = SlowListingBackend {
-        environment: Environment::create_seeded(4),
-        memory: MemoryBackend::new(),
-        latency_ms: Arc::default(),
-    };
+    let backend = SlowListingBackend::new();
     let environments = (0..4).map(Environment::create_seeded);
     let mut cluster = Cluster::start(&MemoryNetwork::new(), &backend, environments).await;
     wait_for_rounds(&cluster, 2).await;
@@ -98,4 +107,20 @@ async fn collects_final_batches_while_listings_exceed_the_flush_timeout() {
         let line_count = cluster.nodes[2].fetch_key_usage().await.total.line_count;
         assert_eq!(line_count, 3, "latency_ms {latency_ms}, flush_count {flush_count}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn frequent_flushes_share_listings() {
+    let (backend, environments) = (SlowListingBackend::new(), (0..3).map(Environment::create_seeded));
+    let cluster = Cluster::start(&MemoryNetwork::new(), &backend, environments).await;
+    wait_for_rounds(&cluster, 2).await;
+    backend.listing_count.store(0, Ordering::Relaxed);
+    let node = &cluster.nodes[2];
+    join_all((0..40).map(async |index| {
+        node.environment.sleep(Duration::from_millis(25 * index)).await;
+        node.usage.flush_usage().await.unwrap();
+    }))
+    .await;
+    let listing_count = backend.listing_count.load(Ordering::Relaxed);
+    assert!((1..=5).contains(&listing_count), "40 flushes in 1 s sent {listing_count} listings");
 }
