@@ -5,9 +5,10 @@
 - **Cause.** There are two.
   A search counted together with the one that started most of its pending loads. Identical searches that arrive at different times each start some, so they counted as many.
   The script's 8 MB caches also made its premise false: late searches read evicted chunks again, 630 to 2,260 reads where a cache that holds the data needs about 200.
-- **Fix.** A search's id is a hash of its request and indexes, so identical searches always count once.
+- **Fix.** A search's id is a hash of its request, its indexes and the second of its arrival, so a burst of identical searches counts once per second.
   The script now has caches that hold the data, and 25 reads a second in place of 40, at which few rounds lasted 2 s.
   It failed 8 of 8 runs without any grouping, 2 of 10 with the grouping by loads alone, and 0 of 32 with the fix.
+- **Failed attempt.** Without the second, a lasting overload of identical searches got no 429. In an independent model's test, 113 to 348 of 400 timed out, against 81 to 123 before.
 - **Cost.** Each search encodes and hashes its request once more.
 - **Open.** The repeated reads with a small cache remain, and no fix was tried. The script's former workload is the expected failure `identical_cold_searches_repeat_evicted_reads.py`.
   Searches that differ only in the value of `now` are not identical, and are grouped only by their loads.

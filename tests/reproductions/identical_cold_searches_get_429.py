@@ -5,6 +5,8 @@ The cache holds all that they read, so a search that arrives late repeats no rea
 Control: 20 clients, which need the same reads.
 """
 
+# Cores: exclusive
+
 import random
 import signal
 import time

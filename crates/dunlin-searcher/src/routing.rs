@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use dunlin_cluster::UnitKey;
-use dunlin_core::TimeRange;
 use dunlin_core::codec::encode_message;
+use dunlin_core::{MonotonicTime, TimeRange};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{Aggregation, AggregationKind, FieldQuery, Predicate, Query, RequestKind, SearchRequest};
 use serde::Serialize;
@@ -23,13 +23,16 @@ fn hash_message(message: &impl Serialize) -> u64 {
     xxh3_64(&encode_message(message).unwrap_or_default())
 }
 
-/// The value of `Ticket::search_id`. It is equal for identical searches, which read the same chunks.
+/// The value of `Ticket::search_id`. It is equal for identical searches that arrive in the same second.
+/// They share their reads, while a later one may read evicted chunks again.
 pub(crate) fn compute_search_id(
     indexes: &[Arc<IndexMetadata>],
     request: &SearchRequest,
     options: &SearchOptions,
+    arrival_time: MonotonicTime,
 ) -> u64 {
-    hash_message(&(compute_routing_key(indexes), request, &options.hit_content, &options.known_hits))
+    let (second, routing_key) = (arrival_time.0.as_secs(), compute_routing_key(indexes));
+    hash_message(&(second, routing_key, request, &options.hit_content, &options.known_hits))
 }
 
 /// A hash that ignores ranges and bucket bounds, so that it stays the same when a dashboard refreshes.

@@ -123,12 +123,14 @@ impl SearcherNode {
             own_unit
         });
         let tenant = options.tenant.as_deref().map_or_else(|| compute_routing_key(&indexes), hash_tenant);
+        let search_id =
+            compute_search_id(&indexes, &call.request, options, self.environment.get_monotonic_time());
         let (abort_handle, abort_registration) = AbortHandle::new_pair();
         let task = &Arc::new(SearchTask {
             ticket: self
                 .scheduler
                 .admit_search(tenant)?
-                .with_search_id(compute_search_id(&indexes, &call.request, options))
+                .with_search_id(search_id)
                 .with_timeout(options.timeout)
                 .with_source_limit(options.max_source_bytes)
                 .with_failed_prefixes(options.allow_partial_results.then_some(0)),
