@@ -8,7 +8,9 @@
 - **Fix.** A search's id is a hash of its request, its indexes and the second of its arrival, so a burst of identical searches counts once per second.
   The script now has caches that hold the data, and 25 reads a second in place of 40, at which few rounds lasted 2 s.
   It failed 8 of 8 runs without any grouping, 2 of 10 with the grouping by loads alone, and 0 of 32 with the fix.
+  An independent model judged it less strict than its former workload, since it passed 5 of 5 runs without the fix.
 - **Failed attempt.** Without the second, a lasting overload of identical searches got no 429. In an independent model's test, 113 to 348 of 400 timed out, against 81 to 123 before.
+  With the second, 72 to 122 get 429 and 112 to 172 still time out (three runs each, on a loaded machine).
 - **Cost.** Each search encodes and hashes its request once more.
 - **Open.** The repeated reads with a small cache remain, and no fix was tried. The script's former workload is the expected failure `identical_cold_searches_repeat_evicted_reads.py`.
   Searches that differ only in the value of `now` are not identical, and are grouped only by their loads.
