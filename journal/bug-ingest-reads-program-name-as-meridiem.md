@@ -5,4 +5,5 @@
 - **Cause.** `read_meridiem` accepted any punctuation after the two letters.
 - **Fix.** After an ISO 8601 time, the letters before `[`, `/` or `:` are a name.
 - **Limit.** After other formats, which can have a 12-hour clock, `PM:` is still a meridiem.
+- **Failed attempt,** found by an independent model's test of the first fix: it also ignored `PM:` without a space before it (`ingest_ignores_attached_meridiem.py`).
 - **Test.** `ingest_reads_program_name_as_meridiem.py`.

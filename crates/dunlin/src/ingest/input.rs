@@ -223,7 +223,7 @@ fn has_only_carriage_returns(first_bytes: &[u8]) -> bool {
 }
 
 /// Removes ANSI SGR sequences, which would make a coloured JSON record invalid.
-fn remove_color_codes(line: &str) -> Cow<'_, str> {
+pub fn remove_color_codes(line: &str) -> Cow<'_, str> {
     let Some((first, rest)) = line.split_once(CONTROL_SEQUENCE_START) else { return line.into() };
     let parts = rest.split(CONTROL_SEQUENCE_START).flat_map(|part| {
         let command = part.trim_start_matches(|character| matches!(character, '0'..=';'));

@@ -1,5 +1,7 @@
 //! Recognizes the lines of stack traces: Java, .NET, JavaScript, Python, Ruby, Go, Rust and PHP.
 
+use super::input::remove_color_codes;
+
 const PYTHON_HEADER: &str = "Traceback (most recent call last):";
 const GO_HEADER: &str = "goroutine ";
 /// Unindented lines that never start a record.
@@ -28,7 +30,8 @@ pub enum TraceState {
 
 /// Whether `line` starts as `java.io.IOException: closed` or `TypeError: x` does.
 fn names_exception(line: &str) -> bool {
-    let name = line.split(": ").next().unwrap_or(line).trim_end_matches(':');
+    let line = remove_color_codes(line);
+    let name = line.split(": ").next().unwrap_or(&line).trim_end_matches(':');
     // A time or a column separator is no part of a type's name.
     let is_type_name = !name.contains([' ', '\t', '"', ',', ';', '|'])
         && !name.trim_start_matches('[').starts_with(|first: char| first.is_ascii_digit());

@@ -138,7 +138,7 @@ fn read_meridiem<'a>(
         _ => return None,
     };
     // ISO 8601 has a 24-hour clock, so `pm[812]:`, `am/worker` and `PM:` after it name a program.
-    let is_program_name = is_iso_8601 && rest.starts_with(['[', '/', ':']);
+    let is_program_name = is_iso_8601 && text.starts_with(' ') && rest.starts_with(['[', '/', ':']);
     let hour = fields.hour().filter(|_| !continues_word(rest) && !is_program_name)?;
     if (1..=12).contains(&hour) {
         fields.set_hour(Some(hour % 12 + added_hours)).ok()?;
@@ -178,16 +178,18 @@ fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
     };
     // A tab separates columns.
     let has_unit = match unit_text.strip_prefix(|next: char| next.is_whitespace() && next != '\t') {
-        // A message can also start with an amount such as `€25`, a shell's prompt or a status mark.
+        // A message can also start with an amount such as `€25`, a shell's prompt, a status mark or a key such as `°C=`.
         Some(tail) => match tail.split_whitespace().next().unwrap_or_default() {
             word if word.starts_with(['$', '×']) => false,
             word if word.starts_with('%') => has_two_digits && starts_with_unit(word),
-            word => match word.strip_prefix(CURRENCY_SYMBOLS) {
-                Some(amount) => {
-                    !has_leading_zero && split_digits(amount.trim_start_matches(['+', '-', '.'])).0.is_empty()
-                }
-                None => word.starts_with(UNIT_SYMBOLS),
-            },
+            word if has_leading_zero && word.starts_with(CURRENCY_SYMBOLS) => false,
+            // A digit belongs to another value in `°C;55%`, and to the unit in `°C/24h`.
+            word => {
+                word.starts_with(UNIT_SYMBOLS)
+                    && word
+                        .split_once(|next: char| next.is_ascii_digit())
+                        .is_none_or(|(start, _)| start.contains([',', ';']) || start.ends_with('/'))
+            }
         },
         None if has_leading_zero => starts_with_unit(unit_text) && !unit_text.starts_with('$'),
         None => unit_text.starts_with(UNIT_SYMBOLS),
@@ -198,7 +200,8 @@ fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
     // `-03/postgres` is an offset and a name.
     let is_ambiguous = rest
         .strip_prefix('/')
-        .is_some_and(|tail| !has_leading_zero || !tail.starts_with(char::is_alphabetic));
+        .is_some_and(|tail| !has_leading_zero || !tail.starts_with(char::is_alphabetic))
+        || !has_leading_zero && rest.strip_prefix('\t').is_some_and(starts_with_unit);
     Some((if is_ambiguous { Zone::Abbreviation(zone_text.trim_start()) } else { zone }, rest))
 }
 
