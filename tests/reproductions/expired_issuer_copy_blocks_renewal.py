@@ -14,7 +14,7 @@ from damaged_certificate_chain_replaces_valid_one import create_certificate, fin
 from expired_intermediate_replaces_valid_chain import issue_certificate
 from local_cluster import send_with_retries
 from operator_support import Bucket, ManualCluster
-from script_support import run_script
+from script_support import run_script, wait_until
 
 
 def check_behaviour(is_control: bool) -> tuple[Any, Any]:
@@ -38,7 +38,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         time.sleep(2)
         chain_path.write_bytes(issue_certificate(directory, "leaf", "root", 20) + bundle)
         assert find_handshake_error(start_searcher(), context) is None, "clients reject the renewed chain"
-        time.sleep(7)
+        wait_until(lambda: find_handshake_error(port, context) is None, 20)
         return None, find_handshake_error(port, context)
 
 

@@ -39,8 +39,7 @@ impl TlsIdentity {
                     let new_files = read_files(&certificate_path, &key_path).await?;
                     if new_files != files {
                         let acceptor = create_acceptor(&new_files)?;
-                        let checks_issuer = check_validity_period(&files, true).is_ok();
-                        check_validity_period(&new_files, checks_issuer)?;
+                        check_replacement(&files, &new_files)?;
                         *identity.0.write() = acceptor;
                         files = new_files;
                         tracing::info!("reloaded --tls-cert and --tls-key");
@@ -80,8 +79,21 @@ async fn read_files(certificate_path: &Path, key_path: &Path) -> Result<PemFiles
 }
 
 /// Only a replacement is checked, so that an expired certificate does not prevent a node's restart.
-/// Clients may trust an expired issuer as a root, so `checks_issuer` only protects a chain that passes that check.
-fn check_validity_period([certificate_file, _]: &PemFiles, checks_issuer: bool) -> Result<()> {
+/// Clients may trust an expired issuer as a root, so it is accepted if `files` has the same one or an expired leaf.
+fn check_replacement(files: &PemFiles, new_files: &PemFiles) -> Result<()> {
+    match (check_validity_period(new_files)?, check_validity_period(files)) {
+        (Some(issuer), Ok(previous_issuer)) if previous_issuer.as_ref() != Some(&issuer) => {
+            Err(format_error!(
+                InvalidArgument,
+                "the intermediate certificate [{issuer}] in --tls-cert is outside its validity period"
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails if the leaf is outside its validity period. Returns the name of its issuer if that one is.
+fn check_validity_period([certificate_file, _]: &PemFiles) -> Result<Option<String>> {
     let create_error =
         |error: &dyn std::error::Error| format_error!(InvalidArgument, "cannot parse --tls-cert: {error}");
     let der = CertificateDer::from_pem_slice(certificate_file).map_err(|error| create_error(&error))?;
@@ -100,14 +112,7 @@ fn check_validity_period([certificate_file, _]: &PemFiles, checks_issuer: bool) 
         .filter(|(_, issuer)| issuer.subject() != issuer.issuer() || issuer.validity().is_valid())
         .map(|(_, issuer)| issuer.validity().is_valid())
         .max();
-    if checks_issuer && has_valid_issuer == Some(false) {
-        let issuer = certificate.issuer();
-        return Err(format_error!(
-            InvalidArgument,
-            "the intermediate certificate [{issuer}] in --tls-cert is outside its validity period"
-        ));
-    }
-    Ok(())
+    Ok((has_valid_issuer == Some(false)).then(|| certificate.issuer().to_string()))
 }
 
 /// A CA may keep its name when it changes its key, so the key identifiers must match too if both are present.
