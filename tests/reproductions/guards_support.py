@@ -162,7 +162,8 @@ def check_isolation(
 
             thread = threading.Thread(target=send_searches)
             thread.start()
-            response = send_request(port, acme, *request, timeout=timeout)
+            # `json.loads` of a large body holds the interpreter lock for seconds, which would delay `send_searches`.
+            response = send_request(port, acme, *request, timeout=timeout, max_parsed_bytes=1 << 20)
             time.sleep(2)
             stop_event.set()
             thread.join()
