@@ -394,21 +394,6 @@ pub(super) fn resembles_date(text: &str) -> bool {
     follows_now || starts_like_date(text.as_bytes()) || text.contains("||")
 }
 
-/// Whether `text` is a date without required leading zeros, such as `2026-1-5`, with at most a time after it.
-fn is_unpadded_date(text: &str) -> bool {
-    let (date, time) = text.split_once(['T', ' ']).unwrap_or((text, "0"));
-    let is_number = |part: &str, max_value: u16| {
-        !part.starts_with('+') && part.parse().is_ok_and(|value| (1..=max_value).contains(&value))
-    };
-    let parts = Vec::from_iter(date.splitn(3, if date.contains('/') { '/' } else { '-' }));
-    let [year, month, day] = parts[..] else { return false };
-    matches!((year.len(), month.len(), day.len()), (4, ..=2, ..=2))
-        && is_number(year, 9999)
-        && is_number(month, 12)
-        && is_number(day, 31)
-        && time.starts_with(|first: char| first.is_ascii_digit())
-}
-
 /// Whether `text` is date math or a date with nothing but a time after it, valid or not. `2026-12-04.log` is neither.
 fn has_date_syntax(text: &str) -> bool {
     let is_date_math = text.split_at_checked(3).is_some_and(|(start, rest)| {
@@ -782,10 +767,8 @@ fn compile_undeclared(
     };
     if let Predicate::Range { lower, upper } = predicate {
         let is_meant_as_date = if has_keyword_strings { has_date_syntax } else { resembles_date };
-        let is_invalid_date = |RangeBound { value, .. }: &RangeBound| {
-            value.time_range.is_none()
-                && (is_meant_as_date(&value.text) || is_named && is_unpadded_date(&value.text))
-        };
+        let is_invalid_date =
+            |bound: &RangeBound| bound.value.time_range.is_none() && is_meant_as_date(&bound.value.text);
         let compile_range = |conversion| compile_typed(predicate, &conversion);
         return match compile_range(Conversion::Numbers.apply_options(number_options)) {
             Ok(numbers) if has_text_dates => {
