@@ -6,5 +6,6 @@
 - **Fix.** The leaf's authority key identifier must also equal the issuer's subject key identifier.
 - **Cost.** None.
 - **Limit.** If either identifier is absent, only names are compared. Signatures are not verified.
-- **Failed attempts.** None.
+- **Failed attempt.** The first fix ignored every intermediate with another key, so a chain with only the old, expired one loaded. An independent model's test found that
+  (`stale_expired_intermediate_replaces_valid_chain.py`). Names now decide if no key identifier matches.
 - **Test.** `same_name_issuer_hides_expired_intermediate.py`.

@@ -108,15 +108,16 @@ fn check_validity_period([certificate_file, _]: &PemFiles) -> Result<Option<Stri
     let has_valid_issuer = chain
         .iter()
         .filter_map(|der| x509_parser::parse_x509_certificate(der).ok())
-        .filter(|(_, other)| may_be_issuer(other, &certificate))
+        .filter(|(_, other)| other.subject() == certificate.issuer())
         .filter(|(_, issuer)| issuer.subject() != issuer.issuer() || issuer.validity().is_valid())
-        .map(|(_, issuer)| issuer.validity().is_valid())
-        .max();
+        .map(|(_, issuer)| (may_have_signing_key(&issuer, &certificate), issuer.validity().is_valid()))
+        .max()
+        .map(|(_, is_valid)| is_valid);
     Ok((has_valid_issuer == Some(false)).then(|| certificate.issuer().to_string()))
 }
 
-/// A CA may keep its name when it changes its key, so the key identifiers must match too if both are present.
-fn may_be_issuer(candidate: &X509Certificate, certificate: &X509Certificate) -> bool {
+/// A CA may keep its name when it changes its key, so the key identifiers must match if both are present.
+fn may_have_signing_key(candidate: &X509Certificate, certificate: &X509Certificate) -> bool {
     let authority_key_id =
         certificate.iter_extensions().find_map(|extension| match extension.parsed_extension() {
             ParsedExtension::AuthorityKeyIdentifier(authority) => {
@@ -129,8 +130,7 @@ fn may_be_issuer(candidate: &X509Certificate, certificate: &X509Certificate) -> 
             ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0),
             _ => None,
         });
-    candidate.subject() == certificate.issuer()
-        && authority_key_id.zip(subject_key_id).is_none_or(|(expected, actual)| expected == actual)
+    authority_key_id.zip(subject_key_id).is_none_or(|(expected, actual)| expected == actual)
 }
 
 fn create_acceptor([certificate_file, key_file]: &PemFiles) -> Result<TlsAcceptor> {
