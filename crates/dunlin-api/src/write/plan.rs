@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::{MAX_INDEX_NAME_BYTES, WRITE_TIMEOUT};
-use dunlin_core::{Error, MemoryReservation, Result, Timestamp, format_error, hash_tenant};
+use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, Timestamp, format_error, hash_tenant};
 use dunlin_dsl::SourceFilter;
 use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, WrittenDocument};
@@ -36,6 +36,16 @@ const MAX_SOURCE_PATTERN_COUNT: usize = 4_000_000;
 pub(super) const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
 const ID_WINDOW_HEADER: &str = "x-dunlin-id-window";
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Restoring an object ends a `Corrupt` error, and clients retry only a failed request. So that error fails the
+/// request if a retry repeats no stored item, or if the sender `ignores_item_errors`.
+fn check_damaged_items(outcome: &BulkOutcome, ignores_item_errors: bool) -> Result<()> {
+    let mut errors = outcome.items.iter().filter_map(|item| item.as_ref().err());
+    match errors.find(|error| error.kind == ErrorKind::Corrupt) {
+        Some(error) if ignores_item_errors || outcome.items.iter().all(Result::is_err) => Err(error.clone()),
+        _ => Ok(()),
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct WritePlan {
@@ -234,6 +244,7 @@ impl WritePlan {
         let write = Arc::new(self.write);
         let write_items = async {
             let mut outcome = run_metered_write(request, &write).await?;
+            check_damaged_items(&outcome, is_ignoring_item_errors(request))?;
             if is_ignoring_item_errors(request) {
                 let actions = self.actions.iter().filter(|action| action.refusal.is_none());
                 let is_renamed = actions.map(|action| action.is_renamed).collect();
