@@ -6,6 +6,7 @@ was written. With --kill, the node that received the request gets SIGKILL instea
 With --control the client waits for the response.
 """
 
+# Duration: 140 s
 # Variants: --kill
 
 import sys

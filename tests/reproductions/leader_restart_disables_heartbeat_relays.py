@@ -5,6 +5,8 @@ times, since it is a race. Needs 400 free ports.
 Control: the leader is not restarted, and a standby takes over.
 """
 
+# Duration: 100 s
+
 import time
 
 from local_cluster import send_with_retries

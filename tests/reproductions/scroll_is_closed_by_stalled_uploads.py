@@ -4,6 +4,8 @@ Trigger: uploads to the store stall for 35 s while the client asks for the secon
 `_scroll_id`. No node has a fault. The control has no stall.
 """
 
+# Duration: 130 s
+
 import sys
 import threading
 import time
