@@ -102,7 +102,7 @@ impl Api {
         }
         if endpoint.path.ends_with("/v1/logs") {
             Ok(otlp::create_error_reply(&head.headers, error))
-        } else if error.kind.is_transient() && is_rsyslog_write(endpoint.access, head) {
+        } else if needs_closed_connection(&error, endpoint.access, head) {
             Err(error)
         } else {
             Ok(Reply::from_error(&error))
@@ -249,7 +249,7 @@ impl Api {
                     Box::pin(delay_refusal(&error)).await;
                 }
                 // rsyslog's connection is closed by the caller, which counts the refusal.
-                if error.kind.is_transient() && is_rsyslog_write(endpoint.access, head) {
+                if needs_closed_connection(&error, endpoint.access, head) {
                     return Err(error);
                 }
                 let mut reply = self.report_failure(head, error)?;
@@ -305,6 +305,11 @@ pub(crate) fn compute_refusal_delay(error: &Error, body_length: u64) -> Duration
 /// endpoints that store new documents qualify.
 fn is_rsyslog_write(access: Access, head: &Parts) -> bool {
     access == Access::Index(Privileges::CREATE_DOC) && has_rsyslog_headers(head)
+}
+
+/// Whether rsyslog should retry after `error`. Restoring an object ends a `Corrupt` error.
+fn needs_closed_connection(error: &Error, access: Access, head: &Parts) -> bool {
+    (error.kind.is_transient() || error.kind == ErrorKind::Corrupt) && is_rsyslog_write(access, head)
 }
 
 pub(crate) fn has_rsyslog_headers(head: &Parts) -> bool {

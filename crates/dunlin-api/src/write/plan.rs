@@ -249,6 +249,7 @@ impl WritePlan {
                 let actions = self.actions.iter().filter(|action| action.refusal.is_none());
                 let is_renamed = actions.map(|action| action.is_renamed).collect();
                 Box::pin(store_invalid_lines(request, &write, is_renamed, &mut outcome)).await?;
+                check_damaged_items(&outcome, true)?;
             }
             Ok::<_, Error>(outcome)
         };
