@@ -176,8 +176,7 @@ fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
         [b',' | b'-', b'0'..=b'9', ..] => rest[1..].trim_start_matches(|next: char| next.is_ascii_digit()),
         _ => rest,
     };
-    // A tab separates columns.
-    let has_unit = match unit_text.strip_prefix(|next: char| next.is_whitespace() && next != '\t') {
+    let has_unit = match unit_text.strip_prefix(char::is_whitespace) {
         // A message can also start with an amount such as `€25`, a shell's prompt, a status mark or a key such as `°C=`.
         Some(tail) => match tail.split_whitespace().next().unwrap_or_default() {
             word if word.starts_with(['$', '×']) => false,
@@ -194,14 +193,15 @@ fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
         None if has_leading_zero => starts_with_unit(unit_text) && !unit_text.starts_with('$'),
         None => unit_text.starts_with(UNIT_SYMBOLS),
     };
-    if has_unit {
+    // A tab separates columns, so a unit after it need not belong to the number.
+    if has_unit && !unit_text.starts_with('\t') {
         return None;
     }
     // `-03/postgres` is an offset and a name.
     let is_ambiguous = rest
         .strip_prefix('/')
         .is_some_and(|tail| !has_leading_zero || !tail.starts_with(char::is_alphabetic))
-        || !has_leading_zero && rest.strip_prefix('\t').is_some_and(starts_with_unit);
+        || has_unit && !has_leading_zero;
     Some((if is_ambiguous { Zone::Abbreviation(zone_text.trim_start()) } else { zone }, rest))
 }
 
