@@ -178,7 +178,7 @@ fn read_zone_unless_quantity(text: &str) -> Option<(Zone<'_>, &str)> {
     };
     let has_unit = match unit_text.strip_prefix(char::is_whitespace) {
         // A message can also start with an amount such as `€25`, a shell's prompt, a status mark or a key such as `°C=`.
-        Some(tail) => match tail.split_whitespace().next().unwrap_or_default() {
+        Some(tail) => match tail.split('\t').next()?.split_whitespace().next().unwrap_or_default() {
             word if word.starts_with(['$', '×']) => false,
             word if word.starts_with('%') => has_two_digits && starts_with_unit(word),
             word if has_leading_zero && word.starts_with(CURRENCY_SYMBOLS) => false,
