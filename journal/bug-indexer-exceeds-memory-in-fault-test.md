@@ -1,0 +1,7 @@
+# An indexer exceeded 2 GB in the fault test (open)
+
+- **Found by** `tests/prefix_check/run_check.sh --seconds 300` on 7f76f73, on a machine that also ran other tests.
+- **Symptom.** One indexer's resident memory peaked at 2,396 MB, which breaks `BoundedMemory`. No other rule was broken.
+  The run's 11 faults included an overload of 5 times the sustained rate. A run on 0ff9945 without an overload peaked at 1,907 MB.
+- **Cause.** Unknown. The run was not repeated, and no fix was tried.
+- **Test.** Only that fault test, which CI does not run.
