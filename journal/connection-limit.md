@@ -19,5 +19,5 @@ A connection over the limit now costs a TLS handshake, which a client could alwa
 
 ## Limits
 
-- Connections without credentials: see journal/bug-anonymous-bodies-block-writes.md.
+- Connections without credentials: see journal/bugs/anonymous-bodies-block-writes.md.
 - A proxy's connection counts for the tenant of its latest request.

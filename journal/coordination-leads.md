@@ -17,11 +17,11 @@ Independent models' tests of fc6d7ea left these suspicions untried. Each run bel
 
 | Lead | Record |
 |---|---|
-| The list of points in time is wrong while their holders are paused | [Fixed](bug-listing-omits-point-in-time-of-paused-holders.md) |
-| Two coordinators with one address alternate; a leader without a state reassigns shards | [Fixed](bug-leader-without-reach-keeps-leading.md) |
-| A searcher without the store keeps its replicas | Fixed for [one store](bug-searcher-without-store-keeps-replicas.md) and for [several](bug-searcher-without-one-store-keeps-replicas.md) |
-| A scroll request gets no response for 45 s from a node that is cut off from one indexer | [Fixed](bug-failed-scroll-opening-waits-twice.md) |
-| Another cluster's node answers at a reused address | [Fixed](bug-reused-leader-address-mixes-clusters.md) |
+| The list of points in time is wrong while their holders are paused | [Fixed](bugs/listing-omits-point-in-time-of-paused-holders.md) |
+| Two coordinators with one address alternate; a leader without a state reassigns shards | [Fixed](bugs/leader-without-reach-keeps-leading.md) |
+| A searcher without the store keeps its replicas | Fixed for [one store](bugs/searcher-without-store-keeps-replicas.md) and for [several](bugs/searcher-without-one-store-keeps-replicas.md) |
+| A scroll request gets no response for 45 s from a node that is cut off from one indexer | [Fixed](bugs/failed-scroll-opening-waits-twice.md) |
+| Another cluster's node answers at a reused address | [Fixed](bugs/reused-leader-address-mixes-clusters.md) |
 
 ## Not tried
 

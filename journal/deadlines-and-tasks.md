@@ -23,7 +23,7 @@ one core its own segment kept its timer from firing. Its admission waited in the
 | `timeout=1s` | No answer in 120 s | A 503 after 1.15 s, then 0.02 CPU-seconds | 1.02 s, then 0.02 |
 | The client disconnects | Not measured | 0.24 CPU-seconds more | 0.01 |
 
-Merging and finalizing aggregations other than `terms` on strings, and patterns on converted values or on few candidates had no check inside them; see `bug-aggregation-ignores-timeout.md`.
+Merging and finalizing aggregations other than `terms` on strings, and patterns on converted values or on few candidates had no check inside them; see `bugs/aggregation-ignores-timeout.md`.
 
 The cost to an ordinary search, together with the memory budget and the new admission: two clusters of each version, alternating every 50 searches of
 100 hits and a histogram, on development builds at a load average of 60. The new one averages 1.9% more, and two copies of one version differ by up to 6%.

@@ -41,7 +41,7 @@ Comparing a letter in place of the middle byte took the trace id from 1,691 (one
 ## Check against a regular expression
 
 Of 1,000 random unquoted fragments of 5,000 generated lines, 4 found too few lines: in `1168?a` and `7582?a=b`, `?` was a wildcard. A term with both `?` and `=` is now text,
-and the other form is [read both ways](bug-fragments-miss-lines.md). 12 found more lines than the expression did in `message`. All were two-digit numbers, which the time field also holds.
+and the other form is [read both ways](bugs/fragments-miss-lines.md). 12 found more lines than the expression did in `message`. All were two-digit numbers, which the time field also holds.
 
 ## Part sketches
 

@@ -65,7 +65,7 @@ For a search with no hits, the API's functions were 6.5% of the node's CPU in th
 | Chosen: in the id, and the holders count uses of the first id | yes | same page | 400 after 10 repeats | 0 |
 
 Elasticsearch's manual says to send the newest id, but its id does not change in practice, so scripts that keep the first one work there.
-Their request for page 3 equals a retry for page 2, so no server can serve both. See `bug-first-scroll-id-skips-page.md`.
+Their request for page 3 equals a retry for page 2, so no server can serve both. See `bugs/first-scroll-id-skips-page.md`.
 
 A catalog record makes the per-key limit and `_all` work across nodes. It costs one write to open and one to close.
 

@@ -50,5 +50,5 @@ ends a record at 8 MiB of rewritten documents. The record's outcome ends with a 
 
 ## What remains
 
-- The updates of one request rewrote at most 100 MiB on a shard, so 104 of those 1,000 applied, in 4.7 s. That limit was [removed](bug-valid-updates-get-item-errors.md).
+- The updates of one request rewrote at most 100 MiB on a shard, so 104 of those 1,000 applied, in 4.7 s. That limit was [removed](bugs/valid-updates-get-item-errors.md).
 - Results are logged uncompressed.

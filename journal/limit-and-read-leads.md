@@ -6,7 +6,7 @@ An independent model's tests of fc6d7ea left leads without a script. These runs 
 
 `tests/reproductions/enlarged_requests_stop_nodes.py` derives 1,258 enlargements from the table of endpoints, and CI sends 400 of them. On fc6d7ea the 199th, a long `missing` value of a sort, kills the searcher.
 With `--count 0`, seeds 1 and 2 passed on ee368c4 and seed 3 on a later build, in about 8 minutes each and with a peak of 865 MB.
-It enlarges one part of one request against little stored state, so it misses [the cases that need both](bug-long-lists-stop-node.md). Its scroll and point in time ids are invalid.
+It enlarges one part of one request against little stored state, so it misses [the cases that need both](bugs/long-lists-stop-node.md). Its scroll and point in time ids are invalid.
 
 ## Tried
 
@@ -22,7 +22,7 @@ It enlarges one part of one request against little stored state, so it misses [t
 | Quotas at midnight | With libfaketime, three nodes accepted a refused key again within 0.3 s after 00:00 UTC. `today.lines` and `total.lines` were exact, and the quota applied again. |
 | Malformed peer messages | Each role got 75,000 requests with random bodies for methods 0 to 1,499, and 300 connections with random frames. No node panicked or exceeded 47 MB. Random bytes rarely decode, so this hardly tests the handlers. |
 
-The last four ran once each, with the default memory limit. The leads on OTLP bodies and unmatched parentheses [were bugs](bug-long-lists-stop-node.md), as was [an overload of cold searches](bug-cold-search-overload-times-out.md).
+The last four ran once each, with the default memory limit. The leads on OTLP bodies and unmatched parentheses [were bugs](bugs/long-lists-stop-node.md), as was [an overload of cold searches](bugs/cold-search-overload-times-out.md).
 
 ## Open
 

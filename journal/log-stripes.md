@@ -53,4 +53,4 @@ bulk and search took 3.4 and 3.1 s. Without the replacement, the test of that ca
 
 - An indexer that dies before it has replaced its stream cannot be taken over until the slow prefix answers. That applies to half of the indexers, not a quarter.
 - By arithmetic, a failover takes about 70 ms longer, for the slower of two seals and of two listings.
-- Only reads are probed. A prefix that refuses only writes is not skipped, and halves the slot rate until the stream is [replaced](bug-prefix-that-refuses-writes-is-kept.md).
+- Only reads are probed. A prefix that refuses only writes is not skipped, and halves the slot rate until the stream is [replaced](bugs/prefix-that-refuses-writes-is-kept.md).

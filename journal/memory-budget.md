@@ -9,7 +9,7 @@ Each read bounded its own memory, by a constant or not at all. A search decoded 
 
 | Option | Verdict |
 |---|---|
-| Count allocations in the global allocator | It knows no tenant, cannot refuse, and costs every allocation an atomic operation. Added later for searches, by thread: `bug-search-values-exhaust-memory.md`. |
+| Count allocations in the global allocator | It knows no tenant, cannot refuse, and costs every allocation an atomic operation. Added later for searches, by thread: `bugs/search-values-exhaust-memory.md`. |
 | Wait for memory | Requests grow in steps, so two that each hold half would wait for each other. A refusal frees its part at once. |
 | Stream responses | The sources of a page arrive from several nodes in one message each, so they would still be held. Built later, with batches: `streamed-responses.md`. |
 | A fixed share per tenant | Wastes the node when one tenant has it alone. |

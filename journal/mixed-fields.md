@@ -26,7 +26,7 @@ the segment's result. A search on a mixed field takes two passes, each with its 
 ## What it gives up
 
 - At first, footers alone decided, so deleted rows and skipped segments changed results, and patterns of fields were not inspected.
-  See [the fix](bug-mixed-field-depends-on-segments.md).
+  See [the fix](bugs/mixed-field-depends-on-segments.md).
 - A sign is not part of a token, so rows with `-5` are subtracted from the token matches of `5`. A row whose array has both `-5` and the
   text `error 5` was at first lost with them. Now a row is subtracted only if none of its other strings has the token.
 

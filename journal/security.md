@@ -11,7 +11,7 @@ within 5 s, and the check runs on every search and bulk. Nothing here was compar
 |---|---|---|
 | Resolve, then filter the result | 40,000 entries sent and scanned | "No such index" and `allow_no_indices` depend on others' indexes, and each caller must remember to filter. |
 | Chosen: pass the key's patterns to the catalog | 10 entries | None. The patterns are part of a cached lookup's key. |
-| Rewrite the expression, up to 0.3.0 | 10 entries | The rewritten text lost the client's meaning: [an alias leak](bug-alias-added-to-every-index.md) and [hidden indexes](bug-wildcard-selects-hidden-index.md). |
+| Rewrite the expression, up to 0.3.0 | 10 entries | The rewritten text lost the client's meaning: [an alias leak](bugs/alias-added-to-every-index.md) and [hidden indexes](bugs/wildcard-selects-hidden-index.md). |
 
 For each pair of a term and a key's pattern, the catalog scans the names with the longer literal prefix, and keeps those that match both.
 Date math is evaluated before the check, and may not produce a comma.

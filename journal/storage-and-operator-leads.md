@@ -4,7 +4,7 @@ Two independent models' tests left these suspicions untried.
 
 | Lead | Result |
 |---|---|
-| Frequent restarts delay expiry | Occurred: [fixed](bug-frequent-restarts-delay-expiry.md) |
+| Frequent restarts delay expiry | Occurred: [fixed](bugs/frequent-restarts-delay-expiry.md) |
 | The blob service loses objects with the power | Its [system calls](blob-service-power-loss.md) are in a safe order. No power was cut. |
 | A wrong store clock and a later wrong node clock expire rows | Does not occur now: `wrong_store_time_and_a_later_wrong_wall_clock_expire_nothing` |
 | A wrong slot in a listing gives an empty log | Does not occur now: `wrong_listing_never_gives_an_empty_log` |
@@ -18,12 +18,12 @@ Two independent models' tests left these suspicions untried.
 | A searcher outlives a restore; `/_autoscaling` fails in an election; the chart; credential refresh | Not tried again. They now have `surviving_searcher_serves_old_bucket.py`, `rolling_update_fails_autoscaling_request.py`, `test_helm_chart.py` and a unit test. |
 | Ejection; a wait for the catalog is missing from the search metrics | Not tried |
 | A kept-alive connection gets 400 on its session token after a log is given up | Does not occur: its node restarts, which closes it. In three runs, none of 572 searches got a 400, also with `--max-connection-age-seconds=600` and with a restarted coordinator. |
-| The health is red while one data prefix stalls | Occurred only with a takeover: [fixed](bug-slow-data-prefix-blocks-takeover.md) |
-| A resumed indexer accepts two old copies of three stores | Occurred: [fixed](bug-paused-indexer-uses-two-old-copies.md) |
-| A reset of `index.retention` shortens a stream of 0.3.0 whose template has since changed | Occurred: [fixed for changes after the upgrade](bug-retention-reset-depends-on-present-template.md) |
+| The health is red while one data prefix stalls | Occurred only with a takeover: [fixed](bugs/slow-data-prefix-blocks-takeover.md) |
+| A resumed indexer accepts two old copies of three stores | Occurred: [fixed](bugs/paused-indexer-uses-two-old-copies.md) |
+| A reset of `index.retention` shortens a stream of 0.3.0 whose template has since changed | Occurred: [fixed for changes after the upgrade](bugs/retention-reset-depends-on-present-template.md) |
 | Recorded runs had two reads of deleted `usage/final/` objects | By reading: a former collector's background deletion can fall between its successor's listing and read. It deletes only what the ledger holds, the reader skips a missing object, and a swap of an older ledger fails, so no count is lost. |
-| A searcher lists an outdated copy of a store | Occurred: [fixed](bug-searcher-accepts-outdated-store-copy.md) |
-| A truncated blob file of `usage/final/` or of a generation | Occurred: [fixed](bug-truncated-file-stops-usage-collection.md) |
+| A searcher lists an outdated copy of a store | Occurred: [fixed](bugs/searcher-accepts-outdated-store-copy.md) |
+| A truncated blob file of `usage/final/` or of a generation | Occurred: [fixed](bugs/truncated-file-stops-usage-collection.md) |
 | A page of 4 zero bytes hides its mirror | Does not occur now. With 11 such pages of the catalog, the cluster became green, and `verify` named each. |
 | `verify` passes when every head copy is damaged | Does not occur now. It failed, and named all 8. |
 | `DELETE /_dangling` accepts a tenant's key, or an existing index | Keys with `read`, `write`, `admin` or `all` on every index got 403. An existing index's UUID got 400, and its document stayed. |

@@ -24,7 +24,7 @@ undeclared field. That was a regression: `status:404 AND absent:"-"` matched, an
 | **A pass over footers before the search, by index** | Chosen. It reads the time range first, and the whole index only if that has no string. |
 
 Only a request with such a clause on an undeclared field runs the pass; others pay one traversal of the query for each index, without
-allocation. Neither cost was timed. The pass [now reads live rows](bug-tokenless-clause-is-reversed.md), in the search's snapshot.
+allocation. Neither cost was timed. The pass [now reads live rows](bugs/tokenless-clause-is-reversed.md), in the search's snapshot.
 
 ## What the differential test found
 

@@ -1,6 +1,6 @@
 # What a partial result searches
 
-The chosen option was later replaced by leaving the shard out: [bug-partial-result-has-deleted-document.md](bug-partial-result-has-deleted-document.md).
+The chosen option was later replaced by leaving the shard out: [bugs/partial-result-has-deleted-document.md](bugs/partial-result-has-deleted-document.md).
 
 ## Problem
 

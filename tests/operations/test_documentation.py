@@ -18,6 +18,6 @@ def test_configuration_page_lists_every_flag_of_a_node() -> None:
 
 
 def test_every_cited_page_exists() -> None:
-    command = ["git", "grep", "-IohE", r"(journal|docs)/[a-z0-9-]+\.md"]
+    command = ["git", "grep", "-IohE", r"(journal|journal/bugs|docs)/[a-z0-9-]+\.md"]
     paths = set(subprocess.check_output(command, cwd=REPOSITORY, text=True).split())
     assert [path for path in paths if not (REPOSITORY / path).exists()] == []

@@ -57,7 +57,7 @@ def test_opens_and_extends_the_stored_bucket(path: Path, tmp_path: Path) -> None
 
 
 def test_overwrite_outside_the_id_window_survives_the_upgrade(tmp_path: Path) -> None:
-    """0.1.0 stored `{"n": 0}` and then `{"n": 1}` for each id, as two rows. See journal/bug-upgrade-reverses-overwrite.md."""
+    """0.1.0 stored `{"n": 0}` and then `{"n": 1}` for each id, as two rows. See journal/bugs/upgrade-reverses-overwrite.md."""
     objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/overwritten-ids-v1.zip")
     with Cluster(tmp_path) as cluster:
         upload_objects(cluster.start_blob_service(), objects)

@@ -1,4 +1,4 @@
-//! Bounds the time and the memory of one synchronous step of a request. See `journal/bug-search-values-exhaust-memory.md`.
+//! Bounds the time and the memory of one synchronous step of a request. See `journal/bugs/search-values-exhaust-memory.md`.
 //!
 //! The allocator counts each thread's bytes, so a step pays for every structure that it builds, whether or not that
 //! has an estimate. Any loop whose length depends on the input calls [`is_step_interrupted`], and may then stop early.

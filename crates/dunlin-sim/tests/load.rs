@@ -45,7 +45,7 @@ fn only_shards_of_slow_indexers_move_and_each_moves_once() {
     assert!(report.windows[1..].iter().all(|window| window.bulks.count_failures() == 0), "{report}");
 }
 
-/// Expected failure: see `journal/bug-hot-index-refused-after-start.md`.
+/// Expected failure: see `journal/bugs/hot-index-refused-after-start.md`.
 #[test]
 #[should_panic(expected = "bulks were refused after 5 s")]
 fn index_far_above_one_shard_is_refused_only_in_its_first_5_seconds() {

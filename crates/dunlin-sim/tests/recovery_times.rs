@@ -2,7 +2,7 @@
 
 use dunlin_sim::{Scenario, run_seed};
 
-/// Expected failure: see `journal/bug-point-in-time-fails-over-30-seconds-without-commits.md`. It stops at the first
+/// Expected failure: see `journal/bugs/point-in-time-fails-over-30-seconds-without-commits.md`. It stops at the first
 /// seed that fails. The range is wide because any change of the schedule selects other seeds.
 #[test]
 #[should_panic(expected = "OpenPointInTime failed")]

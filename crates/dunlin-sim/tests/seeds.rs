@@ -56,7 +56,7 @@ fn keeps_shards_in_place_while_the_whole_store_is_degraded() {
     }
 }
 
-/// See `journal/bug-new-leader-restores-outdated-members.md`.
+/// See `journal/bugs/new-leader-restores-outdated-members.md`.
 #[test]
 fn serves_after_a_leader_change_that_follows_several_faults() {
     run_checked_seed(5826, None);

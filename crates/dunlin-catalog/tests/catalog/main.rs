@@ -633,7 +633,7 @@ async fn takeover_lengthens_the_retention_of_a_policy_that_an_earlier_release_st
     }
 }
 
-/// Expected failure: see `journal/bug-large-catalog-batch-causes-failovers.md`.
+/// Expected failure: see `journal/bugs/large-catalog-batch-causes-failovers.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the largest catalog write has")]
 async fn upgrade_of_many_large_index_records_is_written_in_bounded_batches() {

@@ -78,7 +78,7 @@ async fn erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable()
     assert_erasure_beside_damaged_segment(false).await;
 }
 
-/// Expected failure: see journal/bug-intact-bundle-loses-directory.md.
+/// Expected failure: see journal/bugs/intact-bundle-loses-directory.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the deleted index is still stored")]
 async fn erases_a_deleted_index_from_a_bundle_that_does_not_match_its_etag() {

@@ -60,7 +60,7 @@ impl TimeSequence {
 mod tests {
     use super::*;
 
-    /// Expected failure: see `journal/bug-ingest-reorders-over-a-million-ties.md`.
+    /// Expected failure: see `journal/bugs/ingest-reorders-over-a-million-ties.md`.
     #[test]
     #[should_panic(expected = "line 1000001 has the time of its predecessor")]
     fn assigns_increasing_times_to_over_a_million_lines_without_a_time() {

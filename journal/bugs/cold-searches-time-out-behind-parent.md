@@ -1,0 +1,11 @@
+# Cold searches time out behind a saturated parent (open)
+
+- **Found by** a model's test of a limit of [the admission of cold searches](cold-search-overload-times-out.md).
+- **Symptom.** With two replicas and 20 store reads a second, 135, 516 and 526 of 600 searches reached the client's 10 s. With one searcher none did, in three runs. At 10 reads a second, 12 did in one run.
+- **Cause.** A child in the fill tree sends no store read, so it sees no saturation and refuses nothing. A search that the parent refuses is retried on the child.
+  The parent also counts all searches that join a child's loads as one.
+- **Failed attempts.** Counting a wait of 2 s for a parent as saturation, and cancelling such loads once abandoned, left 16 to 347 timeouts in four runs.
+  Also counting each request of a child separately left 17 to 164 in six. The likely remainder is that each retry on a replica waits another 2 s.
+  Neither was kept, since both would also refuse searches during a mere stall of the store.
+- **Not tried.** The parent could report its saturation in a message, and this refusal could be final.
+- **Test.** `tests/reproductions/cold_searches_time_out_behind_parent.py`, an expected failure.

@@ -1,0 +1,11 @@
+# A searcher that had lost the store kept its replicas
+
+- **Found by** a model's review while fixing [failed links](searcher-cut-from-indexer-keeps-replicas.md), from an independent model's lead.
+- **Symptom.** Searches that needed an uncached chunk on that searcher failed on every node.
+- **Cause.** Only indexers reported their access to the store.
+- **Fix.** A searcher reads the leader record while a store request is unanswered, and every 10 s otherwise. If that fails for 5 s while the leader and at least half
+  of the searchers reach the store, it loses its replicas and fails `/_ready`.
+- **Failed attempt.** Probing only after a failed request. A searcher with warm caches kept its replicas until a search needed the store, and that search failed: 10 of 60 seeds.
+- **Cost, by design.** One GET per searcher every 10 s, and at most 20 a second per cluster.
+- **Not covered.** A searcher that can read `meta/` but no data prefix.
+- **Test.** `tests/reproductions/searcher_without_store_keeps_replicas.py`, the scenario `searcher-loses-store`, and `lasting_faults.rs` in `dunlin-cluster`.
