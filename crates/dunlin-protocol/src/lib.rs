@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 pub use view::*;
 pub use write::*;
 
-pub const PROTOCOL_VERSION: u16 = 7;
+pub const PROTOCOL_VERSION: u16 = 8;
 
 /// A request type and its response type.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
