@@ -21,7 +21,8 @@ mkdir -p target/fuzz
 grep -rhoE '"[a-zA-Z_0-9.|~*+-]{2,32}"' crates/dunlin-{dsl,date}/src crates/dunlin-api/src/write | sort -u >target/fuzz/dictionary
 
 exit_status=0
-for target in ${*:-$(basename -s .txt "$crate"/seeds/*.txt)}; do
+[ $# = 0 ] && set -- "$crate"/seeds/*.txt
+for target in $(basename -s .txt "$@"); do
     directory=target/fuzz/$target
     mkdir -p "$directory/corpus"
     DUNLIN_FUZZ_TARGET=$target DUNLIN_FUZZ_CORPUS=$directory/corpus target/debug/dunlin-fuzz "$directory/corpus" \

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs Chromium and the tools that inject faults, and unpacks promtool under target/prometheus. Needs Debian, as root.
+# Installs Chromium, ShellCheck and the tools that inject faults, and unpacks promtool under target/prometheus. Needs Debian, as root.
 # It also needs micromamba, to install Helm, MinIO and SeaweedFS under target/conda.
 # The prometheus package is only unpacked, since installing it would start a service.
 set -euo pipefail
@@ -10,7 +10,7 @@ cd target/prometheus
 
 apt-get update --quiet=2
 DEBIAN_FRONTEND=noninteractive apt-get install --quiet=2 --yes --no-install-recommends --no-upgrade \
-    --option DPkg::Lock::Timeout=120 chromium fonts-dejavu-core iproute2 libfaketime nftables qemu-user
+    --option DPkg::Lock::Timeout=120 chromium fonts-dejavu-core iproute2 libfaketime nftables qemu-user shellcheck
 rm -f ./*.deb
 apt-get download --quiet=2 prometheus
 dpkg --extract prometheus_*.deb .

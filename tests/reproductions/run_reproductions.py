@@ -5,7 +5,8 @@ It needs root, `cargo build --release -p dunlin` and the two installation script
 Comments in a script say how it is judged and run:
 
     # Expected failure: always              The bug is open. A pass fails the run, so that this line is removed.
-    # Expected failure: depends on timing   The bug is open, and need not show in every run.
+    # Expected failure: depends on timing   The bug is open, and need not show in every run. The script runs only
+                                            when it is named, and then fails if the bug shows.
     # Duration: 420 s                       Longer scripts start first.
     # Cores: exclusive                      The script has a limit on latency. It runs first, and shares no core.
     # Variants: --first --second            The script also runs with each of these arguments.
@@ -29,8 +30,6 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 CORES_PER_JOB = 4
 TIMEOUT_SECONDS = 1_500
-# A script of this duration mostly waits for a timer of the cluster.
-MIN_SLOW_SECONDS = 300
 LOGGED_LINE_COUNT = 30
 HARNESS_FAILURE_STATUS = 2
 ISOLATION_SCRIPT = str(PROJECT_DIRECTORY / "tests/run_isolated.sh")
@@ -47,7 +46,7 @@ DEFAULT_PATHS = {
 OUTCOMES = {
     None: {0: "passed"},
     "always": {1: "expected failure"},
-    "depends on timing": {0: "did not show", 1: "expected failure"},
+    "depends on timing": {0: "passed"},
 }
 
 
@@ -117,10 +116,12 @@ def run_reproduction(reproduction: Reproduction, cores: str, log_path: Path) -> 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("names", nargs="*", help="scripts, without .py; the default is all")
+    parser.add_argument(
+        "names", nargs="*", help="scripts, without .py; the default is all with a fixed outcome"
+    )
     parser.add_argument("--control", action="store_true", help="leave out each trigger")
     parser.add_argument(
-        "--only", choices=["fast", "slow"], help=f"slow scripts take {MIN_SLOW_SECONDS} s or more"
+        "--cores", choices=["exclusive", "shared"], help="run only the scripts with such cores"
     )
     parser.add_argument("--jobs", type=int, default=max(len(os.sched_getaffinity(0)) // 2, 1))
     parser.add_argument("--output-directory", type=Path, default=PROJECT_DIRECTORY / "target/reproductions")
@@ -137,7 +138,8 @@ def select_reproductions(options: argparse.Namespace) -> list[Reproduction]:
         reproduction
         for path in paths
         for reproduction in read_reproductions(path, options.control)
-        if options.only in (None, "slow" if reproduction.duration_seconds >= MIN_SLOW_SECONDS else "fast")
+        if options.cores in (None, "exclusive" if reproduction.has_exclusive_cores else "shared")
+        and (options.names or reproduction.expected_failure != "depends on timing")
     ]
     return sorted(reproductions, key=lambda reproduction: -reproduction.duration_seconds)
 
@@ -184,7 +186,7 @@ def main() -> int:
     for has_exclusive_cores, job_count in ((True, exclusive_job_count), (False, options.jobs)):
         group = [item for item in reproductions if item.has_exclusive_cores == has_exclusive_cores]
         outcomes += run_concurrently(group, job_count, options.output_directory)
-    print(f"Open bugs: {outcomes.count('expected failure')} showed, {outcomes.count('did not show')} did not")
+    print(f"Expected failures: {outcomes.count('expected failure')}")
     print(f"{outcomes.count('passed')} passed, {outcomes.count('FAILED')} failed")
     return int("FAILED" in outcomes or not outcomes)
 
