@@ -23,6 +23,7 @@ class Rule:
     """Without the rule, `expression` evaluates to `replacement`.
 
     `expression` must occur once in the crate. If it holds two `@@`, the text outside them is only context.
+    Random faults must catch the removal, or `timer_scenario` if there is one.
     """
 
     name: str
@@ -30,6 +31,7 @@ class Rule:
     expression: str
     replacement: str
     expected_promises: tuple[str, ...]
+    timer_scenario: str | None = None
 
 
 STALE_READ = ("Freshness", "Consistency", "PartialLabel", "RealTimeGet")
@@ -129,6 +131,62 @@ RULES = [
         "()",
         STALE_READ,
     ),
+    Rule(
+        "exact-create",
+        "indexer",
+        "exact_cost <= self.node.config.max_exact_create_cost",
+        "false",
+        ("NoDuplicate",),
+        "idle-index-keeps-ids",
+    ),
+    Rule(
+        "recorded-waits",
+        "indexer",
+        "objects.has_unrecorded_waits()",
+        "false",
+        ("GarbageCollection",),
+        "crash-during-deletion-wait",
+    ),
+    Rule(
+        "uncached-commits",
+        "views",
+        "update.version == ViewVersion::default()",
+        "false",
+        ("FileLease",),
+        "point-in-time-after-merge",
+    ),
+    Rule(
+        "handover-renewal",
+        "searcher",
+        "let mut delay = if @@is_new@@",
+        "true",
+        ("FileLease",),
+        "point-in-time-in-rolling-restart",
+    ),
+    Rule(
+        "served-time",
+        "indexer",
+        "let served_time = if @@can_renew_leases@@",
+        "true",
+        ("FileLease",),
+        "point-in-time-in-store-outage",
+    ),
+    Rule(
+        "tombstone-erasure",
+        "indexer",
+        "value.is_none() && !self.may_page_hold_id(&key)",
+        "false",
+        ("GarbageCollection",),
+        "deleted-id-erased",
+    ),
+    Rule(
+        "error-redaction",
+        "indexer",
+        "sender.redact_errors()",
+        "false",
+        ("GarbageCollection",),
+        "conflicting-id-erased",
+    ),
 ]
 
 
@@ -187,6 +245,7 @@ def check_rule(binary: Path, rule: Rule, seed_count: int, thread_count: int) -> 
         f"--count={seed_count}",
         f"--threads={thread_count}",
         f"--max-failures={seed_count}",
+        *([f"--timer-scenario={rule.timer_scenario}"] if rule.timer_scenario else []),
     ]
     with subprocess.Popen(
         command, env=os.environ | {VARIABLE: rule.name}, stdout=subprocess.PIPE, text=True

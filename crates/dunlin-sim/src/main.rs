@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dunlin_sim::load::{LoadOptions, run_load};
-use dunlin_sim::{Report, Scenario, format_log_prefix, run_seed};
+use dunlin_sim::{Report, Scenario, TimerScenario, format_log_prefix, run_seed, run_timer_scenario};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -29,6 +29,9 @@ struct Arguments {
     /// Runs this script instead of random faults.
     #[arg(long, value_enum)]
     scenario: Option<Scenario>,
+    /// Runs this script on an idle cluster with production's timers.
+    #[arg(long, value_enum, conflicts_with = "scenario")]
+    timer_scenario: Option<TimerScenario>,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
@@ -103,14 +106,18 @@ fn main() -> ExitCode {
     }
     let (start_time, started_count, totals) =
         (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));
+    let run_simulation = |seed| match arguments.timer_scenario {
+        Some(scenario) => run_timer_scenario(seed, scenario),
+        None => run_seed(seed, arguments.scenario),
+    };
     let run_seeds = || {
         while let offset = started_count.fetch_add(1, Relaxed)
             && offset < arguments.count
             && totals.lock().failure_count < arguments.max_failures
         {
             let seed = arguments.seed.wrapping_add(offset);
-            let report = run_seed(seed, arguments.scenario);
-            let is_replayed = !arguments.check_replay || run_seed(seed, arguments.scenario) == report;
+            let report = run_simulation(seed);
+            let is_replayed = !arguments.check_replay || run_simulation(seed) == report;
             totals.lock().add_report(seed, report, is_replayed);
         }
     };
