@@ -1,11 +1,9 @@
 """Grafana's logs query returns the newest lines if its time field is Vector's `timestamp`.
 
 Grafana keeps its sort in a Go map, which is serialized in key order. `_doc` follows `@timestamp`, but precedes every
-lowercase name. Dunlin orders `_doc` by shard, so the page has only the lines of the highest shard.
+lowercase name. Dunlin orders `_doc` by shard, so the page had only the lines of the highest shard.
 With --control the time field is `@timestamp`.
 """
-
-# Expected failure: always
 
 import json
 import time

@@ -16,7 +16,10 @@ pub(crate) fn list_sort_keys(node: Node<'_>) -> Result<Vec<(&str, Option<Node<'_
     let mut keys = Vec::new();
     for element in node.iterate_elements() {
         if element.is_object() {
-            keys.extend(element.read_members()?.into_iter().map(|(name, options)| (name, Some(options))));
+            let mut members = element.read_members()?;
+            // Clients such as Grafana serialize an object in key order. `_doc` is unique, so it would disable later keys.
+            members.sort_by_key(|(name, _)| *name == "_doc");
+            keys.extend(members.into_iter().map(|(name, options)| (name, Some(options))));
         } else {
             keys.push((element.read_text()?, None));
         }
