@@ -7,6 +7,7 @@
 mod by_shard;
 mod field_kinds;
 mod nested_terms;
+mod term_listing;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -193,7 +194,9 @@ impl RootSearch<'_> {
             let request = SnapshotRequest {
                 indexes: self.indexes,
                 start_time: match self.possibly_stringless_fields {
-                    [] if self.unbound_request.is_none() => self.time_range.start,
+                    [] if self.unbound_request.is_none() && !self.request.needs_term_listing() => {
+                        self.time_range.start
+                    }
                     _ => TimeRange::ALL.start,
                 },
                 session: &self.options.session,
@@ -297,6 +300,19 @@ impl RootSearch<'_> {
                 outcome.failures.insert((*index, segment.shard), error.clone());
             }
             let mut request = self.request.clone();
+            if request.needs_term_listing() && self.time_range != TimeRange::ALL {
+                let mut placement = self.node.create_placement(self.unit, self.indexes, TimeRange::ALL);
+                placement.add_snapshot(snapshot, self.request, |id| excluded.contains_key(&id));
+                let request = Arc::make_mut(&mut request);
+                Box::pin(self.list_zero_count_terms(
+                    &placement,
+                    request,
+                    &mut slot,
+                    &mut outcome,
+                    &needs_restart,
+                ))
+                .await?;
+            }
             if request.needs_statistics() {
                 let statistics_request = Arc::new(request.create_statistics_request());
                 let statistics = self

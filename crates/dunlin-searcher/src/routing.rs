@@ -113,6 +113,7 @@ pub(crate) fn can_search_by_shard(
     is_recent: bool,
 ) -> bool {
     matches!(indexes, [index] if index.shards.len() > 1)
+        && !request.needs_term_listing()
         && is_recent
         && request.kind == RequestKind::Search
         && !(options.wait_for_writes

@@ -281,10 +281,12 @@ impl Finalizer<'_> {
             AggregationKind::Terms(terms) => {
                 let term_list = self.term_lists.iter().find(|entry| std::ptr::eq(entry.0, terms));
                 all_terms = term_list.map(|entry| entry.1.clone()).unwrap_or_default();
-                let unmatched_terms =
-                    all_terms.iter().filter(|term| find_bucket(buckets, &term.key).is_none());
+                let listed_keys = terms.listed_keys.iter().flat_map(|keys| &keys.0);
+                let keys = all_terms.iter().map(|term| &term.key).chain(listed_keys);
                 // These differ only in their key, so any order selects from one end of them.
-                let mut unmatched_terms = unmatched_terms.map(|term| Candidate::new(&term.key, None));
+                let mut unmatched_terms = keys
+                    .filter(|key| find_bucket(buckets, key).is_none())
+                    .map(|key| Candidate::new(key, None));
                 candidates.extend(unmatched_terms.by_ref().take(terms.size as usize));
                 candidates.extend(unmatched_terms.rev().take(terms.size as usize));
                 if candidates.len() > buckets.len() {

@@ -4,6 +4,7 @@
 pub use dunlin_date::{CalendarUnit, Interval};
 use serde::{Deserialize, Serialize};
 
+use super::term_listing::ListedKeys;
 use super::{Literal, Query, SortField, SortOrder};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,8 +101,11 @@ pub enum Metric {
 pub struct TermsAggregation {
     pub source: ValueSource,
     pub size: u32,
-    /// With 0, the terms of every row in the search's time range are listed.
+    /// With 0, the terms of every row of the searched indexes are listed.
     pub min_doc_count: u64,
+    /// See [`SearchRequest::apply_term_listing`](super::SearchRequest::apply_term_listing). If `None`, the search
+    /// lists the terms in its own time range.
+    pub listed_keys: Option<ListedKeys>,
     /// By default descending count. Ties are broken by ascending key.
     pub order: Vec<BucketOrder>,
     pub include: Option<TermFilter>,
@@ -124,6 +128,7 @@ impl TermsAggregation {
             source,
             size: 10,
             min_doc_count: 1,
+            listed_keys: None,
             order: Vec::new(),
             include: None,
             exclude: None,

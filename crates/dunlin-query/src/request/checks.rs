@@ -149,11 +149,13 @@ impl SearchRequest {
         uses_scores
     }
 
-    /// The `terms` aggregations with a `min_doc_count` of 0, in depth-first order.
+    /// The `terms` aggregations with a `min_doc_count` of 0 and no `listed_keys`, in depth-first order.
     pub(crate) fn collect_zero_count_terms(&self) -> Vec<&TermsAggregation> {
         let mut found = Vec::new();
         visit_aggregations(&self.aggregations, &mut |kind| match kind {
-            AggregationKind::Terms(terms) if terms.min_doc_count == 0 => found.push(terms),
+            AggregationKind::Terms(terms) if terms.min_doc_count == 0 && terms.listed_keys.is_none() => {
+                found.push(terms)
+            }
             _ => {}
         });
         found

@@ -6,6 +6,7 @@ mod clause_list;
 mod display;
 pub(crate) mod nested_terms;
 mod query;
+mod term_listing;
 mod weight;
 
 use std::collections::BTreeMap;

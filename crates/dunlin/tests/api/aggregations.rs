@@ -10,6 +10,7 @@ async fn computes_aggregations() {
     run_cases!(
         client,
         compares_ranges_by_type,
+        lists_terms_outside_the_time_range,
         reads_bounds_in_declared_format,
         counts_exact_ranks,
         weights_buckets_by_doc_count,
@@ -203,5 +204,28 @@ async fn keeps_epoch_numbers_beyond_the_range_of_dates(client: Client) {
         search["search_after"] = response["hits"]["hits"][0]["sort"].clone();
         assert_eq!(search["search_after"][0], time);
         assert_eq!(collect_values(&response["aggregations"]["b"]["buckets"], "/key"), json!(times));
+    }
+}
+
+async fn lists_terms_outside_the_time_range(client: Client) {
+    let lines = [("a", 1), ("b", 1), ("b", 2), ("c", 2), ("c", 2), ("d", 1), ("e", 3)]
+        .map(|(host, day)| json!({"@timestamp": format!("2026-01-0{day}"), "host": host}));
+    create_index(&client, "silent", json!({"properties": {"host": {"type": "keyword"}}}), &lines).await;
+    let query = json!({"range": {"@timestamp": {"gte": "2026-01-02", "lt": "2026-01-03"}}});
+    for (mut terms, expected_keys, expected_counts) in [
+        (json!({}), json!(["c", "b", "a", "d", "e"]), json!([2, 1, 0, 0, 0])),
+        (json!({"size": 3}), json!(["c", "b", "a"]), json!([2, 1, 0])),
+        (json!({"size": 2, "order": {"_key": "desc"}}), json!(["e", "d"]), json!([0, 0])),
+        (json!({"size": 2, "order": {"_count": "asc"}}), json!(["a", "d"]), json!([0, 0])),
+        (json!({"size": 2, "exclude": ["a", "c"]}), json!(["b", "d"]), json!([1, 0])),
+    ] {
+        (terms["field"], terms["min_doc_count"]) = ("host".into(), 0.into());
+        let nested = json!({"terms": {"field": "_index"}, "aggs": {"hosts": {"terms": terms}}});
+        let search = json!({"query": query, "aggs": {"hosts": {"terms": terms}, "nested": nested}});
+        let results = &client.fetch_json("POST /silent/_search", &search).await["aggregations"];
+        for parent in [results, &results["nested"]["buckets"][0]] {
+            assert_eq!(collect_values(&parent["hosts"]["buckets"], "/key"), expected_keys, "{terms}");
+            assert_eq!(collect_values(&parent["hosts"]["buckets"], "/doc_count"), expected_counts, "{terms}");
+        }
     }
 }
