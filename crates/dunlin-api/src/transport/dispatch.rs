@@ -8,7 +8,7 @@ use dunlin_core::limits::MAX_QUERY_BODY_BYTES;
 use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_dsl::json::trim_body;
 use dunlin_dsl::{find_parameter, read_flag};
-use http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT, WWW_AUTHENTICATE};
+use http::header::WWW_AUTHENTICATE;
 use http::request::Parts;
 use http::{Method, StatusCode};
 use hyper::body::{Body, Incoming};
@@ -23,6 +23,7 @@ use super::server::{Api, Connection, create_coordinator_error};
 use super::session::Session;
 use crate::security::{Access, Privileges, check_origin};
 use crate::write::otlp;
+use crate::write::policy::{OnTransientError, WritePolicy, run_handler};
 
 /// Like the public endpoints, it is served over the limit of connections.
 const HEALTH_PATH: &str = "/_cluster/health";
@@ -39,12 +40,6 @@ const MAX_UNREFUSED_RESPONSE_BYTES: usize = 256 << 10;
 const MAX_EMPTY_BODY_BYTES: usize = 1 << 10;
 /// Four times Elasticsearch's limit.
 const MAX_URL_BYTES: usize = 16 << 10;
-/// After a failed batch, rsyslog sends each of its lines in a request of its own, which takes minutes. It has no
-/// request timeout, so its write is repeated for this long instead: here if nothing was written, and otherwise by the
-/// router, whose batches the owners deduplicate. See `journal/clients.md`.
-pub(crate) const RSYSLOG_RETRY_TIMEOUT: Duration = dunlin_core::limits::MAX_WRITE_DURATION;
-/// A quicker failure is a refusal, such as a key's rate limit, and is not repeated.
-const MIN_REPEATED_ATTEMPT_DURATION: Duration = Duration::from_secs(2);
 
 impl Api {
     /// An error closes the connection without a response.
@@ -53,7 +48,8 @@ impl Api {
         request: http::Request<Incoming>,
         connection: &Connection,
     ) -> Result<http::Response<Bytes>> {
-        let (head, mut body) = request.into_parts();
+        let (mut head, mut body) = request.into_parts();
+        let write_policy = WritePolicy::take_from(&mut head);
         // Probes and scrapers address a node by its IP address, which its certificate rarely names. They send no secret.
         let is_probe = match head.uri.path() {
             "/_ready" => matches!(head.method, Method::GET | Method::HEAD),
@@ -63,10 +59,19 @@ impl Api {
         let result = match connection.lacks_required_tls && !is_probe {
             true if self.config.tls_identity.is_none() => Err(create_coordinator_error()),
             true => Err(format_error!(InvalidArgument, "this node requires TLS: use https:// in the URL")),
-            false => self.dispatch_request(&head, &mut body, connection).await,
+            false => self.dispatch_request(&head, write_policy, &mut body, connection).await,
         };
         connection.is_change_running.store(false, Ordering::Relaxed);
-        let reply = result.or_else(|error| self.report_failure(&head, error))?;
+        let reply = match result.or_else(|error| self.report_failure(&head, write_policy, error)) {
+            Err(error) if write_policy.on_transient_error == OnTransientError::TruncateResponse => {
+                connection
+                    .has_unread_body
+                    .store(!Box::pin(discard_short_body(&mut body)).await, Ordering::Relaxed);
+                connection.send_part(self.create_response(Reply::from_error(&error), connection)).await;
+                return Err(error);
+            }
+            result => result?,
+        };
         let is_failure = reply.status.is_client_error() || reply.status.is_server_error();
         let is_body_unread = is_failure && !Box::pin(discard_short_body(&mut body)).await;
         connection.has_unread_body.store(is_body_unread, Ordering::Relaxed);
@@ -92,7 +97,7 @@ impl Api {
     }
 
     /// Counts a refusal, and formats `error` for the endpoint's protocol. An error closes the connection.
-    fn report_failure(&self, head: &Parts, error: Error) -> Result<Reply> {
+    fn report_failure(&self, head: &Parts, write_policy: WritePolicy, error: Error) -> Result<Reply> {
         let segments = decode_path(head.uri.path()).unwrap_or_default();
         let Ok(RouteMatch { endpoint, .. }) = find_route(&head.method, &head.headers, &segments) else {
             return Ok(Reply::from_error(&error));
@@ -102,7 +107,7 @@ impl Api {
         }
         if endpoint.path.ends_with("/v1/logs") {
             Ok(otlp::create_error_reply(&head.headers, error))
-        } else if needs_closed_connection(&error, endpoint.access, head) {
+        } else if write_policy.restrict_to(endpoint.access).fails_transfer(&error) {
             Err(error)
         } else {
             Ok(Reply::from_error(&error))
@@ -112,6 +117,7 @@ impl Api {
     async fn dispatch_request(
         &self,
         head: &Parts,
+        write_policy: WritePolicy,
         incoming: &mut Incoming,
         connection: &Connection,
     ) -> Result<Reply> {
@@ -191,6 +197,7 @@ impl Api {
         }
         // The client decides when the body ends, which may be long after its API key was invalidated or updated.
         let current_principal = self.authenticator.revalidate_principal(&principal).await?;
+        let write_policy = write_policy.restrict_to(endpoint.access);
         let request = Request {
             api: self,
             connection,
@@ -203,25 +210,10 @@ impl Api {
             principal: current_principal.as_ref().unwrap_or(&principal),
             privileges: endpoint.access.get_privileges(),
             session,
+            write_policy,
             start_time,
         };
-        let result = loop {
-            let attempt_start_time = Instant::now();
-            match (endpoint.handler)(&request).await {
-                Err(error)
-                    if error.kind.is_transient()
-                        && error.kind != ErrorKind::OutcomeUnknown
-                        && is_rsyslog_write(endpoint.access, head)
-                        && attempt_start_time.elapsed() >= MIN_REPEATED_ATTEMPT_DURATION
-                        && start_time.elapsed() < RSYSLOG_RETRY_TIMEOUT =>
-                {
-                    if let Err(error) = request.check_key_validity().await {
-                        break Err(error);
-                    }
-                }
-                result => break result,
-            }
-        };
+        let result = run_handler(endpoint.handler, &request).await;
         // A read may have waited, and seen later writes. A change that was applied must report that.
         let result = match result {
             Ok(reply) if !request.is_change() && !reply.is_part => {
@@ -248,11 +240,11 @@ impl Api {
                 } else {
                     Box::pin(delay_refusal(&error)).await;
                 }
-                // rsyslog's connection is closed by the caller, which counts the refusal.
-                if needs_closed_connection(&error, endpoint.access, head) {
+                // The caller fails the transfer, and counts the refusal.
+                if write_policy.fails_transfer(&error) {
                     return Err(error);
                 }
-                let mut reply = self.report_failure(head, error)?;
+                let mut reply = self.report_failure(head, write_policy, error)?;
                 reply.session = session;
                 return Ok(reply);
             }
@@ -298,24 +290,4 @@ pub(crate) fn compute_refusal_delay(error: &Error, body_length: u64) -> Duration
         _ => Duration::ZERO,
     };
     Duration::from_secs_f64(body_length as f64 / REFUSED_BYTES_PER_SECOND).clamp(min_delay, MAX_REFUSAL_DELAY)
-}
-
-/// rsyslog drops a batch after a 429 or a 503, and sends it again only after a broken connection. It is the one
-/// known log shipper that sends these two headers and no `User-Agent`. Any libcurl client can send them too, so only the
-/// endpoints that store new documents qualify.
-fn is_rsyslog_write(access: Access, head: &Parts) -> bool {
-    access == Access::Index(Privileges::CREATE_DOC) && has_rsyslog_headers(head)
-}
-
-/// Whether rsyslog should retry after `error`. Restoring an object ends a `Corrupt` error.
-fn needs_closed_connection(error: &Error, access: Access, head: &Parts) -> bool {
-    (error.kind.is_transient() || error.kind == ErrorKind::Corrupt) && is_rsyslog_write(access, head)
-}
-
-pub(crate) fn has_rsyslog_headers(head: &Parts) -> bool {
-    let has_header = |name, expected: &str| head.headers.get(name).is_some_and(|value| value == expected);
-    head.method == Method::POST
-        && !head.headers.contains_key(USER_AGENT)
-        && has_header(ACCEPT, "*/*")
-        && has_header(CONTENT_TYPE, "application/json; charset=utf-8")
 }

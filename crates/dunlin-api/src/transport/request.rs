@@ -14,6 +14,7 @@ use super::filter_path::PathFilter;
 use super::server::{Api, Connection};
 use super::session::Session;
 use crate::security::{Principal, Privileges};
+use crate::write::policy::WritePolicy;
 
 /// Every endpoint accepts these. The timeouts and `wait_for_active_shards` cannot change a result.
 const COMMON_PARAMETERS: [&str; 8] = [
@@ -50,6 +51,7 @@ pub(crate) struct Request<'a> {
     /// What the endpoint needs on each index that it touches.
     pub privileges: Privileges,
     pub session: Session,
+    pub write_policy: WritePolicy,
     pub start_time: Instant,
 }
 

@@ -67,6 +67,17 @@ impl ResponseBody {
     }
 }
 
+impl Connection {
+    /// Returns once the connection can take the next part.
+    pub(super) async fn send_part(&self, part: Response<Bytes>) {
+        *self.pending_part.lock() = Some(part);
+        // `ResponseBody::poll_part` returns the part, and then polls again.
+        futures::pending!();
+        // A fast reader would otherwise keep this task ready, and the sockets unpolled.
+        tokio::task::yield_now().await;
+    }
+}
+
 impl Drop for ResponseBody {
     /// The handler holds its connection's permit, so the limit of connections bounds these tasks.
     fn drop(&mut self) {
@@ -232,12 +243,8 @@ impl<'a> ResponseStream<'a> {
         let (Request { api, connection, session, .. }, bracket) = (self.request, body.pop());
         let mut part = self.create_part(body, memory, false).await?;
         part.session = session.encode_token()?;
-        *connection.pending_part.lock() = Some(api.create_response(part, connection));
-        // `ResponseBody::poll_part` returns the part, and polls again when the connection can take the next.
-        futures::pending!();
+        connection.send_part(api.create_response(part, connection)).await;
         self.failure_time = None;
-        // A fast reader would otherwise keep this task ready, and the sockets unpolled.
-        tokio::task::yield_now().await;
         Ok(Vec::from_iter(bracket))
     }
 

@@ -14,7 +14,6 @@ use dunlin_segment::{decode_raw_key, list_first_raw_members};
 use jiter::{Jiter, Peek};
 use serde_json::value::RawValue;
 
-use super::invalid_lines::is_ignoring_item_errors;
 use super::non_finite::quote_non_finite_numbers;
 use crate::transport::Request;
 
@@ -89,7 +88,7 @@ impl<'a> Action<'a> {
             index: request.index.map(|index| index.to_owned().into()),
             id: request.name.map(str::to_owned),
             source_filter: SourceFilter::from_parameters(request.parameters).map(Arc::new),
-            is_repairable: is_ignoring_item_errors(request),
+            is_repairable: request.write_policy.repairs_invalid_lines,
             ..Action::default()
         };
         let read_member = |name: &'static str| {

@@ -12,7 +12,6 @@ use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_ID_BYTES, MAX_WRITE_D
 use dunlin_core::{Error, ErrorKind, HashSet, Result, Timestamp};
 use dunlin_protocol::{GetOptions, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem};
-use http::header::USER_AGENT;
 use serde_json::json;
 
 use super::action::{Action, ActionKind};
@@ -20,19 +19,12 @@ use super::plan::MAX_NAME_BYTES;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
-use crate::transport::dispatch::has_rsyslog_headers;
 
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-pub(super) fn is_ignoring_item_errors(request: &Request) -> bool {
-    let user_agent = request.head.headers.get(USER_AGENT);
-    has_rsyslog_headers(request.head)
-        || user_agent.is_some_and(|name| name.as_bytes().starts_with(b"syslog-ng"))
-}
-
 /// Replaces invalid UTF-8, in action lines too, if the sender ignores item errors.
 pub(super) fn repair_body(request: &Request, body: Bytes) -> Bytes {
-    match is_ignoring_item_errors(request).then(|| String::from_utf8_lossy(&body)) {
+    match request.write_policy.repairs_invalid_lines.then(|| String::from_utf8_lossy(&body)) {
         Some(Cow::Owned(text)) => text.into(),
         _ => body,
     }

@@ -9,5 +9,6 @@ mod metering;
 pub(crate) mod non_finite;
 pub(crate) mod otlp;
 mod plan;
+pub(crate) mod policy;
 mod receipt;
 mod updated_sources;

@@ -14,15 +14,12 @@ use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
-use super::invalid_lines::{
-    find_authorized_repair, is_ignoring_item_errors, is_repairable, repair_action, store_invalid_lines,
-};
+use super::invalid_lines::{find_authorized_repair, is_repairable, repair_action, store_invalid_lines};
 use super::metering::run_metered_write;
 use super::updated_sources::{SourceRequest, fetch_updated_sources};
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
-use crate::transport::dispatch::{RSYSLOG_RETRY_TIMEOUT, has_rsyslog_headers};
 use crate::transport::response::create_validation_error;
 
 /// The memory of an action, its outcome and its part of the response, however short its lines are.
@@ -227,7 +224,7 @@ impl WritePlan {
         request.admit_write().await?;
         if !request.principal.is_cluster_admin() {
             environment.run_blocking(self.actions.len() > MAX_INLINE_ACTION_COUNT, || {
-                if is_ignoring_item_errors(request) {
+                if request.write_policy.repairs_invalid_lines {
                     self.rename_unauthorized_targets(request);
                 }
                 self.refuse_unauthorized_items(request)
@@ -236,16 +233,15 @@ impl WritePlan {
         self.write.key_id.clone_from(&request.principal.key_id);
         self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
-        if request.privileges == Privileges::CREATE_DOC && has_rsyslog_headers(request.head) {
-            self.write.min_timeout = RSYSLOG_RETRY_TIMEOUT.saturating_sub(request.start_time.elapsed());
-        }
+        self.write.min_timeout =
+            request.write_policy.get_retry_timeout().saturating_sub(request.start_time.elapsed());
         self.write.accepts_id_window =
             request.head.headers.get(ID_WINDOW_HEADER).is_some_and(|value| value == "true");
         let write = Arc::new(self.write);
         let write_items = async {
             let mut outcome = run_metered_write(request, &write).await?;
-            check_damaged_items(&outcome, is_ignoring_item_errors(request))?;
-            if is_ignoring_item_errors(request) {
+            check_damaged_items(&outcome, request.write_policy.repairs_invalid_lines)?;
+            if request.write_policy.repairs_invalid_lines {
                 let actions = self.actions.iter().filter(|action| action.refusal.is_none());
                 let is_renamed = actions.map(|action| action.is_renamed).collect();
                 Box::pin(store_invalid_lines(request, &write, is_renamed, &mut outcome)).await?;

@@ -1,0 +1,118 @@
+//! How a write treats a sender that would lose lines after an ordinary error response. See `journal/write-policy.md`.
+//!
+//! Invariant: no other module reads a header or the URL to identify a shipper.
+
+use std::time::{Duration, Instant};
+
+use dunlin_core::limits::MAX_WRITE_DURATION;
+use dunlin_core::{Error, ErrorKind, Result};
+use http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT};
+use http::request::Parts;
+use http::{Method, Uri};
+
+use crate::security::{Access, Privileges};
+use crate::transport::routes::Handler;
+use crate::transport::{Reply, Request};
+
+/// A quicker failure is a refusal, such as a key's rate limit, and is not repeated.
+const MIN_REPEATED_ATTEMPT_DURATION: Duration = Duration::from_secs(2);
+/// rsyslog can set neither a header nor a URL parameter, but its server address may have a path.
+const PATH_PREFIXES: [(&str, WritePolicy); 2] = [
+    ("/_rsyslog", WritePolicy::create_repairing(OnTransientError::TruncateResponse)),
+    ("/_syslog-ng", WritePolicy::create_repairing(OnTransientError::Report)),
+];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct WritePolicy {
+    pub on_transient_error: OnTransientError,
+    /// The sender reads no item errors, so a line is repaired where another sender's would fail.
+    pub repairs_invalid_lines: bool,
+}
+
+/// rsyslog drops a batch after a 429 or a 503, and sends it again only after a failed transfer.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum OnTransientError {
+    #[default]
+    Report,
+    CloseConnection,
+    /// Omits the response's final chunk. An HTTP proxy passes that on, but turns a closed connection into a 502.
+    TruncateResponse,
+}
+
+impl WritePolicy {
+    const fn create_repairing(on_transient_error: OnTransientError) -> Self {
+        Self { on_transient_error, repairs_invalid_lines: true }
+    }
+
+    /// Removes one of `PATH_PREFIXES` from the path and returns its policy. Without one, the headers decide.
+    pub fn take_from(head: &mut Parts) -> Self {
+        let url = head.uri.path_and_query().map_or("", |url| url.as_str());
+        for (prefix, policy) in PATH_PREFIXES {
+            if let Some(rest) = url.strip_prefix(prefix).filter(|rest| rest.starts_with('/'))
+                && let Ok(uri) = Uri::builder().path_and_query(rest).build()
+            {
+                head.uri = uri;
+                return policy;
+            }
+        }
+        Self::detect_from_headers(head)
+    }
+
+    /// rsyslog is the one known shipper that sends these two headers and no `User-Agent`.
+    fn detect_from_headers(head: &Parts) -> Self {
+        let has_header = |name, expected: &str| head.headers.get(name).is_some_and(|value| value == expected);
+        match head.headers.get(USER_AGENT) {
+            Some(name) if name.as_bytes().starts_with(b"syslog-ng") => {
+                Self::create_repairing(OnTransientError::Report)
+            }
+            None if head.method == Method::POST
+                && has_header(ACCEPT, "*/*")
+                && has_header(CONTENT_TYPE, "application/json; charset=utf-8") =>
+            {
+                Self::create_repairing(OnTransientError::CloseConnection)
+            }
+            _ => Self::default(),
+        }
+    }
+
+    /// Only the endpoints that store new documents withhold an error: any libcurl client can send rsyslog's headers.
+    pub fn restrict_to(self, access: Access) -> Self {
+        match access {
+            Access::Index(Privileges::CREATE_DOC) => self,
+            _ => Self { on_transient_error: OnTransientError::Report, ..self },
+        }
+    }
+
+    /// Whether `error` must fail the transfer, so that the sender retries. Restoring an object ends a `Corrupt` error.
+    pub fn fails_transfer(self, error: &Error) -> bool {
+        self.on_transient_error != OnTransientError::Report
+            && (error.kind.is_transient() || error.kind == ErrorKind::Corrupt)
+    }
+
+    /// After a failed transfer, rsyslog sends each line of the batch in a request of its own, which takes minutes. So its
+    /// write is first repeated for this long: by `run_handler` if nothing was written, and otherwise by the router.
+    pub fn get_retry_timeout(self) -> Duration {
+        match self.on_transient_error {
+            OnTransientError::Report => Duration::ZERO,
+            _ => MAX_WRITE_DURATION,
+        }
+    }
+}
+
+/// Runs `handler`, and again after a timeout that wrote nothing if the request's policy has a retry timeout.
+pub(crate) async fn run_handler(handler: Handler, request: &Request<'_>) -> Result<Reply> {
+    loop {
+        let attempt_start_time = Instant::now();
+        match handler(request).await {
+            Err(error)
+                if error.kind.is_transient()
+                    && error.kind != ErrorKind::OutcomeUnknown
+                    && attempt_start_time.elapsed() >= MIN_REPEATED_ATTEMPT_DURATION
+                    && request.start_time.elapsed() < request.write_policy.get_retry_timeout() =>
+            {
+                request.check_key_validity().await?;
+            }
+            result => return result,
+        }
+    }
+}
