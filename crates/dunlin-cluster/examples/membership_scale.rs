@@ -39,6 +39,7 @@ async fn start_node(backend: MemoryBackend, role: Role) -> Result<(Node, Duratio
     let config = MembershipConfig {
         node_id,
         role,
+        zone: Default::default(),
         http_address: server.get_address().to_string(),
         lineage: dunlin_cluster::Lineage::default(),
     };

@@ -29,7 +29,7 @@ use crate::messages::*;
 use crate::update_log::UpdateLog;
 use crate::{
     Address, Autoscaling, ClusterState, Lineage, LoadReport, Member, MemberStatus, ReplicaReport, Role,
-    RpcClient, RpcServer,
+    RpcClient, RpcServer, Zone,
 };
 
 /// How long after its hold time a heartbeat may be answered, and leader contact is assumed.
@@ -53,6 +53,7 @@ const DISCOVERY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(12);
 pub struct MembershipConfig {
     pub node_id: NodeId,
     pub role: Role,
+    pub zone: Zone,
     pub http_address: String,
     pub lineage: Lineage,
 }
@@ -125,6 +126,7 @@ impl Membership {
         config: MembershipConfig,
     ) -> Self {
         let member = Member {
+            zone: config.zone,
             http_address: config.http_address,
             status: MemberStatus::Joining,
             core_count: u16::try_from(environment.get_core_count()).unwrap_or(u16::MAX),

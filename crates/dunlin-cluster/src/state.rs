@@ -28,10 +28,25 @@ pub enum MemberStatus {
     Draining,
 }
 
+/// A failure domain, named by `--zone`. The nodes without that flag share the default one, whose name is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Zone(Arc<str>);
+
+impl Zone {
+    pub fn new(name: &str) -> Self {
+        Self(name.into())
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: NodeId,
     pub role: Role,
+    pub zone: Zone,
     /// `host:port`.
     pub http_address: String,
     pub rpc_address: Address,
@@ -67,6 +82,7 @@ impl Member {
         Self {
             id,
             role,
+            zone: Zone::default(),
             http_address: String::new(),
             rpc_address,
             status: MemberStatus::Ready,

@@ -10,7 +10,7 @@ use dunlin_cache::{ByteCache, CacheConfig, CacheDisk};
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::{
     Coordinator, CoordinatorConfig, Lineage, MemberStatus, Membership, MembershipConfig, Role, RpcConfig,
-    RpcServer, Transport,
+    RpcServer, Transport, Zone,
 };
 use dunlin_core::{Environment, Error, NodeId, Result, TaskGuard};
 use dunlin_indexer::{Indexer, IndexerConfig};
@@ -28,6 +28,7 @@ const FINAL_ADVANCE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct NodeConfig {
     pub role: Role,
+    pub zone: Zone,
     /// The `host:port` of the node's HTTP API, as reported to users.
     pub http_address: String,
     pub rpc: RpcConfig,
@@ -80,7 +81,7 @@ impl Node {
         resources: NodeResources,
         config: NodeConfig,
     ) -> Result<Self> {
-        let NodeConfig { role, http_address, .. } = config;
+        let NodeConfig { role, zone, http_address, .. } = config;
         let (node_id, lineage) = (NodeId(environment.generate_random_u64()), Lineage::default());
         let gate = Arc::new(GatedBackend::new(resources.store_backend));
         let generations = Arc::new(StoreGenerations::new(environment, &*gate));
@@ -96,7 +97,7 @@ impl Node {
             environment,
             store.clone(),
             &server,
-            MembershipConfig { node_id, role, http_address, lineage },
+            MembershipConfig { node_id, role, zone, http_address, lineage },
         );
         let create_cache = || ByteCache::new(environment.clone(), config.cache, resources.cache_disk);
         let catalog = CatalogClient::new(environment, membership.clone());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cache::MemoryDisk;
-use dunlin_cluster::{Address, ClusterState, Member, Membership, Role, RpcConfig};
+use dunlin_cluster::{Address, ClusterState, Member, Membership, Role, RpcConfig, Zone};
 use dunlin_core::{Environment, ShardId};
 use dunlin_node::{Node, NodeClients, NodeConfig, NodeResources};
 use parking_lot::Mutex;
@@ -106,6 +106,11 @@ impl Cluster {
         self.machines.lock().push(Machine { role, disk: Arc::default(), node: None });
         self.start_node(machine);
         machine
+    }
+
+    /// Consecutive machines are in different zones, so each role is spread evenly.
+    pub fn get_zone_index(&self, machine: usize) -> usize {
+        machine % self.settings.zone_count
     }
 
     pub fn count_machines(&self) -> usize {
@@ -209,6 +214,7 @@ impl Cluster {
         let (address, role) = (format_address(process.machine), process.role);
         let config = NodeConfig {
             role,
+            zone: Zone::new(&format!("zone-{}", self.get_zone_index(process.machine))),
             http_address: address.to_string(),
             rpc: RpcConfig::new(address),
             cache,

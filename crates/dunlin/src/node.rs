@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, ValueEnum};
 use dunlin_api::{ApiConfig, ApiServer, TlsIdentity};
 use dunlin_cache::{CacheConfig, FileDisk};
-use dunlin_cluster::{Address, CoordinatorConfig, Role, RpcConfig, TcpTransport, TlsTransport};
+use dunlin_cluster::{Address, CoordinatorConfig, Role, RpcConfig, TcpTransport, TlsTransport, Zone};
 use dunlin_core::Environment;
 use dunlin_indexer::IndexerConfig;
 use dunlin_node::{Node, NodeConfig, NodeResources};
@@ -33,6 +33,8 @@ const HTTP_DRAIN_TIMEOUT: Duration = Duration::from_secs(22);
 const USAGE_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The clients of a drained node reconnect together, and each one past the backlog waits 1 s for a retransmission.
 const LISTEN_BACKLOG: u32 = 8_192;
+/// The limit of a Kubernetes label value. Every heartbeat carries the name.
+const MAX_ZONE_BYTES: usize = 63;
 
 #[derive(Args, Debug)]
 pub struct NodeArguments {
@@ -47,6 +49,9 @@ pub struct NodeArguments {
     /// The address at which peers reach `--listen`.
     #[arg(long, env = "DUNLIN_ADVERTISE", value_name = "HOST[:PORT]")]
     advertise: Option<String>,
+    /// The node's failure domain, such as a cloud's availability zone.
+    #[arg(long, env = "DUNLIN_ZONE", value_name = "NAME", value_parser = parse_zone)]
+    zone: Option<Zone>,
     /// Holds the disk cache. It may be lost at any time.
     #[arg(long, env = "DUNLIN_DATA_DIR")]
     data_dir: PathBuf,
@@ -104,6 +109,12 @@ enum RoleArgument {
     Coordinator,
     Indexer,
     Searcher,
+}
+
+fn parse_zone(name: &str) -> Result<Zone> {
+    let name = name.trim();
+    anyhow::ensure!(name.len() <= MAX_ZONE_BYTES, "a zone's name has at most {MAX_ZONE_BYTES} bytes");
+    Ok(Zone::new(name))
 }
 
 pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
@@ -265,6 +276,7 @@ fn create_node_config(
     let convert_to_bytes = |mebibytes: u32| u64::from(mebibytes) << 20;
     Ok(NodeConfig {
         role,
+        zone: arguments.zone.clone().unwrap_or_default(),
         rpc: RpcConfig {
             listen_address: derive_rpc_address(&listen_address.to_string())?,
             advertised_address: Some(derive_rpc_address(&http_address)?),

@@ -13,6 +13,8 @@ pub struct TestCluster {
     pub network: MemoryNetwork,
     pub backend: MemoryBackend,
     pub config: CoordinatorConfig,
+    /// Of the nodes that start next.
+    pub zone: Zone,
     node_count: u64,
 }
 
@@ -35,6 +37,7 @@ impl TestCluster {
             network: MemoryNetwork::new(),
             backend: MemoryBackend::new(),
             config: CoordinatorConfig::default(),
+            zone: Zone::default(),
             node_count: 0,
         }
     }
@@ -55,6 +58,7 @@ impl TestCluster {
         let config = MembershipConfig {
             node_id: id,
             role,
+            zone: self.zone.clone(),
             http_address: address.to_owned(),
             lineage: Lineage::default(),
         };

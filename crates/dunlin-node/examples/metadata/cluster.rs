@@ -113,6 +113,7 @@ impl Cluster {
             };
             let config = NodeConfig {
                 role,
+                zone: Default::default(),
                 http_address: address.to_string(),
                 rpc: RpcConfig::new(address),
                 cache: CacheConfig { memory_bytes: 64 << 20, disk_bytes: 0 },
