@@ -32,6 +32,8 @@ pub enum Fault {
     StopAtStep,
     /// Cuts one node off from all peers, or splits the machines in two; in one direction or both.
     Partition,
+    /// Silently drops some or all packets between one node and some or all of its peers. TCP retransmits them with backoff.
+    PacketLoss,
     PartitionFromCoordinators,
     /// Cuts an indexer off from the coordinators and the store, while at least one searcher still reaches it.
     PartitionOfOwner,
@@ -56,7 +58,7 @@ pub enum Fault {
     Scaling,
 }
 
-const FAULTS: [Fault; 30] = {
+const FAULTS: [Fault; 32] = {
     use Fault::*;
     [
         Crash,
@@ -72,6 +74,8 @@ const FAULTS: [Fault; 30] = {
         StopAtStep,
         StopAtStep,
         Partition,
+        PacketLoss,
+        PacketLoss,
         PartitionFromCoordinators,
         PartitionOfOwner,
         PartitionOfOwner,
@@ -186,6 +190,24 @@ pub async fn throttle_process(cluster: &Cluster, process: &Process, duration: Du
     }
 }
 
+/// `directions` selects the links from `first_side`, and those to it.
+pub fn list_links(first_side: &[usize], second_side: &[usize], directions: [bool; 2]) -> Vec<Link> {
+    let pairs = first_side
+        .iter()
+        .flat_map(|&first| second_side.iter().map(move |&second| [(first, second), (second, first)]));
+    pairs
+        .flat_map(|links| links.into_iter().zip(directions))
+        .filter_map(|(link, is_selected)| is_selected.then_some(link))
+        .collect()
+}
+
+pub async fn drop_packets(cluster: &Cluster, links: &[Link], loss_rate: f64, duration: Duration) {
+    tracing::info!("dropping packets on {links:?} with probability {loss_rate}");
+    cluster.network.add_packet_loss(links, loss_rate);
+    cluster.executor.sleep(duration).await;
+    cluster.network.remove_packet_loss(links, loss_rate);
+}
+
 pub async fn block_links(
     cluster: &Cluster,
     first_side: &[usize],
@@ -193,13 +215,7 @@ pub async fn block_links(
     directions: [bool; 2],
     duration: Duration,
 ) {
-    let pairs = first_side
-        .iter()
-        .flat_map(|&first| second_side.iter().map(move |&second| [(first, second), (second, first)]));
-    let links: Vec<Link> = pairs
-        .flat_map(|links| links.into_iter().zip(directions))
-        .filter_map(|(link, is_blocked)| is_blocked.then_some(link))
-        .collect();
+    let links = list_links(first_side, second_side, directions);
     tracing::info!("blocking machines {first_side:?} and {second_side:?} in directions {directions:?}");
     cluster.network.block_links(&links);
     cluster.executor.sleep(duration).await;
@@ -278,6 +294,14 @@ pub async fn inject_fault(cluster: &Arc<Cluster>, fault: Fault, duration: Durati
             let (first_side, second_side): (Vec<_>, Vec<_>) = (0..cluster.count_machines())
                 .partition(|machine| *machine == process.machine || executor.draw_bool(share));
             block_links(cluster, &first_side, &second_side, directions, duration).await;
+        }
+        Fault::PacketLoss => {
+            let Some(target) = executor.choose_item(&list_processes(cluster, None)) else { return };
+            let (share, loss_rate) =
+                (executor.choose_value([0.5, 1.0]), executor.choose_value([0.05, 0.3, 1.0, 1.0]));
+            let peers = Vec::from_iter((0..cluster.count_machines()).filter(|_| executor.draw_bool(share)));
+            drop_packets(cluster, &list_links(&[target.machine], &peers, directions), loss_rate, duration)
+                .await;
         }
         Fault::PartitionFromCoordinators => {
             block_links(cluster, &[process.machine], &coordinator_machines, directions, duration).await

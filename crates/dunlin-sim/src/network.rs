@@ -1,7 +1,8 @@
-//! TCP between simulated machines, with latency, bandwidth, partitions and resets.
+//! TCP between simulated machines, with latency, bandwidth, partitions, packet loss and resets.
 //!
 //! Invariant: a stream delivers a prefix of what was written, in order. A blocked link reports nothing, and
-//! delivers what it held back once it is restored.
+//! delivers what it held back once it is restored, as a proxy does. A lossy link reports nothing either, and a lost packet
+//! holds up its stream until a retransmission arrives, which can be long after the loss has ended or its sender has closed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -24,6 +25,11 @@ use crate::process::Process;
 /// The sending and the receiving machine.
 pub type Link = (usize, usize);
 
+/// Linux's values. Each timeout doubles the next. Fast retransmission is not modelled.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
+const SYN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Clone)]
 pub struct Network {
     executor: Executor,
@@ -36,6 +42,8 @@ struct NetworkState {
     /// A link occurs once per fault that blocks it.
     blocked_links: Vec<Link>,
     blocked_tasks: Vec<Waker>,
+    /// Each with the share of packets that one fault drops.
+    lossy_links: Vec<(Link, f64)>,
     pipes: Vec<Weak<Mutex<Pipe>>>,
     extra_latency_seconds: f64,
     /// The share of packets that take up to 50 ms.
@@ -49,6 +57,7 @@ struct Pipe {
     packets: VecDeque<(Duration, Bytes)>,
     reader: Option<Waker>,
     is_reset: bool,
+    retransmission_timeout: Duration,
 }
 
 impl Network {
@@ -71,6 +80,27 @@ impl Network {
             state.blocked_links.extract_if(.., |blocked| blocked == link).next();
         }
         state.blocked_tasks.drain(..).for_each(Waker::wake);
+    }
+
+    /// Silently drops each packet on `links` with probability `loss_rate`.
+    pub fn add_packet_loss(&self, links: &[Link], loss_rate: f64) {
+        self.state.lock().lossy_links.extend(links.iter().map(|&link| (link, loss_rate)));
+    }
+
+    /// Undoes the call of `add_packet_loss` with the same arguments.
+    pub fn remove_packet_loss(&self, links: &[Link], loss_rate: f64) {
+        let mut state = self.state.lock();
+        for &link in links {
+            state.lossy_links.extract_if(.., |entry| *entry == (link, loss_rate)).next();
+        }
+    }
+
+    fn draw_packet_loss(&self, link: Link) -> bool {
+        let state = self.state.lock();
+        state
+            .lossy_links
+            .iter()
+            .any(|&(lossy_link, rate)| lossy_link == link && self.executor.draw_bool(rate))
     }
 
     pub fn set_extra_latency(&self, max_seconds: f64) {
@@ -103,8 +133,13 @@ impl Network {
     }
 
     fn create_pipe(&self, link: Link) -> Arc<Mutex<Pipe>> {
-        let pipe =
-            Arc::new(Mutex::new(Pipe { link, packets: VecDeque::new(), reader: None, is_reset: false }));
+        let pipe = Arc::new(Mutex::new(Pipe {
+            link,
+            packets: VecDeque::new(),
+            reader: None,
+            is_reset: false,
+            retransmission_timeout: MIN_RETRANSMISSION_TIMEOUT,
+        }));
         let pipes = &mut self.state.lock().pipes;
         if pipes.len() == pipes.capacity() {
             pipes.retain(|pipe| pipe.strong_count() > 0);
@@ -128,6 +163,11 @@ impl Transport for ProcessTransport {
         let listener = network.state.lock().listeners.get(address).cloned();
         let (peer, accept_queue) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
         let links = [(self.process.machine, peer.machine), (peer.machine, self.process.machine)];
+        let mut retransmission_timeout = SYN_RETRANSMISSION_TIMEOUT;
+        while links.iter().any(|&link| network.draw_packet_loss(link)) {
+            network.executor.sleep(retransmission_timeout).await;
+            retransmission_timeout = MAX_RETRANSMISSION_TIMEOUT.min(2 * retransmission_timeout);
+        }
         for link in links {
             std::future::poll_fn(|context| network.poll_link(link, context)).await;
         }
@@ -219,11 +259,17 @@ impl AsyncRead for Stream {
             pipe.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
-        if *arrival_time > self.network.executor.get_time() {
+        let now = self.network.executor.get_time();
+        if *arrival_time <= now && self.network.draw_packet_loss(pipe.link) {
+            *arrival_time = now + pipe.retransmission_timeout;
+            pipe.retransmission_timeout = MAX_RETRANSMISSION_TIMEOUT.min(2 * pipe.retransmission_timeout);
+        }
+        if *arrival_time > now {
             self.network.executor.schedule_wake(*arrival_time, context.waker().clone());
             return Poll::Pending;
         }
         ready!(self.network.poll_link(pipe.link, context));
+        pipe.retransmission_timeout = MIN_RETRANSMISSION_TIMEOUT;
         if !bytes.is_empty() {
             buffer.put_slice(&bytes.split_to(bytes.len().min(buffer.remaining())));
             pipe.packets.pop_front_if(|(_, bytes)| bytes.is_empty());
