@@ -36,6 +36,7 @@ const ID_COUNT_DIVISOR: u64 = 1_000;
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(400);
 /// Longer than the view lease and the deletion that follows it.
 const POINT_IN_TIME_AGE: Duration = Duration::from_secs(420);
+const OUTAGE_DURATION: Duration = Duration::from_secs(360);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum TimerScenario {
@@ -45,7 +46,7 @@ pub enum TimerScenario {
     CrashDuringDeletionWait,
     /// A new point in time lists a merge's output, although an earlier one listed its inputs.
     PointInTimeAfterMerge,
-    /// A point in time keeps its replaced segments while a searcher is drained every 30 s.
+    /// A point in time keeps its replaced segments while a searcher is drained every 30 s, and then every 15 s.
     PointInTimeInRollingRestart,
     /// The same through a store outage of 6 minutes, in which no lease can be renewed.
     PointInTimeInStoreOutage,
@@ -150,14 +151,15 @@ impl TimerScenario {
                 let id = client.open_point_in_time().await?;
                 client.index_documents(0..DOCUMENT_COUNT, 2).await?;
                 client.expunge_deletes().await?;
-                let end_time = executor.get_time() + POINT_IN_TIME_AGE;
                 if self == Self::PointInTimeInStoreOutage {
                     cluster.store.faults.lock().outage_count += 1;
-                    executor.sleep_seconds(360.0).await;
+                    executor.sleep(OUTAGE_DURATION).await;
                     cluster.store.faults.lock().outage_count -= 1;
-                    executor.sleep(end_time - executor.get_time()).await;
+                    executor.sleep(POINT_IN_TIME_AGE - OUTAGE_DURATION).await;
                 } else {
-                    client.restart_searchers_until(end_time).await?;
+                    for interval_seconds in [30.0, 15.0] {
+                        client.restart_searchers(interval_seconds).await?;
+                    }
                 }
                 client
                     .check_hit_count(SearchTarget::PointInTime { id, keep_alive: None }, 1, DOCUMENT_COUNT)
@@ -304,11 +306,12 @@ impl Client {
         }
     }
 
-    /// Drains the searchers in turn, oldest first, and restarts each on an empty disk.
-    async fn restart_searchers_until(&self, end_time: Duration) -> Result<()> {
+    /// Drains the searchers in turn, oldest first, and restarts each on an empty disk, for `POINT_IN_TIME_AGE`.
+    async fn restart_searchers(&self, interval_seconds: f64) -> Result<()> {
         let (cluster, executor) = (&self.cluster, &self.cluster.executor);
+        let end_time = executor.get_time() + POINT_IN_TIME_AGE;
         while executor.get_time() < end_time {
-            let interval = executor.sleep_seconds(30.0);
+            let interval = executor.sleep_seconds(interval_seconds);
             let searchers = cluster.list_nodes(Some(Role::Searcher));
             let searcher = searchers.into_iter().min_by_key(|node| node.process.id).expect("a searcher runs");
             let (process, disk) = (searcher.process.clone(), searcher.disk.clone());
