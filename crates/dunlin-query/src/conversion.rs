@@ -473,6 +473,9 @@ impl Conversion {
         let text = literal.text.as_str();
         let mut value = Value::Missing;
         match self {
+            Self::Timestamp { has_nanoseconds: false } if let Some(range) = literal.read_scaled_epoch() => {
+                value = Value::from_timestamp(range.start, false)
+            }
             Self::RawWithDates { has_nanoseconds }
                 if let Some(timestamp) = literal.get_formatted_time().filter(|_| literal.is_string) =>
             {

@@ -13,6 +13,7 @@ use dunlin_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::conversion::Conversion;
+use crate::epoch::parse_scaled_epoch;
 use crate::histogram_bounds::order_formatted_ranges;
 use crate::plan::aggregation::convert_to_sort_value;
 use crate::plan::field::{FieldClass, FieldResolver, KEYWORD, Usage};
@@ -22,6 +23,9 @@ use crate::*;
 const MILLISECOND_CURSORS: Range<i128> = 100_000_000_000..253_402_300_800_000;
 /// Epoch nanoseconds from 1973 to 2255, which as milliseconds are no date.
 const NANOSECOND_CURSORS: Range<i128> = 100_000_000_000_000_000..9_000_000_000_000_000_000;
+
+/// Reads the unit of a cursor from its magnitude.
+const MILLISECOND_TIMESTAMP: Conversion = Conversion::Timestamp { has_nanoseconds: false };
 
 /// How the types of one field differ between the indexes of a search.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +110,7 @@ pub(crate) fn read_cursor_value(
     let has_conflict = conflict != TypeConflict::None;
     let value = match text.parse() {
         _ if conversion.is_date() && literal.get_formatted_time().is_some() => None,
+        _ if *conversion == MILLISECOND_TIMESTAMP && literal.read_scaled_epoch().is_some() => None,
         Ok(count) if conversion.is_date() || conversion.has_nanoseconds() => {
             Some(create_date_or_integer(count, conversion.has_nanoseconds()))
         }
@@ -259,6 +264,12 @@ impl CursorKey {
                 self.conversions.iter().all(|conversion| matches!(conversion, Conversion::Keyword { .. }))
             }
             Value::Ip(_) => false,
+            &Value::Date(time)
+                if self.conversions.contains(&MILLISECOND_TIMESTAMP)
+                    && parse_scaled_epoch(&convert_to_milliseconds(time).to_string()).is_some() =>
+            {
+                false
+            }
             _ if get_displayed_integer(value).and_then(|count| self.find_other_unit(count)).is_some() => {
                 false
             }

@@ -43,7 +43,11 @@ impl DateHistogramAggregation {
         let literals = bounds.into_iter().flat_map(|bounds| bounds.min.iter_mut().chain(&mut bounds.max));
         let conversions = LazyCell::new(|| list_date_conversions(&self.source.field, mappings));
         for literal in literals.filter(|literal| literal.default_format_zone.is_some()) {
-            literal.time_range = read_declared_range(literal, &conversions).or(literal.time_range);
+            let is_scaled_epoch = self.source.field == crate::TIMESTAMP_FIELD
+                && mappings.iter().all(|mapping| literal.read_scaled_epoch_in(mapping).is_some());
+            if !is_scaled_epoch {
+                literal.time_range = read_declared_range(literal, &conversions).or(literal.time_range);
+            }
         }
     }
 }

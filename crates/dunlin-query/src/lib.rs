@@ -8,6 +8,7 @@
 
 mod conversion;
 mod cursor;
+mod epoch;
 mod execute;
 mod finalize;
 mod highlight;

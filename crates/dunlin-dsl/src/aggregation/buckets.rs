@@ -111,17 +111,19 @@ impl AggregationReader<'_, '_> {
                 let literal = dates.read_literal(node)?;
                 // The field's declared format, which is unknown here, may apply.
                 if literal.default_format_zone.is_some() {
-                    return Ok(literal);
+                    return Ok(literal.into_bound_of(&source.field));
                 }
             }
-            // A JSON number is in milliseconds, whatever the format.
+            // A JSON number is an epoch number, whatever the format.
             let is_formatted = node.is_string() && dates.read_time_range(node).is_ok();
             let mut bound_dates = dates.clone();
             bound_dates.format.take_if(|_| !is_formatted);
-            Ok(Literal::from_timestamp(bound_dates.read_time_range(node)?.start))
+            let range = bound_dates.read_time_range(node)?;
+            let literal = bound_dates.read_literal(node)?.into_bound_of(&source.field);
+            Ok(Literal::from_timestamp(literal.time_range.unwrap_or(range).start))
         };
         let histogram = DateHistogramAggregation {
-            source,
+            source: source.clone(),
             rounding: self.take_date_rounding()?,
             min_doc_count: self.object.take_integer("min_doc_count")?.unwrap_or(0),
             extended_bounds: Box::new(self.take_bounds("extended_bounds", read_bound)?),

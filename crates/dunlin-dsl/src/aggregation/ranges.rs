@@ -19,7 +19,7 @@ impl AggregationReader<'_, '_> {
         let source = self.take_source()?;
         let node = self.object.require_node("ranges")?;
         self.parser.count_clauses(node.iterate_elements().len())?;
-        let mut ranges = node.read_list(|range| self.read_range(range, range_type))?;
+        let mut ranges = node.read_list(|range| self.read_range(range, range_type, &source.field))?;
         if ranges.is_empty() {
             return Err(node.create_invalid_error("[ranges] cannot be empty"));
         }
@@ -37,7 +37,7 @@ impl AggregationReader<'_, '_> {
         Ok((kind, Layout::Ranges { range_type, is_keyed: self.object.take_flag("keyed")?, ranges }))
     }
 
-    fn read_range(&self, node: Node, range_type: RangeType) -> Result<NamedRange> {
+    fn read_range(&self, node: Node, range_type: RangeType, field: &str) -> Result<NamedRange> {
         let read_bound = |node: Node| match range_type {
             RangeType::Ip => {
                 let address: IpAddr =
@@ -60,8 +60,8 @@ impl AggregationReader<'_, '_> {
                 return Ok(NamedRange { key: key.or(Some(mask.read_string()?)), bounds });
             }
             let bounds = BucketRange {
-                from: object.take_value("from", read_bound)?,
-                to: object.take_value("to", read_bound)?,
+                from: object.take_value("from", read_bound)?.map(|bound| bound.into_bound_of(field)),
+                to: object.take_value("to", read_bound)?.map(|bound| bound.into_bound_of(field)),
             };
             Ok(NamedRange { key, bounds })
         })

@@ -30,7 +30,9 @@ fn find_range<'a>(
             && let Ok(number) = literal.text.parse::<f64>()
         {
             if is_date_field {
-                let time = convert_from_milliseconds(number as i64);
+                let scaled_range =
+                    literal.read_scaled_epoch().filter(|range| literal.time_range == Some(*range));
+                let time = scaled_range.map_or(convert_from_milliseconds(number as i64), |range| range.start);
                 return Bound::Number(number, Some(format_date(date_format, time, zone)));
             }
             return Bound::Number(

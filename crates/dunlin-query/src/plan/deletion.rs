@@ -13,6 +13,7 @@ use super::pattern::split_boost;
 use super::predicate::{compile_predicate, list_equal_values, resembles_date, resolve_template_bounds};
 use super::tokenless::{format_field_key, resolve_clauses};
 use crate::conversion::Conversion;
+use crate::epoch::resolve_epoch_units;
 use crate::*;
 
 /// Each doubles the number of readings.
@@ -371,6 +372,15 @@ impl SearchRequest {
         predicate: &Predicate,
         resolver: &mut FieldResolver,
     ) -> Result<Fit> {
+        if let Ok([(Source::Timestamp, FieldClass::Typed(dates))]) =
+            resolver.resolve_name(&field.name).as_deref()
+        {
+            for literal in resolve_epoch_units(predicate, resolver.get_mapping()).list_literals() {
+                dates
+                    .read_time_range(literal)
+                    .map_or(Ok(()), |range| literal.check_epoch_unit(range.start))?;
+            }
+        }
         let template = resolver.resolve_class_template(&field.class)?;
         let predicate = &*resolve_template_bounds(predicate, template.as_ref());
         let compilation = compile_predicate(predicate, &field.class);

@@ -665,6 +665,13 @@ pub(super) fn list_bounds(predicate: &Predicate) -> impl Iterator<Item = &Litera
     bounds.into_iter().flatten().map(|bound| &bound.value)
 }
 
+impl Predicate {
+    /// The bounds, and the values of a test of equality.
+    pub(crate) fn list_literals(&self) -> impl Iterator<Item = &Literal> {
+        list_bounds(self).chain(list_equal_values(self).unwrap_or_default())
+    }
+}
+
 /// Fails if a bound of `predicate` is no date, but would be one in the format of `template` with other digits.
 pub(super) fn check_template_bounds(predicate: &Predicate, template: Option<&Conversion>) -> Result<()> {
     let Some(template @ Conversion::Date { format: Some(format), .. }) = template else { return Ok(()) };

@@ -1,5 +1,7 @@
 //! Compiles a query into nodes, and separates its time range from it.
 
+use std::borrow::Cow;
+
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{ErrorKind, Result, TimeRange, format_error, matches_wildcard};
 
@@ -10,6 +12,7 @@ use super::predicate::{
     DateTokens, analyze_text, check_template_bounds, compile_predicate, exclude_template_dates, read_range,
 };
 use super::tokenless::resolve_clauses;
+use crate::epoch::resolve_epoch_units;
 use crate::*;
 
 /// Replaces the required ranges on `@timestamp` with `MatchAll`, and returns their intersection.
@@ -35,13 +38,15 @@ pub(crate) fn extract_time_range(
                 range.intersect(extract_time_range(clause, resolver, stringless_fields))
             })
         }
-        Query::Field(FieldQuery { fields, predicate: Predicate::Range { lower, upper }, .. })
+        Query::Field(FieldQuery { fields, predicate: predicate @ Predicate::Range { .. }, .. })
             if fields.len() == 1 =>
         {
             let parts = resolver.resolve_name(&fields[0].pattern);
             let Ok([(Source::Timestamp, FieldClass::Typed(conversion))]) = parts.as_deref() else {
                 return TimeRange::ALL;
             };
+            let predicate = resolve_epoch_units(predicate, resolver.get_mapping());
+            let Predicate::Range { lower, upper } = &*predicate else { return TimeRange::ALL };
             // An invalid bound stays in the query, whose compilation reports it.
             let Ok(range) = read_range(conversion, lower, upper) else { return TimeRange::ALL };
             *query = Query::Boost { query: Box::new(Query::MatchAll), boost: fields[0].boost };
@@ -257,6 +262,10 @@ impl Compiler<'_> {
                 // The second reading of `a.keyword`, as a path of its own, must not refuse what fits the first.
                 let is_second_reading = position > 0 && matches!(class, FieldClass::Undeclared { .. });
                 let is_lenient = query.is_lenient || has_wildcard || is_second_reading;
+                let predicate = &*match source {
+                    Source::Timestamp => resolve_epoch_units(predicate, self.resolver.get_mapping()),
+                    _ => Cow::Borrowed(predicate),
+                };
                 let node = self.compile_counted(predicate, &class, is_lenient)?;
                 let node = match (&source, &class) {
                     (Source::Columns(path), FieldClass::Undeclared { .. }) => {
