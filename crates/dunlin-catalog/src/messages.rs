@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{IndexUuid, Mapping, Result};
+use dunlin_core::{IndexUuid, Result};
 use dunlin_protocol::{IndexMetadata, Rpc, declare_rpc};
+use dunlin_schema::Mapping;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{IndexIdentity, IndexRecord, IndexVersion, Schema, SchemaKey};

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::codec::{RecordFormat, encode_message, measure_message};
-use dunlin_core::{IndexUuid, Mapping, Result, ShardId, Timestamp, format_error};
+use dunlin_core::{IndexUuid, Result, ShardId, Timestamp, format_error};
 use dunlin_protocol::IndexMetadata;
+use dunlin_schema::Mapping;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{IndexUuid, Mapping, matches_wildcard};
+use dunlin_core::{IndexUuid, matches_wildcard};
 use dunlin_protocol::IndexMetadata;
+use dunlin_schema::Mapping;
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_RETENTION_SECONDS: u64 = 30 * 86_400;

@@ -2,12 +2,12 @@
 //!
 //! Both use postcard, which encodes fields by position. A stored record is framed as
 //! `magic (4 bytes) | version (u16 LE) | body | CRC-32 of all preceding bytes (u32 LE)`, and any change
-//! to its type needs a new version. Each call encodes a mapping once: see [`crate::shared_mapping`].
+//! to its type needs a new version. Each call encodes a shared value once: see [`crate::shared_values`].
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::shared_mapping::MessageScope;
+use crate::shared_values::MessageScope;
 use crate::{Result, format_error};
 
 pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>> {

@@ -3,10 +3,9 @@
 use std::borrow::Cow;
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
-use dunlin_core::{
-    ErrorKind, Mapping, Result, RuleEffect, check_job_cancellation, is_job_cancelled, matches_wildcard,
-};
+use dunlin_core::{ErrorKind, Result, check_job_cancellation, is_job_cancelled, matches_wildcard};
 use dunlin_query::{HitContent, SourcePatterns};
+use dunlin_schema::{Mapping, RuleEffect};
 
 use crate::json::{DocumentCursor, Json, JsonWriter, Node};
 use crate::parameters::{Parameters, find_parameter, split_list};

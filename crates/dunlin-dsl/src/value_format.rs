@@ -2,8 +2,9 @@
 
 use std::sync::LazyLock;
 
-use dunlin_core::{FieldMapping, FieldType, Result, Timestamp};
+use dunlin_core::{Result, Timestamp};
 use dunlin_date::{DateFormat, TimeZone};
+use dunlin_schema::{FieldMapping, FieldType};
 
 use crate::json::ObjectReader;
 use crate::literal::DateOptions;

@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, LazyLock};
 
-use dunlin_core::{IndexUuid, Mapping, Result, ShardId, TimeRange};
+use dunlin_core::{IndexUuid, Result, ShardId, TimeRange};
 use dunlin_dsl::{IndexFields, ParsedSearch, ResponseMetadata};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{
     HitMode, HitRow, PartialResult, SearchPlan, SearchRequest, SearchResponse, SearchResult, SegmentContext,
 };
+use dunlin_schema::Mapping;
 use dunlin_segment::{BuiltSegment, SegmentReader};
 use serde_json::json;
 

@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use dunlin_core::{Epoch, ErrorKind, Mapping, SegmentId, SequenceNumber};
+use dunlin_core::{Epoch, ErrorKind, SegmentId, SequenceNumber};
+use dunlin_schema::Mapping;
 use dunlin_segment::{
     BuiltSegment, GroupLimits, InputRow, MergeInput, build_segment_with_limits, merge_segments_with_limits,
     validate_document, verify_segment,

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dunlin_core::{GeneratedId, IndexUuid, Mapping, SequenceNumber, ShardId, Timestamp};
+use dunlin_core::{GeneratedId, IndexUuid, SequenceNumber, ShardId, Timestamp};
+use dunlin_schema::Mapping;
 use serde::{Deserialize, Serialize};
 
 use crate::declare_rpc;
@@ -21,7 +22,7 @@ pub struct IndexMetadata {
     /// Never empty. The first `home_shard_count` hold the documents with client ids.
     pub shards: Vec<ShardId>,
     pub home_shard_count: u16,
-    #[serde(with = "dunlin_core::shared_mapping")]
+    #[serde(with = "dunlin_schema::shared_mapping")]
     pub mapping: Arc<Mapping>,
     /// A row is kept this long after the later of its timestamp and its arrival; `None` keeps it forever.
     pub retention_seconds: Option<u64>,

@@ -12,6 +12,7 @@ use dunlin_core::{
     ChunkRange, Epoch, Error, FetchedRow, IndexUuid, NodeId, SegmentId, SegmentSummary, SequenceNumber,
     ShardId, Timestamp,
 };
+use dunlin_schema::FirstValues;
 use serde::{Deserialize, Serialize};
 
 use crate::declare_rpc;
@@ -95,7 +96,7 @@ pub struct IndexViewRequest {
     pub known_version: Option<ViewVersion>,
 }
 
-/// Identifies one state of one index's segment list on one shard.
+/// Identifies one state of one index's segment list and first values on one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewVersion {
     pub epoch: Epoch,
@@ -116,6 +117,8 @@ pub struct IndexView {
     pub metadata_version: u64,
     pub version: ViewVersion,
     pub segments: SegmentListUpdate,
+    /// Of all the index's rows on this shard, whatever `start_time`. `None` if they are the same as at `known_version`.
+    pub first_values: Option<FirstValues>,
     /// Segments that the list will probably hold within about a second. They may be loaded, but not searched.
     pub announced: Vec<Arc<SegmentEntry>>,
 }

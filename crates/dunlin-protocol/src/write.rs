@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{Epoch, Error, IndexUuid, Mapping, NodeId, SequenceNumber, ShardId, Timestamp};
+use dunlin_core::{Epoch, Error, IndexUuid, NodeId, SequenceNumber, ShardId, Timestamp};
+use dunlin_schema::Mapping;
 use serde::{Deserialize, Serialize};
 
 use crate::{IndexMetadata, declare_rpc};

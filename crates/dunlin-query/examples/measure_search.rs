@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 
 use dunlin_core::*;
 use dunlin_query::*;
+use dunlin_schema::*;
 use dunlin_segment::{BuiltSegment, InputRow, SegmentReader, build_segment, validate_document};
 
 type MeasureResult<T> = std::result::Result<T, Box<dyn std::error::Error>>;

@@ -3,10 +3,11 @@
 //! A stored value that does not fit, such as a word in a `long` field, is treated as absent.
 
 use dunlin_core::{
-    FieldType, Result, TimeRange, Timestamp, ValueOptions, convert_from_milliseconds,
-    convert_from_nanoseconds, find_millisecond_end, find_millisecond_start, format_error,
+    Result, TimeRange, Timestamp, convert_from_milliseconds, convert_from_nanoseconds, find_millisecond_end,
+    find_millisecond_start, format_error,
 };
 use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
+use dunlin_schema::{FieldType, ValueOptions};
 use dunlin_segment::{Number, ValueType, has_day_suffix, parse_timestamp, starts_like_date};
 use multiversion::multiversion;
 

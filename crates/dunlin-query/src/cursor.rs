@@ -7,9 +7,10 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use dunlin_core::{
-    FieldType, Mapping, Result, convert_from_milliseconds, convert_from_nanoseconds, convert_to_milliseconds,
+    Result, convert_from_milliseconds, convert_from_nanoseconds, convert_to_milliseconds,
     convert_to_nanoseconds,
 };
+use dunlin_schema::{FieldType, Mapping};
 use serde::{Deserialize, Serialize};
 
 use crate::conversion::Conversion;

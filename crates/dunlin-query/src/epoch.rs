@@ -5,9 +5,10 @@
 use std::borrow::Cow;
 
 use dunlin_core::{
-    Mapping, Result, TimeRange, Timestamp, convert_from_milliseconds, convert_to_milliseconds, format_error,
+    Result, TimeRange, Timestamp, convert_from_milliseconds, convert_to_milliseconds, format_error,
 };
 use dunlin_date::{DateFormat, TimeZone};
+use dunlin_schema::Mapping;
 use dunlin_segment::parse_timestamp;
 
 use crate::{Literal, MatchOptions, Predicate};

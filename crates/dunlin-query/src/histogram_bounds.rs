@@ -2,7 +2,8 @@
 
 use std::cell::LazyCell;
 
-use dunlin_core::{Mapping, Result, TimeRange, Timestamp, format_error};
+use dunlin_core::{Result, TimeRange, Timestamp, format_error};
+use dunlin_schema::Mapping;
 
 use crate::conversion::Conversion;
 use crate::plan::field::{FieldClass, FieldResolver};

@@ -10,12 +10,10 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dunlin_core::write_options::{JSON_TYPES_OPTION_PREFIX, list_implied_types};
-use dunlin_core::{
-    FieldMapping, FieldTemplate, FieldType, HashMap, Mapping, PathRule, Result, RuleEffect,
-    check_job_cancellation, format_error,
-};
+use dunlin_core::{HashMap, Result, check_job_cancellation, format_error};
 use dunlin_protocol::IndexMetadata;
+use dunlin_schema::write_options::{JSON_TYPES_OPTION_PREFIX, list_implied_types};
+use dunlin_schema::{FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, RuleEffect};
 
 use crate::plan::pattern::{have_equal_literals, may_overlap};
 use crate::*;

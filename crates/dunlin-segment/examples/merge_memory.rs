@@ -7,7 +7,8 @@
 mod allocator;
 
 use bytes::Bytes;
-use dunlin_core::{Epoch, Mapping, Result, SegmentId, SequenceNumber};
+use dunlin_core::{Epoch, Result, SegmentId, SequenceNumber};
+use dunlin_schema::Mapping;
 use dunlin_segment::{
     BuiltSegment, GroupLimits, InputRow, MergeInput, MergeStep, StreamingMerge, build_segment, merge_segments,
 };

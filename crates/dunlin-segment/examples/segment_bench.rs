@@ -5,7 +5,8 @@
 
 use std::hint::black_box;
 
-use dunlin_core::{Epoch, Mapping, SegmentId, SequenceNumber};
+use dunlin_core::{Epoch, SegmentId, SequenceNumber};
+use dunlin_schema::Mapping;
 use dunlin_segment::{
     Bitmap, BuiltSegment, FilterProbe, GroupLimits, InputRow, MergeInput, ReadError, ReadResult, RowGroup,
     Selection, TokenMatcher, build_segment_with_limits, merge_segments_with_limits, validate_document,

@@ -9,7 +9,8 @@ mod shredder;
 mod writer;
 
 use bytes::Bytes;
-use dunlin_core::{Epoch, Mapping, Result, SegmentId, SegmentSummary, SequenceNumber, Timestamp};
+use dunlin_core::{Epoch, Result, SegmentId, SegmentSummary, SequenceNumber, Timestamp};
+use dunlin_schema::Mapping;
 
 use self::group_builder::{GroupBuilder, RowHeader};
 pub use self::merge::{MergeInput, MergeRowMap, MergedSegment, merge_segments, merge_segments_with_limits};

@@ -9,4 +9,4 @@ mod validate;
 pub use timestamp_text::{has_day_suffix, parse_timestamp, starts_like_date};
 pub use validate::{validate_document, validate_document_with_format};
 
-pub(crate) use dunlin_core::TIMESTAMP_FIELD;
+pub(crate) use dunlin_schema::TIMESTAMP_FIELD;

@@ -10,9 +10,10 @@ use dunlin_catalog::{
     AliasAction, AliasChange, AliasDefinition, AutoCreate, CatalogClient, IndexDefinition, ResolveOptions,
     Template, TemplateKind,
 };
-use dunlin_core::{DocumentId, ErrorKind, FieldMapping, FieldType, Mapping, Result, Timestamp};
+use dunlin_core::{DocumentId, ErrorKind, Result, Timestamp};
 use dunlin_node::NodeClients;
 use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem};
+use dunlin_schema::{FieldMapping, FieldType, Mapping};
 use parking_lot::Mutex;
 
 use crate::check::format_violation;

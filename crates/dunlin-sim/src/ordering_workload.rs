@@ -11,10 +11,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use dunlin_catalog::{
     AliasAction, AliasChange, AliasDefinition, AutoCreate, CatalogClient, IndexDefinition, ResolveOptions,
 };
-use dunlin_core::{ErrorKind, FieldMapping, FieldType, Mapping, Result};
+use dunlin_core::{ErrorKind, Result};
 use dunlin_node::NodeClients;
 use dunlin_protocol::IndexMetadata;
 use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem};
+use dunlin_schema::{FieldMapping, FieldType, Mapping};
 use parking_lot::Mutex;
 
 use crate::check::format_violation;

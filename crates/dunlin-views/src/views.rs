@@ -20,8 +20,8 @@ use dunlin_protocol::{
     IndexMetadata, IndexView, IndexViewRequest, InvalidateLeaseRequest, ReadLeaseRequest, RenewLeaseRequest,
     SegmentEntry, SegmentListUpdate, SegmentLocation, ShardViewRequest, ViewRequirement, ViewVersion,
 };
+use dunlin_schema::{FieldKinds, FirstValues};
 use futures::future::join_all;
-
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,7 @@ struct CachedView {
     check_time: MonotonicTime,
     metadata_version: u64,
     segments: SegmentList,
+    first_values: FirstValues,
     announced: Vec<Arc<SegmentEntry>>,
     memory_size: usize,
 }
@@ -80,6 +81,8 @@ pub struct SnapshotPart {
     pub index: u32,
     pub shard: ShardId,
     pub segments: SegmentList,
+    /// Of all the index's rows on the shard, also those outside the snapshot's time range.
+    pub first_values: FirstValues,
     #[serde(skip)]
     pub announced: Vec<Arc<SegmentEntry>>,
     /// Why the shard gave no view. `segments` is then empty.
@@ -91,6 +94,21 @@ pub struct Snapshot {
     pub parts: Vec<SnapshotPart>,
     /// The sequence number of each shard's view.
     pub sequences: SessionToken,
+}
+
+impl Snapshot {
+    /// The stored kinds of each of the search's `index_count` indexes, over all its shards.
+    pub fn merge_field_kinds(&self, index_count: usize) -> Vec<Arc<FieldKinds>> {
+        let mut parts = Vec::from_iter(&self.parts);
+        parts.sort_by_key(|part| part.index);
+        let mut kinds = vec![FieldKinds::get_empty(); index_count];
+        for parts in parts.chunk_by(|left, right| left.index == right.index) {
+            if let Some(kinds) = kinds.get_mut(parts[0].index as usize) {
+                *kinds = FirstValues::merge_shards(parts.iter().map(|part| (part.shard, &part.first_values)));
+            }
+        }
+        kinds
+    }
 }
 
 pub struct SnapshotRequest<'a> {
@@ -176,7 +194,9 @@ impl ViewCache {
             ),
             environment: environment.clone(),
             membership: membership.clone(),
-            views: create_cache(cache_bytes, |view| view.memory_size),
+            views: create_cache(cache_bytes, |view| {
+                view.memory_size + view.first_values.estimate_memory_bytes()
+            }),
             view_lease,
             replaced_segments: Mutex::default(),
         })
@@ -256,6 +276,7 @@ impl ViewCache {
                     index,
                     shard,
                     segments: base.segments.clone(),
+                    first_values: base.first_values.clone(),
                     announced: base.announced.clone(),
                     failure: None,
                 })
@@ -297,10 +318,11 @@ impl ViewCache {
                         stale_indexes
                             .push(StaleIndex { index, current_version: Some(update.metadata_version) });
                     }
-                    Some(segments) => parts.push(SnapshotPart {
+                    Some((segments, first_values)) => parts.push(SnapshotPart {
                         index,
                         shard,
                         segments,
+                        first_values,
                         announced: update.announced.clone(),
                         failure: None,
                     }),
@@ -316,6 +338,7 @@ impl ViewCache {
                 index,
                 shard,
                 segments: SegmentList::default(),
+                first_values: FirstValues::default(),
                 announced: Vec::new(),
                 failure: Some(error.clone()),
             };
@@ -363,7 +386,7 @@ impl ViewCache {
         Some((response.event_number, response.renewal_delay.min(VIEW_TIMEOUT)))
     }
 
-    /// Returns the segments after `update`, or `None` if the index was deleted.
+    /// Returns the segments and the first values after `update`, or `None` if the index was deleted.
     fn apply_update(
         &self,
         key: ViewKey,
@@ -371,13 +394,15 @@ impl ViewCache {
         update: &IndexView,
         sequence: SequenceNumber,
         check_time: MonotonicTime,
-    ) -> Result<Option<SegmentList>> {
+    ) -> Result<Option<(SegmentList, FirstValues)>> {
+        let first_values =
+            update.first_values.as_ref().or(base.map(|base| &base.first_values)).cloned().unwrap_or_default();
         // Committed views all have the default version, and a merge changes no sequence number. Nothing identifies
         // such a list, so it is neither cached nor taken for a cached one.
         if let SegmentListUpdate::Full(segments) = &update.segments
             && update.version == ViewVersion::default()
         {
-            return Ok(Some(sort_segments(segments.clone())));
+            return Ok(Some((sort_segments(segments.clone()), first_values)));
         }
         let latest = self.views.peek(&key);
         let get_base = || base.ok_or_else(|| format_error!(Internal, "a view refers to an unknown version"));
@@ -423,12 +448,13 @@ impl ViewCache {
                     check_time,
                     metadata_version: update.metadata_version,
                     segments,
+                    first_values: first_values.clone(),
                     announced: update.announced.clone(),
                     memory_size,
                 },
             );
         }
-        Ok(Some(segments))
+        Ok(Some((segments, first_values)))
     }
 
     /// Returns the segments that merges have replaced and that searches are unlikely to read again.

@@ -1,8 +1,9 @@
 //! Creating, describing, refreshing and deleting indexes.
 
 use dunlin_catalog::{IndexDefinition, IndexDescription, ResolveOptions};
-use dunlin_core::{IndexUuid, Mapping, Result, format_error};
+use dunlin_core::{IndexUuid, Result, format_error};
 use dunlin_dsl::json::{Json, Node, ObjectReader};
+use dunlin_schema::Mapping;
 use serde_json::{Value, json};
 
 use super::{aliases, parse_stored_json, serialize_node, settings};
@@ -110,7 +111,7 @@ fn check_stored_fields(index: &ListedIndex, addition: &Mapping, updated: &Mappin
                 .then(|| (mapping.find_field(path), mapping.has_keyword_strings(path), options));
             mapping.find_excluding_option(path, is_declared).is_none().then_some(template)
         });
-        *path != dunlin_core::TIMESTAMP_FIELD && before.is_some() && before != after
+        *path != dunlin_schema::TIMESTAMP_FIELD && before.is_some() && before != after
     };
     index.stored_fields.keys().find(is_changed).map_or(Ok(()), |path| {
         Err(format_error!(

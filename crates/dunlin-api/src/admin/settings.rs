@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 
 use dunlin_catalog::{INTERNAL_SETTING_KEYS, IndexDescription, IndexSettings, Retention};
 use dunlin_core::limits::DELETED_VERSION_LIFETIME;
-use dunlin_core::write_options::IGNORE_MALFORMED_SETTING;
 use dunlin_core::{ErrorKind, Result};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
 use dunlin_dsl::json::{Json, Node};
+use dunlin_schema::write_options::IGNORE_MALFORMED_SETTING;
 use serde_json::{Map, Value, json};
 
 use super::indexes::list_uuids;

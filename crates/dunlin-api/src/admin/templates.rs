@@ -46,7 +46,7 @@ fn read_hidden_flag(data_stream: Node) -> Result<bool> {
         object.ignore_keys(&["allow_custom_routing", "failure_store"]);
         if let Some(field) = object.take_node("timestamp_field") {
             let name = field.read_object_with(|field| field.require_node("name")?.read_string())?;
-            if name != dunlin_core::TIMESTAMP_FIELD {
+            if name != dunlin_schema::TIMESTAMP_FIELD {
                 return Err(field.create_unsupported_error("a [timestamp_field] other than [@timestamp]"));
             }
         }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dunlin_catalog::IndexDescription;
-use dunlin_core::{ErrorKind, HashMap, Mapping, MemoryReservation, Result};
+use dunlin_core::{ErrorKind, HashMap, MemoryReservation, Result};
 use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{FieldCapsWriter, IndexFields};
 use dunlin_query::{
     Aggregation, AggregationKind, AggregationResult, BucketKey, Query, RequestKind, SearchRequest,
     SearchResponse, TermsAggregation, TrackTotalHits, ValueKinds, ValueSource,
 };
+use dunlin_schema::Mapping;
 use dunlin_searcher::{SearchCall, SearchIndex, SearchOptions, SearchTarget};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use quick_cache::Weighter;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{ErrorKind, IndexUuid, Mapping, Result, ShardId, format_error};
+use dunlin_core::{ErrorKind, IndexUuid, Result, ShardId, format_error};
 use dunlin_protocol::IndexMetadata;
+use dunlin_schema::Mapping;
 
 use super::{CatalogClient, READ_TIMEOUT};
 use crate::messages::*;

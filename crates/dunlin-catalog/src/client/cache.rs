@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use dunlin_core::{HashMap, HashSet, IndexUuid, Mapping, Result, format_error};
+use dunlin_core::{HashMap, HashSet, IndexUuid, Result, format_error};
 use dunlin_protocol::IndexMetadata;
+use dunlin_schema::Mapping;
 use foldhash::fast::FixedState;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{UnitWeighter, Weighter};

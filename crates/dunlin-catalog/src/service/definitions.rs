@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{FieldMapping, FieldType, Mapping, Result, format_error};
+use dunlin_core::{Result, format_error};
+use dunlin_schema::{FieldMapping, FieldType, Mapping};
 
 use super::retention::INTERNAL_SETTING_KEYS;
 use super::state::CatalogState;
@@ -36,7 +37,7 @@ impl IndexSettings {
 
     /// Whether `index.mapping.ignore_malformed` is false. `None` if it is neither set nor reset.
     pub fn get_strict_default(&self) -> Option<bool> {
-        self.other.get(dunlin_core::write_options::IGNORE_MALFORMED_SETTING).map(|text| text == "false")
+        self.other.get(dunlin_schema::write_options::IGNORE_MALFORMED_SETTING).map(|text| text == "false")
     }
 
     pub(super) fn changes_mapping(&self) -> bool {

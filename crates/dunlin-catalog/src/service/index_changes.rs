@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{IndexUuid, Mapping, MonotonicTime, Result, ShardId, format_error};
+use dunlin_core::{IndexUuid, MonotonicTime, Result, ShardId, format_error};
+use dunlin_schema::Mapping;
 
 use super::definitions::{compose_schema, extend_schema};
 use super::retention::REPLACED_RETENTION_KEY;

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{HashSet, Mapping, PathRule};
+use dunlin_core::HashSet;
+use dunlin_schema::{Mapping, PathRule};
 
 use super::definitions::{compose_schema, refresh_aliases};
 use super::state::CatalogState;

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use dunlin_catalog::*;
-use dunlin_core::{ErrorKind, FieldType};
+use dunlin_core::ErrorKind;
 use dunlin_protocol::IndexChange;
+use dunlin_schema::FieldType;
 
 use crate::create_mapping;
 use crate::fixture::{Fixture, SHARD_COUNT};

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_catalog::*;
-use dunlin_core::{ErrorKind, FieldMapping, FieldType, Mapping, Result};
+use dunlin_core::{ErrorKind, Result};
 use dunlin_protocol::IndexChange;
+use dunlin_schema::{FieldMapping, FieldType, Mapping};
 use fixture::{Fixture, LOG_ROUND, SHARD_COUNT};
 use futures::future::join_all;
 

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use dunlin_core::{Mapping, PathRule, Result};
+use dunlin_core::Result;
 use dunlin_query::ValueKinds;
+use dunlin_schema::{Mapping, PathRule};
 
 use super::parse::MIXED_TYPES_KEY;
 use super::{join_path, unwrap_mapping_type};
@@ -121,13 +122,13 @@ pub(super) fn visit_descriptions(
         for (path, kinds) in
             index.stored_fields.iter().filter(|(path, _)| !description.fields.contains_key(path.as_str()))
         {
-            if path != dunlin_core::TIMESTAMP_FIELD
+            if path != dunlin_schema::TIMESTAMP_FIELD
                 && templates.find_excluding_option(path, false).is_some_and(|option| option != "type: nested")
             {
                 continue;
             }
             // Of a template for dates, only the precision applies to `@timestamp`.
-            if path == dunlin_core::TIMESTAMP_FIELD && templates.has_nanosecond_dates(path) {
+            if path == dunlin_schema::TIMESTAMP_FIELD && templates.has_nanosecond_dates(path) {
                 undeclared_fields.insert(path.into(), Rc::new([("type", &nanosecond_type_name)].into()));
                 continue;
             }
@@ -136,7 +137,7 @@ pub(super) fn visit_descriptions(
                 true => templates.has_text_dates(),
                 false => templates.find_value_options(path).has_text_scalars,
             };
-            let has_strings = kinds.has_strings || has_text && path != dunlin_core::TIMESTAMP_FIELD;
+            let has_strings = kinds.has_strings || has_text && path != dunlin_schema::TIMESTAMP_FIELD;
             let kinds = ValueKinds { has_strings, ..*kinds };
             let has_kind = [
                 kinds.has_strings,
@@ -154,7 +155,9 @@ pub(super) fn visit_descriptions(
                         templates
                             .find_date_template(path)
                             .filter(|_| {
-                                kinds.has_dates && !kinds.has_strings && path != dunlin_core::TIMESTAMP_FIELD
+                                kinds.has_dates
+                                    && !kinds.has_strings
+                                    && path != dunlin_schema::TIMESTAMP_FIELD
                             })?
                             .0,
                     )

@@ -3,10 +3,11 @@
 //! Elasticsearch types a field by its first value. Dunlin keeps no such state, so a template that depends on a value's
 //! JSON type takes effect only where the path alone decides. Any other that changes a type is refused.
 
-use dunlin_core::write_options::{
+use dunlin_core::Result;
+use dunlin_schema::write_options::{
     JSON_TYPES, JSON_TYPES_OPTION_PREFIX, NO_SUBOBJECTS_OPTION, format_template_key, list_implied_types,
 };
-use dunlin_core::{FieldMapping, FieldTemplate, FieldType, PathRule, Result, RuleEffect};
+use dunlin_schema::{FieldMapping, FieldTemplate, FieldType, PathRule, RuleEffect};
 
 use super::parse::parse_field;
 use super::unwrap_mapping_type;

@@ -1,4 +1,4 @@
-//! Mapping JSON: parsing it to a [`Mapping`](dunlin_core::Mapping), and describing an index's fields.
+//! Mapping JSON: parsing it to a [`Mapping`](dunlin_schema::Mapping), and describing an index's fields.
 
 mod describe;
 mod dynamic_template;

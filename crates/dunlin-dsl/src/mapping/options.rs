@@ -2,7 +2,8 @@
 //!
 //! Invariant: an option that is neither implemented nor listed here is refused by name.
 
-use dunlin_core::{PathRule, Result, RuleEffect};
+use dunlin_core::Result;
+use dunlin_schema::{PathRule, RuleEffect};
 
 use crate::json::{Node, ObjectReader};
 

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use dunlin_core::codec::measure_message;
-use dunlin_core::write_options::{LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX};
-use dunlin_core::{ErrorKind, FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, Result, RuleEffect};
+use dunlin_core::{ErrorKind, Result};
 use dunlin_date::DateFormat;
+use dunlin_schema::write_options::{LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX};
+use dunlin_schema::{FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, RuleEffect};
 
 use super::dynamic_template::read_dynamic_template;
 use super::options::{take_root_options, take_unsupported_option};
@@ -288,7 +289,7 @@ impl<'a> MappingParser<'a> {
         let copy_targets = object.take_value("copy_to", Node::read_strings)?.unwrap_or_default();
         // An invalid `@timestamp` is always an error.
         if let Some(node) =
-            object.take_node("ignore_malformed").filter(|_| path != dunlin_core::TIMESTAMP_FIELD)
+            object.take_node("ignore_malformed").filter(|_| path != dunlin_schema::TIMESTAMP_FIELD)
         {
             let option = if node.is_disabled() { STRICT_OPTION } else { LENIENT_OPTION };
             self.get_or_add_write_option(option).paths.push(path.clone());

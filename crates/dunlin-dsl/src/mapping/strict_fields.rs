@@ -6,14 +6,13 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use dunlin_core::write_options::{
+use dunlin_core::{HashMap, Result, format_error};
+use dunlin_query::ValueCheck;
+use dunlin_schema::write_options::{
     JSON_TYPES_OPTION_PREFIX, LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX,
     format_template_key, list_implied_types,
 };
-use dunlin_core::{
-    FieldMapping, FieldType, HashMap, Mapping, PathRule, Result, RuleEffect, TIMESTAMP_FIELD, format_error,
-};
-use dunlin_query::ValueCheck;
+use dunlin_schema::{FieldMapping, FieldType, Mapping, PathRule, RuleEffect, TIMESTAMP_FIELD};
 use dunlin_segment::parse_large_integer_part;
 
 use super::parse::MAX_PATH_BYTES;

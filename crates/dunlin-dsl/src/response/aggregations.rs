@@ -1,8 +1,9 @@
 //! The `aggregations` object, and the results that have buckets.
 
-use dunlin_core::{FieldType, Result, convert_to_milliseconds};
+use dunlin_core::{Result, convert_to_milliseconds};
 use dunlin_date::DateFormat;
 use dunlin_query::{AggregationResult, Bucket, BucketKey, CompositeSource, CursorKey, Value};
+use dunlin_schema::FieldType;
 
 use super::hits::write_value;
 use super::{ResponseWriter, check_response_size, create_mismatch_error};

@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use dunlin_core::{
-    FieldMapping, FieldType, Mapping, Result, Timestamp, check_step, find_millisecond_start, format_error,
-    is_step_interrupted, matches_wildcard,
+    Result, Timestamp, check_step, find_millisecond_start, format_error, is_step_interrupted,
+    matches_wildcard,
 };
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{HitRow, TIMESTAMP_FIELD, Value};
+use dunlin_schema::{FieldMapping, FieldType, Mapping};
 use dunlin_segment::{has_day_suffix, parse_timestamp, starts_like_date};
 
 use super::hits::write_value;

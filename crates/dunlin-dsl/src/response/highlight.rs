@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use dunlin_core::{Mapping, Result, matches_wildcard};
+use dunlin_core::{Result, matches_wildcard};
 use dunlin_query::{Highlighter, Query, SearchPlan, SearchRequest};
+use dunlin_schema::Mapping;
 
 use super::source_walk::{FieldLister, PathCache, PathField, visit_scalars};
 use crate::hit_options::HighlightRequest;

@@ -4,12 +4,11 @@ use std::cell::OnceCell;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use dunlin_core::{
-    DocumentId, FieldType, HashMap, Mapping, Result, convert_to_milliseconds, convert_to_nanoseconds,
-};
+use dunlin_core::{DocumentId, HashMap, Result, convert_to_milliseconds, convert_to_nanoseconds};
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{CursorKey, Hit, HitRow, SearchResponse, SortKey, TotalHits, Value};
+use dunlin_schema::{FieldType, Mapping};
 
 use super::fields::FieldWriter;
 use super::highlight::{HighlightWriter, compile_highlights};

@@ -1,8 +1,9 @@
 //! The results of metric and pipeline aggregations.
 
-use dunlin_core::{FieldType, Result};
+use dunlin_core::Result;
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
 use dunlin_query::{AggregationResult, BucketKey, Hit, Stats, TotalHits, Value};
+use dunlin_schema::FieldType;
 
 use super::aggregations::format_bucket_key;
 use super::hits::{HitList, write_value};

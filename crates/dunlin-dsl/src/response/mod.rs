@@ -11,12 +11,10 @@ pub(crate) mod source_walk;
 
 use std::collections::BTreeSet;
 
-use dunlin_core::{
-    Error, ErrorKind, FieldMapping, FieldType, MemoryReservation, Result, check_job_cancellation,
-    format_error,
-};
+use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, check_job_cancellation, format_error};
 use dunlin_date::DateFormat;
 use dunlin_query::SearchResponse;
+use dunlin_schema::{FieldMapping, FieldType};
 
 use self::fields::QuotedFields;
 use self::hits::HitList;
@@ -189,7 +187,7 @@ impl ResponseWriter<'_> {
 
     /// The declared type of `field`, except that `@timestamp` is always `Date`.
     fn find_field_type(&self, field: &str) -> Option<FieldType> {
-        if field == dunlin_core::TIMESTAMP_FIELD {
+        if field == dunlin_schema::TIMESTAMP_FIELD {
             return Some(FieldType::Date);
         }
         self.find_declaration(field).map(|field| field.field_type)

@@ -1,8 +1,9 @@
 //! The keys and bounds of the buckets of `range`, `date_range` and `ip_range`.
 
-use dunlin_core::{FieldType, convert_from_milliseconds, convert_to_milliseconds};
+use dunlin_core::{convert_from_milliseconds, convert_to_milliseconds};
 use dunlin_date::DateFormat;
 use dunlin_query::{Literal, RangeType};
+use dunlin_schema::FieldType;
 
 use crate::aggregation::{AggregationFormat, Layout, NamedRange};
 use crate::json::{JsonWriter, format_double};

@@ -2,10 +2,8 @@
 
 use std::cell::OnceCell;
 
-use dunlin_core::{
-    FieldMapping, FieldType, HashMap, Mapping, Result, TIMESTAMP_FIELD, ValueOptions, check_job_cancellation,
-    is_job_cancelled,
-};
+use dunlin_core::{HashMap, Result, check_job_cancellation, is_job_cancelled};
+use dunlin_schema::{FieldMapping, FieldType, Mapping, TIMESTAMP_FIELD, ValueOptions};
 
 use crate::json::DocumentCursor;
 

@@ -1,9 +1,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use dunlin_core::{FieldMapping, FieldType};
 use dunlin_dsl::{FieldCapsWriter, IndexFields, parse_field_caps, parse_mapping, write_mapping};
 use dunlin_query::ValueKinds;
+use dunlin_schema::{FieldMapping, FieldType};
 use serde_json::{Map, Value, json};
 
 use crate::{NOW, build_parameters};
@@ -215,12 +215,12 @@ fn strict_template_checks_only_selected_values() {
         }));
         // The templates are in one source, then each in its own.
         for template_count in [templates.len(), 1] {
-            let mut mapping = dunlin_core::Mapping::default();
+            let mut mapping = dunlin_schema::Mapping::default();
             for templates in templates.chunks(template_count) {
                 let source = json!({"dynamic_templates": templates}).to_string();
                 mapping.merge_rules(&parse_mapping(source.as_bytes()).unwrap());
             }
-            mapping.merge_rules(&dunlin_core::Mapping::default());
+            mapping.merge_rules(&dunlin_schema::Mapping::default());
             let fields = dunlin_dsl::StrictFields::new(&mapping.into()).unwrap();
             for (values, is_valid) in [(&valid_values, true), (&malformed_values, false)] {
                 for value in values.as_array().unwrap() {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Error, IndexUuid, Mapping, NodeId, Result, SegmentId, Timestamp, format_error};
+use dunlin_core::{Error, IndexUuid, NodeId, Result, SegmentId, Timestamp, format_error};
 use dunlin_protocol::{BatchOutcome, IndexMetadata, ObjectId, SegmentDeletes, SegmentEntry, SegmentLocation};
+use dunlin_schema::Mapping;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +59,7 @@ pub(crate) enum Value {
         id_window_seconds: Option<u32>,
         number: u64,
     },
-    Mapping(#[serde(with = "dunlin_core::shared_mapping")] Arc<Mapping>),
+    Mapping(#[serde(with = "dunlin_schema::shared_mapping")] Arc<Mapping>),
 }
 
 impl Value {
@@ -96,7 +97,7 @@ pub(crate) struct IndexSettings {
     pub version: u64,
     pub retention_seconds: Option<u64>,
     pub id_window_seconds: Option<u32>,
-    #[serde(with = "dunlin_core::shared_mapping")]
+    #[serde(with = "dunlin_schema::shared_mapping")]
     pub mapping: Arc<Mapping>,
 }
 

@@ -317,10 +317,9 @@ impl ManifestWriter {
 mod tests {
     use std::sync::Arc;
 
-    use dunlin_core::{
-        ChunkRange, Epoch, FieldMapping, FieldType, IndexUuid, Mapping, SegmentSummary, TimeRange,
-    };
+    use dunlin_core::{ChunkRange, Epoch, IndexUuid, SegmentSummary, TimeRange};
     use dunlin_protocol::{SegmentEntry, SegmentLocation};
+    use dunlin_schema::{FieldMapping, FieldType, Mapping};
 
     use super::*;
     use crate::format::entry::{ArrivalClass, IndexSettings};

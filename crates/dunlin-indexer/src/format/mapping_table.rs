@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dunlin_core::{HashMap, IndexUuid, Mapping, Result, format_error};
+use dunlin_core::{HashMap, IndexUuid, Result, format_error};
+use dunlin_schema::Mapping;
 
 use super::entry::{Change, IndexSettings, Key, Value};
 

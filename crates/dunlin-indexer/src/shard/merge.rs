@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{CpuPriority, IndexUuid, Mapping, Result, SegmentId, SegmentSummary};
+use dunlin_core::{CpuPriority, IndexUuid, Result, SegmentId, SegmentSummary};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
+use dunlin_schema::Mapping;
 use dunlin_segment::{BuiltSegment, MergeInput, MergedSegment, merge_segments};
 use futures::StreamExt;
 use futures::future::try_join_all;

@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{HashSet, IndexUuid, Mapping, MonotonicTime, Result, SequenceNumber, Timestamp};
+use dunlin_core::{HashSet, IndexUuid, MonotonicTime, Result, SequenceNumber, Timestamp};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
+use dunlin_schema::Mapping;
 use dunlin_segment::{BuiltSegment, InputRow, build_segments};
 use futures::stream::{BoxStream, SelectAll};
 use futures::{StreamExt, TryStreamExt, stream};

@@ -7,8 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{CpuPriority, IndexUuid, Mapping, Result, SegmentId, SegmentSummary};
+use dunlin_core::{CpuPriority, IndexUuid, Result, SegmentId, SegmentSummary};
 use dunlin_protocol::{ObjectId, SegmentLocation};
+use dunlin_schema::Mapping;
 use dunlin_segment::{GroupLimits, MergeStep, MergedSegment, StreamingMerge};
 use dunlin_store::layout::{self, FIRST_SPLIT_NUMBER, PART_BYTES};
 use futures::future::try_join_all;

@@ -255,6 +255,7 @@ impl Views {
             metadata_version: list.metadata_version,
             version,
             segments,
+            first_values: None,
             announced: list.announced.clone(),
         }
     }

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use dunlin_core::{FieldType, Result, TIMESTAMP_FIELD, matches_wildcard};
+use dunlin_core::{Result, matches_wildcard};
 use dunlin_date::DateFormat;
+use dunlin_schema::{FieldType, TIMESTAMP_FIELD};
 use dunlin_segment::{ChunkSource, ColumnInfo, RowGroup, SegmentReader, ValueType};
 
 use super::group::GroupReader;

@@ -4,8 +4,9 @@
 use std::ops::{Bound, RangeBounds};
 use std::sync::LazyLock;
 
-use dunlin_core::{Result, ValueOptions, format_error};
+use dunlin_core::{Result, format_error};
 use dunlin_date::Rounding;
+use dunlin_schema::ValueOptions;
 
 use super::Compiler;
 use super::field::{FieldClass, Source, Usage, ValueField};

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 use std::hash::Hash;
 
-use dunlin_core::{Error, Mapping, Result, ValueOptions, format_error, matches_wildcard};
+use dunlin_core::{Error, Result, format_error, matches_wildcard};
+use dunlin_schema::{Mapping, ValueOptions};
 
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
 use super::pattern::split_boost;

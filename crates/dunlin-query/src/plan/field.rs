@@ -2,8 +2,9 @@
 
 use std::hash::Hash;
 
-use dunlin_core::{FieldMapping, FieldType, Mapping, Result, ValueOptions, format_error};
+use dunlin_core::{Result, format_error};
 use dunlin_date::DateFormat;
+use dunlin_schema::{FieldMapping, FieldType, Mapping, ValueOptions};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::node::{Leaf, Node};

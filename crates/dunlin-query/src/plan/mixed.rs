@@ -8,7 +8,8 @@ use std::collections::hash_map::Entry;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use dunlin_core::{HashMap, Result, ValueOptions, matches_wildcard};
+use dunlin_core::{HashMap, Result, matches_wildcard};
+use dunlin_schema::ValueOptions;
 
 use super::Compiler;
 use super::field::{FieldClass, KEYWORD, Source, Usage, ValueField};

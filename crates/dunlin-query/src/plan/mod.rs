@@ -20,8 +20,9 @@ use std::hash::Hash;
 
 use aggregation::{AggregationPlan, HitPlan};
 use dunlin_core::{
-    ChunkRange, Mapping, RequestLimits, ReservationPart, Result, SegmentSummary, TimeRange, format_error,
+    ChunkRange, RequestLimits, ReservationPart, Result, SegmentSummary, TimeRange, format_error,
 };
+use dunlin_schema::Mapping;
 use dunlin_segment::FilterProbe;
 use field::FieldResolver;
 use node::{BoolNode, BoundField, Node};

@@ -4,7 +4,8 @@
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use dunlin_core::{HashMap, HashSet, Mapping, TimeRange, ValueOptions, matches_wildcard};
+use dunlin_core::{HashMap, HashSet, TimeRange, matches_wildcard};
+use dunlin_schema::{Mapping, ValueOptions};
 use dunlin_segment::FilterProbe;
 
 use super::field::{KEYWORD_SUFFIX, Source};
@@ -160,7 +161,7 @@ impl PatternFields {
                 let name = [path, suffix].concat();
                 if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
                     let has_default_keyword =
-                        self.rules.rules[index].effect == dunlin_core::RuleEffect::TextStrings;
+                        self.rules.rules[index].effect == dunlin_schema::RuleEffect::TextStrings;
                     let node = if suffix.is_empty() {
                         path_node
                     } else {

@@ -4,9 +4,8 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
 
-use dunlin_core::{
-    FieldMapping, HashMap, HashSet, Mapping, PathRule, Result, RuleEffect, ValueOptions, matches_wildcard,
-};
+use dunlin_core::{HashMap, HashSet, Result, matches_wildcard};
+use dunlin_schema::{FieldMapping, Mapping, PathRule, RuleEffect, ValueOptions};
 
 use super::Compiler;
 use super::field::{FieldClass, KEYWORD, KEYWORD_SUFFIX, Source, create_option_error};

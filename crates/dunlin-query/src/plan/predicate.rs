@@ -9,7 +9,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
-use dunlin_core::{Result, ValueOptions, format_error};
+use dunlin_core::{Result, format_error};
+use dunlin_schema::ValueOptions;
 use dunlin_segment::{
     FilterProbe, TokenFragment, append_lowercase, parse_large_integer_part, starts_like_date, tokenize,
     tokenize_unsplit,

@@ -8,7 +8,8 @@
 
 use std::sync::Arc;
 
-use dunlin_core::{HashSet, Mapping, Result, format_error, matches_wildcard};
+use dunlin_core::{HashSet, Result, format_error, matches_wildcard};
+use dunlin_schema::Mapping;
 
 use super::Compiler;
 use super::field::{FieldClass, KEYWORD};

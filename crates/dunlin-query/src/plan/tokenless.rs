@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 use std::sync::Arc;
 
-use dunlin_core::{HashMap, HashSet, Mapping, matches_wildcard};
+use dunlin_core::{HashMap, HashSet, matches_wildcard};
 use dunlin_protocol::IndexMetadata;
+use dunlin_schema::Mapping;
 
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
 use super::pattern::split_boost;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ScoringStatistics, TypeConflict, Value, ValueKinds};
 
-pub use dunlin_core::TIMESTAMP_FIELD;
+pub use dunlin_schema::TIMESTAMP_FIELD;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SearchRequest {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use dunlin_core::Mapping;
 use dunlin_query::*;
+use dunlin_schema::Mapping;
 use dunlin_segment::GroupLimits;
 use serde_json::json;
 

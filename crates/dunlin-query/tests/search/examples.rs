@@ -1,7 +1,8 @@
 //! Cases with known answers: limits, caching, chunk reads, field listing and highlighting.
 
-use dunlin_core::{ErrorKind, FieldMapping, FieldType, HashMap, Mapping, Result};
+use dunlin_core::{ErrorKind, HashMap, Result};
 use dunlin_query::*;
+use dunlin_schema::{FieldMapping, FieldType, Mapping};
 use dunlin_segment::{GroupLimits, ReadError};
 use serde_json::{Value as Json, json};
 

@@ -1,7 +1,8 @@
 //! Whether an undeclared field is mixed or absent depends only on the live rows in the time range.
 
-use dunlin_core::{HashMap, Mapping};
+use dunlin_core::HashMap;
 use dunlin_query::*;
+use dunlin_schema::Mapping;
 use dunlin_segment::GroupLimits;
 use fastrand::Rng;
 use serde_json::{Value as Json, json};

@@ -1,8 +1,9 @@
 //! Fragments on segments with identifier filters: new ones, one of format version 2, and merges of both.
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{HashMap, Mapping, SegmentSummary};
+use dunlin_core::{HashMap, SegmentSummary};
 use dunlin_query::*;
+use dunlin_schema::Mapping;
 use dunlin_segment::{BuiltSegment, GroupLimits};
 use serde_json::json;
 

@@ -1,7 +1,7 @@
 //! Seeded aggregation trees.
 
-use dunlin_core::FieldType;
 use dunlin_query::*;
+use dunlin_schema::FieldType;
 
 use crate::generate_data::*;
 use crate::generate_request::*;

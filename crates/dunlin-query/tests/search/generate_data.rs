@@ -1,6 +1,6 @@
 //! Seeded documents whose fields are sparse, multi-valued and of mixed types.
 
-use dunlin_core::{FieldMapping, FieldType, Mapping};
+use dunlin_schema::{FieldMapping, FieldType, Mapping};
 use fastrand::Rng;
 use serde_json::{Value as Json, json};
 

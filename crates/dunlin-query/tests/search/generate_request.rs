@@ -1,7 +1,7 @@
 //! Seeded requests that use every query, sort and aggregation.
 
-use dunlin_core::FieldType;
 use dunlin_query::*;
+use dunlin_schema::FieldType;
 use fastrand::Rng;
 use serde_json::Value as Json;
 

@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use dunlin_core::{ErrorKind, HashMap, Mapping, RequestLimits, StepOptions};
+use dunlin_core::{ErrorKind, HashMap, RequestLimits, StepOptions};
 use dunlin_query::*;
+use dunlin_schema::Mapping;
 use dunlin_segment::GroupLimits;
 use fastrand::Rng;
 use serde_json::json;

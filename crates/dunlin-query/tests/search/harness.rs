@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use dunlin_core::*;
 use dunlin_query::*;
+use dunlin_schema::*;
 use dunlin_segment::{
     BuiltSegment, GroupLimits, InputRow, MergeInput, ReadError, SegmentReader, build_segment_with_limits,
     merge_segments_with_limits,

@@ -5,8 +5,9 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use dunlin_core::{FieldType, matches_wildcard};
+use dunlin_core::matches_wildcard;
 use dunlin_query::*;
+use dunlin_schema::FieldType;
 
 use crate::generate_data::{DECLARED_FIELDS, UNDECLARED_FIELDS};
 use crate::generate_request::REGEXPS;

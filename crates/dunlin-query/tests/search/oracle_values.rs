@@ -1,7 +1,7 @@
 //! Reads the values and terms of a field from a JSON document.
 
-use dunlin_core::FieldType;
 use dunlin_query::Value;
+use dunlin_schema::FieldType;
 use serde_json::Value as Json;
 
 use crate::generate_data::{DECLARED_FIELDS, MAX_HOST_LENGTH};

@@ -4,8 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use dunlin_core::{HashMap, Mapping, SegmentId};
+use dunlin_core::{HashMap, SegmentId};
 use dunlin_query::*;
+use dunlin_schema::Mapping;
 use dunlin_segment::GroupLimits;
 use fastrand::Rng;
 use serde_json::Value as Json;

@@ -71,7 +71,13 @@ impl MockShard {
                     .collect(),
             },
         };
-        IndexView { metadata_version: 1, version, segments, announced: self.announced.clone() }
+        IndexView {
+            metadata_version: 1,
+            version,
+            segments,
+            first_values: None,
+            announced: self.announced.clone(),
+        }
     }
 }
 

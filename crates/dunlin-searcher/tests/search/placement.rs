@@ -74,7 +74,8 @@ async fn each_shard_of_an_index_is_searched_on_a_view_of_its_replica() {
         ..Literal::from_text("now-1h")
     };
     let lower = Some(RangeBound { value, is_inclusive: true, is_normalized: false });
-    let range = Query::from_predicate(dunlin_core::TIMESTAMP_FIELD, Predicate::Range { lower, upper: None });
+    let range =
+        Query::from_predicate(dunlin_schema::TIMESTAMP_FIELD, Predicate::Range { lower, upper: None });
     call.target = SearchTarget::Indexes(vec![SearchIndex { metadata: index.clone(), filter: Some(range) }]);
     let answer = read_answer(&cluster.client.search(call).await.unwrap());
     assert_eq!(cluster.list_statuses(|status| status.executed_segment_count), [1; 4]);

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use dunlin_core::{Mapping, SequenceNumber, TimeRange, Timestamp};
+use dunlin_core::{SequenceNumber, TimeRange, Timestamp};
+use dunlin_schema::Mapping;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ValueType;

@@ -2,7 +2,8 @@
 //! row falls into is copied as bytes. The remaining rows are regrouped column by column, without parsing or
 //! tokenizing them.
 
-use dunlin_core::{Mapping, Result, SegmentId};
+use dunlin_core::{Result, SegmentId};
+use dunlin_schema::Mapping;
 use roaring::RoaringBitmap;
 
 use super::merge_group::{copy_group, regroup_rows};

@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{ChunkRange, HashMap, Mapping, Result, SegmentId, format_error};
+use dunlin_core::{ChunkRange, HashMap, Result, SegmentId, format_error};
+use dunlin_schema::Mapping;
 use roaring::RoaringBitmap;
 
 use super::merge::Merger;

@@ -1,6 +1,7 @@
 //! Damaged bytes fail verification, and reading them anyway never panics.
 
-use dunlin_core::{ErrorKind, Mapping, TimeRange};
+use dunlin_core::{ErrorKind, TimeRange};
+use dunlin_schema::Mapping;
 use dunlin_segment::{
     Bitmap, BuiltSegment, ChunkSource, FilterProbe, GroupLimits, MergeInput, ReadResult, RowGroup,
     SegmentReader, TokenMatcher, merge_segments_with_limits, verify_chunk, verify_segment,

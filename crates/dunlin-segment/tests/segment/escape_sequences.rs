@@ -2,7 +2,8 @@
 //! include the ends of those sequences.
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{Epoch, Mapping, SegmentSummary, SequenceNumber};
+use dunlin_core::{Epoch, SegmentSummary, SequenceNumber};
+use dunlin_schema::Mapping;
 use dunlin_segment::{
     BuiltSegment, FilterProbe, GroupLimits, MergeInput, TokenMatcher, merge_segments_with_limits,
 };

@@ -1,7 +1,8 @@
 //! A stored segment of each format version, which every release must read and merge.
 
 use dunlin_core::codec::{decode_message, encode_message};
-use dunlin_core::{Epoch, Mapping, SegmentSummary, SequenceNumber};
+use dunlin_core::{Epoch, SegmentSummary, SequenceNumber};
+use dunlin_schema::Mapping;
 use dunlin_segment::{BuiltSegment, GroupLimits, MergeInput, Number, merge_segments};
 
 use crate::generator::{Document, Value, build_documents, make_segment_id};

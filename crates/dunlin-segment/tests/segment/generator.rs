@@ -2,7 +2,8 @@
 
 use std::fmt::Write;
 
-use dunlin_core::{Epoch, Mapping, SegmentId, SequenceNumber, ShardId, Timestamp};
+use dunlin_core::{Epoch, SegmentId, SequenceNumber, ShardId, Timestamp};
+use dunlin_schema::Mapping;
 use dunlin_segment::{
     BuiltSegment, GroupLimits, InputRow, Number, build_segment_with_limits, validate_document,
 };

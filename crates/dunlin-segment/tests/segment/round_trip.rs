@@ -1,6 +1,7 @@
 //! Building and merging keep every row and every answer.
 
-use dunlin_core::{Mapping, SegmentId};
+use dunlin_core::SegmentId;
+use dunlin_schema::Mapping;
 use dunlin_segment::{
     BuiltSegment, GroupLimits, MergeInput, MergeStep, Number, StreamingMerge, merge_segments_with_limits,
     validate_document,

@@ -1,7 +1,8 @@
 //! Documents whose field names are unbounded.
 
 use dunlin_core::limits::MAX_DOCUMENT_FIELD_COUNT;
-use dunlin_core::{Epoch, ErrorKind, Mapping, SegmentId, SequenceNumber};
+use dunlin_core::{Epoch, ErrorKind, SegmentId, SequenceNumber};
+use dunlin_schema::Mapping;
 use dunlin_segment::{InputRow, build_segments, hash_client_id, validate_document};
 
 #[test]

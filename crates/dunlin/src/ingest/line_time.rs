@@ -285,7 +285,7 @@ impl TimeParser {
 
     /// Reads a JSON member. That of `--time-field` may also have any form that a server accepts as `@timestamp`.
     pub fn parse_member_value(&mut self, path: &str, text: &str) -> Option<Timestamp> {
-        if path == dunlin_core::TIMESTAMP_FIELD {
+        if path == dunlin_schema::TIMESTAMP_FIELD {
             if self.arguments.time_format.is_some() {
                 return self.parse_custom_format(text.trim_start_matches('['), ..);
             }

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::TIMESTAMP_FIELD;
 use dunlin_core::limits::MAX_DOCUMENT_BYTES;
+use dunlin_schema::TIMESTAMP_FIELD;
 use jiff::{SignedDuration, Timestamp};
 use serde_json::Value;
 use tokio::sync::{Notify, mpsc};

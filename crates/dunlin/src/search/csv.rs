@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, IsTerminal, Read, Result, Seek, Write};
 
-use dunlin_core::TIMESTAMP_FIELD;
+use dunlin_schema::TIMESTAMP_FIELD;
 
 use super::Hit;
 use super::output::format_time;

@@ -1,37 +1,23 @@
 //! Keeps equal mappings in memory once per process, whichever messages, records and shards they come from.
-//!
-//! Invariant: sharing changes only addresses, so the table may be global even under simulation.
 
-use std::hash::BuildHasher;
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, LazyLock};
 
-use parking_lot::Mutex;
+use dunlin_core::codec::measure_message;
+use dunlin_core::shared_values::Interner;
 use serde::{Deserialize, Deserializer};
 
-use crate::codec::measure_message;
-use crate::{FieldMapping, HashMap, Mapping, PathRule, RuleEffect};
+use crate::{FieldMapping, Mapping, PathRule, RuleEffect};
 
 /// A field in a B-tree, whose nodes may be half empty.
 const FIELD_BYTES: usize = 2 * size_of::<(String, FieldMapping)>();
 const PATTERN_BYTES: usize = 2 * size_of::<String>();
 
-/// By a hash of the content.
-static SHARED_MAPPINGS: LazyLock<Mutex<HashMap<u64, Weak<Mapping>>>> = LazyLock::new(Mutex::default);
+static SHARED_MAPPINGS: LazyLock<Interner<Mapping>> = LazyLock::new(Interner::default);
 
 impl Mapping {
     /// Returns an equal mapping that is already in use, or else `self`.
     pub fn intern_mapping(self: Arc<Self>) -> Arc<Self> {
-        let hash = foldhash::fast::FixedState::default().hash_one(&self);
-        let mut mappings = SHARED_MAPPINGS.lock();
-        if let Some(shared) = mappings.get(&hash).and_then(Weak::upgrade) {
-            drop(mappings);
-            return if shared == self { shared } else { self };
-        }
-        if mappings.len() == mappings.capacity() {
-            mappings.retain(|_, mapping| mapping.strong_count() > 0);
-        }
-        mappings.insert(hash, Arc::downgrade(&self));
-        self
+        SHARED_MAPPINGS.intern_value(self)
     }
 
     /// For `#[serde(deserialize_with)]`.

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::hash::Hash;
 
-use crate::{HashSet, Mapping, PathRule, RuleEffect};
+use dunlin_core::HashSet;
+
+use crate::{Mapping, PathRule, RuleEffect};
 
 /// `ignore_malformed: false`.
 pub const STRICT_OPTION: &str = "";

@@ -4,60 +4,21 @@
 //! unchanged. A later one is a reference, in place of the field count. Mappings are compared by address, and those
 //! that are decoded or in the catalog are interned.
 
-use std::cell::RefCell;
 use std::fmt;
 use std::sync::Arc;
 
+use dunlin_core::shared_values::{find_decoded_value, register_decoded_value, register_encoded_value};
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{HashMap, Mapping};
+use crate::Mapping;
 
 /// A field count from this value on is a reference to the mapping at position `count - FIRST_REFERENCE`. No mapping
 /// has this many fields, since its encoding is limited to 8 MiB.
 const FIRST_REFERENCE: u64 = 1 << 27;
 
-/// The mappings that one message has had so far.
-#[derive(Default)]
-struct MappingTable {
-    mappings: Vec<Arc<Mapping>>,
-    /// By address. Only an encoder fills it.
-    positions: HashMap<usize, usize>,
-}
-
-thread_local! {
-    /// Of the innermost [`MessageScope`]. serde passes no state to an adapter.
-    static TABLE: RefCell<Option<MappingTable>> = const { RefCell::new(None) };
-}
-
-/// Exists while one message is encoded or decoded, which never yields. A nested message has its own table.
-pub(crate) struct MessageScope {
-    outer_table: Option<MappingTable>,
-}
-
-impl MessageScope {
-    pub(crate) fn enter() -> Self {
-        Self { outer_table: TABLE.replace(Some(MappingTable::default())) }
-    }
-}
-
-impl Drop for MessageScope {
-    fn drop(&mut self) {
-        TABLE.set(self.outer_table.take());
-    }
-}
-
 pub fn serialize<S: Serializer>(mapping: &Arc<Mapping>, serializer: S) -> Result<S::Ok, S::Error> {
-    let earlier_position = TABLE.with_borrow_mut(|table| {
-        let MappingTable { mappings, positions } = table.as_mut()?;
-        let position = *positions.entry(Arc::as_ptr(mapping).addr()).or_insert(mappings.len());
-        if position < mappings.len() {
-            return Some(position);
-        }
-        mappings.push(mapping.clone());
-        None
-    });
-    match earlier_position {
+    match register_encoded_value(mapping) {
         Some(position) => serializer.serialize_u64(FIRST_REFERENCE + position as u64),
         None => mapping.serialize(serializer),
     }
@@ -84,14 +45,12 @@ impl<'de> Visitor<'de> for MappingVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
         let field_count: u64 = read_element(&mut elements)?;
         if let Some(position) = field_count.checked_sub(FIRST_REFERENCE) {
-            return TABLE
-                .with_borrow(|table| table.as_ref()?.mappings.get(usize::try_from(position).ok()?).cloned())
+            return find_decoded_value(position)
                 .ok_or_else(|| A::Error::custom(format_args!("no mapping precedes reference {position}")));
         }
         let fields = (0..field_count).map(|_| read_element(&mut elements)).collect::<Result<_, _>>()?;
         let mapping = Arc::new(Mapping { fields, rules: read_element(&mut elements)? }).intern_mapping();
-        TABLE
-            .with_borrow_mut(|table| table.iter_mut().for_each(|table| table.mappings.push(mapping.clone())));
+        register_decoded_value(&mapping);
         Ok(mapping)
     }
 }
@@ -99,8 +58,9 @@ impl<'de> Visitor<'de> for MappingVisitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::codec::{decode_message, encode_message, measure_message};
-    use crate::{ErrorKind, FieldMapping, FieldType};
+    use crate::{FieldMapping, FieldType};
+    use dunlin_core::ErrorKind;
+    use dunlin_core::codec::{decode_message, encode_message, measure_message};
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Shared(#[serde(with = "super")] Arc<Mapping>);

@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 
+use dunlin_core::{HashSet, matches_wildcard};
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldMapping, FieldType, Mapping, matches_wildcard};
+use crate::{FieldMapping, FieldType, Mapping};
 
 /// An empty list of patterns sets no condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +51,8 @@ pub enum RuleEffect {
     StrictFields,
     /// `paths` and `excluded_paths` are `_source.includes` and `_source.excludes`, which only release 0.1.0 accepted.
     SourceFilter,
+    /// The root's `numeric_detection`.
+    NumericDetection(bool),
 }
 
 impl RuleEffect {
@@ -114,7 +117,7 @@ impl PathRule {
     }
 
     /// The rule of a `flattened` field is named after its pattern, and makes every value a keyword.
-    fn is_flattened_field(&self) -> bool {
+    pub(crate) fn is_flattened_field(&self) -> bool {
         self.name.ends_with(".*")
             && self.paths == std::slice::from_ref(&self.name)
             && self.has_keyword_strings()
@@ -290,7 +293,7 @@ impl Mapping {
                 ..base
             }));
         }
-        let mut distinct_fields = crate::HashSet::default();
+        let mut distinct_fields = HashSet::default();
         let date_templates = self
             .list_date_templates()
             .enumerate()
@@ -341,6 +344,10 @@ impl Mapping {
     /// Whether `date_detection` is false.
     pub fn has_text_dates(&self) -> bool {
         self.rules.iter().any(|rule| rule.effect == RuleEffect::DateDetection(false))
+    }
+
+    pub fn has_numeric_detection(&self) -> bool {
+        self.rules.iter().any(|rule| rule.effect == RuleEffect::NumericDetection(true))
     }
 
     /// The option of an enclosing object because of which `path` is only in `_source`.
@@ -405,7 +412,7 @@ impl Mapping {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::codec::{decode_message, encode_message};
+    use dunlin_core::codec::{decode_message, encode_message};
 
     #[test]
     fn decodes_the_templates_of_release_0_1_0() {

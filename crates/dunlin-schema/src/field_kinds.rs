@@ -1,0 +1,174 @@
+//! The stored kind of each path of an index.
+//!
+//! Invariants: a table is immutable and interned, so indexes with the same fields share one. Its version is a function
+//! of its content, and so the same on every node and under every owner.
+
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use dunlin_core::shared_values::Interner;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{JsonTypes, ValueKind};
+
+/// For one index on one shard. Further paths get no kind.
+pub const MAX_STORED_PATH_COUNT: usize = 4_096;
+/// A longer path gets no kind.
+pub const MAX_STORED_PATH_BYTES: usize = 255;
+
+static SHARED_TABLES: LazyLock<Interner<FieldKinds>> = LazyLock::new(Interner::default);
+static EMPTY_TABLE: LazyLock<Arc<FieldKinds>> = LazyLock::new(|| FieldKinds::from_sorted([], false));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PathKind {
+    /// Of the first value that is no placeholder. It alone decides how the path's values are read.
+    pub first: ValueKind,
+    /// Of all values so far. It only tells whether numbers are listed as `long` or as `double`.
+    pub json_types: JsonTypes,
+}
+
+impl From<ValueKind> for PathKind {
+    fn from(first: ValueKind) -> Self {
+        Self { first, json_types: first.get_json_type() }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Entry {
+    /// In `FieldKinds::paths`.
+    path_start: u32,
+    path_length: u16,
+    kind: PathKind,
+}
+
+#[derive(PartialEq, Eq)]
+pub struct FieldKinds {
+    version: u64,
+    /// Concatenated.
+    paths: Box<str>,
+    /// Ascending by path.
+    entries: Box<[Entry]>,
+    is_truncated: bool,
+}
+
+impl Hash for FieldKinds {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.version.hash(hasher);
+    }
+}
+
+impl std::fmt::Debug for FieldKinds {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut map = formatter.debug_map();
+        map.entries(self.list_paths());
+        if self.is_truncated { map.finish_non_exhaustive() } else { map.finish() }
+    }
+}
+
+impl FieldKinds {
+    /// The table of an index without values.
+    pub fn get_empty() -> Arc<Self> {
+        EMPTY_TABLE.clone()
+    }
+
+    /// The paths of `kinds` are strictly ascending, and have at most [`MAX_STORED_PATH_BYTES`].
+    pub(crate) fn from_sorted<'a>(
+        kinds: impl IntoIterator<Item = (&'a str, PathKind)>,
+        is_truncated: bool,
+    ) -> Arc<Self> {
+        let (mut paths, mut hasher) = (String::new(), Xxh3Default::new());
+        let append_path = |(path, kind): (&str, PathKind)| {
+            (path, kind.first as u8, kind.json_types).hash(&mut hasher);
+            let entry = Entry { path_start: paths.len() as u32, path_length: path.len() as u16, kind };
+            paths.push_str(path);
+            entry
+        };
+        let entries = kinds.into_iter().map(append_path).collect();
+        is_truncated.hash(&mut hasher);
+        let table = Self { version: hasher.digest(), paths: paths.into(), entries, is_truncated };
+        SHARED_TABLES.intern_value(Arc::new(table))
+    }
+
+    /// A hash of the content. A result that was computed with another version may read a field differently.
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    /// Whether rows may have paths that are not listed.
+    pub fn is_truncated(&self) -> bool {
+        self.is_truncated
+    }
+
+    pub fn count_paths(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn get_path(&self, entry: &Entry) -> &str {
+        &self.paths[entry.path_start as usize..][..entry.path_length.into()]
+    }
+
+    pub fn find_kind(&self, path: &str) -> Option<PathKind> {
+        let position = self.entries.binary_search_by(|entry| self.get_path(entry).cmp(path)).ok()?;
+        Some(self.entries[position].kind)
+    }
+
+    /// Ascending by path.
+    pub fn list_paths(&self) -> impl ExactSizeIterator<Item = (&str, PathKind)> + Clone {
+        self.entries.iter().map(|entry| (self.get_path(entry), entry.kind))
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.paths.len() + size_of_val(&*self.entries)
+    }
+}
+
+/// A serde adapter for `Arc<FieldKinds>` that encodes a table once per message or record.
+pub mod shared_kinds {
+    use std::sync::Arc;
+
+    use dunlin_core::shared_values::{find_decoded_value, register_decoded_value, register_encoded_value};
+    use serde::de::Error as _;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{FieldKinds, MAX_STORED_PATH_BYTES, PathKind};
+
+    /// Variants are stored by position.
+    #[derive(Serialize, Deserialize)]
+    enum EncodedKinds<'a> {
+        /// The position of an earlier table of the same message.
+        Reference(u64),
+        Table {
+            #[serde(borrow)]
+            kinds: Vec<(&'a str, PathKind)>,
+            is_truncated: bool,
+        },
+    }
+
+    pub fn serialize<S: Serializer>(table: &Arc<FieldKinds>, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match register_encoded_value(table) {
+            Some(position) => EncodedKinds::Reference(position as u64),
+            None => {
+                EncodedKinds::Table { kinds: table.list_paths().collect(), is_truncated: table.is_truncated }
+            }
+        };
+        encoded.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<FieldKinds>, D::Error> {
+        match EncodedKinds::deserialize(deserializer)? {
+            EncodedKinds::Reference(position) => find_decoded_value(position)
+                .ok_or_else(|| D::Error::custom(format_args!("no field kinds precede reference {position}"))),
+            EncodedKinds::Table { kinds, is_truncated } => {
+                if !kinds.is_sorted_by(|left, right| left.0 < right.0)
+                    || kinds.iter().any(|(path, _)| path.len() > MAX_STORED_PATH_BYTES)
+                {
+                    return Err(D::Error::custom("the paths of the field kinds are unsorted or too long"));
+                }
+                let table = FieldKinds::from_sorted(kinds, is_truncated);
+                register_decoded_value(&table);
+                Ok(table)
+            }
+        }
+    }
+}

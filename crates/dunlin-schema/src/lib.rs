@@ -1,0 +1,21 @@
+//! Mappings, the stored kinds of undeclared fields, and the one function that gives a field its type. No I/O.
+//!
+//! A shard records each path's [`FirstValues`] as it builds segments. A search merges those of an index's shards into
+//! [`FieldKinds`], which with the [`Mapping`] form its [`IndexSchema`].
+
+mod field_kinds;
+mod first_values;
+mod mapping;
+mod mapping_memory;
+mod path_rules;
+mod resolve;
+pub mod shared_mapping;
+mod value_kind;
+pub mod write_options;
+
+pub use field_kinds::{FieldKinds, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, PathKind, shared_kinds};
+pub use first_values::{FirstValue, FirstValues};
+pub use mapping::{FieldMapping, FieldType, Mapping, TIMESTAMP_FIELD};
+pub use path_rules::{FieldTemplate, PathRule, RuleEffect, ValueOptions};
+pub use resolve::{FieldResolution, IndexSchema, KEYWORD_SUFFIX, TypeOrigin, TypedField};
+pub use value_kind::{JsonTypes, ValueKind, is_placeholder};
