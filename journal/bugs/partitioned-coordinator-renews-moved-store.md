@@ -12,4 +12,4 @@
 - **Rejected** without a run: a marker that keeps a cluster from starting on the copy. It would also block a correct move after the nodes were killed.
 - **Tests.** `partitioned_coordinator_renews_moved_store.py`, and `renewal_does_not_restore_the_record_store_after_a_long_outage` in `dunlin-store`.
   The script had passed in some runs, when the indexer reached the shared store between two nftables commands. With one transaction it failed 3 of 3 runs before the fix.
-- **Expected failure.** `uninterrupted_indexer_uses_moved_store.py`, by an independent model, shows the remaining case: 744 and 756 acknowledged writes were lost, and about as many under 0.3.0.
+- **Remaining case,** which [`dunlin retire`](../store-retirement.md) prevents. In `uninterrupted_indexer_uses_moved_store.py`, by an independent model, 744 and 756 acknowledged writes were lost, and about as many under 0.3.0.

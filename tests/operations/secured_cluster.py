@@ -195,8 +195,9 @@ class Cluster:
         body = {"name": pattern, "role_descriptors": roles, "limits": limits}
         return f"ApiKey {self.create_client(node).fetch_json('POST /_security/api_key', body)['encoded']}"
 
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command, variables = [str(DUNLIN_BINARY), *arguments], self.create_variables("command")
+        return subprocess.run(command, env=variables, check=False, capture_output=True, text=True)
+
     def verify_store(self) -> subprocess.CompletedProcess[str]:
-        command = [str(DUNLIN_BINARY), "verify"]
-        return subprocess.run(
-            command, env=self.create_variables("verify"), check=False, capture_output=True, text=True
-        )
+        return self.run_command("verify")

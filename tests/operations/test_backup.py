@@ -136,6 +136,54 @@ def test_procedure_of_the_manual(cluster: Cluster) -> None:
     assert search_ids(cluster, production_nodes[2], key) == ["first", "production", "second"]
 
 
+def test_verify_fails_a_copy_of_a_cluster_that_did_not_stop_cleanly(cluster: Cluster) -> None:
+    def verify_prefix(prefix: str, *options: str) -> tuple[int, bool]:
+        select_prefix(cluster, prefix)
+        result = cluster.run_command("verify", *options)
+        assert "cleanly" in result.stdout, result
+        return result.returncode, "The cluster stopped cleanly." in result.stdout
+
+    select_prefix(cluster, "live")
+    nodes = cluster.start_nodes(*ROLES, "indexer", "indexer")
+    write_document(cluster, nodes[1], "logs-a", "first")
+    # `Last-Modified` has a resolution of one second.
+    time.sleep(1)
+    cluster.stop_nodes(nodes, signal.SIGKILL)
+    copy_objects(cluster, "live", "killed")
+    assert verify_prefix("killed") == (1, False)
+    assert verify_prefix("live", "--backup") == (1, False)
+    assert verify_prefix("live") == (0, False)
+
+    nodes = cluster.start_nodes(*ROLES, "indexer", "indexer")
+    cluster.create_client(nodes[2]).wait_for_success("GET /_cluster/health?wait_for_status=green")
+    stop_cluster(cluster, nodes)
+    copy_objects(cluster, "live", "drained")
+    assert verify_prefix("drained") == verify_prefix("drained", "--backup") == (0, True)
+
+
+def test_move_with_nodes_left_on_the_retired_store(cluster: Cluster) -> None:
+    select_prefix(cluster, "old")
+    old_nodes = cluster.start_nodes(*ROLES)
+    write_document(cluster, old_nodes[1], "logs-a", "first")
+    assert cluster.run_command("retire").returncode == 0
+    assert old_nodes[1].process.wait(TIMEOUT_SECONDS) == 1
+    copy_objects(cluster, "old", "new")
+    select_prefix(cluster, "new")
+    wait_for_log([old_nodes[1], *map(cluster.spawn_node, ROLES)], "--store is retired")
+
+    objects = download_objects(cluster.nodes[0])
+    slot_keys = [key for key, content in objects.items() if key.startswith("new/log-") and len(content) > 5]
+    delete_objects(cluster, max(slot_keys, key=lambda key: key.rpartition("/")[2]))
+    assert [cluster.run_command(name).returncode for name in ("verify", "activate")] == [1, 1]
+    copy_objects(cluster, "old", "new")
+    assert [cluster.run_command(name).returncode for name in ("verify", "activate")] == [0, 0]
+    assert search_ids(cluster, cluster.start_nodes(*ROLES)[2]) == ["first"]
+
+    select_prefix(cluster, "empty")
+    assert "holds no shard" in cluster.run_command("retire").stderr
+    assert list_keys(cluster, "empty") == []
+
+
 def test_copy_of_a_running_cluster_is_another_cluster(cluster: Cluster) -> None:
     source_nodes = start_cluster_with_backup(cluster)
     # The pause makes the copy consistent. The coordinator that its leader record names keeps running.

@@ -1,13 +1,14 @@
 """An indexer that reaches only the old copy of a moved store acknowledges no write into it (P1).
 
 Trigger: a coordinator and an indexer lose the shared store, but never the store with `meta/`. New nodes, which cannot
-reach them, start on a copy of the latter. object-store.md requires stopping every node before a move.
+reach them, start on a copy of the latter. The move follows operations.md, except that the old nodes keep running.
 Control: the old nodes are stopped before the move.
 """
 
-# Expected failure: depends on timing
 # Duration: 80 s
 
+import os
+import subprocess
 import time
 from typing import Any
 
@@ -32,6 +33,10 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             node.arguments[-1:] = [f"--store={store_url}", "--disk-cache-mb=256", *ARGUMENTS]
             return node
 
+        def run_store_command(name: str, bucket: Bucket) -> None:
+            store_option = f"--store={Bucket(shared_store.port).url},{bucket.url}"
+            subprocess.run([os.environ["DUNLIN_BINARY"], name, store_option], check=True, timeout=60)
+
         old_nodes = [create_node(role, original) for role in ("coordinator", "indexer", "searcher")]
         new_nodes = [create_node(role, copy) for role in ("coordinator", "indexer", "searcher")]
         _, old_indexer, _ = old_nodes
@@ -50,7 +55,9 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             for node in old_nodes:
                 node.stop_process()
         time.sleep(3)
+        run_store_command("retire", original)
         original.copy_to(copy)
+        run_store_command("activate", copy)
         for node in new_nodes:
             node.start_process()
         wait_until_green(new_nodes)

@@ -26,6 +26,7 @@ mod metrics;
 mod missing_head;
 mod node;
 mod recovery;
+mod retirement;
 mod segment_storage;
 mod shard;
 mod state;
@@ -47,6 +48,7 @@ use dunlin_core::{Environment, TaskGuard};
 use dunlin_store::Store;
 #[doc(hidden)]
 pub use generated_history::{GeneratedSegment, append_generated_segments};
+pub use retirement::{activate_store, check_not_retired, list_open_shards, retire_store};
 pub use verify::{StoreReport, verify_logs, verify_store};
 
 use crate::node::Node;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dunlin_cache::ByteCache;
 use dunlin_catalog::CatalogService;
 use dunlin_cluster::Membership;
-use dunlin_core::{Environment, Error, MonotonicTime, Result, ShardId, format_error};
+use dunlin_core::{Environment, Error, MonotonicTime, Result, ShardId, StreamId, format_error};
 use dunlin_log::LogMetrics;
 use dunlin_store::{ETag, Store, SwapOutcome, layout};
 use parking_lot::{Mutex, RwLock};
@@ -80,6 +80,8 @@ pub(crate) struct Node {
     pub logged_shards: LoggedShardCache,
     /// The shards whose history could not be loaded. They are claimed only with their whole manifest.
     pub damaged_histories: Mutex<BTreeSet<ShardId>>,
+    /// The last stream that has passed `retirement::approve_stream`.
+    pub approved_stream: tokio::sync::Mutex<Option<StreamId>>,
     pub is_draining: AtomicBool,
     /// Wakes the assignment loop.
     pub assignment_signal: Notify,
@@ -138,6 +140,7 @@ impl Node {
             logged_shards: LoggedShardCache::new(),
             recovery: Recovery::default(),
             damaged_histories: Mutex::default(),
+            approved_stream: Default::default(),
             config,
             is_draining: AtomicBool::new(false),
             assignment_signal: Notify::new(),

@@ -27,6 +27,7 @@ use crate::head_copy::{find_initial_swap_count, repair_head};
 use crate::missing_head::{read_head_object, write_claim_marker};
 use crate::node::Node;
 use crate::recovery::{decode_records, get_replay};
+use crate::retirement::approve_stream;
 use crate::shard::Shard;
 use crate::shard::history::{ClaimedHead, HistoryLoad, split_history};
 use crate::shard::id_hashes::IdPrefetch;
@@ -99,6 +100,13 @@ pub(crate) async fn own_shard(
     previous_owner: Option<NodeId>,
 ) {
     log.start_first_slot();
+    // It runs beside the reads of the takeover. The claim repeats it after a failure.
+    let (approval_node, approval_log) = (node.clone(), log.clone());
+    let _approval_task = node.environment.spawn_guarded_task(async move {
+        if approval_log.confirm_first_slot().await.is_ok() {
+            let _ = approve_stream(&approval_node, approval_log.get_stream_id()).await;
+        }
+    });
     let mut takeover = Takeover {
         node: node.clone(),
         log,
@@ -388,6 +396,7 @@ impl Takeover {
                 self.log.get_stream_id()
             )
         })??;
+        approve_stream(&node, self.log.get_stream_id()).await?;
         let swap_time = node.get_time();
         let mut head =
             Head { swap_count: head.swap_count + 1, writer: node.membership.get_node_id(), epoch, ..head };

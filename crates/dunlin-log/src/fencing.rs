@@ -64,6 +64,12 @@ impl SlotListing {
         !self.data.is_empty() || self.fences.last().is_some_and(|&slot| slot > WINDOW)
     }
 
+    /// Those of the `WINDOW` slots after the highest data slot that hold no fence.
+    fn list_missing_fences(&self) -> Vec<u64> {
+        let first_slot = self.get_highest_data_slot().0 + 1;
+        (first_slot..first_slot + WINDOW).filter(|slot| !self.fences.contains(slot)).collect()
+    }
+
     /// The slot and its size, or zeros.
     pub fn get_highest_data_slot(&self) -> (u64, u64) {
         self.data.last_key_value().map_or((0, 0), |(&slot, &byte_count)| (slot, byte_count))
@@ -84,6 +90,11 @@ pub async fn fence_stream(
     stream: StreamId,
 ) -> Result<FencedStream> {
     put_fences(environment, store, &seal_stream(environment, store, stream, 0).await?).await
+}
+
+/// Whether `WINDOW` fences directly follow the highest data slot. That is false for a copy that lacks this slot.
+pub async fn is_stream_fenced(store: &Store, stream: StreamId) -> Result<bool> {
+    Ok(list_slots(store, stream, 0).await?.list_missing_fences().is_empty())
 }
 
 /// Sends a request twice and returns the first success, since writes and searches wait for it.
@@ -143,9 +154,7 @@ pub(crate) async fn put_fences(
     let mut poll = pin!(poll_fences(slots.get_highest_data_slot().0));
     loop {
         let (highest_data_slot, highest_byte_count) = slots.get_highest_data_slot();
-        let missing_slots: Vec<u64> = (highest_data_slot + 1..=highest_data_slot + WINDOW)
-            .filter(|slot| !slots.fences.contains(slot))
-            .collect();
+        let missing_slots = slots.list_missing_fences();
         if missing_slots.is_empty() {
             return Ok(FencedStream { stream, sealed_time, highest_data_slot, highest_byte_count });
         }

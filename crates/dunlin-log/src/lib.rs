@@ -34,7 +34,9 @@ mod upload;
 mod upload_health;
 mod writer;
 
-pub use fencing::{FencedStream, StreamListing, fence_stream, list_streams, put_seal_markers, sweep_stream};
+pub use fencing::{
+    FencedStream, StreamListing, fence_stream, is_stream_fenced, list_streams, put_seal_markers, sweep_stream,
+};
 pub use format::{LogPayload, LogPosition, LogRecord, is_marker, read_object_payloads};
 pub use metrics::LogMetrics;
 pub use replay::{RecoveredRecords, ReplayTarget, StreamReplay, list_logged_shards};

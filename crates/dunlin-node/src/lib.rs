@@ -174,7 +174,7 @@ impl Node {
     }
 
     /// Returns once the coordinator lists the node as ready, however long the store or a leader takes to
-    /// appear. It fails if `--store` is not the cluster's list of stores, or on an indexer if a store does not honour
+    /// appear. It fails if `--store` is retired or not the cluster's list of stores, or on an indexer if a store does not honour
     /// conditional writes. A coordinator stands for election only after that check.
     pub async fn join_cluster(&self) -> Result<()> {
         let action =
@@ -186,7 +186,8 @@ impl Node {
             }
         };
         let check_list = self.repeat_check(|| self.store.check_store_list(action));
-        let ((), list) = futures::future::try_join(check_writes, check_list).await?;
+        let check_retirement = self.repeat_check(|| dunlin_indexer::check_not_retired(&self.store));
+        let ((), list, ()) = futures::future::try_join3(check_writes, check_list, check_retirement).await?;
         // A coordinator uses only `meta/`.
         if self.role != Role::Coordinator {
             let checks = StoreChecks {
@@ -198,7 +199,16 @@ impl Node {
                 membership: self.membership.clone(),
                 list,
             };
-            let _ = self.deferred_store_checks.set(checks.check_stores().await?);
+            let mut tasks = checks.check_stores().await?;
+            if self.role == Role::Indexer {
+                let (environment, store) = (self.environment.clone(), self.store.clone());
+                tasks.push(self.environment.spawn_guarded_task(async move {
+                    while store.record_origin().await.is_err() {
+                        environment.sleep(STORE_RETRY_INTERVAL).await;
+                    }
+                }));
+            }
+            let _ = self.deferred_store_checks.set(tasks);
         }
         self.membership.set_status(MemberStatus::Ready);
         let node_id = self.membership.get_node_id();

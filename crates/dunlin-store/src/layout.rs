@@ -8,6 +8,8 @@
 //! meta/clock                            rewritten to read the store's time; constant content
 //! meta/store-id                         in each store of `--store`: its random id; put-if-absent
 //! meta/store-list                       in each store: the ids of all, in order; put-if-absent
+//! meta/origin                           the date of `meta/store-id` at the last start of an indexer
+//! meta/retired                          retirement marker: no node may use the stores; constant content
 //! meta/generations/{id}-{count}         in each store but the leader record's; compare-and-swap
 //! meta/generations/{id}-{count}-confirmed in the leader record's store; compare-and-swap
 //! meta/checks/{seconds}-{random}        temporary object of a start-up check
@@ -42,6 +44,8 @@ pub const CLAIMS_PREFIX: &str = "meta/claims/";
 pub const CLOCK_KEY: &str = "meta/clock";
 pub const STORE_ID_KEY: &str = "meta/store-id";
 pub const STORE_LIST_KEY: &str = "meta/store-list";
+pub const ORIGIN_KEY: &str = "meta/origin";
+pub const RETIREMENT_KEY: &str = "meta/retired";
 pub const CHECKS_PREFIX: &str = "meta/checks/";
 pub const USAGE_LEDGER_KEY: &str = "usage/ledger";
 pub const LEDGER_MARKER_KEY: &str = "meta/ledger-marker";

@@ -13,6 +13,7 @@ mod latency;
 pub mod layout;
 mod memory;
 mod metrics;
+mod origin;
 mod prefix_health;
 mod read_pacer;
 mod retry;

@@ -12,9 +12,11 @@ mod key;
 mod memory_limit;
 mod node;
 mod plain_http;
+mod retire;
 mod search;
 mod signal;
 mod status;
+mod store_arguments;
 mod tail;
 mod terminal;
 mod usage;
@@ -65,8 +67,12 @@ enum Command {
     Key(key::KeyCommand),
     /// Show the ingested lines and bytes, stored bytes and search CPU time of indexes or API keys.
     Usage(usage::UsageArguments),
-    /// Check a bucket for missing and corrupt objects.
+    /// Check a bucket for missing and corrupt objects, and whether its cluster stopped cleanly.
     Verify(verify::VerifyArguments),
+    /// End all writes to a bucket before it is moved, even by nodes that cannot be stopped.
+    Retire(store_arguments::StoreArguments),
+    /// Let nodes use a retired bucket, or its copy.
+    Activate(store_arguments::StoreArguments),
     /// Run one node.
     Node(Box<node::NodeArguments>),
     /// Run the local S3 service.
@@ -131,6 +137,8 @@ fn run_command(arguments: Arguments) -> Result<()> {
                 usage::print_usage(&arguments).await.or_else(search::ignore_broken_pipe)
             }
             Command::Verify(arguments) => verify::run_verify(arguments).await,
+            Command::Retire(arguments) => retire::run_retire(arguments).await,
+            Command::Activate(arguments) => retire::run_activate(arguments).await,
             Command::Node(arguments) => node::run_node(*arguments).await,
             Command::BlobServer(arguments) => blob_server::run_blob_server(arguments).await,
         }

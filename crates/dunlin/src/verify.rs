@@ -1,39 +1,54 @@
 //! `dunlin verify`.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use anstream::{eprintln, println};
 use anyhow::{Result, ensure};
 use clap::Args;
-use dunlin_core::Environment;
+use dunlin_store::layout::RETIREMENT_KEY;
 use dunlin_store::{MissingListAction, Store, StoreGenerations};
 
-use crate::plain_http::PlainHttpPolicy;
+use crate::store_arguments::{EMPTY_STORE_MESSAGE, StoreArguments};
 
 #[derive(Args, Debug)]
 pub struct VerifyArguments {
-    /// `s3://bucket/prefix` with the usual AWS_* variables, or `http://HOST:PORT/bucket`.
-    #[arg(long, env = "DUNLIN_STORE")]
-    store: String,
-    /// The secret of the local S3 service.
-    #[arg(long, env = "DUNLIN_CLUSTER_SECRET", hide_env_values = true)]
-    cluster_secret: Option<String>,
     #[command(flatten)]
-    plain_http: PlainHttpPolicy,
+    store: StoreArguments,
+    /// Fail unless the cluster stopped cleanly. This is implied for a copy whose objects have new dates.
+    #[arg(long, env = "DUNLIN_BACKUP")]
+    backup: bool,
+}
+
+/// Prints whether the cluster stopped cleanly. Fails if it did not, and `store` is a copy or retired.
+async fn check_clean_stop(store: &Store, is_backup: bool) -> Result<()> {
+    let is_retired = store.get_object(RETIREMENT_KEY).await?.is_some();
+    match dunlin_indexer::list_open_shards(store).await?.len() {
+        0 if is_retired => {
+            println!("The cluster was stopped cleanly by `dunlin retire`. Nodes need `dunlin activate`.")
+        }
+        0 => println!("The cluster stopped cleanly."),
+        open_shard_count => {
+            println!(
+                "The cluster is running or did not stop cleanly: {open_shard_count} shards have an open log."
+            );
+            ensure!(
+                !(is_backup || is_retired || store.is_unused_copy().await?),
+                "a copy of a cluster that did not stop cleanly can lack acknowledged writes; stop every indexer with \
+                 SIGTERM or run `dunlin retire` on the original, and then repeat the copy"
+            );
+        }
+    }
+    Ok(())
 }
 
 pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
-    let backend =
-        arguments.plain_http.create_store_backend(&arguments.store, arguments.cluster_secret.as_deref())?;
-    let environment = Environment::create_production();
-    let store = Store::new(environment.clone(), Arc::new(backend));
+    let (environment, store) = arguments.store.create_store()?;
     let list_error = match store.check_store_list(MissingListAction::CheckPlacement).await {
         Err(error) if !error.kind.is_transient() => return Err(error.into()),
         result => result.err(),
     };
     let mut report = dunlin_indexer::verify_store(&store).await?;
-    ensure!(report.shard_count > 0, "--store holds no shard; check the bucket and the prefix");
+    ensure!(report.shard_count > 0, EMPTY_STORE_MESSAGE);
     println!(
         "{} shards, {} segments, {} committed documents, {} bytes",
         report.shard_count, report.segment_count, report.document_count, report.segment_bytes
@@ -57,5 +72,5 @@ pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
     report.errors.iter().for_each(|error| eprintln!("{error}"));
     ensure!(report.errors.is_empty(), "missing or corrupt objects: {}", report.errors.len());
     println!("No referenced object is missing or corrupt.");
-    Ok(())
+    check_clean_stop(&store, arguments.backup).await
 }

@@ -14,6 +14,7 @@ mod overload;
 mod planned_moves;
 mod random_faults;
 mod read_leases;
+mod retirement;
 mod slow_prefixes;
 mod store_clock;
 mod streaming_merges;

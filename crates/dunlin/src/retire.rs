@@ -1,0 +1,41 @@
+//! `dunlin retire` and `dunlin activate`.
+
+use anstream::println;
+use anyhow::{Result, ensure};
+use dunlin_core::Environment;
+use dunlin_store::layout::RETIREMENT_KEY;
+use dunlin_store::{MissingListAction, Store, StoreGenerations};
+
+use crate::store_arguments::{EMPTY_STORE_MESSAGE, StoreArguments};
+
+/// Fails unless `--store` is the complete list of one cluster's stores, and none is an outdated copy.
+async fn open_cluster_store(arguments: &StoreArguments) -> Result<(Environment, Store)> {
+    let (environment, store) = arguments.create_store()?;
+    store.check_store_list(MissingListAction::CheckPlacement).await?;
+    ensure!(!store.list_claimed_shards().await?.is_empty(), EMPTY_STORE_MESSAGE);
+    let generations = StoreGenerations::new(&environment, &**store.get_backend());
+    for index in generations.list_indexes() {
+        generations.check_generation(index).await?;
+    }
+    Ok((environment, store))
+}
+
+pub async fn run_retire(arguments: StoreArguments) -> Result<()> {
+    let (environment, store) = open_cluster_store(&arguments).await?;
+    dunlin_indexer::retire_store(&environment, &store).await?;
+    println!(
+        "The store is retired: no node can write lines to it. Copy it, and run `dunlin activate` on the copy."
+    );
+    Ok(())
+}
+
+pub async fn run_activate(arguments: StoreArguments) -> Result<()> {
+    let (environment, store) = open_cluster_store(&arguments).await?;
+    if store.get_object(RETIREMENT_KEY).await?.is_some() {
+        dunlin_indexer::activate_store(&environment, &store).await?;
+        println!("The store is active. Start the nodes with this --store.");
+    } else {
+        println!("The store is not retired, so nothing was changed.");
+    }
+    Ok(())
+}
