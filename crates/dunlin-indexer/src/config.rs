@@ -64,6 +64,8 @@ pub struct IndexerConfig {
     pub maintenance_interval: Duration,
     /// A segment is rewritten when it has had any deleted row for this long.
     pub expunge_delay: Duration,
+    /// From when rows have left an index's segments until the paths that only they had leave its first values.
+    pub path_review_delay: Duration,
     /// A bundle is rewritten when it has been under half live for this long.
     pub sparse_bundle_delay: Duration,
     /// A bundle is rewritten when it has held any dropped segment for this long.
@@ -103,6 +105,7 @@ impl Default for IndexerConfig {
             view_lease: limits::VIEW_LEASE,
             maintenance_interval: Duration::from_secs(15),
             expunge_delay: Duration::from_secs(86_400),
+            path_review_delay: Duration::from_secs(1_800),
             sparse_bundle_delay: Duration::from_secs(600),
             bundle_purge_delay: Duration::from_secs(3_600),
             sweep_interval: Duration::from_secs(900),

@@ -1,6 +1,7 @@
 //! Adds segments that have no bytes to a shard's manifest, so that a benchmark can have a long history.
 //! A search that has to read one of them fails.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dunlin_core::{Result, SegmentSummary, ShardId, format_error};
@@ -35,7 +36,16 @@ pub async fn append_generated_segments(
     let stored = stored.ok_or_else(|| format_error!(NotFound, "{head_key} is missing"))?;
     let (mut head, mut pages) = (Head::decode(shard, Some(&stored.bytes))?, PageCache::default());
     fetch_pages(store, &head, &mut pages).await?;
-    let mut manifest = ManifestWriter::new(shard, Manifest::decode(&head, &pages)?)?;
+    let manifest = Manifest::decode(&head, &pages)?;
+    let uuids = segments.iter().map(|segment| segment.index.uuid);
+    let new_uuids = BTreeSet::from_iter(uuids.filter(|&uuid| manifest.get_index_settings(uuid).is_none()));
+    let mut manifest = ManifestWriter::new(shard, manifest)?;
+    for uuid in new_uuids {
+        manifest.apply_change((
+            Key::FirstValues(uuid),
+            Some(Value::FirstValues(Default::default(), Default::default())),
+        ))?;
+    }
     let (mut object, mut object_bytes) = (ObjectId { epoch: head.epoch, number: FIRST_NUMBER }, 0);
     for (number, GeneratedSegment { index, mut summary, is_late }) in (FIRST_NUMBER..).zip(segments) {
         summary.id = dunlin_core::SegmentId { shard, epoch: head.epoch, number };

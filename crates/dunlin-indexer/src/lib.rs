@@ -23,6 +23,7 @@ mod handover;
 mod head_copy;
 mod merge_policy;
 mod metrics;
+mod migration;
 mod missing_head;
 mod node;
 mod recovery;

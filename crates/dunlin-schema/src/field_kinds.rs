@@ -28,6 +28,13 @@ pub struct PathKind {
     pub json_types: JsonTypes,
 }
 
+impl PathKind {
+    pub fn combine_with_later(self, later: Self) -> Self {
+        let first = if self.first == ValueKind::Placeholder { later.first } else { self.first };
+        Self { first, json_types: self.json_types | later.json_types }
+    }
+}
+
 impl From<ValueKind> for PathKind {
     fn from(first: ValueKind) -> Self {
         Self { first, json_types: first.get_json_type() }
@@ -111,6 +118,18 @@ impl FieldKinds {
     pub fn find_kind(&self, path: &str) -> Option<PathKind> {
         let position = self.entries.binary_search_by(|entry| self.get_path(entry).cmp(path)).ok()?;
         Some(self.entries[position].kind)
+    }
+
+    /// [`Self::find_kind`] for ascending paths, of which most are in the table. `position` starts at 0.
+    #[inline]
+    pub fn seek_kind(&self, path: &[u8], position: &mut usize) -> Option<PathKind> {
+        let has_path = |entry: &&Entry| self.get_path(entry).as_bytes() == path;
+        let entry = self.entries.get(*position).filter(has_path).or_else(|| {
+            *position = self.entries.partition_point(|entry| self.get_path(entry).as_bytes() < path);
+            self.entries.get(*position).filter(has_path)
+        })?;
+        *position += 1;
+        Some(entry.kind)
     }
 
     /// Ascending by path.

@@ -24,9 +24,11 @@ impl FirstValue {
     }
 
     fn combine_with_later(self, later: Self) -> Self {
-        let mut first = if self.is_placeholder() && !later.is_placeholder() { later } else { self };
-        first.kind.json_types = self.kind.json_types | later.kind.json_types;
-        first
+        let kind = self.kind.combine_with_later(later.kind);
+        Self {
+            kind,
+            arrival_time: if kind.first == self.kind.first { self.arrival_time } else { later.arrival_time },
+        }
     }
 }
 
@@ -137,8 +139,8 @@ impl FirstValues {
         FieldKinds::from_sorted(merged.iter().map(|(path, value, _)| (*path, value.kind)), is_truncated)
     }
 
-    /// It counts the kinds as if they were not shared.
-    pub fn estimate_memory_bytes(&self) -> usize {
-        size_of_val(&*self.arrival_times) + self.kinds.estimate_memory_bytes()
+    /// Without the kinds, which indexes share.
+    pub fn estimate_unshared_bytes(&self) -> usize {
+        size_of_val(&*self.arrival_times)
     }
 }

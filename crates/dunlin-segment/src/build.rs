@@ -19,7 +19,7 @@ use self::shredder::Shredder;
 use self::writer::SegmentWriter;
 use crate::footer::MAX_GROUP_ROWS;
 use crate::kernels::prefetch_elements;
-use crate::{SegmentReader, hash_client_id};
+use crate::{NovelRows, SegmentReader, hash_client_id};
 
 /// In rows. Sources were written long before they are parsed, so they are rarely in the CPU cache.
 const PREFETCH_DISTANCE: usize = 2;
@@ -123,7 +123,7 @@ pub fn build_segment_with_limits(
     limits: GroupLimits,
 ) -> Result<BuiltSegment> {
     let order = sort_rows(&rows);
-    PendingRows::new(&rows, &order).build_next_segment(id, mapping, limits, usize::MAX)
+    PendingRows::new(&rows, &order).build_next_segment(id, mapping, limits, usize::MAX, None)
 }
 
 /// As [`build_segment`], in memory that does not grow with the number of distinct fields: rows with too many are
@@ -132,12 +132,19 @@ pub fn build_segments(
     mut allocate_id: impl FnMut() -> SegmentId,
     mapping: &Mapping,
     rows: &[InputRow<'_>],
+    novel_rows: &mut NovelRows,
 ) -> Result<Vec<(BuiltSegment, Vec<u64>)>> {
     let order = sort_rows(rows);
     let (mut pending, mut segments) = (PendingRows::new(rows, &order), Vec::with_capacity(1));
     while !pending.order.is_empty() {
         let (order, limits) = (pending.order, GroupLimits::default());
-        let built = pending.build_next_segment(allocate_id(), mapping, limits, MAX_FIELD_MEMORY_BYTES)?;
+        let built = pending.build_next_segment(
+            allocate_id(),
+            mapping,
+            limits,
+            MAX_FIELD_MEMORY_BYTES,
+            Some(novel_rows),
+        )?;
         let client_ids = order.iter().filter_map(|&index| rows[index].client_id);
         let hashes = client_ids.take(built.summary.client_id_count as usize).map(hash_client_id).collect();
         segments.push((built, hashes));
@@ -165,6 +172,7 @@ impl<'a> PendingRows<'a> {
         mapping: &Mapping,
         limits: GroupLimits,
         mut max_field_bytes: usize,
+        mut novel_rows: Option<&mut NovelRows>,
     ) -> Result<BuiltSegment> {
         let Self { rows, order, source_bytes } = *self;
         order.iter().take(PREFETCH_DISTANCE).for_each(|&index| prefetch_elements(rows[index].source));
@@ -189,7 +197,7 @@ impl<'a> PendingRows<'a> {
             let group = shredder.into_group();
             self.order = &self.order[group.headers.len()..];
             self.source_bytes -= group.source_bytes;
-            writer.add_group(group.encode(mapping, writer.has_filter()))?;
+            writer.add_group(group.encode(mapping, writer.has_filter(), novel_rows.as_deref_mut()))?;
         }
         writer.finish()
     }

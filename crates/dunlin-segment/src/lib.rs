@@ -16,6 +16,7 @@ mod chunk;
 mod column;
 mod document;
 mod filter;
+mod first_values;
 mod footer;
 mod interner;
 mod kernels;
@@ -43,6 +44,10 @@ pub use document::{
     has_day_suffix, parse_timestamp, starts_like_date, validate_document, validate_document_with_format,
 };
 pub use filter::{FilterProbe, hash_client_id};
+pub use first_values::{
+    NovelRows, classify_string, load_detection_format, parse_iso_date, parse_template_date,
+    record_first_values,
+};
 pub use packed::PackedArray;
 pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};
 pub use read::{

@@ -72,6 +72,7 @@ struct CachedView {
     first_values: FirstValues,
     announced: Vec<Arc<SegmentEntry>>,
     memory_size: usize,
+    first_values_size: usize,
 }
 
 /// The segments of one index on one shard.
@@ -126,6 +127,8 @@ pub struct ViewCache {
     membership: Membership,
     checker: Arc<ShardChecker>,
     views: BoundedCache<ViewKey, CachedView>,
+    /// By the version of a table of kinds, the one view whose size includes it.
+    charged_views: BoundedCache<u64, ViewKey>,
     leases: LeaseTable,
     leased_view_count: Counter,
     /// Receives the announced segments of each lease renewal.
@@ -194,9 +197,8 @@ impl ViewCache {
             ),
             environment: environment.clone(),
             membership: membership.clone(),
-            views: create_cache(cache_bytes, |view| {
-                view.memory_size + view.first_values.estimate_memory_bytes()
-            }),
+            views: create_cache(cache_bytes, |view| view.memory_size + view.first_values_size),
+            charged_views: create_cache(cache_bytes / 8, |_| 0),
             view_lease,
             replaced_segments: Mutex::default(),
         })
@@ -451,10 +453,23 @@ impl ViewCache {
                     first_values: first_values.clone(),
                     announced: update.announced.clone(),
                     memory_size,
+                    first_values_size: self.charge_first_values(key, &first_values),
                 },
             );
         }
         Ok(Some((segments, first_values)))
+    }
+
+    /// The bytes of `values` that count for the view `key`. Thousands of indexes may share their kinds.
+    fn charge_first_values(&self, key: ViewKey, values: &FirstValues) -> usize {
+        let kinds = values.get_kinds();
+        let other_key = self.charged_views.get(&kinds.get_version()).filter(|other_key| *other_key != key);
+        let other_view = other_key.and_then(|other_key| self.views.peek(&other_key));
+        if other_view.is_some_and(|view| Arc::ptr_eq(view.first_values.get_kinds(), kinds)) {
+            return values.estimate_unshared_bytes();
+        }
+        self.charged_views.insert(kinds.get_version(), key);
+        values.estimate_unshared_bytes() + kinds.estimate_memory_bytes()
     }
 
     /// Returns the segments that merges have replaced and that searches are unlikely to read again.

@@ -14,9 +14,10 @@ use super::format_object_key;
 use super::manifest::Manifest;
 use super::mirror::fetch_mirrored_object;
 use super::record::IndexWrites;
+use crate::migration::decode_earlier_checkpoint;
 
-const CHECKPOINT_FORMAT: RecordFormat =
-    RecordFormat { name: "buffer checkpoint", magic: *b"DLBC", version: 1 };
+pub(crate) const CHECKPOINT_FORMAT: RecordFormat =
+    RecordFormat { name: "buffer checkpoint", magic: *b"DLBC", version: 2 };
 
 /// Its rows are all of the epoch of `object`.
 #[derive(Serialize, Deserialize)]
@@ -31,6 +32,9 @@ pub(crate) struct Checkpoint {
     pub last_sequences: Vec<SequenceNumber>,
     /// The ids and sources. They are stored as an LZ4 block.
     pub payload: Bytes,
+    /// The last sequence number and the arrival time of each log record that the rows came from, ascending.
+    #[serde(skip)]
+    pub record_arrivals: Vec<(SequenceNumber, Timestamp)>,
 }
 
 /// A checkpoint as it is stored, with the positions of its live buffers.
@@ -44,7 +48,7 @@ impl Checkpoint {
     pub(crate) fn encode(&mut self) -> Result<Bytes> {
         let compressed = lz4_flex::compress_prepend_size(&self.payload).into();
         let payload = std::mem::replace(&mut self.payload, compressed);
-        let record = CHECKPOINT_FORMAT.encode_record(self);
+        let record = CHECKPOINT_FORMAT.encode_record(&(&*self, &self.record_arrivals));
         self.payload = payload;
         record.map(Bytes::from)
     }
@@ -53,8 +57,10 @@ impl Checkpoint {
 impl StoredCheckpoint {
     pub(crate) fn decode(&self, shard: ShardId) -> Result<Checkpoint> {
         let key = format_object_key(shard, self.object);
-        let mut checkpoint: Checkpoint =
-            CHECKPOINT_FORMAT.decode_record(&self.bytes).map_err(|error| error.add_context(&key))?;
+        let mut checkpoint = match CHECKPOINT_FORMAT.decode_record(&self.bytes) {
+            Ok((checkpoint, record_arrivals)) => Checkpoint { record_arrivals, ..checkpoint },
+            Err(error) => decode_earlier_checkpoint(&self.bytes).ok_or_else(|| error.add_context(&key))?,
+        };
         let buffer_count = checkpoint.buffers.len().min(checkpoint.last_sequences.len());
         if (checkpoint.shard, checkpoint.object) != (shard, self.object)
             || self.live_positions.iter().any(|&position| position as usize >= buffer_count)

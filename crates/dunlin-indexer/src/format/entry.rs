@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_core::{Error, IndexUuid, NodeId, Result, SegmentId, Timestamp, format_error};
 use dunlin_protocol::{BatchOutcome, IndexMetadata, ObjectId, SegmentDeletes, SegmentEntry, SegmentLocation};
-use dunlin_schema::Mapping;
+use dunlin_schema::{FirstValues, Mapping};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::record::RowAddress;
+use crate::migration::Seeding;
 
 /// It is stored, and an outcome with any other message is rewritten.
 const REDACTED_ERROR_MESSAGE: &str = "the operation failed in an earlier attempt of this request";
@@ -28,6 +29,8 @@ pub(crate) enum Key {
     Checkpoint(ObjectId),
     ExpungeTime(IndexUuid, SegmentId),
     Mapping(u64),
+    FirstValues(IndexUuid),
+    PathReview(IndexUuid),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,9 +63,24 @@ pub(crate) enum Value {
         number: u64,
     },
     Mapping(#[serde(with = "dunlin_schema::shared_mapping")] Arc<Mapping>),
+    /// Of the rows in the index's segments. Only an index of a release up to 0.4.0 lacks this entry.
+    FirstValues(FirstValues, Seeding),
+    /// When the paths that no segment has are removed from those. `None` until that is scheduled.
+    PathReview(Option<Timestamp>),
 }
 
 impl Value {
+    /// Whether this entry may hold text that must leave the bucket once `replacement` lacks it, such as an alias filter
+    /// or a field name.
+    pub(super) fn needs_erasure(&self, replacement: Option<&Self>) -> bool {
+        match (self, replacement) {
+            (Self::FirstValues(values, _), Some(Self::FirstValues(later, _))) => {
+                values.get_kinds().list_paths().any(|(path, _)| later.get_kinds().find_kind(path).is_none())
+            }
+            _ => matches!(self, Self::Catalog(_) | Self::FirstValues(..)),
+        }
+    }
+
     /// Whether the entry may hold a document's id, which must not outlive the document in the bucket.
     pub(super) fn has_document_id(&self) -> bool {
         match self {

@@ -17,12 +17,11 @@ use serde::{Deserialize, Serialize};
 use super::arrival_history::ArrivalHistory;
 use super::entry::Change;
 use super::redundancy::{add_redundancy, select_record};
+use crate::migration::decode_earlier_head;
 
 /// Raise the version with that of any object that a head can reference, so that earlier releases refuse the shard.
-const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 6 };
-/// Version 1 lacks `ownership_lease`, which version 2 appends. Version 4 appends `arrival_history`, and version 5
-/// `pre_upgrade_epoch`. Version 6 may name a stream whose prefixes are not adjacent.
-const VERSION_1_OWNERSHIP_LEASE: Duration = Duration::from_secs(1);
+/// Version 6 may name a stream whose prefixes are not adjacent. Version 7 may list first values.
+pub(crate) const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 7 };
 pub(crate) const CONCURRENT_READ_COUNT: usize = 64;
 
 /// One ownership whose stream may hold uncommitted operations, from `start` on.
@@ -79,28 +78,16 @@ impl Head {
     pub(crate) fn decode(shard: ShardId, bytes: Option<&Bytes>) -> Result<Self> {
         let Some(bytes) = bytes else { return Ok(Self { shard, ..Self::default() }) };
         let (key, (bytes, _)) = (layout::format_head_key(shard), select_record(shard, bytes));
-        let decoded = HEAD_FORMAT.decode_compatible_record(5, bytes).or_else(|error| {
-            if let Ok((head, ownership_lease, arrival_history)) =
-                (RecordFormat { version: 4, ..HEAD_FORMAT }).decode_record(bytes)
-            {
-                return Ok((head, ownership_lease, arrival_history, Epoch(0)));
+        let head = match HEAD_FORMAT.decode_compatible_record(5, bytes) {
+            Ok((head, ownership_lease, arrival_history, pre_upgrade_epoch)) => {
+                Self { ownership_lease, arrival_history, pre_upgrade_epoch, ..head }
             }
-            let decode_version_1 = |_| {
-                let head = RecordFormat { version: 1, ..HEAD_FORMAT }.decode_record(bytes);
-                head.map(|head| (head, VERSION_1_OWNERSHIP_LEASE))
-            };
-            let decoded = RecordFormat { version: 3, ..HEAD_FORMAT }.decode_compatible_record(2, bytes);
-            let decoded = decoded.or_else(decode_version_1).map_err(|_| error.add_context(&key));
-            decoded.map(|(head, ownership_lease): (Self, _)| {
-                let pre_upgrade_epoch = head.epoch;
-                (head, ownership_lease, ArrivalHistory::default(), pre_upgrade_epoch)
-            })
-        });
-        let (head, ownership_lease, arrival_history, pre_upgrade_epoch): (Self, _, _, _) = decoded?;
+            Err(error) => decode_earlier_head(bytes).ok_or_else(|| error.add_context(&key))?,
+        };
         if head.shard != shard {
             return Err(format_error!(Corrupt, "{key} holds the head of shard {}", head.shard));
         }
-        Ok(Self { ownership_lease, arrival_history, pre_upgrade_epoch, ..head })
+        Ok(head)
     }
 }
 

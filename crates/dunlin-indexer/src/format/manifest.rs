@@ -23,8 +23,8 @@ pub(crate) struct Manifest {
     pub(super) pages: Vec<Page>,
     /// The keys whose value may differ from their page's.
     pub(super) changed_keys: BTreeSet<Key>,
-    /// Those of `changed_keys` that are catalog entries with a value in a page.
-    pub(super) replaced_catalog_keys: BTreeSet<Key>,
+    /// Those of `changed_keys` whose value in a page must be erased.
+    pub(super) replaced_definitions: BTreeSet<Key>,
     pub(super) mapping_table: MappingTable,
     /// The [`Value::Index`] for each [`Value::IndexWithMappingNumber`] of `entries`.
     index_values: HashMap<IndexUuid, Value>,
@@ -49,8 +49,8 @@ impl Manifest {
         manifest.entries = entries.into_iter().collect();
         for (key, value) in head.recent_changes.iter().cloned() {
             let page_value = manifest.entries.remove(&key);
-            if let Some(Value::Catalog(_)) = page_value {
-                manifest.replaced_catalog_keys.insert(key.clone());
+            if page_value.as_ref().is_some_and(|page_value| page_value.needs_erasure(value.as_ref())) {
+                manifest.replaced_definitions.insert(key.clone());
             }
             if page_value.is_some() || value.is_some() {
                 manifest.changed_keys.insert(key.clone());

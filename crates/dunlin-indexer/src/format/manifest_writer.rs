@@ -25,8 +25,8 @@ pub(crate) struct ManifestWriter {
     pages: Vec<Page>,
     /// They override the pages. Each has its encoded length.
     recent_changes: BTreeMap<Key, (Option<Value>, usize)>,
-    /// The catalog entries of `recent_changes` whose page holds an earlier value, such as a removed alias filter.
-    replaced_catalog_keys: BTreeSet<Key>,
+    /// The keys of `recent_changes` whose value in a page must be erased: see [`Value::needs_erasure`].
+    replaced_definitions: BTreeSet<Key>,
     /// No page holds a segment with a higher id.
     max_page_segment: Option<SegmentId>,
     checkpoints: BTreeSet<ObjectId>,
@@ -48,7 +48,7 @@ fn measure_entry(key: &Key, value: Option<&Value>) -> Result<usize> {
 }
 
 fn is_definition_removal(key: &Key, value: &Option<Value>) -> bool {
-    matches!((key, value), (Key::Catalog(_) | Key::Mapping(_), None))
+    matches!((key, value), (Key::Catalog(_) | Key::Mapping(_) | Key::FirstValues(_), None))
 }
 
 fn find_last_segment<'a>(keys: impl DoubleEndedIterator<Item = &'a Key>) -> Option<SegmentId> {
@@ -58,8 +58,7 @@ fn find_last_segment<'a>(keys: impl DoubleEndedIterator<Item = &'a Key>) -> Opti
 impl ManifestWriter {
     pub(crate) fn new(shard: ShardId, manifest: Manifest) -> Result<Self> {
         let checkpoints = manifest.list_checkpoints().map(|(object, _)| object).collect();
-        let Manifest { mut entries, pages, changed_keys, replaced_catalog_keys, mapping_table, .. } =
-            manifest;
+        let Manifest { mut entries, pages, changed_keys, replaced_definitions, mapping_table, .. } = manifest;
         let max_page_segment = find_last_segment(entries.keys()).max(find_last_segment(changed_keys.iter()));
         let mut recent_changes = BTreeMap::new();
         for key in changed_keys {
@@ -71,7 +70,7 @@ impl ManifestWriter {
             shard,
             pages,
             recent_changes,
-            replaced_catalog_keys,
+            replaced_definitions,
             max_page_segment,
             checkpoints,
             mapping_table,
@@ -151,7 +150,7 @@ impl ManifestWriter {
             let is_override = matches!((key, value), (Key::Tombstone(..), None) | (Key::Sender(_), _));
             (is_override && self.may_page_hold_id(key)
                 || is_definition_removal(key, value)
-                || self.replaced_catalog_keys.contains(key))
+                || self.replaced_definitions.contains(key))
             .then_some(key)
         })
     }
@@ -190,8 +189,10 @@ impl ManifestWriter {
             self.recent_changes.remove(&key);
             return Ok(());
         }
-        if matches!(key, Key::Catalog(_)) && self.find_page_value(&key)?.is_some() {
-            self.replaced_catalog_keys.insert(key.clone());
+        if matches!(key, Key::Catalog(_) | Key::FirstValues(_))
+            && self.find_page_value(&key)?.is_some_and(|page_value| page_value.needs_erasure(value.as_ref()))
+        {
+            self.replaced_definitions.insert(key.clone());
         }
         let byte_count = measure_entry(&key, value.as_ref())?;
         self.recent_changes.insert(key, (value, byte_count));
@@ -287,7 +288,7 @@ impl ManifestWriter {
         entries.retain(|(key, _)| !self.recent_changes.contains_key(key));
         let range_changes = self.recent_changes.extract_if(range, |_, _| true);
         entries.extend(range_changes.filter_map(|(key, (value, _))| Some((key, value?))));
-        self.replaced_catalog_keys.retain(|key| self.recent_changes.contains_key(key));
+        self.replaced_definitions.retain(|key| self.recent_changes.contains_key(key));
         entries.sort_by(|left, right| left.0.cmp(&right.0));
         self.max_page_segment =
             self.max_page_segment.max(find_last_segment(entries.iter().map(|entry| &entry.0)));

@@ -15,7 +15,8 @@ use super::mirror::fetch_mirrored_object;
 use super::redundancy::{add_redundancy, select_record};
 
 /// Version 2 adds the entries of [`super::mapping_table`], and references to mappings. Version 3 adds [`super::redundancy`].
-const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 3 };
+/// Version 4 adds first values.
+const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 4 };
 const CONCURRENT_READ_COUNT: usize = 128;
 /// One of the catalog's pages may have 8 MiB.
 const CONCURRENT_CATALOG_READ_COUNT: usize = 32;

@@ -23,7 +23,7 @@ use dunlin_segment::{ChunkSource, ReadError, ReadResult, SegmentReader, verify_c
 use dunlin_store::{ReadOptions, ReadPriority, Store, layout};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::pacer::Pacer;
 pub(crate) use self::resident::PendingUpload;
@@ -39,6 +39,8 @@ const MAX_INLINE_KEY_COUNT: usize = 1_024;
 /// The node's store reads for look-ups in each data prefix, and for background work in all of them.
 const MAX_LOOKUP_READ_COUNT: usize = 96;
 const MAX_BACKGROUND_READ_COUNT: usize = 32;
+/// A segment of 4 MiB or more counts 16 times.
+const MAX_SAMPLED_SEGMENT_COUNT: usize = 256;
 /// Smaller background reads are bounded by their number alone, so they never wait for a large one's turn.
 const MIN_PACED_READ_BYTES: u64 = 256 << 10;
 /// Larger ones are paced in parts of this size, since one transfer of a whole segment would fill the link.
@@ -71,6 +73,7 @@ pub(crate) struct SegmentStorage {
     background_pacer: Mutex<Pacer>,
     pub is_congested: AtomicBool,
     background_permits: Semaphore,
+    sampling_permits: Semaphore,
     /// One per byte of the large chunks of id hashes that are being loaded.
     id_load_permits: Semaphore,
     lookup_permits: [Semaphore; layout::DATA_PREFIX_COUNT as usize],
@@ -121,6 +124,7 @@ impl SegmentStorage {
             background_pacer: create_pacer(config.background_bytes_per_core_second),
             is_congested: AtomicBool::new(false),
             background_permits: Semaphore::new(MAX_BACKGROUND_READ_COUNT),
+            sampling_permits: Semaphore::new(MAX_SAMPLED_SEGMENT_COUNT),
             id_load_permits: Semaphore::new(id_hashes::MAX_PENDING_BYTES as usize),
             lookup_permits: std::array::from_fn(|_| Semaphore::new(MAX_LOOKUP_READ_COUNT)),
         }
@@ -307,7 +311,30 @@ impl SegmentStorage {
 
     pub(crate) async fn open_segment<'a>(&'a self, entry: &'a SegmentEntry) -> Result<OpenSegment<'a>> {
         let reader = self.open_reader(entry).await?;
-        Ok(OpenSegment { storage: self, entry, reader, chunks: HashMap::default() })
+        Ok(OpenSegment { storage: self, entry, reader, chunks: HashMap::default(), fills_cache: true })
+    }
+
+    /// As [`Self::open_segment`], for bytes that are read once.
+    pub(crate) async fn open_uncached_segment<'a>(
+        &'a self,
+        entry: &'a SegmentEntry,
+    ) -> Result<OpenSegment<'a>> {
+        let (_, footer) = self.read_chunk_with(entry, entry.summary.footer, false).await?;
+        let reader = SegmentReader::open(&entry.summary, footer)?;
+        Ok(OpenSegment { storage: self, entry, reader, chunks: HashMap::default(), fills_cache: false })
+    }
+
+    pub(crate) async fn open_background_reader(&self, entry: &SegmentEntry) -> Result<SegmentReader> {
+        let summary = &entry.summary;
+        let footer = self.read_unverified_range(entry, summary.footer.to_range()).await?;
+        verify_chunk(summary.id, summary.footer, &footer).map_err(|error| add_object_key(error, entry))?;
+        SegmentReader::open(summary, footer)
+    }
+
+    /// Bounds the reads and the memory of the samples of a row group of each segment.
+    pub(crate) async fn acquire_sampling_permit(&self, entry: &SegmentEntry) -> Option<SemaphorePermit<'_>> {
+        let permit_count = entry.summary.byte_count.div_ceil(MIN_PACED_READ_BYTES).clamp(1, 16);
+        self.sampling_permits.acquire_many(permit_count as u32).await.ok()
     }
 }
 
@@ -317,9 +344,14 @@ pub(crate) struct OpenSegment<'a> {
     entry: &'a SegmentEntry,
     reader: SegmentReader,
     chunks: HashMap<ChunkRange, Bytes>,
+    fills_cache: bool,
 }
 
 impl OpenSegment<'_> {
+    pub(crate) fn get_reader(&self) -> &SegmentReader {
+        &self.reader
+    }
+
     /// Repeats `read` until it lacks no chunk.
     pub(crate) async fn run_read<T>(
         &mut self,
@@ -330,8 +362,10 @@ impl OpenSegment<'_> {
                 Err(ReadError::NeedChunks(chunks)) => chunks,
                 result => return result.map_err(Error::from),
             };
-            let reads: Vec<_> =
-                missing_chunks.into_iter().map(|chunk| self.storage.read_chunk(self.entry, chunk)).collect();
+            let reads: Vec<_> = missing_chunks
+                .into_iter()
+                .map(|chunk| self.storage.read_chunk_with(self.entry, chunk, self.fills_cache))
+                .collect();
             let chunks: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
             self.chunks.extend(chunks);
         }

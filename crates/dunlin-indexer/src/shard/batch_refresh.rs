@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
+use super::first_values::ValueRecorder;
 use super::refresh::{BuildJob, Refresh, Urgency};
 use crate::state::{LARGE_BUFFER_BYTES, ShardState};
 
@@ -94,19 +95,24 @@ impl Shard {
                 };
                 let records = index.buffer.list_records_through(visible_sequence);
                 if let Some(last_record) = records.last() {
-                    builds.push((*uuid, last_record.last_sequence, self.create_build_jobs(index, &records)));
+                    let (sequence, jobs) =
+                        (last_record.last_sequence, self.create_build_jobs(index, &records));
+                    builds.push((*uuid, sequence, ValueRecorder::new(index), records, jobs));
                     guards.push(guard);
                 }
                 false
             });
         }
-        let build_index = |(index, sequence, jobs): (_, _, Vec<BuildJob>)| {
-            let mut refresh = Refresh { index, sequence, ..Refresh::default() };
-            for job in jobs {
-                refresh.new_segments.extend(job.build_segments()?);
-            }
-            Ok(refresh)
-        };
+        let build_index =
+            |(index, sequence, recorder, records, jobs): (_, _, ValueRecorder, Vec<_>, Vec<BuildJob>)| {
+                let mut refresh = Refresh { index, sequence, ..Refresh::default() };
+                for job in jobs {
+                    refresh.output.extend([job.build_segments()?]);
+                }
+                refresh.first_values =
+                    recorder.record_rows(&records, std::mem::take(&mut refresh.output.novel_sequences));
+                Ok(refresh)
+            };
         let build_all = move || {
             builds.iter().flat_map(|(.., jobs)| jobs).for_each(BuildJob::prefetch_sources);
             builds.into_iter().map(build_index).collect::<Result<Vec<_>>>()

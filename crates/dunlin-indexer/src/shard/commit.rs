@@ -264,6 +264,7 @@ impl Shard {
             || !state.changed_segments.is_empty()
             || !state.checkpoints.is_empty()
             || state.has_forgotten_ids()
+            || state.has_changed_first_values()
             || committer.has_removed_ids
             || committer.manifest.has_overridden_ids()
             || objects.has_unrecorded_waits();

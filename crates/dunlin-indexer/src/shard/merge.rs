@@ -343,6 +343,9 @@ impl Merger<'_> {
             }
         }
         state.publish_list_change(change);
+        if inputs.iter().any(|input| input.get_deleted_count() > 0) {
+            state.request_path_review(merge.index);
+        }
         drop(state);
         let SegmentSummary { id, row_count, byte_count, .. } = entry.summary;
         let (index, arrival_class) = (merge.index, inputs[0].arrival_class);

@@ -6,6 +6,7 @@ mod announce;
 mod batch_refresh;
 mod commit;
 mod expunge;
+mod first_values;
 mod get;
 pub(crate) mod history;
 pub(crate) mod id_hashes;
@@ -28,7 +29,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub(crate) use commit::{Committer, STANDALONE_SEGMENT_BYTES};
 use dunlin_core::limits::OWNERSHIP_LEASE;
 use dunlin_core::{
-    Epoch, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, ShardId, format_error,
+    Epoch, HashMap, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, ShardId, format_error,
 };
 use dunlin_log::{LogPosition, LogWriter};
 use dunlin_protocol::{IndexStatistics, ShardStatus};
@@ -65,6 +66,8 @@ pub(crate) struct Shard {
     pub id_loader: IdLoader,
     pub admission_queues: AdmissionQueues,
     pub running_batches: RunningBatches,
+    /// Of the indexes whose newest segments are being sampled for their first values.
+    pub seeding_locks: Mutex<HashMap<IndexUuid, Arc<tokio::sync::Mutex<()>>>>,
     views: Arc<Mutex<Views>>,
     read_leases: Mutex<ReadLeases>,
     history: HistoryCell,
@@ -133,6 +136,7 @@ impl Shard {
             id_loader: IdLoader::default(),
             admission_queues: AdmissionQueues::default(),
             running_batches: RunningBatches::default(),
+            seeding_locks: Mutex::default(),
             history: HistoryCell::default(),
             serving_time,
             phase: AtomicPhase::default(),
@@ -181,6 +185,7 @@ impl Shard {
                 futures::join!(
                     merger.run_merges(),
                     garbage_collector.run_maintenance(self.serving_time),
+                    self.run_path_reviews(),
                     warm_shard(&self, is_failover)
                 );
             }

@@ -10,14 +10,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{HashSet, IndexUuid, MonotonicTime, Result, SequenceNumber, Timestamp};
+use dunlin_core::{CpuPriority, HashSet, IndexUuid, MonotonicTime, Result, SequenceNumber, Timestamp};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
-use dunlin_schema::Mapping;
-use dunlin_segment::{BuiltSegment, InputRow, build_segments};
+use dunlin_schema::{FieldKinds, Mapping};
+use dunlin_segment::{BuiltSegment, InputRow, NovelRows, build_segments};
 use futures::stream::{BoxStream, SelectAll};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Notify, OwnedMutexGuard, SemaphorePermit};
 
+use super::first_values::{RecordedValues, ValueRecorder};
 use super::{Phase, Shard};
 use crate::accounting::ByteCounter;
 use crate::format::entry::{ArrivalClass, Key, Segment, decode_deleted_rows, encode_deleted_rows};
@@ -69,12 +70,30 @@ pub(super) struct NewSegment {
     id_hashes: Option<Arc<IdHashes>>,
 }
 
+#[derive(Default)]
+pub(super) struct BuildOutput {
+    segments: Vec<NewSegment>,
+    /// The rows that may change the index's first values.
+    pub novel_sequences: Vec<SequenceNumber>,
+}
+
+impl Extend<Self> for BuildOutput {
+    fn extend<Outputs: IntoIterator<Item = Self>>(&mut self, outputs: Outputs) {
+        for output in outputs {
+            self.segments.extend(output.segments);
+            self.novel_sequences.extend(output.novel_sequences);
+        }
+    }
+}
+
 /// A finished refresh that is not published yet.
 #[derive(Default)]
 pub(super) struct Refresh {
     pub index: IndexUuid,
     pub sequence: SequenceNumber,
-    pub new_segments: Vec<NewSegment>,
+    pub output: BuildOutput,
+    /// `None` if they are unchanged.
+    pub first_values: Option<RecordedValues>,
     /// Existing segments with more deletes.
     pub changed_entries: Vec<Arc<SegmentEntry>>,
     pub deferred_deletes: Vec<RowAddress>,
@@ -89,6 +108,7 @@ pub(super) struct BuildJob {
     records: Vec<BufferedWrites>,
     superseded_sequences: Arc<HashSet<SequenceNumber>>,
     mapping: Arc<Mapping>,
+    known_kinds: Arc<FieldKinds>,
     separates_late_rows: bool,
     window_length: i64,
     id_hash_bytes: ByteCounter,
@@ -99,17 +119,18 @@ impl BuildJob {
         prefetch_sources(&self.records);
     }
 
-    pub(super) fn build_segments(self) -> Result<Vec<NewSegment>> {
+    pub(super) fn build_segments(self) -> Result<BuildOutput> {
+        let mut novel_rows = NovelRows::new(&self.known_kinds);
         let mut classes = BTreeMap::<(ArrivalClass, i64), (Vec<InputRow<'_>>, Timestamp)>::new();
         // The cache misses of this pass overlap, which those of the next could not.
         let mut row_count = self.records.iter().map(|record| record.get_writes().rows.len()).sum();
         for record in &self.records {
-            for row in record
-                .get_writes()
-                .rows
-                .iter()
-                .filter(|row| !self.superseded_sequences.contains(&row.sequence))
-            {
+            for row in &record.get_writes().rows {
+                // An earlier build would have included this row, and a field's type must not depend on that.
+                if self.superseded_sequences.contains(&row.sequence) {
+                    novel_rows.sequences.push(row.sequence);
+                    continue;
+                }
                 let mut class = classify_arrival(row.timestamp, record.applied.arrival_time);
                 if !self.separates_late_rows {
                     class = class.min(ArrivalClass::Current);
@@ -134,14 +155,15 @@ impl BuildJob {
         }
         let mut segments = Vec::with_capacity(classes.len());
         for ((arrival_class, _), (rows, retention_start)) in classes {
-            for (built, hashes) in build_segments(|| self.shard.allocate_segment_id(), &self.mapping, &rows)?
+            for (built, hashes) in
+                build_segments(|| self.shard.allocate_segment_id(), &self.mapping, &rows, &mut novel_rows)?
             {
                 let id_hashes =
                     (!hashes.is_empty()).then(|| Arc::new(IdHashes::new(hashes, &self.id_hash_bytes)));
                 segments.push(NewSegment { built, arrival_class, retention_start, id_hashes });
             }
         }
-        Ok(segments)
+        Ok(BuildOutput { segments, novel_sequences: novel_rows.sequences })
     }
 }
 
@@ -176,7 +198,7 @@ fn group_by_segment<'a>(
 
 impl Shard {
     /// `None` if the index no longer exists.
-    pub(super) async fn lock_index(&self, uuid: IndexUuid) -> Option<OwnedMutexGuard<()>> {
+    pub(crate) async fn lock_index(&self, uuid: IndexUuid) -> Option<OwnedMutexGuard<()>> {
         let publish_lock = self.state.lock().indexes.get(&uuid)?.publish_lock.clone();
         Some(publish_lock.lock_owned().await)
     }
@@ -234,14 +256,19 @@ impl Shard {
         sequence: SequenceNumber,
         urgency: Urgency,
     ) -> Result<Option<Refresh>> {
-        let (records, mut jobs, segments) = {
+        let (records, mut jobs, recorder, segments) = {
             let state = self.state.lock();
             let Some(index) = state.indexes.get(&uuid) else { return Ok(None) };
             let records = index.buffer.list_records_through(sequence);
             let jobs = self.create_build_jobs(index, &records);
             let has_deletes = list_superseded_rows(&records).next().is_some();
             let segments = if has_deletes { &index.segments[..] } else { &[] };
-            (records, jobs, Vec::from_iter(segments.iter().map(LiveSegment::pin_segment)))
+            (
+                records,
+                jobs,
+                ValueRecorder::new(index),
+                Vec::from_iter(segments.iter().map(LiveSegment::pin_segment)),
+            )
         };
         let Some(sequence) = records.last().map(|record| record.last_sequence) else { return Ok(None) };
         let environment = &self.node.environment;
@@ -287,8 +314,19 @@ impl Shard {
             self.node.builds.run_build(job.tenant, byte_count, || job.build_segments()).await
         };
         let builds: Vec<_> = jobs.into_iter().map(run_job).collect();
-        let new_segments = stream::iter(builds).buffered(environment.get_core_count()).try_concat().await?;
-        Ok(Some(Refresh { index: uuid, sequence, new_segments, changed_entries, deferred_deletes }))
+        let mut output: BuildOutput =
+            stream::iter(builds).buffered(environment.get_core_count()).try_collect().await?;
+        let (sequences, mut first_values) = (std::mem::take(&mut output.novel_sequences), None);
+        if !sequences.is_empty() {
+            let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
+            let tenant = recorder.tenant;
+            let record_rows = move || recorder.record_rows(&records, sequences);
+            first_values = match byte_count <= MAX_INLINE_BUILD_BYTES {
+                true => record_rows(),
+                false => environment.run_tenant_job(CpuPriority::Foreground, tenant, record_rows).await?,
+            };
+        }
+        Ok(Some(Refresh { index: uuid, sequence, output, first_values, changed_entries, deferred_deletes }))
     }
 
     pub(super) fn create_build_jobs(
@@ -318,6 +356,7 @@ impl Shard {
             records: records.to_vec(),
             superseded_sequences: Arc::default(),
             mapping: index.settings.mapping.clone(),
+            known_kinds: index.first_values.get_kinds().clone(),
             separates_late_rows,
             window_length: get_window_length(index.settings.retention_seconds),
             id_hash_bytes: self.node.id_hash_bytes.clone(),
@@ -362,7 +401,12 @@ impl Shard {
             state.changed_keys.insert(Key::DeferredDeletes(refresh.index));
         }
         index.buffer_deferred_deletes(refresh.sequence);
-        let mut change = index.create_list_change();
+        let (mut change, mut needs_path_review) = (index.create_list_change(), false);
+        if let Some(recorded) = refresh.first_values {
+            (index.first_values, needs_path_review) = (recorded.values, recorded.has_superseded_rows);
+            state.changed_keys.insert(Key::FirstValues(refresh.index));
+            change = index.create_first_values_change();
+        }
         for changed_entry in refresh.changed_entries {
             if let Some(live) = index.get_segment_mut(changed_entry.summary.id) {
                 // A commit may have changed the location meanwhile.
@@ -370,7 +414,7 @@ impl Shard {
                 change.upserted.push(live.segment.entry.clone());
             }
         }
-        for NewSegment { built, arrival_class, retention_start, id_hashes } in refresh.new_segments {
+        for NewSegment { built, arrival_class, retention_start, id_hashes } in refresh.output.segments {
             self.node.metrics.built_segments.inc();
             self.node.metrics.built_rows.inc_by(built.summary.row_count.into());
             let (id, row_count, byte_count) = (built.summary.id, built.summary.row_count, built.bytes.len());
@@ -388,8 +432,11 @@ impl Shard {
                 index.attach_id_hashes(id, id_hashes);
             }
         }
-        if change.first_unrefreshed.is_none() {
+        if index.buffer.records.is_empty() {
             state.buffered_indexes.remove(&refresh.index);
+        }
+        if needs_path_review {
+            state.request_path_review(refresh.index);
         }
         state.record_list_change(&change);
         self.merges.request_planning();
@@ -453,7 +500,7 @@ impl Shard {
         let (refreshes, late_refreshes) = self.prepare_advances(searched_indexes, sequence).await;
         let (_guards, refreshes): (Vec<_>, Vec<_>) = refreshes.into_iter().unzip();
         let announcements: Vec<_> = (refreshes.iter().filter(|_| !is_awaited))
-            .flat_map(|refresh| refresh.new_segments.iter().map(|segment| (refresh.index, &segment.built)))
+            .flat_map(|refresh| refresh.output.segments.iter().map(|segment| (refresh.index, &segment.built)))
             .filter_map(|(index, built)| self.announce_segment(index, built))
             .collect();
         let built_time = self.node.get_time();

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{HashSet, IndexUuid, MonotonicTime, Result, SequenceNumber, ShardId, Timestamp};
+use dunlin_core::{HashMap, HashSet, IndexUuid, MonotonicTime, Result, SequenceNumber, ShardId, Timestamp};
 use dunlin_protocol::ObjectId;
 
 use super::ShardState;
@@ -92,8 +92,18 @@ impl CheckpointPlan {
         }
         let arrival_times = self.records.iter().map(|record| record.applied.arrival_time);
         let arrival_time = arrival_times.max().unwrap_or(Timestamp::MIN);
-        let mut checkpoint =
-            Checkpoint { shard, object, arrival_time, buffers, last_sequences, payload: payload.into() };
+        let get_arrival = |record: &BufferedWrites| (record.last_sequence, record.applied.arrival_time);
+        let mut record_arrivals = Vec::from_iter(HashMap::from_iter(self.records.iter().map(get_arrival)));
+        record_arrivals.sort_unstable();
+        let mut checkpoint = Checkpoint {
+            shard,
+            object,
+            arrival_time,
+            buffers,
+            last_sequences,
+            payload: payload.into(),
+            record_arrivals,
+        };
         let bytes = checkpoint.encode()?;
         Ok((AppliedCheckpoint::new(checkpoint, counter), bytes))
     }
@@ -101,11 +111,25 @@ impl CheckpointPlan {
 
 impl AppliedCheckpoint {
     pub(crate) fn new(checkpoint: Checkpoint, counter: &ByteCounter) -> Self {
-        let Checkpoint { object, arrival_time, buffers: writes, last_sequences, payload, .. } = checkpoint;
+        let Checkpoint {
+            object,
+            arrival_time,
+            buffers: writes,
+            last_sequences,
+            payload,
+            record_arrivals,
+            ..
+        } = checkpoint;
         let overheads = writes.iter().map(|writes| INDEX_WRITES_BYTES + writes.rows.len() * OPERATION_BYTES);
         let checkpoint = Some((object, counter.reserve_bytes(payload.len() + overheads.sum::<usize>())));
-        let applied =
-            Arc::new(AppliedRecord { epoch: object.epoch, arrival_time, payload, writes, checkpoint });
+        let applied = Arc::new(AppliedRecord {
+            epoch: object.epoch,
+            arrival_time,
+            record_arrivals,
+            payload,
+            writes,
+            checkpoint,
+        });
         Self { applied, last_sequences }
     }
 

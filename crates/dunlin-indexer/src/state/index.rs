@@ -9,18 +9,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_core::{Epoch, HashMap, HashSet, IndexUuid, MonotonicTime, SegmentId, SequenceNumber, Timestamp};
 use dunlin_protocol::{IndexStatistics, ObjectId};
+use dunlin_schema::FirstValues;
 
 use super::id_filter::{IdFilter, IdHashes};
 use super::views::ListChange;
 use crate::accounting::{Reservation, WriteRate};
 use crate::format::entry::{IndexSettings, Segment};
 use crate::format::record::{IndexWrites, Row, RowAddress, convert_range};
+use crate::migration::Seeding;
 use crate::segment_storage::{PendingUpload, PinnedSegment};
 
 /// The writes of one log record or checkpoint, which the buffers of its indexes share.
 pub(crate) struct AppliedRecord {
     pub epoch: Epoch,
     pub arrival_time: Timestamp,
+    /// See [`crate::format::checkpoint::Checkpoint::record_arrivals`].
+    pub record_arrivals: Vec<(SequenceNumber, Timestamp)>,
     pub payload: Bytes,
     pub writes: Vec<IndexWrites>,
     pub checkpoint: Option<(ObjectId, Reservation)>,
@@ -46,6 +50,18 @@ impl BufferedWrites {
 
     pub(crate) fn get_checkpoint(&self) -> Option<ObjectId> {
         self.applied.checkpoint.as_ref().map(|(object, _)| *object)
+    }
+
+    pub(crate) fn find_row(&self, sequence: SequenceNumber) -> Option<&Row> {
+        let rows = &self.get_writes().rows;
+        Some(&rows[rows.binary_search_by_key(&sequence, |row| row.sequence).ok()?])
+    }
+
+    /// That of the log record of `row`, also in a checkpoint.
+    pub(crate) fn get_arrival_time(&self, row: &Row) -> Timestamp {
+        let arrivals = &self.applied.record_arrivals;
+        let arrival = arrivals.get(arrivals.partition_point(|&(sequence, _)| sequence < row.sequence));
+        arrival.map_or(self.applied.arrival_time, |&(_, time)| time)
     }
 
     pub(crate) fn get_writes(&self) -> &IndexWrites {
@@ -181,8 +197,7 @@ impl Buffer {
     pub(crate) fn find_row(&self, sequence: SequenceNumber) -> Option<(&BufferedWrites, &Row)> {
         let record =
             self.records.get(self.records.partition_point(|record| record.last_sequence < sequence))?;
-        let position = record.get_writes().rows.binary_search_by_key(&sequence, |row| row.sequence).ok()?;
-        Some((record, &record.get_writes().rows[position]))
+        Some((record, record.find_row(sequence)?))
     }
 }
 
@@ -199,6 +214,11 @@ pub(crate) struct Index {
     /// Superseded rows that may lie in a segment that cannot be read. They also form the buffer's first record, so
     /// no view of the index is served until a refresh has found them, while commits proceed.
     pub deferred_deletes: Vec<RowAddress>,
+    /// Of the operations up to `refreshed_sequence`.
+    pub first_values: FirstValues,
+    pub seeding: Seeding,
+    /// Counts the requests for a review of `first_values`.
+    pub removal_count: u32,
     pub id_filter: IdFilter,
     pub last_lookup_time: MonotonicTime,
     /// When a batch last needed the ids outside the id window.
@@ -222,6 +242,9 @@ impl Index {
             segments: Vec::new(),
             client_id_count: 0,
             deferred_deletes: Vec::new(),
+            first_values: FirstValues::default(),
+            seeding: Seeding::Complete,
+            removal_count: 0,
             id_filter: IdFilter::default(),
             last_exact_write_time: None,
             last_lookup_time: MonotonicTime::default(),
@@ -250,6 +273,7 @@ impl Index {
         let applied = Arc::new(AppliedRecord {
             epoch: Epoch::default(),
             arrival_time: Timestamp::MIN,
+            record_arrivals: Vec::new(),
             payload: Bytes::new(),
             writes: vec![IndexWrites { index: self.uuid, superseded_rows, ..IndexWrites::default() }],
             checkpoint: None,
@@ -350,7 +374,20 @@ impl Index {
     /// A change that lists no segment yet.
     pub(crate) fn create_list_change(&self) -> ListChange {
         let first_unrefreshed = self.buffer.records.front().map(|record| record.last_sequence);
+        // An index without its first values lags behind every view.
+        let first_unrefreshed =
+            (self.seeding == Seeding::Pending).then(SequenceNumber::default).or(first_unrefreshed);
         ListChange { index: self.uuid, first_unrefreshed, ..ListChange::default() }
+    }
+
+    /// As [`Self::create_list_change`], with the first values.
+    pub(crate) fn create_first_values_change(&self) -> ListChange {
+        let first_values = match self.seeding {
+            Seeding::Pending => None,
+            Seeding::Partial => Some(self.first_values.retain_paths(|_| true, true)),
+            Seeding::Complete => Some(self.first_values.clone()),
+        };
+        ListChange { first_values, ..self.create_list_change() }
     }
 
     /// Buffered writes count as if they had been refreshed.

@@ -5,6 +5,7 @@
 //! again changes nothing but the buffer, which `Index::refreshed_sequence` guards.
 
 pub(crate) mod checkpoint;
+mod first_values;
 pub(crate) mod get_memory;
 pub(crate) mod id_filter;
 pub(crate) mod id_window;
@@ -42,6 +43,7 @@ use crate::format::entry::{IndexSettings, Key, SenderState, Value};
 use crate::format::head::Head;
 use crate::format::manifest::Manifest;
 use crate::format::record::{BatchRecord, Record};
+use crate::migration::Seeding;
 
 /// How long the batches of a silent sender are remembered. A sender gives a batch up within `MAX_WRITE_DURATION`.
 const SENDER_LIFETIME: Duration = Duration::from_secs(3_600);
@@ -130,6 +132,8 @@ pub(crate) struct ShardState {
     pub is_catalog_loaded: bool,
     /// When each segment with deleted rows is rewritten without them.
     pub expunge_times: BTreeMap<(IndexUuid, SegmentId), Timestamp>,
+    /// See [`Value::PathReview`].
+    path_reviews: BTreeMap<IndexUuid, Option<Timestamp>>,
     /// The keys, other than those of segments and tombstones, that the next commit writes.
     pub changed_keys: BTreeSet<Key>,
     /// The segments that the next commit writes or removes.
@@ -169,6 +173,7 @@ impl ShardState {
             catalog: BTreeMap::new(),
             is_catalog_loaded: false,
             expunge_times: BTreeMap::new(),
+            path_reviews: BTreeMap::new(),
             changed_keys: BTreeSet::new(),
             changed_segments: BTreeMap::new(),
             uploaded_objects: Vec::new(),
@@ -187,7 +192,10 @@ impl ShardState {
             index.buffer_deferred_deletes(index.refreshed_sequence.max(head.sequence));
             state.buffered_indexes.extend(index.buffer.records.front().map(|_| index.uuid));
             let upserted = index.segments.iter().map(|live| live.segment.entry.clone()).collect();
-            state.views.lock().apply_change(ListChange { upserted, ..index.create_list_change() });
+            state.views.lock().apply_change(ListChange { upserted, ..index.create_first_values_change() });
+            if index.seeding != Seeding::Complete {
+                state.path_reviews.insert(index.uuid, Some(Timestamp::MIN));
+            }
         }
         state
     }
@@ -196,6 +204,9 @@ impl ShardState {
     pub(crate) fn add_history(&mut self, segments_by_index: HashMap<IndexUuid, Vec<LiveSegment>>) {
         let expired_ids = std::mem::take(&mut self.unmatched_expiries);
         for (uuid, mut segments) in segments_by_index {
+            if segments.iter().any(|live| expired_ids.contains(&live.segment.get_id())) {
+                self.request_path_review(uuid);
+            }
             let index = self.indexes.get_mut(&uuid);
             let is_removed =
                 |live: &mut LiveSegment| index.is_none() || expired_ids.contains(&live.segment.get_id());
@@ -214,7 +225,14 @@ impl ShardState {
         match (key, value) {
             (Key::Index(uuid), Value::Index(settings)) => {
                 self.change_index(*uuid, settings.clone(), self.applied_sequence);
+                self.indexes.entry(*uuid).and_modify(|index| index.seeding = Seeding::Pending);
             }
+            (Key::FirstValues(uuid), Value::FirstValues(values, seeding)) => {
+                if let Some(index) = self.indexes.get_mut(uuid) {
+                    (index.first_values, index.seeding) = (values.clone(), *seeding);
+                }
+            }
+            (&Key::PathReview(uuid), &Value::PathReview(time)) => drop(self.path_reviews.insert(uuid, time)),
             (_, Value::Segment(segment)) => match self.indexes.get_mut(&segment.index) {
                 Some(index) => {
                     index.insert_segment(LiveSegment::new(segment.clone(), None));
@@ -252,6 +270,11 @@ impl ShardState {
             &Key::ExpungeTime(uuid, id) => {
                 self.expunge_times.get(&(uuid, id)).copied().map(Value::ExpungeTime)
             }
+            Key::FirstValues(uuid) => {
+                let index = self.get_writable_index(*uuid)?;
+                Some(Value::FirstValues(index.first_values.clone(), index.seeding))
+            }
+            Key::PathReview(uuid) => self.path_reviews.get(uuid).copied().map(Value::PathReview),
             Key::Segment(_) | Key::Object(_) | Key::Checkpoint(_) | Key::Tombstone(..) | Key::Mapping(_) => {
                 None
             }
@@ -312,6 +335,7 @@ impl ShardState {
         let applied = Arc::new(AppliedRecord {
             epoch,
             arrival_time,
+            record_arrivals: Vec::new(),
             payload: payload.clone(),
             writes: record.writes,
             checkpoint: None,
@@ -349,11 +373,15 @@ impl ShardState {
         let Some(settings) = settings else {
             self.deleted_indexes.insert(uuid);
             self.tombstones.expire_index(uuid);
-            self.changed_keys.insert(Key::DeferredDeletes(uuid));
+            self.changed_keys.extend([Key::DeferredDeletes(uuid), Key::FirstValues(uuid)]);
+            self.end_path_review(uuid);
             self.invisible_deletions.push((sequence, uuid));
             return;
         };
-        let index = self.indexes.entry(uuid).or_insert_with(|| Box::new(Index::new(uuid, settings.clone())));
+        let index = self.indexes.entry(uuid).or_insert_with(|| {
+            self.changed_keys.insert(Key::FirstValues(uuid));
+            Box::new(Index::new(uuid, settings.clone()))
+        });
         if settings.version > index.settings.version {
             if settings.retention_seconds != index.settings.retention_seconds {
                 self.retention_signal.notify_one();
@@ -406,6 +434,7 @@ impl ShardState {
             let removed = Vec::from_iter(index.remove_segment(id).map(|live| live.segment.entry));
             changes.push(ListChange { removed, ..index.create_list_change() });
             self.changed_segments.insert(id, uuid);
+            self.request_path_review(uuid);
         }
         let mut views = self.views.lock();
         changes.into_iter().for_each(|change| views.apply_change(change));

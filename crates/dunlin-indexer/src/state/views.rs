@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use dunlin_core::{Epoch, HashMap, HashSet, IndexUuid, MonotonicTime, SegmentId, SequenceNumber, Timestamp};
 use dunlin_protocol::{IndexView, IndexViewRequest, SegmentEntry, SegmentListUpdate, ShardView, ViewVersion};
+use dunlin_schema::FirstValues;
 
 /// A caller that is further behind gets a full list.
 const MAX_CHANGE_COUNT: usize = 512;
@@ -33,6 +34,8 @@ pub(crate) struct ListChange {
     pub index: IndexUuid,
     pub upserted: Vec<Arc<SegmentEntry>>,
     pub removed: Vec<Arc<SegmentEntry>>,
+    /// `None` if they are unchanged.
+    pub first_values: Option<FirstValues>,
     pub first_unrefreshed: Option<SequenceNumber>,
 }
 
@@ -49,6 +52,9 @@ pub(crate) struct SegmentList {
     entries: Vec<Arc<SegmentEntry>>,
     /// The number of changes so far.
     version: u64,
+    first_values: FirstValues,
+    /// `version` after the last change of `first_values`.
+    first_values_version: u64,
 }
 
 #[derive(Default)]
@@ -58,8 +64,8 @@ struct SearchActivity {
     /// The mean time between view checks.
     check_interval: Duration,
     lease_time: Option<MonotonicTime>,
-    /// The list's most recent changes, oldest first.
-    changed_keys: VecDeque<EntryKey>,
+    /// The list's most recent changes, oldest first. `None` is one of the first values.
+    changed_keys: VecDeque<Option<EntryKey>>,
 }
 
 impl SegmentList {
@@ -85,7 +91,7 @@ impl SegmentList {
         self.entries.binary_search_by_key(&key, |entry| get_entry_key(entry))
     }
 
-    fn record_change(&mut self, key: EntryKey) {
+    fn record_change(&mut self, key: Option<EntryKey>) {
         self.version += 1;
         let Some(SearchActivity { changed_keys, .. }) = self.searches.as_deref_mut() else { return };
         if changed_keys.len() == MAX_CHANGE_COUNT {
@@ -103,7 +109,7 @@ impl SegmentList {
             let start = self.entries.partition_point(|entry| entry.summary.time_range.end < start_time);
             return SegmentListUpdate::Full(self.entries[start..].to_vec());
         };
-        let changed_keys = changed_keys.range(first_change as usize..);
+        let changed_keys = changed_keys.range(first_change as usize..).flatten();
         let mut keys: Vec<EntryKey> = changed_keys.filter(|key| key.0 >= start_time).copied().collect();
         if keys.is_empty() {
             return SegmentListUpdate::Unchanged;
@@ -151,10 +157,14 @@ impl Views {
     pub(crate) fn apply_change(&mut self, mut change: ListChange) {
         let Some(list) = self.lists.get_mut(&change.index) else { return };
         list.first_unrefreshed = change.first_unrefreshed;
+        if let Some(first_values) = change.first_values {
+            list.record_change(None);
+            (list.first_values, list.first_values_version) = (first_values, list.version);
+        }
         for key in change.removed.iter().map(|entry| get_entry_key(entry)) {
             if let Ok(position) = list.find_entry(key) {
                 list.entries.remove(position);
-                list.record_change(key);
+                list.record_change(Some(key));
             }
         }
         // In this order, loading a manifest only appends.
@@ -169,7 +179,7 @@ impl Views {
                 Ok(position) => list.entries[position] = entry,
                 Err(position) => list.entries.insert(position, entry),
             }
-            list.record_change(key);
+            list.record_change(Some(key));
         }
     }
 
@@ -242,20 +252,24 @@ impl Views {
     }
 
     fn create_index_view(&self, request: &IndexViewRequest) -> IndexView {
-        let empty_list = SegmentList::default();
-        let list = self.lists.get(&request.index).map_or(&empty_list, |list| list);
+        let list = match self.lists.get(&request.index) {
+            Some(list) => list,
+            None => &SegmentList::default(),
+        };
         let known_version = request.known_version.filter(|version| version.epoch == self.epoch);
         let segments = if self.deleted_indexes.contains(&request.index) {
             SegmentListUpdate::IndexDeleted
         } else {
             list.create_update(request.start_time, known_version.map(|version| version.number))
         };
+        let has_first_values =
+            known_version.is_some_and(|version| version.number >= list.first_values_version);
         let version = ViewVersion { epoch: self.epoch, number: list.version };
         IndexView {
             metadata_version: list.metadata_version,
             version,
             segments,
-            first_values: None,
+            first_values: (!has_first_values).then(|| list.first_values.clone()),
             announced: list.announced.clone(),
         }
     }

@@ -7,6 +7,7 @@ mod expiry;
 mod expunges;
 mod failover;
 mod files;
+mod first_values;
 mod harness;
 mod history;
 mod missing_objects;

@@ -6,7 +6,6 @@ use dunlin_core::{SequenceNumber, TimeRange, Timestamp};
 use dunlin_schema::Mapping;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ValueType;
 use crate::analyzer::convert_to_str;
 use crate::column::{ColumnBuilder, EncodeOptions, PartSketch, StringColumn, write_integers};
 use crate::filter::{build_filter, hash_part};
@@ -14,6 +13,7 @@ use crate::footer::{COLUMN_SECTION_COUNT, GroupStatistics, SYSTEM_SECTION_COUNT}
 use crate::interner::{Interner, StringList};
 use crate::section::{Section, SectionWriter};
 use crate::shapes::ShapesBuilder;
+use crate::{NovelRows, ValueType};
 
 /// The values of a row's system columns, as they are stored.
 #[derive(Clone, Copy, Default)]
@@ -123,16 +123,34 @@ impl GroupBuilder {
         *column
     }
 
-    pub fn encode(self, mapping: &Mapping, has_filter: bool) -> EncodedGroup {
+    pub fn encode(
+        self,
+        mapping: &Mapping,
+        has_filter: bool,
+        novel_rows: Option<&mut NovelRows>,
+    ) -> EncodedGroup {
         let Self { headers, source_bytes, mut client_ids, shapes, mut columns, paths, path_columns, .. } =
             self;
         let row_count = headers.len() as u32;
         let mut output = SectionWriter::with_capacity((source_bytes / 4).min(8 << 20) as usize + 4_096);
         let mut hashes = Vec::new();
 
+        let sorted_paths = paths.strings.sort_ids();
+        if let Some(novel_rows) = novel_rows {
+            let (strings, columns) = (&paths.strings, &columns);
+            let sorted_columns = sorted_paths.iter().flat_map(|&path| {
+                let indexes = path_columns[path as usize].iter();
+                indexes
+                    .filter_map(|&index| columns.get(index as usize))
+                    .map(move |column| (strings.get(path), column))
+            });
+            novel_rows.inspect_columns(sorted_columns, |row| {
+                SequenceNumber(headers[usize::from(row)].sequence as u64)
+            });
+        }
         let mut column_positions = vec![0; columns.len()];
         let mut encoded_columns = Vec::with_capacity(columns.len());
-        for path in paths.strings.sort_ids() {
+        for path in sorted_paths {
             for index in path_columns[path as usize].map(|index| index as usize) {
                 let Some(column) = columns.get_mut(index).filter(|column| !column.is_empty()) else {
                     continue;

@@ -79,7 +79,7 @@ impl Merger {
     ) -> Result<()> {
         self.writer.add_group(match &group.runs[..] {
             [run] if group.is_copied => copy_group(&run.open_group(inputs))?,
-            runs => regroup_rows(inputs, runs)?.encode(mapping, self.writer.has_filter()),
+            runs => regroup_rows(inputs, runs)?.encode(mapping, self.writer.has_filter(), None),
         })
     }
 

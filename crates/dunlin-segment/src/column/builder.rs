@@ -89,6 +89,19 @@ impl ColumnBuilder {
         self.entries.len() > 0 && self.get_distinct_strings().all(is_date)
     }
 
+    /// The row of each value.
+    pub fn get_rows(&self) -> &[u16] {
+        &self.rows
+    }
+
+    /// The rows of the strings that `is_selected` accepts, in a column that was filled by [`Self::push_string`].
+    pub fn select_string_rows(&self, is_selected: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = u16> {
+        let selection =
+            smallvec::SmallVec::<[bool; 16]>::from_iter(self.get_distinct_strings().map(is_selected));
+        let rows = if selection.contains(&true) { &self.rows[..] } else { &[] };
+        rows.iter().zip(&self.values).filter(move |(_, id)| selection[**id as usize]).map(|(&row, _)| row)
+    }
+
     pub fn get_distinct_strings(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.entries.strings.iter()
     }

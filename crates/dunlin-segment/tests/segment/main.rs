@@ -2,6 +2,7 @@
 
 mod corruption;
 mod escape_sequences;
+mod first_values;
 mod fixture;
 mod generator;
 mod oracle;

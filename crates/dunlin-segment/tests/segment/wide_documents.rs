@@ -20,7 +20,9 @@ fn divides_rows_with_ids_as_keys_into_segments_with_bounded_fields() {
         source: source.as_bytes(),
     });
     let rows: Vec<_> = rows.collect();
-    let segments = build_segments(SegmentId::default, &Mapping::default(), &rows).unwrap();
+    let kinds = dunlin_schema::FieldKinds::get_empty();
+    let novel_rows = &mut dunlin_segment::NovelRows::new(&kinds);
+    let segments = build_segments(SegmentId::default, &Mapping::default(), &rows, novel_rows).unwrap();
     assert!(segments.len() > 1);
     let mut remaining_rows = &rows[..];
     for (segment, hashes) in segments {
