@@ -3,10 +3,13 @@
 //! Invariant: a returned cursor identifies its position exactly. A shown value may not: a `format` can drop a part of a
 //! date, and a string can be a keyword in one index and an address in another. The cursor then has one more element,
 //! `exact:` followed by one token for each key, separated by commas. A token is empty if the shown value is enough, the
-//! nanoseconds since the epoch for a date, and otherwise the value's type. A further token, `missing`, marks the collapsed
-//! group without a value if the sort gives it one.
+//! nanoseconds since the epoch or the milliseconds and `ms` for a date, and otherwise the value's type. A further token,
+//! `missing`, marks the collapsed group without a value if the sort gives it one.
 
-use dunlin_core::{Result, convert_from_nanoseconds, convert_to_nanoseconds};
+use dunlin_core::{
+    Result, convert_from_milliseconds, convert_from_nanoseconds, convert_to_milliseconds,
+    convert_to_nanoseconds,
+};
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_query::{CursorKey, Literal, Value};
 
@@ -15,6 +18,7 @@ use crate::literal::DateOptions;
 use crate::value_format::format_date;
 
 const EXACT_PREFIX: &str = "exact:";
+const MILLISECOND_SUFFIX: &str = "ms";
 const MISSING_GROUP_SUFFIX: &str = ",missing";
 /// The name of the extra element in `after_key` and `after`.
 pub(crate) const EXACT_MEMBER: &str = "_exact";
@@ -46,6 +50,9 @@ pub(crate) fn read_exact_values(node: Node, literals: &[Option<Literal>]) -> Res
             .filter(|float: &f64| float.is_finite())
             .map(|float| Some(Value::Float(float))),
         ("integer", Some(literal)) => Value::parse_number(&literal.text).map(Some),
+        _ if let Some(count) = token.strip_suffix(MILLISECOND_SUFFIX) => {
+            count.parse().ok().map(|count| Some(Value::Date(convert_from_milliseconds(count))))
+        }
         _ => token
             .parse()
             .ok()
@@ -103,7 +110,10 @@ impl CursorKeyWriter {
         let (text, is_string, token) = match (value, &self.dates.format) {
             (Value::Missing, _) => return None,
             (Value::Date(time) | Value::DateNanos(time), format) => {
-                let token = convert_to_nanoseconds(*time).to_string();
+                let token = match value {
+                    Value::Date(_) => format!("{}{MILLISECOND_SUFFIX}", convert_to_milliseconds(*time)),
+                    _ => convert_to_nanoseconds(*time).to_string(),
+                };
                 // Without a format, only a field of strings gets here, which reads no number as a date.
                 let Some(format) = format else { return Some(token) };
                 (format_date(format, *time, &self.dates.zone), true, token)

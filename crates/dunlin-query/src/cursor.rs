@@ -206,13 +206,24 @@ impl CursorKey {
     /// If the cursor of `request` at `index` is in another unit than this key, whether that is nanoseconds.
     fn find_earlier_unit(&self, request: &SearchRequest, index: usize) -> Option<bool> {
         let literal = request.search_after.as_ref()?.get(index)?.as_ref()?;
-        if request.sort[index].nanosecond_override.is_some()
-            || literal.get_formatted_time().is_some()
-            || request.exact_search_after.get(index).is_some_and(Option::is_some)
-        {
-            return None;
+        match request.exact_search_after.get(index) {
+            _ if request.sort[index].nanosecond_override.is_some() => None,
+            Some(Some(Value::Date(_))) => self.has_nanoseconds().then_some(false),
+            Some(Some(Value::DateNanos(time))) => {
+                self.find_other_unit(convert_to_nanoseconds(*time)).filter(|unit| *unit)
+            }
+            Some(Some(_)) => None,
+            _ => self.find_literal_unit(literal),
         }
-        self.find_other_unit(literal.text.parse().ok()?)
+    }
+
+    /// As [`Self::find_other_unit`]. A date in a `format` is in milliseconds unless it has further digits.
+    fn find_literal_unit(&self, literal: &Literal) -> Option<bool> {
+        self.find_other_unit(match literal.get_formatted_time().map(convert_to_nanoseconds) {
+            Some(nanoseconds) if nanoseconds % 1_000_000 == 0 => nanoseconds / 1_000_000,
+            Some(nanoseconds) => nanoseconds,
+            None => literal.text.parse().ok()?,
+        })
     }
 
     /// If the cursor value `count` looks like one in another unit than this key, whether that is nanoseconds.
@@ -280,9 +291,7 @@ impl CursorKey {
 
     /// Whether every index reads `literal` as `value`.
     pub fn restores_value(&self, literal: &Literal, value: &Value) -> bool {
-        if literal.get_formatted_time().is_none()
-            && literal.text.parse().is_ok_and(|count| self.find_other_unit(count).is_some())
-        {
+        if self.find_literal_unit(literal).is_some() {
             return false;
         }
         // If the field is mixed, its indexes read a quoted number as a number.

@@ -287,19 +287,28 @@ async fn check_units(client: Client) {
 }
 
 async fn keeps_the_unit_of_a_cursor(client: Client) {
-    let values = [1, 2, 3].map(|second| json!(format!("2026-01-02T03:04:0{second}.000500Z")));
+    let values =
+        ["1.000500", "1", "1.000200", "2.000500"].map(|second| json!(format!("2026-01-02T03:04:0{second}Z")));
     create_typed_indexes(&client, "units", &["date"], &values).await;
     let definition = json!({"mappings": {"properties": {"value": {"type": "date_nanos"}}}}).to_string();
-    for (request_line, body) in [("PUT /units-1", definition.as_str()), ("DELETE /units-1", "")] {
-        let mut search = json!({"sort": "value"});
-        let hits = list_hits(&client.fetch_json("POST /units-*/_search", &search).await);
-        client.fetch_json(request_line, body).await;
-        search["search_after"] = hits[0][1].clone();
-        assert_eq!(
-            list_hits(&client.fetch_json("POST /units-*/_search", &search).await),
-            hits[1..],
-            "{request_line}"
-        );
+    let formatted_options = FORMATS.iter().map(|format| json!({"format": format}));
+    for options in formatted_options.chain([json!({})]) {
+        for (request_line, body) in [("PUT /units-new", definition.as_str()), ("DELETE /units-new", "")] {
+            let mut search = json!({"sort": [{"value": options}, "_doc"]});
+            let hits = list_hits(&client.fetch_json("POST /units-*/_search", &search).await);
+            client.fetch_json(request_line, body).await;
+            for (index, hit) in hits.iter().enumerate() {
+                search["search_after"] = hit[1].clone();
+                let page = list_hits(&client.fetch_json("POST /units-*/_search", &search).await);
+                // An `exact:` element depends on the searched mappings.
+                let pointer = if options == json!({}) { "" } else { "/0" };
+                assert_eq!(
+                    collect_values(&json!(page), pointer),
+                    collect_values(&json!(hits[index + 1..]), pointer),
+                    "{request_line} {search}"
+                );
+            }
+        }
     }
 }
 
