@@ -5,8 +5,6 @@ The bug does not show if the first poll comes over 10 s after the write.
 Control: the two lines are written in the order in which they match.
 """
 
-# Expected failure: depends on timing
-
 import json
 import subprocess
 from datetime import UTC, datetime, timedelta

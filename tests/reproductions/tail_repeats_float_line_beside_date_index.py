@@ -4,8 +4,6 @@ Trigger: `@timestamp` is an alias of a `date` in one index, and of a `float` in 
 With --control the second target is a `double`.
 """
 
-# Expected failure: depends on timing
-
 import collections
 import json
 import random
@@ -35,10 +33,13 @@ def list_repeated_messages(is_control: bool) -> tuple[object, object]:
         command = create_command(port, "tail", "--since=2020-01-01", "--json")
         with output_path.open("w") as output, subprocess.Popen(command, stdout=output) as process:
             is_printed = wait_until(lambda: "\n" in output_path.read_text().partition("last")[2], 120)
+            # A later poll can repeat lines too.
+            send_with_retries(port, "POST", "/logs-date/_doc", {"message": "sentinel", "time": "2026-02-02"})
+            is_printed &= wait_until(lambda: "\n" in output_path.read_text().partition("sentinel")[2], 120)
             process.kill()
         assert is_printed
         counts = collections.Counter(json.loads(line)["message"] for line in output_path.open())
-        return (401, 401), (len(counts), counts.total())
+        return (402, 402), (len(counts), counts.total())
 
 
 run_script(list_repeated_messages)

@@ -5,8 +5,6 @@ Cause: the sort value does not identify the bucket of the least value, so each b
 With --control the target is a `long`.
 """
 
-# Expected failure: always
-
 import json
 import subprocess
 from pathlib import Path

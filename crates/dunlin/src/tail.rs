@@ -1,8 +1,9 @@
 //! `dunlin tail`.
 //!
 //! Each poll counts the matching lines per time bucket, and reads the buckets whose count has changed, so a late line
-//! is found like a new one. A search sees a prefix of each shard's operations, so within a bucket the highest printed
-//! `_doc` value of an index and a shard separates the printed lines from the new ones.
+//! is found like a new one. [`PrintedLines`] identifies the first million printed lines exactly. After those, it relies
+//! on a search seeing a prefix of each shard's operations: within a bucket, the highest printed `_doc` value of an index
+//! and a shard separates the printed lines from the new ones.
 //!
 //! A delete or an overwrite can cancel out a new line in a count. Each poll therefore also lists the new `_doc` values
 //! of at least one shard, in rotation, and invalidates the count of any bucket that has an unprinted one.
@@ -10,7 +11,7 @@
 //! The histogram counts a line with several times in the bucket of each, even before the start. Only the bucket of its
 //! least time, which is its sort value, prints it. If that bucket is unknown or evicted, each bucket does.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use anstream::eprintln;
@@ -38,6 +39,8 @@ const MAX_BUCKET_COUNT: usize = 50_000;
 const MAX_POLL_BUCKET_COUNT: usize = 60_000;
 /// A `_doc` value holds the shard above this many bits of sequence number.
 const SEQUENCE_BITS: u32 = 42;
+/// They take about 36 MB.
+const MAX_PRINTED_KEY_COUNT: usize = 1_000_000;
 const SEARCH_PARAMETERS: &str = "wait_for_writes=true&ignore_unavailable=true";
 
 #[derive(Args, Debug)]
@@ -49,6 +52,47 @@ pub struct TailArguments {
     since: i128,
     #[command(flatten)]
     cluster: ClusterArguments,
+}
+
+/// The sort values of the first `MAX_PRINTED_KEY_COUNT` printed lines.
+struct PrintedLines {
+    keys: HashSet<(u64, u64)>,
+    /// Whether a line can begin to match after later ones, or be read in several buckets. Cleared by the note about that.
+    needs_keys: bool,
+}
+
+impl PrintedLines {
+    fn create_key(hit: &Hit) -> (u64, u64) {
+        (hit.sort.0 as u64, hit.sort.1 as u64)
+    }
+
+    fn is_full(&self) -> bool {
+        self.keys.len() >= MAX_PRINTED_KEY_COUNT
+    }
+
+    /// `progress` is that of the bucket in which `hit` was read.
+    fn contains_hit(&self, hit: &Hit, progress: &BucketProgress) -> bool {
+        let get_highest_value = || progress.highest_doc_values.get(&(hit.index.clone(), get_shard(hit)));
+        self.keys.contains(&Self::create_key(hit))
+            || (self.is_full() && get_highest_value() >= Some(&hit.sort.0))
+    }
+
+    fn insert_hit(&mut self, hit: &Hit) {
+        if !self.is_full() {
+            self.keys.insert(Self::create_key(hit));
+            self.needs_keys |= hit.has_inexact_time();
+        } else if std::mem::take(&mut self.needs_keys) {
+            eprintln!(
+                "note: after {MAX_PRINTED_KEY_COUNT} lines, one that begins to match as `now` advances can be omitted, \
+                 and one with a floating-point time repeated"
+            );
+        }
+    }
+}
+
+struct TailOutput {
+    writer: HitWriter,
+    printed_lines: PrintedLines,
 }
 
 /// What the last read of one time bucket found.
@@ -115,17 +159,16 @@ fn write_sorted_hits(mut hits: Vec<Hit>, since: i128, writer: &mut HitWriter) ->
 
 impl BucketProgress {
     /// Counts `hit`, and returns whether it is new. Hits must come in `_doc` order.
-    fn record_hit(&mut self, hit: &Hit) -> bool {
+    fn record_hit(&mut self, hit: &Hit, printed_lines: &mut PrintedLines) -> bool {
         self.line_count += 1;
-        let is_new = !self.is_printed(hit);
+        let is_new = !printed_lines.contains_hit(hit, self);
         if is_new {
-            self.highest_doc_values.insert((hit.index.clone(), get_shard(hit)), hit.sort.0);
+            printed_lines.insert_hit(hit);
+            let highest_value =
+                self.highest_doc_values.entry((hit.index.clone(), get_shard(hit))).or_default();
+            *highest_value = hit.sort.0.max(*highest_value);
         }
         is_new
-    }
-
-    fn is_printed(&self, hit: &Hit) -> bool {
-        self.highest_doc_values.get(&(hit.index.clone(), get_shard(hit))) >= Some(&hit.sort.0)
     }
 
     /// Reads the bucket that starts at `bucket_key`, and writes its new lines in sorted batches of `MAX_PAGE_BYTES`.
@@ -136,7 +179,7 @@ impl BucketProgress {
         poll_start_milliseconds: i64,
         bucket_key: i64,
         evicted_key: Option<i64>,
-        writer: &mut HitWriter,
+        TailOutput { writer, printed_lines }: &mut TailOutput,
     ) -> Result<()> {
         let mut request = create_bucket_request(selection, poll_start_milliseconds, bucket_key, bucket_key);
         let (mut new_hits, mut new_hit_bytes) = (Vec::new(), 0);
@@ -158,7 +201,7 @@ impl BucketProgress {
             for hit in hits {
                 if is_printed_by_other_bucket(&hit, bucket_key, evicted_key) {
                     self.line_count += 1;
-                } else if self.record_hit(&hit) {
+                } else if self.record_hit(&hit, printed_lines) {
                     new_hit_bytes += hit.count_bytes();
                     new_hits.push(hit);
                     if new_hit_bytes >= MAX_PAGE_BYTES {
@@ -174,7 +217,8 @@ impl BucketProgress {
     }
 }
 
-/// A cyclic scan of the matching lines in `_doc` order, which skips what earlier cycles have covered.
+/// A cyclic scan of the matching lines in `_doc` order, which skips what earlier cycles have covered unless the query
+/// has `now`.
 #[derive(Default)]
 struct ShardScan {
     /// `None` at the start of a cycle.
@@ -191,7 +235,9 @@ impl ShardScan {
         selection: &QueryArguments,
         start_milliseconds: i64,
         buckets: &mut BTreeMap<i64, BucketProgress>,
+        printed_lines: &PrintedLines,
     ) -> Result<()> {
+        let rescans_lines = selection.has_now_word() && !printed_lines.is_full();
         let mut request = create_doc_order_request(selection, json!({"gte": start_milliseconds}));
         request["_source"] = false.into();
         let mut page_size = FIRST_SCAN_PAGE_SIZE;
@@ -202,17 +248,23 @@ impl ShardScan {
             let mut is_last_hit_new = false;
             for hit in &hits {
                 is_last_hit_new = self.highest_sort_values.get(&get_shard(hit)) < Some(&hit.sort);
-                if !is_last_hit_new {
+                if is_last_hit_new {
+                    self.highest_sort_values.insert(get_shard(hit), hit.sort);
+                } else if !rescans_lines {
                     continue;
                 }
-                self.highest_sort_values.insert(get_shard(hit), hit.sort);
                 let key = get_bucket_key(hit);
-                if let Some(progress) = buckets.get_mut(&key).filter(|progress| !progress.is_printed(hit)) {
+                if let Some(progress) =
+                    buckets.get_mut(&key).filter(|progress| !printed_lines.contains_hit(hit, progress))
+                {
                     progress.line_count = 0;
                 }
             }
             let last_hit = hits.last().filter(|_| hits.len() == page_size);
-            self.cursor = last_hit.and_then(|hit| self.highest_sort_values.get(&get_shard(hit)).copied());
+            self.cursor = last_hit.and_then(|hit| match rescans_lines {
+                true => Some(hit.sort),
+                false => self.highest_sort_values.get(&get_shard(hit)).copied(),
+            });
             if self.cursor.is_none() || !is_last_hit_new {
                 return Ok(());
             }
@@ -269,11 +321,19 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     let (client, selection) = (ClusterClient::new(&arguments.cluster)?, &arguments.selection);
     let mut start_milliseconds = arguments.since.div_euclid(1_000_000) as i64;
     let mut evicted_key = None;
-    let mut writer = selection.create_writer();
+    let printed_lines = PrintedLines { keys: HashSet::new(), needs_keys: selection.has_now_word() };
+    let mut output = TailOutput { writer: selection.create_writer(), printed_lines };
     let mut buckets = BTreeMap::<i64, BucketProgress>::new();
     let mut scan = ShardScan::default();
     loop {
-        scan.invalidate_stale_buckets(&client, selection, start_milliseconds, &mut buckets).await?;
+        scan.invalidate_stale_buckets(
+            &client,
+            selection,
+            start_milliseconds,
+            &mut buckets,
+            &output.printed_lines,
+        )
+        .await?;
         let counts = fetch_bucket_counts(&client, selection, start_milliseconds, evicted_key).await?;
         for (key, _) in &counts {
             buckets.entry(*key).or_default();
@@ -291,8 +351,13 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
                 let is_in_batch = |hit| (first_key..=last_key).contains(&get_bucket_key(hit));
                 if request["size"] != hits.len() && hits.iter().all(is_in_batch) {
                     buckets.range_mut(first_key..=last_key).for_each(|(_, progress)| progress.line_count = 0);
-                    hits.retain(|hit| buckets.entry(get_bucket_key(hit)).or_default().record_hit(hit));
-                    write_sorted_hits(hits, arguments.since, &mut writer)?;
+                    hits.retain(|hit| {
+                        buckets
+                            .entry(get_bucket_key(hit))
+                            .or_default()
+                            .record_hit(hit, &mut output.printed_lines)
+                    });
+                    write_sorted_hits(hits, arguments.since, &mut output.writer)?;
                     continue;
                 }
             }
@@ -305,14 +370,15 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
                         start_milliseconds,
                         key,
                         next_evicted_key,
-                        &mut writer,
+                        &mut output,
                     )
                     .await?;
             }
         }
         if next_evicted_key.is_some() && evicted_key.is_none() {
             eprintln!(
-                "note: --since now moves forward; a line that arrives over 69 hours late can be omitted"
+                "note: --since now moves forward; a line that arrives over 69 hours late can be omitted, \
+                 and one with several times repeated"
             );
         }
         evicted_key = next_evicted_key;
@@ -327,6 +393,24 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn prints_each_line_once_past_the_key_limit() {
+        let mut printed_lines = PrintedLines { keys: HashSet::new(), needs_keys: true };
+        let (mut progress, line_count) = (BucketProgress::default(), MAX_PRINTED_KEY_COUNT + 10);
+        for expected_count in [line_count, 0] {
+            let hits = (0..line_count).map(|doc| {
+                let mut hit = Hit::default();
+                hit.sort.0 = doc as i128;
+                hit
+            });
+            assert_eq!(
+                hits.filter(|hit| progress.record_hit(hit, &mut printed_lines)).count(),
+                expected_count
+            );
+        }
+        assert_eq!((printed_lines.keys.len(), printed_lines.needs_keys), (MAX_PRINTED_KEY_COUNT, false));
+    }
 
     #[test]
     fn batches_consecutive_changed_buckets() {
