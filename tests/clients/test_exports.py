@@ -59,7 +59,10 @@ def test_elasticdump_exports_and_imports(cluster: DevCluster, source_index: str,
     assert read_dump(tmp_path / "first.ndjson") == DOCUMENTS
     run_elasticdump(tmp_path / "first.ndjson", f"{cluster.url}/import")
     run_elasticdump(f"{cluster.url}/import", tmp_path / "second.ndjson")
-    assert read_dump(tmp_path / "second.ndjson") == DOCUMENTS
+    hits = map(json.loads, (tmp_path / "first.ndjson").read_text(encoding="utf-8").splitlines())
+    assert read_dump(tmp_path / "second.ndjson") == {
+        hit["_id"]: DOCUMENTS[hit["_id"]] | {"@timestamp": hit["fields"]["@timestamp"][0]} for hit in hits
+    }
 
 
 def test_python_example_keeps_timestamp_in_copy(cluster: DevCluster, tmp_path: Path) -> None:

@@ -17,13 +17,14 @@ def copy_lines(is_control: bool) -> tuple[object, object]:
     prefix = "a" if is_control else "1"
     lines = {
         "1": {
+            "@timestamp": "2026-01-02T03:04:05Z",
             "span_id": f"{prefix}815162e34210815",
             "order": f"{prefix}541815603606036481",
             "time_ns": 1767323045123456789,
             "offset": -1541815603606036481,
             "schema": {"ref" if is_control else "$ref": "#/components/schemas/Order"},
         },
-        f"{prefix}123456e12345678": {"message": "card declined"},
+        f"{prefix}123456e12345678": {"@timestamp": "2026-01-02T03:04:05Z", "message": "card declined"},
     }
     with LocalCluster() as cluster:
         port = get_api_port(cluster)

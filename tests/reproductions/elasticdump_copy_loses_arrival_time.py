@@ -1,10 +1,8 @@
 """A copy by the elasticdump commands of docs/clients.md keeps the time of each line (L16, W16).
 
-Trigger: a line without `@timestamp`, as rsyslog's default template writes it. The export
-lacks its arrival time, so the copy has the time of the import. With --control the line has an `@timestamp`.
+Trigger: a line without `@timestamp`, as rsyslog's default template writes it. Its arrival time
+is not in `_source`. With --control the line has an `@timestamp`.
 """
-
-# Expected failure: always
 
 from clients_support import get_api_port
 from elasticdump_support import copy_index

@@ -11,7 +11,12 @@ from elasticdump_support import copy_index
 from local_cluster import LocalCluster, send_with_retries
 from script_support import run_script
 
-LINE = {"order_id": 1541815603606036481, "time_ns": 1767323045123456789, "ratio": 0.25}
+LINE = {
+    "@timestamp": "2026-01-02T03:04:05Z",
+    "order_id": 1541815603606036481,
+    "time_ns": 1767323045123456789,
+    "ratio": 0.25,
+}
 
 
 def copy_line(is_control: bool) -> tuple[object, object]:
