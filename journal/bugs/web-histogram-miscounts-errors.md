@@ -1,7 +1,10 @@
-# The web page's histogram miscounts errors (open)
+# The web page's histogram miscounts errors
 
 - **Found by** an independent model's test of clients and connectors.
 - **Symptom.** A bar omits an error if 20 other levels are more frequent, or if `level` is empty beside `severity: error`. It counts a line with two error levels twice.
 - **Cause.** `createLevelAggregations` counts values with `terms` of size 20, and uses the next level field only if the previous one is missing.
-- **No fix was attempted.** A `filters` aggregation would count lines, but needs queries that equal `classifyLevel` for every mapping of four fields.
-- **Test.** `web_histogram_miscounts_errors.py` is expected to fail.
+- **Also.** Numeric levels, such as pino's 50, were never errors.
+- **Fix.** A `filters` aggregation counts lines. Its queries and the colour of a line come from one table in `levels.js`. A `regexp` on `.keyword` reads a value of any type.
+- **Wrong guess.** That alone gave 0 errors for an alias of a `long`, which has no `.keyword`. A lenient query on the bare field covers it.
+- **Limit.** The scales of numeric levels conflict: 40 is a warning in pino and an error in Python. The table follows pino, since Python's loggers write the name in `level`.
+- **Tests.** `web_histogram_miscounts_errors.py`, `test_counts_numeric_levels`.

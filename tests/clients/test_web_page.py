@@ -248,6 +248,89 @@ def test_shows_surrounding_lines_of_the_same_pod(secured: SecuredCluster, page: 
     expect(page.locator(".context .message")).to_have_text([f"step {n}" for n in range(30, 71, 2)])
 
 
+def test_shows_and_changes_the_fields_of_surrounding_lines(secured: SecuredCluster, page: Page) -> None:
+    lines = [{"message": f"step {number}", "hostname": "vm", "thread": number % 2} for number in range(100)]
+    lines[50]["host"] = "db.internal"
+    secured.write_lines("writer", lines)
+    sign_in(page, f"{secured.url}/_ui#index=writer&q=message:50")
+    page.locator(".line summary").click()
+    page.get_by_role("button", name="Show surrounding lines").click()
+    messages, chips = page.locator(".context .message"), page.locator(".context .chip .value")
+    expect(messages).to_have_text([f"step {number}" for number in range(40, 61)])
+    expect(chips).to_have_text(["hostname = vm"])
+    page.get_by_label("Add a field").select_option("thread")
+    expect(messages).to_have_text([f"step {number}" for number in range(30, 71, 2)])
+    expect(chips).to_have_text(["hostname = vm", "thread = 0"])
+    page.get_by_label("Show any thread").click()
+    expect(messages).to_have_text([f"step {number}" for number in range(40, 61)])
+
+
+@pytest.mark.parametrize("field_type", ["undeclared", "long", "keyword", "alias"])
+def test_counts_numeric_levels(secured: SecuredCluster, page: Page, field_type: str) -> None:
+    index = f"levels-{field_type}"
+    properties = {
+        "undeclared": {},
+        "alias": {"code": {"type": "long"}, "level": {"type": "alias", "path": "code"}},
+    }.get(field_type, {"level": {"type": field_type}})
+    assert secured.administrator.put(
+        f"{secured.url}/{index}", data={"mappings": {"properties": properties}}
+    ).ok
+    name, timestamp = "code" if field_type == "alias" else "level", datetime.now(UTC).isoformat()
+    secured.write_lines(
+        index, ({"@timestamp": timestamp, name: level} for level in [30, 30, 40, 50, "50", 60, 3, 6])
+    )
+    sign_in(page, f"{secured.url}/_ui#index={index}")
+    expect(page.locator(".bar", has_text="8 lines, 4 errors").locator("rect")).to_have_count(3)
+    if name == "level":
+        expect(page.locator(".level.error")).to_have_count(4)
+
+
+def test_filters_select_the_counted_lines_for_every_type(secured: SecuredCluster, page: Page) -> None:
+    values: dict[str, list[object]] = {
+        "keyword": [1.5, "-", 2],
+        "float": [0.1, 1.5, "1.50"],
+        "long": [1.5, "7", 7],
+        "date": ["2026-01-02", "2026-01-02T00:00:00.0005Z", "2026-01-02T03:04:05Z"],
+        "ip": ["::1", "0::1", "10.0.0.1"],
+        "boolean": [True, "true", False],
+    }
+    mappings = {"properties": {name: {"type": name} for name in values}}
+    assert secured.administrator.put(f"{secured.url}/typed-declared", data={"mappings": mappings}).ok
+    for index in ["typed-declared", "typed-undeclared"]:
+        secured.write_lines(index, ({name: values[name][row] for name in values} for row in range(3)))
+    sign_in(page, f"{secured.url}/_ui#index=typed-*")
+    for name, field_values in values.items():
+        texts = [json.dumps(value).strip('"') for value in field_values]
+        page.get_by_role("button", name=name, exact=True).click()
+        for text in set(texts):
+            expect(page.locator(".term")).to_have_count(len(set(texts)))
+            row = page.locator(".term", has=page.get_by_title(text, exact=True))
+            expect(row.locator(".muted")).to_have_text(str(2 * texts.count(text)))
+            row.get_by_label("Only").click()
+            expect_line_count(page, 2 * texts.count(text))
+            page.get_by_label("Remove the filter").click()
+        expect_line_count(page, 6)
+        page.get_by_role("button", name=name, exact=True).click()
+        expect(page.locator(".term")).to_have_count(0)
+
+
+def test_tail_lists_or_marks_its_first_and_late_lines(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines("first", [{"message": "other"}])
+    sign_in(page, f"{secured.url}/_ui#index=first&q=burst&live=true")
+    expect_line_count(page, 0)
+    secured.write_lines("first", [{"message": "burst"}] * 300)
+    expect(page.locator(".line")).to_have_count(300)
+    secured.write_lines("first", [{"message": "burst"}] * 150)
+    expect(page.locator(".gap")).to_contain_text("skipped")
+    timestamp = (datetime.now(UTC) - timedelta(seconds=60)).isoformat()
+    secured.write_lines("first", [{"@timestamp": timestamp, "message": "late burst"}])
+    expect(page.locator(".message").last).to_have_text("late burst")
+    page.reload()
+    expect(page.locator(".gap")).to_have_text("351 earlier lines are not listed.")
+    secured.write_lines("first", [{"@timestamp": timestamp, "message": "late burst"}])
+    expect(page.locator(".gap")).to_have_text("352 earlier lines are not listed.")
+
+
 def test_exports_every_match(secured: SecuredCluster, page: Page) -> None:
     lines = [{"message": f'=1+{number},"é"\n', "trace": {"id": 2**62 + number}} for number in range(4500)]
     secured.write_lines("exported", lines)

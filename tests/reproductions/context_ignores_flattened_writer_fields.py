@@ -1,8 +1,6 @@
 """`dunlin search --context` prints only lines of the match's host, pod and container (L11).
 
 Trigger: the writer's field is flattened with underscores, such as `kubernetes_pod_name`, or is a pod's `uid`.
-Cause: `rank_field` in dunlin/src/search/origin.rs splits a path only at dots and knows only the suffix `id`, unlike
-`ORIGIN_FIELD` in the web page's lines.js.
 With --control the fields are spelled with dots and `id`.
 """
 

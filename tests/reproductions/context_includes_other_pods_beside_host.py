@@ -1,7 +1,6 @@
 """`dunlin search --context` prints only lines of the match's host and pod (L11).
 
 Trigger: the lines have one `host` and name their pod in `labels.pod`.
-Cause: `list_origin_values` (dunlin/src/search/origin.rs) drops a nested pod name if the line has a field of any kind.
 The control has no `host`.
 """
 

@@ -1,7 +1,6 @@
 """`dunlin search --context` prints only lines of the match's host, pod and container (L11).
 
 Trigger: the writers share a flattened field or a `uid`, and differ in a field of a higher rank.
-Cause: `list_origin_values` in dunlin/src/search/origin.rs lets the shared field replace the other one.
 With --control the lines lack the shared field.
 """
 

@@ -1,7 +1,6 @@
 """The web page and `dunlin search --context` identify a line's writer by the same fields (L11).
 
 Trigger: a field name has `hostname` after `host`, `pod` or `container`, or a leading underscore.
-Cause: `ORIGIN_FIELD` and `WRITER_PREFIX` (dunlin-api/web/lines.js) parsed such a name unlike `rank_field` in origin.rs.
 With --control the fields are `syslog_hostname` and `kubernetes_pod_name`.
 """
 

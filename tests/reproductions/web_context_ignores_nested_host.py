@@ -2,7 +2,6 @@
 
 Trigger: the writer is in `attributes.host.name` (an OTLP record attribute), `meta.hostname` or
 `resource.labels.pod_name`.
-Cause: `ORIGIN_FIELD` (dunlin-api/web/lines.js) lacks prefixes and the nested names of dunlin/src/search/origin.rs.
 The control uses `host.name`. Beside a pod, a nested host must select nothing.
 """
 

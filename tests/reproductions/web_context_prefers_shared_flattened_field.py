@@ -1,7 +1,6 @@
 """The web page's surrounding lines are from the line's own host, pod and container (L11).
 
 Trigger: the writers share a flattened field or a `uid`, and differ in a field of a higher rank.
-Cause: `selectOriginValues` (dunlin-api/web/lines.js) lets the shared field replace the other one.
 With --control the lines lack the shared field.
 """
 

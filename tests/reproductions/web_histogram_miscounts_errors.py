@@ -4,8 +4,6 @@ Trigger: 20 other levels are more frequent, or an empty `level` precedes `severi
 Control: 19 other levels, no empty `level`, and one error level.
 """
 
-# Expected failure: always
-
 import re
 from typing import Any
 

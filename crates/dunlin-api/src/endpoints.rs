@@ -3,7 +3,7 @@
 use http::Method;
 
 use crate::admin::{aliases, dangling, data_streams, indexes, lifecycle, settings, templates};
-use crate::read::{analyze, fields, get, point_in_time, scroll, search, tasks};
+use crate::read::{analyze, fields, get, point_in_time, scroll, search, surrounding, tasks};
 use crate::security::Access::{self, Authenticated, ClusterAdmin, Monitor, Public};
 use crate::security::{Privileges, keys};
 use crate::status::{cat, cluster, handshakes, metrics, statistics, usage};
@@ -99,6 +99,7 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET "/{index}/_doc/{name}", READ, NO_BODY, [GETTING, SOURCE] => get::serve_get;
     GET "/{index}/_source/{name}", READ, NO_BODY, [GETTING, SOURCE] => get::serve_source;
     GET|POST "/{index}?/_mget", READ, BODY, [GETTING, SOURCE] => get::serve_multi_get;
+    GET|POST "/{index}?/_surrounding_lines", READ, BODY, [RESOLVE, &["wait_for_writes"]] => surrounding::serve_surrounding_lines;
 
     GET|POST "/_search/scroll/{name}?", READ, BODY, [SCROLLING] => scroll::serve_next_page;
     DELETE "/_search/scroll/{name}?", READ, BODY, [SCROLLING] => scroll::serve_clearing;

@@ -13,6 +13,7 @@ mod endpoints;
 #[doc(hidden)]
 pub mod fuzzing;
 mod index_names;
+pub mod json_members;
 mod read;
 mod security;
 mod status;

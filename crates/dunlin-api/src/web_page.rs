@@ -25,7 +25,8 @@ static ASSETS: &[(&str, &str, &str)] = embed_assets! {
     "text/css; charset=utf-8" => "style.css";
     "image/svg+xml" => "icon.svg";
     JAVASCRIPT => "api.js", "chart.js", "cluster.js", "dom.js", "explorer.js", "export.js", "fields.js",
-        "format.js", "hints.js", "histogram.js", "lines.js", "main.js", "results.js", "search.js", "state.js";
+        "format.js", "hints.js", "histogram.js", "levels.js", "lines.js", "main.js", "results.js", "search.js",
+        "state.js", "surrounding.js";
 };
 
 pub(crate) async fn serve_asset(request: &Request<'_>) -> Result<Reply> {

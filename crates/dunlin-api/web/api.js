@@ -57,11 +57,12 @@ function preserveLargeInteger(_key, value, context) {
  * Sets the `sourceText` of each hit to its `_source` as it is stored.
  * @param {{sourceText?: string}[]} hits
  * @param {string} responseText
+ * @param {string[]} path The keys that lead to `hits` in the response.
  */
-function attachSourceTexts(hits, responseText) {
+function attachSourceTexts(hits, responseText, path) {
   /** @type {(json: string, key: string) => string} */
   const getMember = (json, key) => new Map(listMembers(json)).get(key) ?? "{}";
-  for (const [index, json] of splitJson(getMember(getMember(responseText, "hits"), "hits")).entries()) {
+  for (const [index, json] of splitJson(path.reduce(getMember, responseText)).entries()) {
     hits[index].sourceText = getMember(json, "_source");
   }
 }
@@ -91,7 +92,9 @@ export async function fetchJson(path, signal, body, method = body ? "POST" : "GE
   const isJson = response.headers.get("Content-Type")?.includes("json");
   const result = isJson ? JSON.parse(text, preserveLargeInteger) : undefined;
   signal.throwIfAborted();
-  if (result?.hits?.hits?.length) attachSourceTexts(result.hits.hits, text);
+  if (result?.hits?.hits?.length) attachSourceTexts(result.hits.hits, text, ["hits", "hits"]);
+  for (const key of ["before", "after"])
+    if (result?.[key]?.length) attachSourceTexts(result[key], text, [key]);
   if (response.ok && isJson) return result;
   const reason = result?.error?.root_cause?.[0]?.reason ?? result?.error?.reason ?? text.slice(0, 500);
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: reason }));

@@ -4,7 +4,7 @@ import { createElement, createSmallButton, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { addFilter } from "./state.js";
 
-/** @typedef {{buckets: {key: unknown, key_as_string?: string, doc_count: number}[], sum_other_doc_count: number, missingCount: number, isNonStringField?: boolean}} Terms */
+/** @typedef {{buckets: {key: unknown, key_as_string?: string, doc_count: number}[], sum_other_doc_count: number, missingCount: number, field: string}} Terms */
 
 const MAX_LISTED_FIELD_COUNT = 500;
 
@@ -27,21 +27,16 @@ export function createFilterButtons(field, value, applyFilter = addFilter) {
 }
 
 /**
- * @param {string} field
  * @param {Terms} terms
  * @param {number} lineCount
  */
-function createBreakdown(field, terms, lineCount) {
+function createBreakdown(terms, lineCount) {
   const rows = terms.buckets.map((bucket) => {
     const value = bucket.key_as_string ?? String(bucket.key);
     const label = createElement("span", "value", value);
     label.title = value;
     const count = createElement("span", "muted", formatCount(bucket.doc_count));
-    // `fetchJson` also returns a number beyond 2^53 as a string.
-    const isString = typeof bucket.key === "string" && !(Math.abs(Number(value)) > Number.MAX_SAFE_INTEGER);
-    // Such a bucket counts one exact text. On the bare field, `-` has no token and a date is a whole second or day.
-    const filterField = isString && terms.isNonStringField ? `${field}.keyword` : field;
-    const row = createElement("div", "term", label, createFilterButtons(filterField, value), count);
+    const row = createElement("div", "term", label, createFilterButtons(terms.field, value), count);
     row.style.setProperty("--share", `${(100 * bucket.doc_count) / lineCount}%`);
     return row;
   });
@@ -77,12 +72,7 @@ export function renderFields(fields, breakdowns, lineCount, refresh) {
       else openFields.add(name);
       refresh();
     };
-    return createElement(
-      "div",
-      "",
-      button,
-      terms ? createBreakdown(fields.get(name) ?? name, terms, lineCount) : "",
-    );
+    return createElement("div", "", button, terms ? createBreakdown(terms, lineCount) : "");
   });
   const omittedCount = names.length - items.length;
   const note = omittedCount > 0 ? `${formatCount(omittedCount)} more fields are not listed.` : "";

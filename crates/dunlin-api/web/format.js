@@ -29,12 +29,6 @@ export function formatValue(json) {
   return json.startsWith('"') ? String(JSON.parse(json)) : json;
 }
 
-/** @param {unknown} level */
-export function classifyLevel(level) {
-  if (/^(err|fatal|crit|alert|emerg|panic|severe)/i.test(String(level))) return "error";
-  return /^warn/i.test(String(level)) ? "warning" : "normal";
-}
-
 const JSON_TOKEN = /"[^"]*"|[{}[\]]|[^\s"{}[\],:]+/g;
 
 /**

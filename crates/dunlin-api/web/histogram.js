@@ -2,12 +2,12 @@
 
 import { createPlot } from "./chart.js";
 import { createSvgElement, getElement } from "./dom.js";
-import { classifyLevel, formatCount, formatTime } from "./format.js";
+import { formatCount, formatTime } from "./format.js";
 import { updateState } from "./state.js";
 
 /**
- * @typedef {{levels?: {buckets: {key: unknown, doc_count: number}[]}, others?: LevelCounts}} LevelCounts
- * @typedef {{key: number, doc_count: number} & LevelCounts} Bucket
+ * @typedef {Record<"error" | "warning", {doc_count: number}>} LevelCounts
+ * @typedef {{key: number, doc_count: number, levels?: {buckets: LevelCounts}}} Bucket
  */
 
 const HEIGHT = 150;
@@ -28,12 +28,9 @@ export function renderHistogram(buckets, intervalMs, range, hasErrorCounts) {
   const extent = { width: container.clientWidth, height: HEIGHT, startTime, endTime, maxValue };
   const { svg, getX, getY, getTime } = createPlot(extent, "Lines over time. Drag to zoom.");
   const width = (getX(startTime + intervalMs) - getX(startTime)) * 0.86;
-  for (const { key, doc_count: total, ...levelCounts } of buckets) {
-    const counts = { error: 0, warning: 0, normal: 0 };
-    for (let part = /** @type {LevelCounts | undefined} */ (levelCounts); part; part = part.others) {
-      for (const level of part.levels?.buckets ?? []) counts[classifyLevel(level.key)] += level.doc_count;
-    }
-    counts.normal = Math.max(total - counts.error - counts.warning, 0);
+  for (const { key, doc_count: total, levels } of buckets) {
+    const [error, warning] = [levels?.buckets.error.doc_count ?? 0, levels?.buckets.warning.doc_count ?? 0];
+    const counts = { error, warning, normal: total - error - warning };
     const errors = hasErrorCounts ? `, ${formatCount(counts.error)} errors` : "";
     const tooltip = `${formatTime(key)} UTC\n${formatCount(total)} lines${errors}`;
     const bar = createSvgElement("g", { class: "bar" }, createSvgElement("title", {}, tooltip));

@@ -7,19 +7,20 @@ import { openFields, renderFields } from "./fields.js";
 import { formatCount } from "./format.js";
 import { createTimeRangeHint, listHints, listUnknownFields } from "./hints.js";
 import { renderHistogram } from "./histogram.js";
+import { LEVEL_FIELDS } from "./levels.js";
 import { getLineKey, renderLines } from "./lines.js";
 import {
   createBoundsAggregation,
   createHistogramRequest,
   createSort,
   fetchFields,
-  LEVEL_FIELDS,
   LineReader,
   parseTime,
   pinTimeRange,
   runSearch,
 } from "./search.js";
 
+/** @import { Terms } from "./fields.js" */
 /** @import { Line } from "./lines.js" */
 /** @import { State } from "./state.js" */
 
@@ -120,6 +121,8 @@ class Results {
   /** @type {Set<string>} The fields whose aggregation the mapping of some index refuses. */
   refusedFields = new Set();
   isPaused = false;
+  /** Whether no match is older than `lines`. */
+  hasOldestMatch = false;
   /** @type {number | undefined} The count that the summary shows. */
   matchCount;
   /** @type {LineReader | undefined} Supplies `lines` after "Show more lines". */
@@ -137,6 +140,18 @@ class Results {
   }
 
   /**
+   * The fields that can have the values of `name`, the preferred one first. A filter on the label of a number or a date can
+   * match other buckets too, whereas `.keyword` has each value's text. A multi-field has no `.keyword`.
+   * @param {string} name
+   */
+  listValueFields(name) {
+    const field = this.fields.get(name);
+    if (!field) return [];
+    const isNonString = cachedFields?.index === this.state.index && cachedFields.nonStringFields.has(field);
+    return isNonString ? [`${field}.keyword`, field] : [field];
+  }
+
+  /**
    * Runs a search with a breakdown of each open field, and returns the response with a function that renders those.
    * @param {State} state
    * @param {object} options
@@ -145,24 +160,22 @@ class Results {
    */
   async searchWithBreakdowns(state, options, otherAggregations = {}) {
     const names = [...openFields].filter((name) => this.fields.get(name));
-    const terms = names.flatMap((name, index) => [
-      [`field_${index}`, { terms: { field: this.fields.get(name), size: 5 } }],
-      [`missing_${index}`, { missing: { field: this.fields.get(name) } }],
+    const valueFields = names.flatMap((name) => this.listValueFields(name).map((field) => ({ name, field })));
+    const terms = valueFields.flatMap(({ field }, index) => [
+      [`field_${index}`, { terms: { field, size: 5 } }],
+      [`missing_${index}`, { missing: { field } }],
     ]);
     const aggs = { ...otherAggregations, ...Object.fromEntries(terms) };
     const response = await runSearch(state, { ...options, track_total_hits: true, aggs }, this.signal);
     const { aggregations } = response;
-    const nonStringFields = cachedFields?.index === state.index ? cachedFields.nonStringFields : undefined;
-    const breakdowns = new Map(
-      names.map((name, index) => [
-        name,
-        aggregations && {
-          ...aggregations[`field_${index}`],
-          missingCount: aggregations[`missing_${index}`].doc_count,
-          isNonStringField: nonStringFields?.has(this.fields.get(name) ?? name),
-        },
-      ]),
-    );
+    /** @type {Map<string, Terms>} */
+    const breakdowns = new Map();
+    for (const [index, { name, field }] of aggregations ? valueFields.entries() : []) {
+      const missingCount = aggregations[`missing_${index}`].doc_count;
+      if (missingCount < (breakdowns.get(name)?.missingCount ?? Number.POSITIVE_INFINITY)) {
+        breakdowns.set(name, { ...aggregations[`field_${index}`], field, missingCount });
+      }
+    }
     const reloadBreakdowns = () =>
       this.searchWithBreakdowns(this.pinnedState, { size: 0 }).then(
         (result) => result.renderBreakdowns(),
@@ -184,7 +197,7 @@ class Results {
    * @param {Line[]} lines
    */
   async checkOlderLines(lines) {
-    const isComplete = this.lines.length === this.matchCount && lines.length < MAX_TAIL_LINE_COUNT;
+    const isComplete = this.hasOldestMatch && lines.length < MAX_TAIL_LINE_COUNT;
     const ranges = listTailRanges(lines, isComplete);
     const should = ranges.map(({ newest, oldest }) => ({
       range: { "@timestamp": { gte: oldest?.sort[0], lt: newest.sort[0] + 1, format: "epoch_millis" } },
@@ -226,7 +239,7 @@ class Results {
     let response = await searchLines(FIRST_PAGE_SIZE);
     if (!response.isPartial) {
       const lines = mergeTail(response.hits.hits, shownLines);
-      const hasOlderLines = shownLines.length > 0 && lines.length >= FIRST_PAGE_SIZE;
+      const hasOlderLines = (shownLines.length > 0 || this.hasOldestMatch) && lines.length >= FIRST_PAGE_SIZE;
       if (!hasOlderLines || (await this.checkOlderLines(lines))) return { response, lines };
       response = await searchLines(MAX_TAIL_LINE_COUNT);
     }
@@ -250,8 +263,9 @@ class Results {
     if (await isRefused({})) return false;
     const previousCount = this.refusedFields.size;
     for (const name of new Set([...LEVEL_FIELDS, ...openFields])) {
-      const field = this.fields.get(name);
-      if (field && (await isRefused({ values: { terms: { field, size: 1 } } }))) this.refusedFields.add(name);
+      for (const field of this.listValueFields(name)) {
+        if (await isRefused({ values: { terms: { field, size: 1 } } })) this.refusedFields.add(name);
+      }
     }
     return this.refusedFields.size > previousCount;
   }
@@ -265,8 +279,10 @@ class Results {
       this.fields = await loadFields(state.index, this.signal, 0);
     }
     for (const name of this.refusedFields) this.fields = new Map(this.fields).set(name, "");
-    const levelFields = LEVEL_FIELDS.flatMap((name) => this.fields.get(name) ?? []);
-    const histogram = createHistogramRequest(state, levelFields.filter(Boolean));
+    const levelFields = LEVEL_FIELDS.map((name) => this.listValueFields(name)).filter(
+      ({ length }) => length > 0,
+    );
+    const histogram = createHistogramRequest(state, levelFields);
     const result = await this.searchNewestLines(histogram.aggregation).catch(async (error) => {
       if (error.cause !== 400 || !(await this.findRefusedFields())) throw error;
     });
@@ -288,10 +304,13 @@ class Results {
     );
     getElement("hints").textContent = listHints(state, this.fields, _shards.total, total).join(" ");
     const [from, to] = [this.pinnedState.from, this.pinnedState.to].map(parseTime);
-    const hasErrorCounts = levelFields.length > 0 && levelFields.every(Boolean);
+    const hasErrorCounts =
+      levelFields.length > 0 && LEVEL_FIELDS.every((name) => this.fields.get(name) !== "");
     renderHistogram(aggregations?.volume.buckets ?? [], histogram.intervalMs, { from, to }, hasErrorCounts);
+    const keepsOldestMatch = this.hasOldestMatch && lines.length < MAX_TAIL_LINE_COUNT;
+    this.hasOldestMatch = keepsOldestMatch || (!isPartial && lines.length >= total);
     this.lines = lines;
-    renderLines(this.lines, this.fields);
+    renderLines(lines, this.fields, state.isLive && !this.hasOldestMatch ? total - lines.length : 0);
     getElement("more").hidden = this.lines.length >= total;
     if (total === 0 && !isPartial && !state.isLive) {
       // The result is complete without the hint.

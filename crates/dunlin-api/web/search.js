@@ -3,6 +3,7 @@
 import { createIndexPath, fetchJson, getServerTime } from "./api.js";
 import { showBanner } from "./dom.js";
 import { formatTime } from "./format.js";
+import { createLevelAggregation } from "./levels.js";
 
 /** @import { Hit } from "./lines.js" */
 /** @import { State } from "./state.js" */
@@ -13,9 +14,7 @@ const INTERVALS = "1ms 10ms 50ms 200ms 1s 2s 5s 10s 30s 1m 2m 5m 10m 30m 1h 3h 6
 const MAX_BUCKET_COUNT = 130;
 const MAX_PAGE_SIZE = 2000;
 const KEEP_ALIVE = "10m";
-/** `_field_caps` can list these for an undeclared field that holds placeholders or dates as strings. */
-const NON_STRING_TYPES = ["long", "float", "double", "boolean", "date"];
-export const LEVEL_FIELDS = ["level", "log.level", "severity_text", "severity"];
+const STRING_TYPES = ["keyword", "constant_keyword", "wildcard"];
 
 /** @param {string} text Such as `15m`. */
 function parseDuration(text) {
@@ -51,17 +50,6 @@ function createBound(text, offsetMs = 0) {
 }
 
 /**
- * Counts each line under the first of `fields` that it has.
- * @param {string[]} fields
- * @returns {object | undefined}
- */
-function createLevelAggregations([field, ...otherFields]) {
-  if (!field) return undefined;
-  const aggs = createLevelAggregations(otherFields);
-  return { levels: { terms: { field, size: 20 } }, others: aggs && { missing: { field }, aggs } };
-}
-
-/**
  * A total order, so that `search_after` can page. The time is in milliseconds whatever its mapping.
  * @param {"asc" | "desc"} order
  */
@@ -73,7 +61,7 @@ export function createSort(order) {
 
 /**
  * @param {State} state
- * @param {string[]} levelFields Split each bucket.
+ * @param {string[][]} levelFields Split each bucket.
  */
 export function createHistogramRequest(state, levelFields) {
   const spanMs = parseTime(state.to) - parseTime(state.from);
@@ -87,7 +75,7 @@ export function createHistogramRequest(state, levelFields) {
       min_doc_count: 0,
       extended_bounds: { min: createBound(state.from), max: createBound(state.to, -1) },
     },
-    aggs: createLevelAggregations(levelFields),
+    aggs: levelFields.length > 0 ? { levels: createLevelAggregation(levelFields) } : undefined,
   };
   return { interval, intervalMs: parseDuration(interval), aggregation };
 }
@@ -207,7 +195,7 @@ export class LineReader {
  * @param {string} index
  * @param {AbortSignal} signal
  * @returns {Promise<{fields: Map<string, string>, nonStringFields: Set<string>}>} For each field, the name to
- *   aggregate on, or "" if it has none, and the fields that have one of `NON_STRING_TYPES` in every index.
+ *   aggregate on, or "" if it has none, and the fields that have none of `STRING_TYPES` in some index.
  */
 export async function fetchFields(index, signal) {
   /** @type {{fields: Record<string, Record<string, {aggregatable: boolean}>>}} */
@@ -220,7 +208,7 @@ export async function fetchFields(index, signal) {
   return {
     fields: new Map(names.map((name) => [name.replace(/\.keyword$/, ""), isAggregatable(name) ? name : ""])),
     nonStringFields: new Set(
-      names.filter((name) => Object.keys(fields[name]).every((type) => NON_STRING_TYPES.includes(type))),
+      names.filter((name) => Object.keys(fields[name]).some((type) => !STRING_TYPES.includes(type))),
     ),
   };
 }

@@ -7,7 +7,6 @@ mod blob_server;
 mod client;
 mod dev;
 mod ingest;
-mod json_members;
 mod key;
 mod memory_limit;
 mod node;
@@ -28,6 +27,7 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use anyhow::Result;
 use clap::{Parser, Subcommand, ValueEnum};
+use dunlin_api::json_members;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 

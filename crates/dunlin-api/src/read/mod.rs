@@ -9,4 +9,5 @@ mod large_pages;
 pub(crate) mod point_in_time;
 pub(crate) mod scroll;
 pub(crate) mod search;
+pub(crate) mod surrounding;
 pub(crate) mod tasks;

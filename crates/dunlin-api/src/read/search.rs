@@ -133,6 +133,16 @@ impl Request<'_> {
         parameters: &Parameters,
     ) -> Result<SearchCall> {
         self.admit_search()?;
+        self.create_admitted_search_call(target, search, parameters)
+    }
+
+    /// For a request that has passed [`Self::admit_search`].
+    pub(super) fn create_admitted_search_call(
+        &self,
+        target: SearchTarget,
+        search: &ParsedSearch,
+        parameters: &Parameters,
+    ) -> Result<SearchCall> {
         let options = SearchOptions {
             wait_for_writes: read_flag(parameters, "wait_for_writes")? || self.session.waits_for_writes(),
             allow_partial_results: read_flag(parameters, "allow_partial_search_results")?,
@@ -348,7 +358,7 @@ impl Request<'_> {
     }
 
     /// `expression` is `None` if the client named no index.
-    async fn select_target(
+    pub(super) async fn select_target(
         &self,
         expression: Option<&str>,
         parameters: &Parameters,

@@ -2,7 +2,6 @@
 
 mod context;
 mod csv;
-mod origin;
 mod output;
 mod point_in_time;
 
@@ -63,6 +62,10 @@ pub struct SearchArguments {
     /// Also print this many lines before and after each match, from its host, pod and container.
     #[arg(long, short = 'C', env = "DUNLIN_CONTEXT", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=10_000))]
     context: u16,
+    /// The fields whose values the context must share with its match, separated by commas; '' for none. By default the
+    /// cluster chooses them.
+    #[arg(long, env = "DUNLIN_CONTEXT_FIELDS", value_delimiter = ',')]
+    context_fields: Option<Vec<String>>,
     /// Print CSV with a column for each field.
     #[arg(long, env = "DUNLIN_CSV", conflicts_with = "json")]
     csv: bool,
@@ -90,6 +93,8 @@ pub struct Hits {
 struct RawHit {
     #[serde(rename = "_index")]
     index: String,
+    #[serde(rename = "_id", default)]
+    id: String,
     #[serde(rename = "_source", default)]
     source: Box<RawValue>,
     sort: Vec<Box<RawValue>>,
@@ -101,6 +106,7 @@ struct RawHit {
 #[serde(try_from = "RawHit")]
 pub struct Hit {
     pub index: String,
+    id: String,
     source: Box<RawValue>,
     /// The timestamp in nanoseconds or `MISSING_TIME`, and `_doc`. With `is_non_date`, a number has no unit.
     pub sort: (i128, i128),
@@ -114,7 +120,7 @@ pub struct Hit {
 impl TryFrom<RawHit> for Hit {
     type Error = anyhow::Error;
 
-    fn try_from(RawHit { index, source, sort: sort_values, fields }: RawHit) -> Result<Self> {
+    fn try_from(RawHit { index, id, source, sort: sort_values, fields }: RawHit) -> Result<Self> {
         let pair = sort_values.first_chunk::<2>().context("a hit has fewer than 2 sort values")?;
         let mut has_non_integer = false;
         let sort = pair.each_ref().map(|value| match value.get() {
@@ -128,7 +134,7 @@ impl TryFrom<RawHit> for Hit {
             .then(|| sort_values.iter().map(|value| parse_cursor_value(value.get())).collect())
             .transpose()?;
         let is_non_date = has_non_integer || fields["@timestamp"][0].is_number();
-        Ok(Self { index, source, sort: sort.into(), is_non_date, exact_cursor })
+        Ok(Self { index, id, source, sort: sort.into(), is_non_date, exact_cursor })
     }
 }
 
@@ -224,7 +230,7 @@ impl QueryArguments {
     }
 
     /// Only the server knows whether the word is a date or text.
-    fn has_now_word(&self) -> bool {
+    pub fn has_now_word(&self) -> bool {
         self.query.split(|character: char| !character.is_alphabetic()).any(|word| word == "now")
     }
 
@@ -289,7 +295,7 @@ impl Hit {
     }
 
     pub fn count_bytes(&self) -> usize {
-        size_of::<Self>() + self.index.len() + self.source.get().len()
+        size_of::<Self>() + self.index.len() + self.id.len() + self.source.get().len()
     }
 }
 
@@ -422,7 +428,7 @@ async fn write_pages(
     arguments.order_oldest_first(&mut hits);
     match arguments.context {
         0 => writer.write_hits(&hits)?,
-        line_count => context::write_contexts(point_in_time, &hits, line_count, writer).await?,
+        _ => context::write_contexts(point_in_time, &hits, arguments, writer).await?,
     }
     let match_count = count_matches(&total, excess_count);
     // A point in time that replaces a lost one may have fewer matches.

@@ -7,11 +7,12 @@ use anstream::eprintln;
 use anyhow::{Context, Result};
 use reqwest::Method;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 
-use super::{SearchResponse, add_time_field, fetch_page};
+use super::{SearchResponse, fetch_page};
 use crate::client::{ClusterClient, FailedAttempt, RetrySchedule};
 
 /// How long the cluster holds the point in time of a command that was killed or suspended.
@@ -64,7 +65,9 @@ impl PointInTime {
             loop {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
                 // The next page's request reports a permanent failure.
-                let _ = self.send_search(json!({"size": 0, "query": {"match_none": {}}})).await;
+                let _ = self
+                    .send_request::<Value>("_search", json!({"size": 0, "query": {"match_none": {}}}))
+                    .await;
             }
         })
     }
@@ -111,13 +114,12 @@ impl PointInTime {
         }
     }
 
-    pub async fn send_search(&self, mut request: Value) -> Result<SearchResponse> {
+    pub async fn send_request<T: DeserializeOwned>(&self, endpoint: &str, mut request: Value) -> Result<T> {
         self.attach_id(&mut request).await;
         let mut schedule = None;
         loop {
-            match self.client.post_json(&["_search"], "", request.to_string()).await {
+            match self.client.post_json(&[endpoint], "", request.to_string()).await {
                 Err(error) => self.replace_lost_id(&mut request, error, &mut schedule).await?,
-                Ok(response) if add_time_field(&mut request, &response) => {}
                 response => return response,
             }
         }

@@ -142,6 +142,9 @@ async fn search_pages_through_time_ranges_with_context_and_exports() {
         (&["--since", "2026-01-01 00:00:01", "--until", "2026-01-01T01:00:02+01:00"], (100..200).collect()),
         (&["number:7 web"], vec![7]),
         (&["number:(100 OR 102 OR 201)", "-C", "1"], vec![98, 100, 102, 104, 199, 201, 203]),
+        (&["number:100", "-C", "1", "--context-fields", ""], vec![99, 100, 101]),
+        (&["number:100", "-C", "1", "--context-fields", "host.name,ts"], vec![100, 102]),
+        (&["number:0", "-C", "3000"], (0..=6_000).step_by(2).collect()),
     ] {
         let text = cluster.run_command(&[&["search", "--json"], arguments].concat()).await;
         let read_number = |line| serde_json::from_str::<Value>(line).unwrap()["number"].as_u64().unwrap();

@@ -1,0 +1,125 @@
+//! Chooses the fields that identify the host, pod and container that wrote a line.
+//!
+//! A name only makes a field a candidate, and the nearby lines decide. No rule is exact, so a request can name the
+//! fields instead. See `journal/surrounding-lines.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::value::RawValue;
+
+use crate::json_members::{decode_value, flatten_members};
+
+/// The texts of strings, numbers and booleans, by dotted path. No set is empty.
+pub(super) type FieldValues = BTreeMap<String, BTreeSet<String>>;
+
+pub(super) const MAX_FIELD_COUNT: usize = 16;
+/// A path with one of these words names the other party of a request, or the subject of a line.
+const OTHER_PARTY_WORDS: &str = "alert backend client database db dest destination dns dst err error event exception \
+    header headers http involvedobject net object peer proxy redis remote req request res response subject target \
+    upstream uri url virtual";
+
+pub(super) fn list_field_values(source: &str, is_listed: impl Fn(&str) -> bool) -> FieldValues {
+    let mut values = FieldValues::new();
+    for (path, json) in flatten_members(source).into_iter().filter(|(path, _)| is_listed(path)) {
+        let elements = serde_json::from_str::<Vec<&RawValue>>(json)
+            .map_or_else(|_| vec![json], |elements| elements.into_iter().map(RawValue::get).collect());
+        let scalars = elements.into_iter().filter(|element| !element.starts_with(['[', '{', 'n']));
+        values.entry(path).or_default().extend(scalars.map(decode_value));
+    }
+    values.retain(|_, texts| !texts.is_empty());
+    values
+}
+
+/// The words of `path`, in lower case and without a final `name`, `id` or `uid`.
+fn split_words(path: &str) -> Vec<String> {
+    let path = path.to_ascii_lowercase();
+    let stem = ["name", "uid", "id"].iter().find_map(|suffix| path.strip_suffix(suffix)).unwrap_or(&path);
+    stem.split(['.', '_']).filter(|word| !word.is_empty()).map(str::to_owned).collect()
+}
+
+fn is_candidate_path(path: &str) -> bool {
+    let words = split_words(path);
+    words.last().is_some_and(|word| matches!(word.as_str(), "host" | "pod" | "container"))
+        && !words.iter().any(|word| OTHER_PARTY_WORDS.split(' ').any(|other| other == word))
+}
+
+/// The fields of `source` that may name its writer.
+pub(super) fn list_candidates(source: &str) -> FieldValues {
+    let mut candidates = list_field_values(source, is_candidate_path);
+    // A pod implies its host, so a field such as `nginx.host` beside one names another host.
+    let has_pod = candidates.iter().any(|(path, texts)| {
+        split_words(path).last().is_some_and(|word| word == "pod")
+            && texts.iter().any(|text| !matches!(text.as_str(), "" | "-"))
+    });
+    candidates
+        .retain(|path, _| !(has_pod && matches!(&split_words(path)[..], [_, .., word] if word == "host")));
+    candidates.into_iter().take(MAX_FIELD_COUNT).collect()
+}
+
+/// Keeps those of `candidates` that at least half of the nearby lines have. `sample` has the candidates of those lines.
+///
+/// A line that names its writer only in other fields has another format, and is not counted. Since `host` can be the writer
+/// in one format and a peer in another, half of the lines with an equal value in another field must have the field too.
+pub(super) fn select_writer_fields(candidates: &FieldValues, sample: &[FieldValues]) -> FieldValues {
+    let is_frequent = |path: &str, is_counted: &dyn Fn(&FieldValues) -> bool| {
+        let lines = sample.iter().filter(|line| is_counted(line));
+        2 * lines.clone().filter(|line| line.contains_key(path)).count() >= lines.count()
+    };
+    let mut related_fields = candidates.clone();
+    related_fields.retain(|path, _| {
+        let is_related = |line: &FieldValues| {
+            candidates.iter().any(|(other, texts)| other != path && line.get(other) == Some(texts))
+        };
+        sample.iter().any(|line| line.contains_key(path)) && is_frequent(path, &is_related)
+    });
+    let has_same_format =
+        |line: &FieldValues| line.is_empty() || line.keys().any(|path| related_fields.contains_key(path));
+    let mut writer_fields = related_fields.clone();
+    writer_fields.retain(|path, _| is_frequent(path, &has_same_format));
+    writer_fields
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_paths(source: &str, nearby_sources: &[(&str, usize)]) -> String {
+        let sample: Vec<_> =
+            nearby_sources.iter().flat_map(|(source, count)| vec![list_candidates(source); *count]).collect();
+        Vec::from_iter(select_writer_fields(&list_candidates(source), &sample).into_keys()).join(" ")
+    }
+
+    #[test]
+    fn selects_hosts_pods_and_containers_of_the_writer() {
+        for (source, expected_paths) in [
+            (r#"{"hostname":"a","err":{"hostname":"b"},"level":"info"}"#, "hostname"),
+            (r#"{"req":{"headers":{"host":"b"}},"db.host":"c"}"#, ""),
+            (r#"{"meta":{"host":"a"},"db":{"host":"b"}}"#, "meta.host"),
+            (r#"{"_HOSTNAME":"a","kubernetes":{"pod_name":"p"}}"#, "_HOSTNAME kubernetes.pod_name"),
+            (r#"{"resource":{"attributes":{"k8s.pod.name":"p"}}}"#, "resource.attributes.k8s.pod.name"),
+            (r#"{"pod":"","meta.host":"a"}"#, "meta.host pod"),
+            (r#"{"host":null,"container_id":"1"}"#, "container_id"),
+            (r#"{"k8s.pod.uid":"p","nginx.host":"b","event":{"pod":"q"}}"#, "k8s.pod.uid"),
+            (r#"{"host":["a", 2, null],"http_host":"b","virtual_host":"c"}"#, "host"),
+        ] {
+            assert_eq!(select_paths(source, &[(source, 1)]), expected_paths, "{source}");
+        }
+    }
+
+    #[test]
+    fn ignores_fields_that_most_nearby_lines_lack() {
+        let source = r#"{"hostname":"vm","host":"db.internal"}"#;
+        let (own_line, other_line) = (r#"{"hostname":"vm"}"#, r#"{"host":"web-1"}"#);
+        for (nearby_sources, expected_paths) in [
+            (&[(own_line, 20)][..], "hostname"),
+            (&[(own_line, 11), (source, 9)], "hostname"),
+            (&[(own_line, 3), (other_line, 17)], "hostname"),
+            (&[(r#"{"hostname":"other"}"#, 19), (source, 1)], "hostname"),
+            (&[(r#"{"hostname":"other"}"#, 16), ("{}", 4)], "hostname"),
+            (&[(source, 9), ("{}", 11)], ""),
+            (&[(source, 20)], "host hostname"),
+        ] {
+            assert_eq!(select_paths(source, nearby_sources), expected_paths, "{nearby_sources:?}");
+        }
+    }
+}
