@@ -29,11 +29,6 @@ async fn fetch_first_values(cluster: &Cluster, index: &IndexMetadata, start_time
     cluster.get_view(&request).await.indexes.remove(0).first_values.unwrap()
 }
 
-async fn list_kinds(cluster: &Cluster, index: &IndexMetadata) -> Vec<(String, ValueKind)> {
-    let values = fetch_first_values(cluster, index, Timestamp::MIN).await;
-    values.list_values().map(|(path, value)| (path.to_owned(), value.kind.first)).collect()
-}
-
 /// By path, the kind of the first value and the times between which it arrived.
 type ExpectedValues = BTreeMap<String, (ValueKind, RangeInclusive<Timestamp>)>;
 
