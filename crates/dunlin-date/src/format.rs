@@ -140,6 +140,13 @@ impl DateFormat {
         matches!(self.alternatives[0], Alternative::Epoch { .. })
     }
 
+    pub(crate) fn parse_in_year(&self, text: &str, zone: &TimeZone, default_year: i16) -> Option<i128> {
+        self.alternatives.iter().find_map(|alternative| match alternative {
+            Alternative::Epoch { unit_digits } => read::read_epoch(text, *unit_digits, false),
+            Alternative::Pattern(items) => read::read_date_in_year(items, text, zone, false, default_year),
+        })
+    }
+
     fn parse_nanoseconds(&self, text: &str, zone: &TimeZone, round_up: bool) -> Option<i128> {
         self.alternatives.iter().find_map(|alternative| match alternative {
             Alternative::Epoch { unit_digits } => read::read_epoch(text, *unit_digits, round_up),

@@ -4,6 +4,7 @@
 //! range of [`dunlin_core::Timestamp`] saturates, so a distant query bound keeps its meaning.
 
 mod format;
+mod log_format;
 mod log_timestamp;
 mod math;
 mod named_formats;
@@ -15,6 +16,7 @@ mod zone;
 
 pub use format::DateFormat;
 pub use jiff::tz::TimeZone;
+pub use log_format::LogDateFormat;
 pub use log_timestamp::parse_log_timestamp;
 pub use rounding::{CalendarUnit, Interval, Rounding};
 pub use zone::{ZONE_OFFSETS, parse_time_zone};

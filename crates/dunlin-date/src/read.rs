@@ -15,11 +15,22 @@ struct ParsedDate {
 
 /// Nanoseconds since the epoch. With `round_up`, a missing time component takes its highest value.
 pub(crate) fn read_date(items: &[Item], text: &str, zone: &TimeZone, round_up: bool) -> Option<i128> {
+    read_date_in_year(items, text, zone, round_up, 1_970)
+}
+
+/// As [`read_date`]. `default_year` applies if `text` has no year.
+pub(crate) fn read_date_in_year(
+    items: &[Item],
+    text: &str,
+    zone: &TimeZone,
+    round_up: bool,
+    default_year: i16,
+) -> Option<i128> {
     let mut parsed = ParsedDate::default();
     if !parsed.read_items(items, text)?.is_empty() {
         return None;
     }
-    let local_time = parsed.build_date()?.to_datetime(parsed.build_time(round_up)?);
+    let local_time = parsed.build_date(default_year)?.to_datetime(parsed.build_time(round_up)?);
     let zone = parsed.zone.as_ref().unwrap_or(zone);
     if let Ok(instant) = zone.to_timestamp(local_time) {
         return Some(instant.as_nanosecond());
@@ -93,10 +104,15 @@ impl ParsedDate {
         Some(&text[length..])
     }
 
-    fn build_date(&self) -> Option<Date> {
+    fn build_date(&self, default_year: i16) -> Option<Date> {
         let get_or_first = |component| i8::try_from(self.get_component(component).unwrap_or(1)).ok();
         let week_year = self.get_component(Component::WeekYear);
-        let year = self.get_component(Component::Year).or(week_year).unwrap_or(1_970).try_into().ok()?;
+        let year = self
+            .get_component(Component::Year)
+            .or(week_year)
+            .unwrap_or(default_year.into())
+            .try_into()
+            .ok()?;
         if let Some(day) = self.get_component(Component::DayOfYear) {
             return Date::new(year, 1, 1).ok()?.with().day_of_year(day.try_into().ok()?).build().ok();
         }
