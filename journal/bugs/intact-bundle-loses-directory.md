@@ -15,4 +15,7 @@
   damaged segments are dropped. Such damage and identical corruption in transit give the same responses, so the owner cannot erase in one case only.
 - **Rejected** without a run: requiring an intact directory, which misses corruption inside the live segments alone.
 - **Tests.** `does_not_overwrite_a_bundle_with_a_segment_that_is_corrupted_only_in_transit` and `does_not_overwrite_a_bundle_whose_reads_are_all_corrupted_identically`
-  in `dunlin-indexer`. The cost is the expected failure `erases_a_deleted_index_from_a_bundle_that_does_not_match_its_etag`.
+  in `dunlin-indexer`.
+- **Forced erasure.** No rule in the owner can tell the two cases apart, but a second reader can. The operator downloads the bundle and uploads its MD5 as `meta/erasures/KEY`,
+  which the owner accepts in place of the ETag. A plain flag was rejected without a run, since it would allow writing corruption back. It costs one GET per deletion delay and damaged bundle.
+  The test is `erases_a_deleted_index_from_a_bundle_that_does_not_match_its_etag_once_its_md5_is_approved`.

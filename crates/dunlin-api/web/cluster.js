@@ -189,7 +189,7 @@ async function refreshCluster(previous, signal) {
   signal.throwIfAborted();
   if (health.status === "green") hideBanner();
   else if (health.status === "yellow")
-    showBanner("warning", "Health is yellow.", "No coordinator confirms it.");
+    showBanner("warning", "Health is yellow.", "No coordinator confirms it, or the store rejects deletes.");
   else showBanner("error", "Health is red.", "A shard is not served, or no searcher is ready.");
   /** @type {RateReader} */
   const getRate = (column, role) => {

@@ -62,6 +62,8 @@ pub struct Member {
     pub is_isolated_from_store: bool,
     /// [`LoadReport::has_failing_uploads`]. The other indexers then test their own.
     pub has_failing_uploads: bool,
+    /// [`LoadReport::are_deletes_rejected`]. It only makes the health yellow.
+    pub are_deletes_rejected: bool,
     /// Set for an indexer to which some member cannot connect. A few others then probe it too.
     pub is_reported_unreachable: bool,
     /// Set for an indexer or searcher that is blamed for failed links. It should get no work and no client requests.
@@ -92,6 +94,7 @@ impl Member {
             load_percent: 0,
             is_isolated_from_store: false,
             has_failing_uploads: false,
+            are_deletes_rejected: false,
             is_reported_unreachable: false,
             is_cut_off: false,
             is_ejected: false,
@@ -208,6 +211,8 @@ pub struct LoadReport {
     pub has_failing_uploads: bool,
     /// Indexers: no recent probe has tested its uploads of data objects and heads.
     pub has_untested_uploads: bool,
+    /// Indexers: a store has rejected a delete, and accepted none since.
+    pub are_deletes_rejected: bool,
     /// Work waiting for a core, as a multiple of the tolerable amount. At 1.0 and above the node is overloaded.
     /// Searchers: queueing delay over about 50 ms. Indexers: uncommitted bytes over the backpressure threshold.
     pub queue_pressure: f32,

@@ -352,6 +352,7 @@ impl Supervisor {
             loading_shards,
             is_store_unreachable: has_failing_probes || has_failing_uploads,
             has_failing_uploads: !has_failing_probes && has_failing_uploads,
+            are_deletes_rejected: node.store.are_deletes_rejected(),
             has_untested_uploads: are_uploads_accepted.is_none(),
             queue_pressure: node.uncommitted_bytes.get_bytes() as f32
                 / node.config.max_uncommitted_bytes as f32,

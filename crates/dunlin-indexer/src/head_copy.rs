@@ -6,7 +6,7 @@
 //! copies its claim before it takes a write, and a commit before it truncates the log. Only a head that was stored is
 //! copied, and the newest copy is never deleted.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use dunlin_core::{Error, MonotonicTime, Result, ShardId, format_error};
@@ -45,7 +45,9 @@ pub(crate) async fn confirm_claim(node: &Node, head: &Head, etag: &ETag) -> Resu
 pub(crate) struct HeadCopier {
     state: Mutex<CopierState>,
     signal: Notify,
-    pub has_older_copies: AtomicBool,
+    has_older_copies: AtomicBool,
+    /// The highest swap count whose copy this ownership has deleted.
+    deleted_swap_count: AtomicU64,
 }
 
 /// Each position is the first that the log must keep until that copy is durable.
@@ -78,6 +80,28 @@ impl HeadCopier {
         self.state.lock().start_time.is_some_and(|time| node.get_time() - time > node.config.commit_interval)
     }
 
+    /// The next deletion also finds a deleted copy that a delayed upload has recreated.
+    pub(crate) fn request_full_listing(&self) {
+        self.deleted_swap_count.store(0, Ordering::Relaxed);
+        self.has_older_copies.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) async fn delete_older_copies(&self, store: &Store, shard: ShardId) -> Result<()> {
+        if !self.has_older_copies.swap(false, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let delete_copies = async {
+            let known_count = self.deleted_swap_count.load(Ordering::Relaxed);
+            let mut swap_counts = list_swap_counts(store, shard, known_count).await?;
+            swap_counts.pop();
+            let keys = swap_counts.iter().map(|&count| layout::format_head_copy_key(shard, count));
+            store.delete_objects(&Vec::from_iter(keys)).await?;
+            self.deleted_swap_count.fetch_max(swap_counts.pop().unwrap_or(0), Ordering::Relaxed);
+            Ok(())
+        };
+        delete_copies.await.inspect_err(|_| self.has_older_copies.store(true, Ordering::Relaxed))
+    }
+
     pub(crate) async fn run_copies(&self, node: &Node) {
         loop {
             self.signal.notified().await;
@@ -99,9 +123,10 @@ impl HeadCopier {
     }
 }
 
-/// Ascending.
-async fn list_swap_counts(store: &Store, shard: ShardId) -> Result<Vec<u64>> {
-    let objects = store.list_objects(&layout::format_head_copy_prefix(shard), None).await?;
+/// Those above `known_count`, ascending. A versioned bucket scans a delete marker for each listed copy that was deleted.
+async fn list_swap_counts(store: &Store, shard: ShardId, known_count: u64) -> Result<Vec<u64>> {
+    let start_after = layout::format_head_copy_key(shard, known_count);
+    let objects = store.list_objects(&layout::format_head_copy_prefix(shard), Some(&start_after)).await?;
     let parse_swap_count = |key: &str| match layout::parse_key(key)? {
         ParsedKey::HeadCopy { swap_count, .. } => Some(swap_count),
         _ => None,
@@ -111,7 +136,7 @@ async fn list_swap_counts(store: &Store, shard: ShardId) -> Result<Vec<u64>> {
 
 /// For a shard without a head. It is above the copies of a shard that was given up.
 pub(crate) async fn find_initial_swap_count(store: &Store, shard: ShardId) -> Result<u64> {
-    Ok(list_swap_counts(store, shard)
+    Ok(list_swap_counts(store, shard, 0)
         .await?
         .pop()
         .map_or(0, |count| count.saturating_add(SKIPPED_SWAP_COUNT)))
@@ -121,8 +146,9 @@ pub(crate) async fn find_initial_swap_count(store: &Store, shard: ShardId) -> Re
 pub(crate) async fn read_newer_copy(store: &Store, head: &Head) -> Result<Option<Head>> {
     let mut missing_key = None;
     loop {
-        let newest_count = list_swap_counts(store, head.shard).await?.pop();
-        let Some(swap_count) = newest_count.filter(|&count| count > head.swap_count) else { return Ok(None) };
+        let Some(swap_count) = list_swap_counts(store, head.shard, head.swap_count).await?.pop() else {
+            return Ok(None);
+        };
         let key = layout::format_head_copy_key(head.shard, swap_count);
         if let Some(stored) = store.get_object(&key).await? {
             return Head::decode(head.shard, Some(&stored.bytes))
@@ -167,11 +193,4 @@ pub(crate) async fn repair_head(node: &Node, head: &Head, etag: Option<&ETag>) -
         tracing::warn!(shard = %head.shard, "repaired a head whose swap count was below its newest copy's");
     }
     Ok(true)
-}
-
-pub(crate) async fn delete_older_copies(store: &Store, shard: ShardId) -> Result<()> {
-    let mut swap_counts = list_swap_counts(store, shard).await?;
-    swap_counts.pop();
-    let keys = swap_counts.into_iter().map(|count| layout::format_head_copy_key(shard, count));
-    store.delete_objects(&Vec::from_iter(keys)).await
 }

@@ -206,6 +206,7 @@ impl Node {
                     while store.record_origin().await.is_err() {
                         environment.sleep(STORE_RETRY_INTERVAL).await;
                     }
+                    store.run_delete_probes().await;
                 }));
             }
             let _ = self.deferred_store_checks.set(tasks);

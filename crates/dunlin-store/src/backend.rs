@@ -1,6 +1,6 @@
 //! The injected interface to the object store.
 //!
-//! Invariant: a call sends at most one request. A write whose future is dropped may still take effect.
+//! Invariant: a call sends no put twice. A write whose future is dropped may still take effect.
 
 use std::fmt;
 use std::ops::Range;

@@ -13,6 +13,7 @@ use crate::{BackendError, ETag, ObjectMetadata, PutCondition, Store, StoreBacken
 
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const DELETE_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The age at which the object of an interrupted check is deleted by another check. It is measured by the store's clock,
 /// since a node whose clock is ahead would delete the object of a running check.
@@ -75,10 +76,23 @@ impl Store {
         };
         let objects = page.and_then(|page| page.ok()).into_iter().flat_map(|page| page.objects);
         keys.extend(objects.filter(is_abandoned).map(|object| object.key));
-        // A later check deletes whatever this one cannot.
+        // A later check deletes whatever this one cannot. A rejection shows in `are_deletes_rejected`.
         keys.truncate(crate::MAX_KEYS_PER_REQUEST);
         environment.run_with_timeout(Duration::from_secs(2), backend.delete_objects(&keys)).await;
         result.map(drop)
+    }
+
+    /// While [`Self::are_deletes_rejected`], regularly deletes a missing key, so that an idle node notices the end too.
+    pub async fn run_delete_probes(&self) {
+        let environment = self.get_environment();
+        loop {
+            environment.sleep(DELETE_PROBE_INTERVAL).await;
+            for backend in self.list_store_backends().iter().filter(|_| self.are_deletes_rejected()) {
+                environment
+                    .run_with_timeout(ATTEMPT_TIMEOUT, backend.delete_objects(&[self.generate_check_key()]))
+                    .await;
+            }
+        }
     }
 
     /// A new key for a temporary object. If its writer does not delete it, a later check does.

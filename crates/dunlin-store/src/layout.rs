@@ -12,6 +12,7 @@
 //! meta/retired                          retirement marker: no node may use the stores; constant content
 //! meta/generations/{id}-{count}         in each store but the leader record's; compare-and-swap
 //! meta/generations/{id}-{count}-confirmed in the leader record's store; compare-and-swap
+//! meta/erasures/{data key}              the operator's MD5 of a damaged bundle, which allows its erasure
 //! meta/checks/{seconds}-{random}        temporary object of a start-up check
 //! meta/ledger-marker                    the usage ledger has existed; constant content
 //! usage/ledger                          usage of every index and API key; compare-and-swap
@@ -79,6 +80,10 @@ pub fn format_head_copy_key(shard: ShardId, swap_count: u64) -> String {
 
 pub fn format_claim_key(shard: ShardId) -> String {
     format!("{CLAIMS_PREFIX}{:05}", shard.0)
+}
+
+pub fn format_erasure_approval_key(data_key: &str) -> String {
+    format!("meta/erasures/{data_key}")
 }
 
 pub fn format_final_usage_key(node: NodeId) -> String {

@@ -22,6 +22,7 @@ mod s3;
 mod s3_checksum;
 mod s3_response;
 mod s3_transport;
+mod s3_variables;
 mod store;
 mod store_generations;
 mod store_list;

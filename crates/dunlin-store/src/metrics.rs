@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -40,6 +41,8 @@ pub(crate) struct MeteredBackend {
     errors: CounterFamily,
     bytes_read: Counter,
     bytes_written: Counter,
+    /// By index in `backend`'s stores: whether it rejected the last delete that it decided.
+    delete_rejections: Vec<Arc<AtomicBool>>,
 }
 
 impl MeteredBackend {
@@ -53,12 +56,17 @@ impl MeteredBackend {
         }
         Self {
             environment: environment.clone(),
+            delete_rejections: (0..backend.list_endpoints().len().max(1)).map(|_| Arc::default()).collect(),
             backend,
             requests: register_family("store_requests", "Requests sent to the store"),
             errors,
             bytes_read: register_counter("store_read_bytes", "Bytes received from the store"),
             bytes_written: register_counter("store_written_bytes", "Bytes sent to the store"),
         }
+    }
+
+    pub(crate) fn are_deletes_rejected(&self) -> bool {
+        self.delete_rejections.iter().any(|is_rejected| is_rejected.load(Ordering::Relaxed))
     }
 
     async fn count_request<T>(
@@ -104,12 +112,24 @@ impl StoreBackend for MeteredBackend {
     }
 
     async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
-        self.count_request("delete", self.backend.delete_objects(keys)).await
+        let result = self.count_request("delete", self.backend.delete_objects(keys)).await;
+        if matches!(result, Ok(()) | Err(BackendError::Rejected(_))) {
+            let indexes = self.backend.locate_endpoints(KeySelection::Keys(keys));
+            for is_rejected in indexes.into_iter().filter_map(|index| self.delete_rejections.get(index)) {
+                if let (false, Err(error)) = (is_rejected.swap(result.is_err(), Ordering::Relaxed), &result) {
+                    tracing::error!(%error, "the store rejects deletes, so deleted and expired data stays in it");
+                }
+            }
+        }
+        result
     }
 
     fn list_endpoints(&self) -> Vec<Arc<dyn StoreBackend>> {
-        let add_metrics = |backend| Arc::new(Self { backend, ..self.clone() }) as Arc<dyn StoreBackend>;
-        self.backend.list_endpoints().into_iter().map(add_metrics).collect()
+        let add_metrics = |(backend, is_rejected): (_, &Arc<AtomicBool>)| {
+            Arc::new(Self { backend, delete_rejections: vec![is_rejected.clone()], ..self.clone() })
+                as Arc<dyn StoreBackend>
+        };
+        self.backend.list_endpoints().into_iter().zip(&self.delete_rejections).map(add_metrics).collect()
     }
 
     fn locate_endpoints(&self, keys: crate::KeySelection<'_>) -> Vec<usize> {

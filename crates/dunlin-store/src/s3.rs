@@ -25,13 +25,15 @@ use crate::backend::*;
 use crate::credentials::BackgroundCredentials;
 use crate::layout::{DATA_PREFIX_COUNT, LOG_PREFIX_COUNT, get_rate_prefix};
 use crate::s3_checksum::{UploadChecksum, compute_content_md5};
-use crate::s3_transport::{ClassifyingConnector, FailureSlot};
+use crate::s3_transport::{ClassifyingConnector, DeleteFailure, FailureSlot};
+use crate::s3_variables::check_aws_variables;
 
 /// The access key that goes with the cluster secret at the blob service.
 pub const ACCESS_KEY_ID: &str = "dunlin";
 
-/// Of S3 Express One Zone. Fencing and replay list by pages from a key on, which such a bucket does not support.
-const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
+/// Of S3 Express One Zone and its access points.
+/// Fencing and replay list by pages from a key on, which such a bucket does not support.
+const DIRECTORY_BUCKET_SUFFIXES: [&str; 2] = ["--x-s3", "--xa-s3"];
 /// That of `object_store`, with which it signs requests if `AWS_REGION` is not set.
 const DEFAULT_REGION: &str = "us-east-1";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -190,13 +192,15 @@ impl Endpoint {
         if bucket.is_empty() {
             return Err(create_syntax_error());
         }
-        if bucket.ends_with(DIRECTORY_BUCKET_SUFFIX) {
+        if DIRECTORY_BUCKET_SUFFIXES.iter().any(|suffix| bucket.ends_with(suffix)) {
             return Err(create_url_error(format!(
                 "[{bucket}] is a directory bucket, whose listings are unordered; use a general purpose bucket"
             )));
         }
         let builder = if url.scheme() == "s3" {
-            create_aws_builder()
+            let builder = create_aws_builder();
+            check_aws_variables(&builder, bucket)?;
+            builder
         } else {
             create_local_builder(&url, cluster_secret)?
         };
@@ -248,12 +252,18 @@ impl Endpoint {
         }
     }
 
-    async fn delete_paths(&self, paths: Vec<Path>) -> BackendResult<()> {
-        let results = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-        results
-            .try_for_each(async |_| Ok(()))
-            .await
-            .map_err(|error| FailureSlot::default().convert_error(error))
+    /// Repeats the failed keys of a batch while each request deletes at least half. Otherwise a store that fails a few
+    /// keys of every request would never complete a large batch.
+    async fn delete_paths(&self, mut paths: Vec<Path>) -> BackendResult<()> {
+        loop {
+            let results = self.client.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
+            let Err(error) = results.try_for_each(async |_| Ok(())).await else { return Ok(()) };
+            let (failure, sent_count) = (DeleteFailure::from_error(&error), paths.len());
+            paths.retain(|path| !failure.deleted_keys.contains(path.as_ref()));
+            if paths.is_empty() || paths.len() > sent_count / 2 {
+                return Err(failure.error);
+            }
+        }
     }
 }
 
@@ -370,6 +380,7 @@ mod tests {
             ("http://127.0.0.1:9", "expected s3://"),
             ("s3:///prefix", "expected s3://"),
             ("s3://logs--use1-az4--x-s3/prefix", "directory bucket"),
+            ("s3://logs--use1-az4--xa-s3/prefix", "directory bucket"),
             ("http://user:password@127.0.0.1:9/dunlin", "no user name"),
             ("http://127.0.0.1:9/dunlin,http://blob.invalid:9/dunlin", "--cluster-secret"),
         ] {

@@ -43,11 +43,15 @@ async fn compute_md5(body: &[Bytes]) -> [u8; 16] {
 }
 
 impl StoredObject {
+    /// As `md5sum` prints it.
+    pub async fn format_md5(&self) -> String {
+        format!("{:032x}", u128::from_be_bytes(compute_md5(std::slice::from_ref(&self.bytes)).await))
+    }
+
     /// Whether `etag` proves that `bytes` is the whole object as it was uploaded. It never does if the store's ETag
     /// is not an MD5, as with SSE-KMS or after a multipart upload.
     pub async fn matches_etag(&self) -> bool {
-        let md5 = u128::from_be_bytes(compute_md5(std::slice::from_ref(&self.bytes)).await);
-        u128::from_str_radix(self.etag.0.trim_matches('"'), 16) == Ok(md5)
+        self.format_md5().await.eq_ignore_ascii_case(self.etag.0.trim_matches('"'))
             || self.etag == crate::memory::compute_etag(&self.bytes)
     }
 }

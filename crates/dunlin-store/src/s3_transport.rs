@@ -5,6 +5,7 @@
 //! or no connection was opened. Requests for credentials carry no `FailureSlot` and are not classified.
 //! It also adds the checksum of an upload, and refuses a 200 whose body is not the expected document.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -17,7 +18,7 @@ use object_store::client::{
 
 use crate::BackendError;
 use crate::s3_checksum::UploadChecksum;
-use crate::s3_response::{is_complete_listing, is_successful_deletion};
+use crate::s3_response::{DeleteOutcome, normalize_listing, parse_delete_outcomes};
 
 const MAX_MESSAGE_LENGTH: usize = 300;
 /// Codes of a 503. The last two are MinIO's.
@@ -75,6 +76,59 @@ fn classify_response(status: StatusCode, body: &str) -> BackendError {
     }
 }
 
+/// `object_store` passes no extension to a delete, so its classification is the source of the error instead.
+#[derive(Clone, Debug)]
+pub(crate) struct DeleteFailure {
+    pub(crate) error: BackendError,
+    /// Those of the batch that were deleted nevertheless.
+    pub(crate) deleted_keys: BTreeSet<String>,
+}
+
+impl DeleteFailure {
+    fn new(error: BackendError) -> Self {
+        Self { error, deleted_keys: BTreeSet::new() }
+    }
+
+    pub(crate) fn from_error(error: &(dyn std::error::Error + 'static)) -> Self {
+        let mut sources = std::iter::successors(Some(error), |error| error.source());
+        let failure = sources.find_map(|source| source.downcast_ref::<Self>().cloned());
+        failure.unwrap_or_else(|| Self::new(BackendError::OutcomeUnknown(describe_error(error))))
+    }
+
+    /// `None` if the batch delete succeeded for every key.
+    fn from_batch_response(status: StatusCode, body: &str) -> Option<Self> {
+        if status == StatusCode::NOT_IMPLEMENTED {
+            let response = describe_response(status, body);
+            let message =
+                format!("{response}; a service without batch deletes needs AWS_DISABLE_BULK_DELETE=true");
+            return Some(Self::new(BackendError::Rejected(message)));
+        }
+        let mut failure = Self::new(classify_response(status, body));
+        let mut codes = Vec::new();
+        for outcome in parse_delete_outcomes(body.as_bytes()) {
+            match outcome {
+                DeleteOutcome::Deleted { key } => drop(failure.deleted_keys.insert(key)),
+                DeleteOutcome::Error { code } => codes.push(code),
+            }
+        }
+        let has_code = |expected: &str| codes.iter().any(|code| code == expected);
+        if SLOW_DOWN_CODES.into_iter().chain(THROTTLING_CODES).any(has_code) {
+            failure.error = BackendError::Throttled;
+        } else if has_code("AccessDenied") {
+            failure.error = BackendError::Rejected("AccessDenied; a delete needs s3:DeleteObject".into());
+        }
+        (!status.is_success() || !codes.is_empty() || failure.deleted_keys.is_empty()).then_some(failure)
+    }
+}
+
+impl std::fmt::Display for DeleteFailure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.error.fmt(formatter)
+    }
+}
+
+impl std::error::Error for DeleteFailure {}
+
 #[derive(Debug)]
 pub(crate) struct ClassifyingConnector {
     /// `None` selects the default client, with TLS and the proxy of the process environment.
@@ -95,23 +149,38 @@ impl HttpConnector for ClassifyingConnector {
 struct ClassifyingService(HttpClient);
 
 impl ClassifyingService {
-    /// Fails if a listing or a batch delete gets a successful status with another body.
+    /// Fails if a delete does, or if a listing gets a successful status with another body.
     async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let has_parameter =
             |expected| request.uri().query().unwrap_or("").split('&').any(|pair| pair == expected);
-        let is_valid_body: fn(&[u8]) -> bool = match *request.method() {
-            Method::GET if has_parameter("list-type=2") => is_complete_listing,
-            Method::POST if has_parameter("delete") => is_successful_deletion,
+        let method = request.method().clone();
+        match method {
+            Method::GET if has_parameter("list-type=2") => {}
+            Method::POST if has_parameter("delete") => {}
+            Method::DELETE => {}
             _ => return self.0.execute(request).await,
-        };
+        }
         let (parts, body) = self.0.execute(request).await?.into_parts();
         let body = body.bytes().await?;
-        if parts.status.is_success() && !is_valid_body(&body) {
-            let response = describe_response(parts.status, &String::from_utf8_lossy(&body));
-            let cause = std::io::Error::other(format!("unexpected response body: {response}"));
-            return Err(HttpError::new(HttpErrorKind::Decode, cause));
+        let (status, text) = (parts.status, String::from_utf8_lossy(&body));
+        let failure = match method {
+            Method::GET if status.is_success() => {
+                let listing = normalize_listing(&body).ok_or_else(|| {
+                    let cause = format!("unexpected response body: {}", describe_response(status, &text));
+                    HttpError::new(HttpErrorKind::Decode, std::io::Error::other(cause))
+                })?;
+                return Ok(HttpResponse::from_parts(parts, listing.into()));
+            }
+            Method::POST => DeleteFailure::from_batch_response(status, &text),
+            Method::DELETE if !status.is_success() => {
+                Some(DeleteFailure::new(classify_response(status, &text)))
+            }
+            _ => None,
+        };
+        match failure {
+            Some(failure) => Err(HttpError::new(HttpErrorKind::Unknown, failure)),
+            None => Ok(HttpResponse::from_parts(parts, body.into())),
         }
-        Ok(HttpResponse::from_parts(parts, body.into()))
     }
 }
 

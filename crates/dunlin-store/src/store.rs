@@ -59,6 +59,8 @@ pub struct Store(Arc<Inner>);
 
 struct Inner {
     backend: Arc<dyn StoreBackend>,
+    /// The same object as `backend`.
+    metered_backend: Arc<MeteredBackend>,
     health: Arc<PrefixHealth>,
     retrier: Retrier,
     has_upload_failed: AtomicBool,
@@ -95,6 +97,7 @@ impl Store {
         Self(Arc::new(Inner {
             health: PrefixHealth::new(environment.clone(), backend.clone()),
             retrier: Retrier::new(environment, backend.clone()),
+            metered_backend: backend.clone(),
             backend,
             has_upload_failed: AtomicBool::new(false),
             budgets: ReadBudgets::default(),
@@ -332,6 +335,11 @@ impl Store {
 
     pub(crate) fn is_upload_congested(&self) -> bool {
         self.0.retrier.is_upload_congested.load(Ordering::Relaxed)
+    }
+
+    /// Whether some store has rejected a delete, as it does without `s3:DeleteObject`, and accepted none since.
+    pub fn are_deletes_rejected(&self) -> bool {
+        self.0.metered_backend.are_deletes_rejected()
     }
 
     /// Whether a put or a swap has failed, other than by throttling, since the last call.

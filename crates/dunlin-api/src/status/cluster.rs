@@ -55,6 +55,7 @@ pub(crate) struct Health {
     pub inactive_shard_count: usize,
     has_searcher: bool,
     has_leader_contact: bool,
+    are_deletes_rejected: bool,
 }
 
 impl Health {
@@ -70,13 +71,15 @@ impl Health {
             inactive_shard_count: state.get_shard_count() - active_shard_count,
             has_searcher: state.list_members(Role::Searcher).any(|member| member.is_ready()),
             has_leader_contact: membership.has_leader_contact(),
+            are_deletes_rejected: state.list_members(Role::Indexer).any(|member| member.are_deletes_rejected),
         }
     }
 
-    /// Yellow means that the last known status was green, but no leader that can write to the store confirms it.
+    /// Yellow means that the last known status was green, but no leader that can write to the store confirms it,
+    /// or that the store rejects deletes.
     pub fn get_status(&self) -> &'static str {
         let is_serving = self.has_searcher && self.active_shard_count > 0 && self.inactive_shard_count == 0;
-        match (is_serving, self.has_leader_contact) {
+        match (is_serving, self.has_leader_contact && !self.are_deletes_rejected) {
             (true, true) => "green",
             (true, false) => "yellow",
             (false, _) => "red",

@@ -1046,6 +1046,10 @@ impl Leader {
             } else if now - tracker.last_isolation_time >= UPLOAD_RELAPSE_RETENTION {
                 tracker.upload_isolation_count = 0;
             }
+            if member.are_deletes_rejected != tracker.load.are_deletes_rejected {
+                Arc::make_mut(member).are_deletes_rejected = tracker.load.are_deletes_rejected;
+                self.has_unpublished_changes = true;
+            }
             if member.has_failing_uploads != has_failing_uploads {
                 Arc::make_mut(member).has_failing_uploads = has_failing_uploads;
                 self.has_unpublished_changes = true;

@@ -8,7 +8,6 @@ mod row_expiry;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use dunlin_catalog::RedeliveryRequest;
@@ -23,7 +22,6 @@ use super::Shard;
 use super::history::History;
 use crate::format::entry::{Key, Segment};
 use crate::format::format_object_key;
-use crate::head_copy::delete_older_copies;
 use crate::state::ShardState;
 use crate::state::index::LiveSegment;
 use crate::state::objects::{ObjectTable, TICKS_PER_VIEW_LEASE};
@@ -207,7 +205,7 @@ impl GarbageCollector<'_> {
             self.report_result("rewriting bundles", self.rewrite_sparse_bundles().await);
             let now = node.get_time();
             if now >= sweep_time {
-                self.shard.commits.head_copier.has_older_copies.store(true, Ordering::Relaxed);
+                self.shard.commits.head_copier.request_full_listing();
                 unlisted_prefixes = layout::list_data_prefixes(self.shard.id);
                 sweep_time = if now < lease_end { lease_end } else { now + node.config.sweep_interval };
             }
@@ -219,12 +217,7 @@ impl GarbageCollector<'_> {
     }
 
     async fn delete_head_copies(&self) -> Result<()> {
-        let has_older_copies = &self.shard.commits.head_copier.has_older_copies;
-        if !has_older_copies.swap(false, Ordering::Relaxed) {
-            return Ok(());
-        }
-        let result = delete_older_copies(&self.shard.node.store, self.shard.id).await;
-        result.inspect_err(|_| has_older_copies.store(true, Ordering::Relaxed))
+        self.shard.commits.head_copier.delete_older_copies(&self.shard.node.store, self.shard.id).await
     }
 
     /// Frees what idle indexes hold, and reconsiders merges that depend on time.

@@ -78,10 +78,8 @@ async fn erases_a_deleted_index_beside_a_damaged_segment_that_stays_restorable()
     assert_erasure_beside_damaged_segment(false).await;
 }
 
-/// Expected failure: see journal/bugs/intact-bundle-loses-directory.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted index is still stored")]
-async fn erases_a_deleted_index_from_a_bundle_that_does_not_match_its_etag() {
+async fn erases_a_deleted_index_from_a_bundle_that_does_not_match_its_etag_once_its_md5_is_approved() {
     assert_erasure_beside_damaged_segment(true).await;
 }
 
@@ -120,6 +118,17 @@ async fn assert_erasure_beside_damaged_segment(keeps_etag: bool) {
         assert_eq!(cluster.read_documents(intact_index, &entries[2..]).await.unwrap().len(), 10);
     }
     cluster.sleep_seconds(15.0).await;
+    if keeps_etag {
+        let md5 = cluster.store.get_object(key).await.unwrap().unwrap().format_md5().await;
+        for approved_md5 in ["0".repeat(32), md5] {
+            let keys = list_keys_with_bytes(&cluster, &original[get_location(&entries[0]).1]).await;
+            assert_eq!(keys, std::slice::from_ref(key));
+            let approval = vec![format!("{approved_md5}  -\n").into()];
+            cluster.store.put_object(&format!("meta/erasures/{key}"), approval).await.unwrap();
+            cluster.sleep_seconds(70.0).await;
+        }
+        assert_eq!(cluster.list_keys("meta/erasures/"), [""; 0]);
+    }
     assert_eq!(
         list_keys_with_bytes(&cluster, &original[get_location(&entries[0]).1]).await,
         [""; 0],
