@@ -10,6 +10,7 @@ mod catalog_workload;
 mod check;
 mod cluster;
 mod executor;
+mod failover;
 mod faults;
 mod history;
 pub mod load;
@@ -25,6 +26,7 @@ mod workload;
 
 pub use check::{Promise, Violation};
 pub use executor::format_log_prefix;
+pub use failover::{FailoverScenario, run_failover_scenario};
 pub use run::{Report, run_seed};
 pub use scenarios::Scenario;
 pub use timer_scenarios::{TimerScenario, run_timer_scenario};

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dunlin_sim::load::{LoadOptions, run_load};
-use dunlin_sim::{Report, Scenario, TimerScenario, format_log_prefix, run_seed, run_timer_scenario};
+use dunlin_sim::{
+    FailoverScenario, Report, Scenario, TimerScenario, format_log_prefix, run_failover_scenario, run_seed,
+    run_timer_scenario,
+};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -32,6 +35,9 @@ struct Arguments {
     /// Runs this script on an idle cluster with production's timers.
     #[arg(long, value_enum, conflicts_with = "scenario")]
     timer_scenario: Option<TimerScenario>,
+    /// Measures the recovery from this fault. `--counts` adds the false removals.
+    #[arg(long, value_enum, conflicts_with_all = ["scenario", "timer_scenario"])]
+    failover: Option<FailoverScenario>,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
@@ -106,9 +112,10 @@ fn main() -> ExitCode {
     }
     let (start_time, started_count, totals) =
         (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));
-    let run_simulation = |seed| match arguments.timer_scenario {
-        Some(scenario) => run_timer_scenario(seed, scenario),
-        None => run_seed(seed, arguments.scenario),
+    let run_simulation = |seed| match (arguments.timer_scenario, arguments.failover) {
+        (Some(scenario), _) => run_timer_scenario(seed, scenario),
+        (_, Some(scenario)) => run_failover_scenario(seed, scenario),
+        (None, None) => run_seed(seed, arguments.scenario),
     };
     let run_seeds = || {
         while let offset = started_count.fetch_add(1, Relaxed)

@@ -41,6 +41,7 @@ struct NetworkState {
     listeners: BTreeMap<Address, (Arc<Process>, mpsc::UnboundedSender<Stream>)>,
     /// A link occurs once per fault that blocks it.
     blocked_links: Vec<Link>,
+    rejected_links: Vec<Link>,
     blocked_tasks: Vec<Waker>,
     /// Each with the share of packets that one fault drops.
     lossy_links: Vec<(Link, f64)>,
@@ -103,16 +104,26 @@ impl Network {
             .any(|&(lossy_link, rate)| lossy_link == link && self.executor.draw_bool(rate))
     }
 
+    /// As a firewall that answers each packet on `links` with a reset. Replaces the links of the previous call.
+    pub fn set_rejected_links(&self, links: Vec<Link>) {
+        self.reset_pipes(|link| links.contains(&link));
+        self.state.lock().rejected_links = links;
+    }
+
     pub fn set_extra_latency(&self, max_seconds: f64) {
         self.state.lock().extra_latency_seconds = max_seconds;
     }
 
     /// Breaks every connection of `machine`, losing what is in flight.
     pub fn reset_connections(&self, machine: usize) {
+        self.reset_pipes(|link| link.0 == machine || link.1 == machine);
+    }
+
+    fn reset_pipes(&self, is_affected: impl Fn(Link) -> bool) {
         let pipes: Vec<_> = self.state.lock().pipes.iter().filter_map(Weak::upgrade).collect();
         for pipe in pipes {
             let mut pipe = pipe.lock();
-            pipe.is_reset |= pipe.link.0 == machine || pipe.link.1 == machine;
+            pipe.is_reset |= is_affected(pipe.link);
             pipe.reader.take().into_iter().for_each(Waker::wake);
         }
     }
@@ -163,6 +174,9 @@ impl Transport for ProcessTransport {
         let listener = network.state.lock().listeners.get(address).cloned();
         let (peer, accept_queue) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
         let links = [(self.process.machine, peer.machine), (peer.machine, self.process.machine)];
+        if network.state.lock().rejected_links.contains(&links[0]) {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
         let mut retransmission_timeout = SYN_RETRANSMISSION_TIMEOUT;
         while links.iter().any(|&link| network.draw_packet_loss(link)) {
             network.executor.sleep(retransmission_timeout).await;

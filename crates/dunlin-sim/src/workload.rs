@@ -54,7 +54,7 @@ pub fn create_target(expression: &str) -> SearchTarget {
     })
 }
 
-fn create_search_call(
+pub fn create_search_call(
     target: SearchTarget,
     filter: Filter,
     options: SearchOptions,
