@@ -52,6 +52,9 @@ pub struct SearchResponse {
     pub result: SearchResult,
     /// The searched indexes.
     pub indexes: Vec<Arc<IndexMetadata>>,
+    /// Parallel to `indexes`, or empty.
+    #[serde(with = "dunlin_schema::shared_kinds::list")]
+    pub field_kinds: Vec<Arc<dunlin_schema::FieldKinds>>,
     /// One for each distinct hit of `result.collect_hits()`, ascending by segment and row.
     pub rows: Vec<HitRow>,
     /// The number of searched pairs of an index and a shard.

@@ -29,6 +29,12 @@ pub struct PathKind {
 }
 
 impl PathKind {
+    /// Whether a later number with a fraction, plain or quoted, could change the type with which the field is listed.
+    pub fn may_gain_fraction(self) -> bool {
+        matches!(self.first, ValueKind::Placeholder | ValueKind::Integer | ValueKind::QuotedInteger)
+            && !self.json_types.contains(JsonTypes::QUOTED_FLOAT)
+    }
+
     pub fn combine_with_later(self, later: Self) -> Self {
         let first = if self.first == ValueKind::Placeholder { later.first } else { self.first };
         Self { first, json_types: self.json_types | later.json_types }
@@ -188,6 +194,27 @@ pub mod shared_kinds {
                 register_decoded_value(&table);
                 Ok(table)
             }
+        }
+    }
+
+    /// The same adapter for `Vec<Arc<FieldKinds>>`.
+    pub mod list {
+        use super::*;
+
+        #[derive(Serialize, Deserialize)]
+        struct Element(#[serde(with = "super")] Arc<FieldKinds>);
+
+        pub fn serialize<S: Serializer>(
+            tables: &[Arc<FieldKinds>],
+            serializer: S,
+        ) -> Result<S::Ok, S::Error> {
+            serializer.collect_seq(tables.iter().cloned().map(Element))
+        }
+
+        pub fn deserialize<'de, D: Deserializer<'de>>(
+            deserializer: D,
+        ) -> Result<Vec<Arc<FieldKinds>>, D::Error> {
+            Ok(Vec::deserialize(deserializer)?.into_iter().map(|Element(table)| table).collect())
         }
     }
 }

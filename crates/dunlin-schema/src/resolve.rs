@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::write_options::{JSON_TYPES_OPTION_PREFIX, list_implied_types};
 use crate::{
-    FieldKinds, FieldMapping, FieldType, JsonTypes, Mapping, PathKind, PathRule, RuleEffect, TIMESTAMP_FIELD,
-    ValueKind,
+    FieldKinds, FieldMapping, FieldType, Mapping, PathKind, PathRule, RuleEffect, TIMESTAMP_FIELD, ValueKind,
 };
 
 /// Every field has this multi-field, unless its mapping defines another one of that name.
@@ -92,11 +91,7 @@ impl IndexSchema {
         let mapping = &self.mapping;
         let declaration = mapping.fields.get(path).cloned();
         if path == TIMESTAMP_FIELD {
-            // Of a template for dates, only the precision applies.
-            let field_type =
-                if mapping.has_nanosecond_dates(path) { FieldType::DateNanos } else { FieldType::Date };
-            let field = declaration.unwrap_or(FieldMapping::new(field_type));
-            return FieldResolution::Typed(TypedField::from_declaration(field, None));
+            return FieldResolution::Typed(mapping.resolve_timestamp());
         }
         if let Some(option) = mapping.find_excluding_option(path, declaration.is_some()) {
             return FieldResolution::Excluded(option);
@@ -138,6 +133,16 @@ impl IndexSchema {
 }
 
 impl Mapping {
+    /// Of a dynamic template for dates, only the precision applies to `@timestamp`.
+    pub fn resolve_timestamp(&self) -> TypedField {
+        let field_type =
+            if self.has_nanosecond_dates(TIMESTAMP_FIELD) { FieldType::DateNanos } else { FieldType::Date };
+        TypedField::from_declaration(
+            self.fields.get(TIMESTAMP_FIELD).cloned().unwrap_or(FieldMapping::new(field_type)),
+            None,
+        )
+    }
+
     /// The type of the undeclared `path`, whose values have `kind`. As in Elasticsearch, the first dynamic template that
     /// selects the path and its first value decides, and without one that value does.
     pub fn infer_field(&self, path: &str, kind: PathKind) -> TypedField {
@@ -149,7 +154,7 @@ impl Mapping {
             rule.is_dynamic_template() && rule.selects_path(path) && self.selects_type(rule, detected_type)
         });
         let default_type = match detected_type {
-            "long" | "double" if kind.json_types.contains(JsonTypes::FLOAT) => FieldType::Double,
+            "long" | "double" if kind.json_types.has_fractions() => FieldType::Double,
             "long" => FieldType::Long,
             "double" => FieldType::Double,
             "boolean" => FieldType::Boolean,
@@ -197,7 +202,7 @@ impl Mapping {
     }
 
     /// The `match_mapping_type` of a value of `kind` at `path`.
-    fn detect_type(&self, path: &str, kind: ValueKind) -> &'static str {
+    pub fn detect_type(&self, path: &str, kind: ValueKind) -> &'static str {
         match kind {
             ValueKind::Integer => "long",
             ValueKind::Float => "double",
@@ -211,7 +216,7 @@ impl Mapping {
     }
 
     /// Whether the `match_mapping_type` of the dynamic template `rule` includes `detected_type`.
-    fn selects_type(&self, rule: &PathRule, detected_type: &str) -> bool {
+    pub fn selects_type(&self, rule: &PathRule, detected_type: &str) -> bool {
         let mut options = self.list_write_options().filter(|option| option.names.contains(&rule.name));
         match options.find_map(|option| option.name.strip_prefix(JSON_TYPES_OPTION_PREFIX)) {
             Some(names) => names.split(',').any(|name| name == detected_type),

@@ -40,6 +40,7 @@ impl ValueKind {
             Self::Integer => JsonTypes::INTEGER,
             Self::Float => JsonTypes::FLOAT,
             Self::Boolean => JsonTypes::BOOLEAN,
+            Self::QuotedFloat => JsonTypes::STRING | JsonTypes::QUOTED_FLOAT,
             _ => JsonTypes::STRING,
         }
     }
@@ -62,6 +63,12 @@ impl JsonTypes {
     /// Numbers with a fraction or an exponent.
     pub const FLOAT: Self = Self(4);
     pub const BOOLEAN: Self = Self(8);
+    /// A [`ValueKind::QuotedFloat`]. It is recorded only while [`crate::PathKind::may_gain_fraction`].
+    pub const QUOTED_FLOAT: Self = Self(16);
+
+    pub fn has_fractions(self) -> bool {
+        self.contains(Self::FLOAT) || self.contains(Self::QUOTED_FLOAT)
+    }
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

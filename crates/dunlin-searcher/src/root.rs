@@ -371,6 +371,7 @@ impl RootSearch<'_> {
             let response = SearchResponse {
                 result,
                 indexes: Vec::new(),
+                field_kinds: Vec::new(),
                 rows,
                 shard_count: snapshot.parts.len() as u32,
                 failures: outcome.failures.into_iter().map(create_failure).collect(),

@@ -129,9 +129,7 @@ pub fn record_first_values<'a>(
             if !is_storable && std::mem::replace(&mut is_truncated, true) {
                 return;
             }
-            if value_type == ValueType::String
-                && current.is_none_or(|current| current.first == ValueKind::Placeholder)
-            {
+            if value_type == ValueType::String && current.is_none_or(PathKind::may_gain_fraction) {
                 buffer.clear();
                 unescape_string(text, &mut buffer);
                 kind =
@@ -185,6 +183,14 @@ impl<'a> NovelRows<'a> {
                 && known.is_none_or(|known| known.first == ValueKind::Placeholder)
             {
                 let rows = column.select_string_rows(|string| !is_placeholder(convert_to_str(string)));
+                self.sequences.extend(rows.map(&get_sequence).min());
+            }
+            if column.value_type == ValueType::String && known.is_none_or(PathKind::may_gain_fraction) {
+                let rows = column.select_string_rows(|string| {
+                    let is_short_integer = string.len() < 19 && string.iter().all(u8::is_ascii_digit);
+                    !is_short_integer
+                        && classify_string(convert_to_str(string), None) == ValueKind::QuotedFloat
+                });
                 self.sequences.extend(rows.map(&get_sequence).min());
             }
         }

@@ -99,24 +99,25 @@ fn check_stored_fields(index: &ListedIndex, addition: &Mapping, updated: &Mappin
     let is_changed = |path: &&String| {
         let is_declared = current.fields.contains_key(*path) || addition.fields.contains_key(*path);
         let [before, after] = [current, updated].map(|mapping| {
-            let (kinds, options) = (&index.stored_fields[*path], mapping.find_value_options(path));
-            let options = (
-                options.has_text_dates && kinds.has_dates,
-                mapping.find_date_template(path).filter(|_| kinds.has_dates).map(|(_, field)| field),
-                options.has_text_scalars && (kinds.has_integers || kinds.has_floats || kinds.has_booleans),
-                options.integer_type.filter(|_| kinds.has_integers),
-                options.float_type.filter(|_| kinds.has_floats),
-            );
-            let template = (!is_declared)
-                .then(|| (mapping.find_field(path), mapping.has_keyword_strings(path), options));
-            mapping.find_excluding_option(path, is_declared).is_none().then_some(template)
+            let reading = (!is_declared).then(|| {
+                let field = mapping.infer_field(path, index.stored_fields[*path]);
+                let template =
+                    field.template_index.and_then(|position| mapping.rules[position].get_template());
+                let typing_template = template.filter(|template| !template.is_for_strings_only);
+                (
+                    field.mapping.field_type,
+                    field.mapping.date_format,
+                    typing_template.map(|template| &template.field),
+                )
+            });
+            mapping.find_excluding_option(path, is_declared).is_none().then_some(reading)
         });
         *path != dunlin_schema::TIMESTAMP_FIELD && before.is_some() && before != after
     };
     index.stored_fields.keys().find(is_changed).map_or(Ok(()), |path| {
         Err(format_error!(
             Unsupported,
-            "[date_detection], [dynamic], [dynamic_templates], [enabled] or [nested] would change the existing field [{path}]; declare that field in the same request"
+            "[date_detection], [dynamic], [dynamic_templates], [enabled], [nested] or [numeric_detection] would change the existing field [{path}]; declare that field in the same request"
         ))
     })
 }

@@ -1,4 +1,4 @@
-//! `_mapping` and `_field_caps`. An undeclared field is known only to segments, so both search them.
+//! `_mapping` and `_field_caps`. Both search for the paths that segments have, and get their kinds from the views.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,11 +7,12 @@ use dunlin_catalog::IndexDescription;
 use dunlin_core::{ErrorKind, HashMap, MemoryReservation, Result};
 use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{FieldCapsWriter, IndexFields};
+use dunlin_protocol::IndexMetadata;
 use dunlin_query::{
     Aggregation, AggregationKind, AggregationResult, BucketKey, Query, RequestKind, SearchRequest,
     SearchResponse, TermsAggregation, TrackTotalHits, ValueKinds, ValueSource,
 };
-use dunlin_schema::Mapping;
+use dunlin_schema::{PathKind, ValueKind};
 use dunlin_searcher::{SearchCall, SearchIndex, SearchOptions, SearchTarget};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use quick_cache::Weighter;
@@ -29,15 +30,13 @@ const MAX_SEARCH_COUNT: usize = 256;
 const CONCURRENT_INDEX_COUNT: usize = 512;
 /// Besides its name.
 const LISTED_BYTES_PER_FIELD: usize = 72;
-/// In one search for fields. Any further one that has strings is listed as text.
-const MAX_MIXED_FIELD_COUNT: usize = 65_536;
 /// While one index is being described.
 const DESCRIBED_BYTES_PER_FIELD: usize = 2 << 10;
 const MAPPING_CACHE_BYTES: u64 = 8 << 20;
 
 pub(crate) struct ListedIndex {
     pub description: IndexDescription,
-    pub stored_fields: BTreeMap<String, ValueKinds>,
+    pub stored_fields: BTreeMap<String, PathKind>,
 }
 
 impl ListedIndex {
@@ -139,26 +138,32 @@ async fn retain_matching_indexes(
     Ok(())
 }
 
-/// The keys of those `fields` whose strings may all be numbers, booleans or dates in the format of a dynamic template.
-/// `mappings` is by index name.
-fn list_ambiguous_keys(
-    fields: &BTreeMap<String, ValueKinds>,
-    mappings: &BTreeMap<String, Arc<Mapping>>,
-) -> Vec<String> {
-    let find_date_format = |key: &str| {
-        let (index_name, path) = key.split_once('/')?;
-        let mapping = mappings.get(index_name).filter(|mapping| !mapping.fields.contains_key(path))?;
-        let mut templates = mapping.list_date_templates();
-        templates.find(|(index, _)| mapping.rules[*index].selects_path(path))?.1.get_custom_date_format()
+/// The kind with which a path past the limit of stored kinds is listed. `kinds` are those of its columns.
+fn choose_listed_kind(kinds: ValueKinds) -> Option<PathKind> {
+    let candidates = [
+        (kinds.has_strings, ValueKind::Text),
+        (kinds.has_dates, ValueKind::Date),
+        (kinds.has_floats, ValueKind::Float),
+        (kinds.has_integers, ValueKind::Integer),
+        (kinds.has_booleans, ValueKind::Boolean),
+    ];
+    let present_kinds =
+        candidates.into_iter().filter_map(|(is_present, kind)| is_present.then_some(kind.into()));
+    present_kinds.reduce(PathKind::combine_with_later)
+}
+
+/// By index name, the paths that the searched segments have.
+fn list_stored_kinds(response: SearchResponse) -> BTreeMap<String, BTreeMap<String, PathKind>> {
+    let mut columns = response.result.into_index_fields();
+    let list_index_kinds = |(position, index): (usize, &Arc<IndexMetadata>)| {
+        let (name, paths) = columns.remove_entry(&index.name)?;
+        let find_kind = |(path, column_kinds): (String, _)| {
+            let kind = response.field_kinds.get(position).and_then(|kinds| kinds.find_kind(&path));
+            Some((path, kind.or_else(|| choose_listed_kind(column_kinds))?))
+        };
+        Some((name, paths.into_iter().filter_map(find_kind).collect()))
     };
-    let is_ambiguous = |(key, kinds): &(&String, &ValueKinds)| {
-        kinds.has_strings
-            && (kinds.has_integers
-                || kinds.has_floats
-                || kinds.has_booleans
-                || find_date_format(key).is_some())
-    };
-    fields.iter().filter(is_ambiguous).take(MAX_MIXED_FIELD_COUNT).map(|(key, _)| key.clone()).collect()
+    response.indexes.iter().enumerate().filter_map(list_index_kinds).collect()
 }
 
 /// Leaves out an index in which `filter` matches nothing or that was deleted. Each other comes with whether its
@@ -181,33 +186,7 @@ async fn list_index_group(
             query: filter.clone(),
             ..SearchRequest::default()
         };
-        let response = search_indexes(request, &indexes, search.clone()).await?;
-        let mappings = BTreeMap::from_iter(
-            indexes.iter().map(|index| (index.metadata.name.clone(), index.metadata.mapping.clone())),
-        );
-        let rule_count = indexes.iter().map(|index| index.metadata.mapping.rules.len()).max().unwrap_or(0);
-        let byte_count = response.result.fields.len() * rule_count * LISTED_BYTES_PER_FIELD;
-        let select_keys = move || Ok((list_ambiguous_keys(&response.result.fields, &mappings), response));
-        let (keys, mut response) = request.run_sized_job(byte_count, select_keys).await?;
-        let paths =
-            BTreeSet::from_iter(keys.iter().filter_map(|key| Some(key.split_once('/')?.1.to_owned())));
-        if !paths.is_empty() {
-            let search = SearchRequest { candidate_paths: paths.into_iter().collect(), ..search };
-            let spelled_kinds = search_indexes(request, &indexes, search).await?.result.fields;
-            for key in keys {
-                let spelled = spelled_kinds.get(&key).copied().unwrap_or_default();
-                let kinds = response.result.fields.entry(key).or_default();
-                let has_plain_numbers = kinds.has_integers || kinds.has_floats;
-                // Beside these, a placeholder or a quoted number does not make a field text.
-                if has_plain_numbers || kinds.has_booleans || spelled.has_dates {
-                    kinds.has_strings = spelled.has_strings || spelled.has_integers && !has_plain_numbers;
-                    kinds.has_dates |= spelled.has_dates;
-                    kinds.has_floats |= spelled.has_floats;
-                    kinds.has_booleans |= spelled.has_booleans;
-                }
-            }
-        }
-        Result::<_>::Ok(response)
+        search_indexes(request, &indexes, search).await
     };
     let response = match list_stored_fields.await {
         // The halves are searched apart until the deleted index is alone.
@@ -226,7 +205,7 @@ async fn list_index_group(
     let byte_count = response.result.fields.keys().map(|key| key.len() + LISTED_BYTES_PER_FIELD).sum();
     memory.grow_by(byte_count)?;
     let versions: BTreeSet<_> = response.indexes.iter().map(|index| (index.uuid, index.version)).collect();
-    let mut fields = request.run_sized_job(byte_count, || Ok(response.result.into_index_fields())).await?;
+    let mut fields = request.run_sized_job(byte_count, || Ok(list_stored_kinds(response))).await?;
     let create_listing = |description: IndexDescription| {
         let is_current = versions.contains(&(description.metadata.uuid, description.metadata.version));
         let stored_fields = fields.remove(&description.metadata.name).unwrap_or_default();

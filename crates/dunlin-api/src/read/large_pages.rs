@@ -16,7 +16,6 @@ use dunlin_searcher::{
     SearchTarget,
 };
 
-use super::search::ResponseOrigin;
 use crate::transport::streaming::ResponseStream;
 use crate::transport::{Reply, Request};
 
@@ -25,7 +24,6 @@ const KEEP_ALIVE_MARGIN: Duration = Duration::from_secs(60);
 
 pub(super) struct SearchPage {
     pub response: SearchResponse,
-    origin: ResponseOrigin,
     /// Set if the rows of `response` lack their sources.
     fetcher: Option<Box<SourceFetcher>>,
 }
@@ -67,13 +65,12 @@ impl SearchPage {
         let mut call = request.create_search_call(target.clone(), search, parameters)?;
         call.options.max_source_bytes = (search.request.size > 1).then(|| request.compute_buffer_limit());
         call.options.timeout = request.compute_remaining_time(search.timeout);
-        let origin = ResponseOrigin::from_call(&call);
         match request.run_search(call).await {
             Err(error) if error.kind == ErrorKind::BodyTooLarge => {
                 let call = request.create_search_call(target, search, parameters)?;
                 Box::pin(Self::search_without_sources(request, call)).await
             }
-            result => Ok(Self { response: result?, origin, fetcher: None }),
+            result => Ok(Self { response: result?, fetcher: None }),
         }
     }
 
@@ -97,9 +94,8 @@ impl SearchPage {
         };
         call.options.hit_content = HitContent::Metadata;
         call.options.timeout = request.compute_remaining_time(call.options.timeout);
-        let origin = ResponseOrigin::from_streamed_call(&call);
         let response = SearchResponse { rows: Vec::new(), ..request.run_search(call).await? };
-        Ok(Self { response, origin, fetcher: Some(Box::new(fetcher)) })
+        Ok(Self { response, fetcher: Some(Box::new(fetcher)) })
     }
 
     pub async fn send_response(
@@ -109,25 +105,13 @@ impl SearchPage {
         scroll_id: Option<String>,
     ) -> Result<Reply> {
         if let Some(fetcher) = self.fetcher {
-            return Box::pin(fetcher.stream_hits(
-                request,
-                Arc::new(search),
-                &self.origin,
-                self.response,
-                scroll_id,
-            ))
-            .await;
+            return Box::pin(fetcher.stream_hits(request, Arc::new(search), self.response, scroll_id)).await;
         }
         // A partial result is written after its deadline, and a scroll has already moved past its page.
         let is_exempt = scroll_id.is_some() || request.read_flag("allow_partial_search_results")?;
         let timeout = request.compute_remaining_time(search.timeout).filter(|_| !is_exempt);
-        let reply = request.create_search_reply(
-            search,
-            &self.origin,
-            self.response,
-            scroll_id,
-            ResponseMetadata::default(),
-        );
+        let reply =
+            request.create_search_reply(search, self.response, scroll_id, ResponseMetadata::default());
         let Some(timeout) = timeout else { return reply.await };
         let reply = tokio::time::timeout(timeout, reply).await;
         reply.map_err(|_| format_error!(Unavailable, "the search is incomplete: it exceeded its timeout"))?
@@ -168,7 +152,6 @@ impl SourceFetcher {
         &self,
         request: &Request<'_>,
         search: Arc<ParsedSearch>,
-        origin: &ResponseOrigin,
         mut response: SearchResponse,
         scroll_id: Option<String>,
     ) -> Result<Reply> {
@@ -181,9 +164,8 @@ impl SourceFetcher {
         let top_hits = last_response.result.collect_hits().into_iter().cloned().collect();
         last_response.rows = self.fetch_rows(request, &search, top_hits, None).await?;
         let metadata = ResponseMetadata { omits_start: !hits.is_empty(), ..ResponseMetadata::default() };
-        let (last_body, last_memory) = request
-            .write_search_body(search.clone(), origin, last_response, scroll_id.clone(), metadata)
-            .await?;
+        let (last_body, last_memory) =
+            request.write_search_body(search.clone(), last_response, scroll_id.clone(), metadata).await?;
 
         let (mut stream, mut start_index, mut batch_size) = (ResponseStream::new(request), 0, 1);
         while let Some(batch) = hits[start_index..].chunks(batch_size).next() {
@@ -195,9 +177,8 @@ impl SourceFetcher {
                 response.rows = self.fetch_rows(request, &search, batch.to_vec(), max_source_bytes).await?;
                 let source_bytes: usize = response.rows.iter().map(|row| row.source.len()).sum();
                 let metadata = ResponseMetadata { omits_start: start_index > 0, omits_end: true, ..metadata };
-                let part = request
-                    .write_search_body(search.clone(), origin, response, scroll_id.clone(), metadata)
-                    .await?;
+                let part =
+                    request.write_search_body(search.clone(), response, scroll_id.clone(), metadata).await?;
                 Result::<_>::Ok((part, source_bytes))
             };
             match write_batch.await {

@@ -1,6 +1,5 @@
 //! `_search`, `_msearch` and `_count`, and the steps that every kind of search shares.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use dunlin_dsl::json::JsonWriter;
 use dunlin_dsl::{
     MultiSearchItem, Parameters, ParsedSearch, ResponseMetadata, check_response_size, read_flag,
 };
-use dunlin_query::{AggregationResult, RequestKind, SearchRequest, SearchResult, ShardFailure, ValueKinds};
+use dunlin_query::AggregationResult;
 use dunlin_searcher::{IndexExpression, SearchCall, SearchOptions, SearchResponse, SearchTarget};
 use futures::stream::{self, StreamExt};
 
@@ -37,65 +36,6 @@ pub(super) const QUERY_PARSING_WEIGHT: usize = 16;
 const RESPONSE_HEADER_BYTES: usize = 1 << 10;
 const RESPONSE_BYTES_PER_HIT: usize = 256;
 const RESPONSE_BYTES_PER_BUCKET: usize = 128;
-
-/// The pairs of an index name and a path in `result.fields` whose kinds pass `is_selected`.
-fn select_paths(result: SearchResult, is_selected: fn(&ValueKinds) -> bool) -> BTreeSet<(String, String)> {
-    let mut paths = BTreeSet::new();
-    for (index_name, fields) in result.into_index_fields() {
-        let selected = fields.into_iter().filter(|(_, kinds)| is_selected(kinds));
-        paths.extend(selected.map(|(path, _)| (index_name.clone(), path)));
-    }
-    paths
-}
-
-/// The target and the options of the search that gave a response.
-pub(super) struct ResponseOrigin {
-    target: SearchTarget,
-    allow_partial_results: bool,
-    applies_timeout: bool,
-}
-
-impl ResponseOrigin {
-    pub fn from_call(call: &SearchCall) -> Self {
-        Self {
-            target: call.target.clone(),
-            allow_partial_results: call.options.allow_partial_results,
-            applies_timeout: true,
-        }
-    }
-
-    /// A streamed response may outlast the search's `timeout`, and its later parts cannot report a failed shard.
-    pub fn from_streamed_call(call: &SearchCall) -> Self {
-        Self { target: call.target.clone(), allow_partial_results: false, applies_timeout: false }
-    }
-
-    /// Inspects the values at `paths`, at which the hits of `response` have strings. Except on a point in time, it may
-    /// read a newer snapshot than `response`.
-    fn create_inspection_call(
-        &self,
-        request: &Request,
-        search: &ParsedSearch,
-        response: &SearchResponse,
-        kind: RequestKind,
-        paths: BTreeSet<String>,
-    ) -> SearchCall {
-        let mut options = SearchOptions {
-            allow_partial_results: self.allow_partial_results || !response.failures.is_empty(),
-            timeout: request.compute_remaining_time(search.timeout).filter(|_| self.applies_timeout),
-            ..request.create_search_options()
-        };
-        options.session.merge_token(&response.session);
-        let request = SearchRequest {
-            kind,
-            size: 0,
-            query: search.request.query.clone(),
-            aliased_indexes: search.request.aliased_indexes.clone(),
-            candidate_paths: paths.into_iter().collect(),
-            ..SearchRequest::default()
-        };
-        SearchCall { target: self.target.clone(), request, options }
-    }
-}
 
 impl Request<'_> {
     pub async fn create_search_target(
@@ -239,67 +179,23 @@ impl Request<'_> {
     pub(super) async fn create_search_reply(
         &self,
         search: ParsedSearch,
-        origin: &ResponseOrigin,
         response: SearchResponse,
         scroll_id: Option<String>,
         metadata: ResponseMetadata<'static>,
     ) -> Result<Reply> {
-        let (body, memory) = self.write_search_body(search, origin, response, scroll_id, metadata).await?;
+        let (body, memory) = self.write_search_body(search, response, scroll_id, metadata).await?;
         Ok(Reply::from_json_bytes(body).with_memory(memory))
     }
 
-    /// Writes the response, on the CPU pool if it is large. Only the flags of `metadata` are used. If its `fields` have
-    /// quoted values of a mixed field without a word, writes it again.
+    /// Writes the response, on the CPU pool if it is large. Only the flags of `metadata` are used.
     pub(super) async fn write_search_body(
         &self,
         search: impl Into<Arc<ParsedSearch>>,
-        origin: &ResponseOrigin,
         response: SearchResponse,
         scroll_id: Option<String>,
         metadata: ResponseMetadata<'static>,
     ) -> Result<(Vec<u8>, MemoryReservation)> {
         let search = search.into();
-        let write = |response, mixed_paths| {
-            self.write_response_body(search.clone(), response, scroll_id.clone(), metadata, mixed_paths)
-        };
-        let ((body, unresolved), memory) = write(response, Vec::new()).await?;
-        let unresolved = unresolved.filter(|(response, _)| !response.timed_out);
-        let Some((mut response, paths)) = unresolved else { return Ok((body, memory)) };
-        let inspect_paths = |kind, paths| {
-            Box::pin(self.run_search(origin.create_inspection_call(self, &search, &response, kind, paths)))
-        };
-        let mut inspection = inspect_paths(RequestKind::InspectScalars, paths).await?;
-        let mut mixed_paths = select_paths(inspection.result, |_| true);
-        if !mixed_paths.is_empty() {
-            let paths = mixed_paths.iter().map(|(_, path)| path.clone()).collect();
-            let listing = inspect_paths(RequestKind::ListFields, paths).await?;
-            // In a field with a word, `"0012"` and `"12e3"` may be identifiers.
-            mixed_paths = &mixed_paths - &select_paths(listing.result, |kinds| kinds.has_strings);
-            inspection.timed_out |= listing.timed_out;
-            inspection.failures.extend(listing.failures);
-        }
-        if mixed_paths.is_empty() && inspection.failures.is_empty() && !inspection.timed_out {
-            return Ok((body, memory));
-        }
-        drop((body, memory));
-        response.timed_out |= inspection.timed_out;
-        response.failures.extend(inspection.failures);
-        let get_key = |failure: &ShardFailure| (failure.index_name.clone(), failure.shard);
-        response.failures.sort_by_cached_key(get_key);
-        response.failures.dedup_by_key(|failure| get_key(failure));
-        let ((body, _), memory) = write(response, Vec::from_iter(mixed_paths)).await?;
-        Ok((body, memory))
-    }
-
-    /// If the body depends on whether some paths are in `mixed_paths`, also returns `response` and those paths.
-    async fn write_response_body(
-        &self,
-        search: Arc<ParsedSearch>,
-        response: SearchResponse,
-        scroll_id: Option<String>,
-        metadata: ResponseMetadata<'static>,
-        mixed_paths: Vec<(String, String)>,
-    ) -> Result<((Vec<u8>, Option<(SearchResponse, BTreeSet<String>)>), MemoryReservation)> {
         let hit_bytes: usize =
             response.rows.iter().map(|row| row.source.len() + RESPONSE_BYTES_PER_HIT).sum();
         let bucket_count = count_buckets(&response.result.aggregations);
@@ -319,13 +215,12 @@ impl Request<'_> {
                 scroll_id: scroll_id.as_deref(),
                 point_in_time_id,
                 memory: Some(memory),
-                mixed_paths: &mixed_paths,
                 ..metadata
             };
             // See `ResponseStream::send_part`.
             let mut body = Vec::from_iter(metadata.omits_start.then_some(b'}'));
-            let paths = dunlin_dsl::write_search_response(&mut body, &search, &response, metadata)?;
-            Ok((body, (!paths.is_empty()).then_some((response, paths))))
+            dunlin_dsl::write_search_response(&mut body, &search, &response, metadata)?;
+            Ok(body)
         };
         self.run_sized_job(cost, move || memory.run_step(write)).await
     }
@@ -391,10 +286,10 @@ impl Request<'_> {
         expression: Option<&str>,
         parameters: &Parameters,
         search: &ParsedSearch,
-    ) -> Result<(ResponseOrigin, SearchResponse)> {
+    ) -> Result<SearchResponse> {
         let target = self.select_target(expression, parameters, search).await?;
         let call = self.create_search_call(target, search, parameters)?;
-        Ok((ResponseOrigin::from_call(&call), self.run_search(call).await?))
+        self.run_search(call).await
     }
 }
 
@@ -425,7 +320,7 @@ pub(crate) async fn serve_count(request: &Request<'_>) -> Result<Reply> {
     let mut body = Vec::new();
     dunlin_dsl::write_count_response(
         &mut body,
-        &request.search_indexes(request.index, request.parameters, &search).await?.1,
+        &request.search_indexes(request.index, request.parameters, &search).await?,
     );
     Ok(Reply::from_json_bytes(body))
 }
@@ -446,7 +341,7 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
         let (line, line_parameters) = (request.body.slice(line_range.clone()), parameters.clone());
         let parse = move || dunlin_dsl::parse_search(&line, &line_parameters, now);
         let (search, _parsed_memory) = request.parse_query_text(line_range.len(), parse).await?;
-        let (origin, response) = match request.search_indexes(expression, &parameters, &search).await {
+        let response = match request.search_indexes(expression, &parameters, &search).await {
             Err(error) if error.kind == ErrorKind::Overloaded => {
                 tokio::time::sleep(compute_refusal_delay(&error, 0)).await;
                 return Err(error);
@@ -454,7 +349,7 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
             result => result?,
         };
         let metadata = ResponseMetadata { has_status: true, ..ResponseMetadata::default() };
-        request.create_search_reply(search, &origin, response, None, metadata).await
+        request.create_search_reply(search, response, None, metadata).await
     };
     let mut results = stream::iter(items).map(run_item).buffered(concurrency);
     let (mut body, memory) = (br#"{"responses":["#.to_vec(), request.reserve_memory(0)?);

@@ -6,8 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use dunlin_core::Result;
-use dunlin_query::ValueKinds;
-use dunlin_schema::{Mapping, PathRule};
+use dunlin_schema::{FieldType, JsonTypes, Mapping, PathKind, PathRule, TIMESTAMP_FIELD};
 
 use super::parse::MIXED_TYPES_KEY;
 use super::{join_path, unwrap_mapping_type};
@@ -15,6 +14,15 @@ use crate::json::{Json, JsonWriter, Node};
 
 /// Below this many objects, `_mapping` shows the rest of a path as one dotted name.
 const MAX_OBJECT_DEPTH: usize = 20;
+const DEFAULT_TYPES: [(FieldType, &str); 7] = [
+    (FieldType::Text, "text"),
+    (FieldType::Keyword, "keyword"),
+    (FieldType::Date, "date"),
+    (FieldType::DateNanos, "date_nanos"),
+    (FieldType::Double, "double"),
+    (FieldType::Long, "long"),
+    (FieldType::Boolean, "boolean"),
+];
 
 #[derive(Clone, Copy, Debug)]
 pub struct IndexFields<'a> {
@@ -23,8 +31,8 @@ pub struct IndexFields<'a> {
     pub mapping_sources: &'a [Bytes],
     /// The rules that searches of the index apply.
     pub rules: &'a [PathRule],
-    /// The index's part of `SearchResult::into_index_fields`.
-    pub stored_fields: &'a BTreeMap<String, ValueKinds>,
+    /// The paths that its documents have.
+    pub stored_fields: &'a BTreeMap<String, PathKind>,
 }
 
 impl IndexFields<'_> {
@@ -80,11 +88,9 @@ pub(super) fn visit_descriptions(
     let mapping_sources = indexes.first().map_or(&[][..], |index| index.mapping_sources);
     let sources = mapping_sources.iter().map(|source| Json::parse(source)).collect::<Result<Vec<_>>>()?;
     let subfields = Json::parse(br#"{"keyword":{"type":"keyword"}}"#)?;
-    let type_names = ["text", "date", "double", "long", "boolean"].map(Json::from_text);
+    let type_names = DEFAULT_TYPES.map(|(_, name)| Json::from_text(name));
     let mixed_metadata =
         Json::Object([(MIXED_TYPES_KEY.into(), Json::from_text("boolean"))].into_iter().collect());
-    let keyword_name = Json::from_text("keyword");
-    let nanosecond_type_name = Json::from_text("date_nanos");
     let mut template_definitions = BTreeMap::new();
     let rules = indexes.first().map_or(Vec::new(), |index| index.rules.to_vec());
     let (mut description, templates) = (Description::default(), Mapping { rules, ..Mapping::default() });
@@ -119,65 +125,30 @@ pub(super) fn visit_descriptions(
     let mut shared_definitions = BTreeMap::new();
     for (position, index) in indexes.iter().enumerate() {
         let mut undeclared_fields = initial_fields.clone();
-        for (path, kinds) in
+        for (path, &kind) in
             index.stored_fields.iter().filter(|(path, _)| !description.fields.contains_key(path.as_str()))
         {
-            if path != dunlin_schema::TIMESTAMP_FIELD
-                && templates.find_excluding_option(path, false).is_some_and(|option| option != "type: nested")
-            {
-                continue;
-            }
-            // Of a template for dates, only the precision applies to `@timestamp`.
-            if path == dunlin_schema::TIMESTAMP_FIELD && templates.has_nanosecond_dates(path) {
-                undeclared_fields.insert(path.into(), Rc::new([("type", &nanosecond_type_name)].into()));
-                continue;
-            }
-            let chosen_index = dunlin_query::choose_template(&templates, path, *kinds);
-            let has_text = match kinds.has_dates {
-                true => templates.has_text_dates(),
-                false => templates.find_value_options(path).has_text_scalars,
+            let field = match templates.find_excluding_option(path, false) {
+                _ if path == TIMESTAMP_FIELD => templates.resolve_timestamp(),
+                None | Some("type: nested") => templates.infer_field(path, kind),
+                Some(_) => continue,
             };
-            let has_strings = kinds.has_strings || has_text && path != dunlin_schema::TIMESTAMP_FIELD;
-            let kinds = ValueKinds { has_strings, ..*kinds };
-            let has_kind = [
-                kinds.has_strings,
-                kinds.has_dates,
-                kinds.has_floats,
-                kinds.has_integers,
-                kinds.has_booleans,
-            ];
-            let Some(index) = has_kind.iter().position(|&has_kind| has_kind) else { continue };
-            let rule_index = templates
-                .find_template_index(path)
-                .filter(|_| kinds.has_strings || templates.find_field(path).is_some())
-                .or_else(|| {
-                    Some(
-                        templates
-                            .find_date_template(path)
-                            .filter(|_| {
-                                kinds.has_dates
-                                    && !kinds.has_strings
-                                    && path != dunlin_schema::TIMESTAMP_FIELD
-                            })?
-                            .0,
-                    )
-                })
-                .or_else(|| {
-                    let is_numeric =
-                        !kinds.has_strings && !kinds.has_dates && (kinds.has_floats || kinds.has_integers);
-                    Some(templates.find_number_template(path, !kinds.has_floats).filter(|_| is_numeric)?.0)
-                });
-            let rule_index = chosen_index.or(rule_index);
-            let hides_booleans = kinds.has_booleans
-                && chosen_index.is_none()
-                && !kinds.has_strings
-                && (kinds.has_dates || kinds.has_floats || kinds.has_integers)
-                && templates.find_field(path).is_none();
+            let (field_type, rule_index) = (field.mapping.field_type, field.template_index);
+            // Only a template that names it gives any other type.
+            let index =
+                DEFAULT_TYPES.iter().position(|(default_type, _)| *default_type == field_type).unwrap_or(0);
+            let hides_booleans = kind.json_types.contains(JsonTypes::BOOLEAN)
+                && !matches!(field_type, FieldType::Text | FieldType::Keyword | FieldType::Boolean)
+                && rule_index.is_none_or(|index| templates.rules[index].get_template().is_none());
             let create_definition = || {
                 let rule = rule_index.map(|index| &templates.rules[index]);
                 if let Some(mut definition) =
                     rule.and_then(|rule| template_definitions.get(&*rule.name)).cloned()
                 {
+                    // No fraction is truncated, even if the template's type is `long`.
+                    if field.has_exact_numbers && field_type == FieldType::Double {
+                        definition.remove("type");
+                    }
                     definition.entry("type").or_insert(&type_names[index]);
                     if !rule.is_some_and(|rule| {
                         rule.get_template().is_some_and(|template| !template.is_for_strings_only)
@@ -189,13 +160,9 @@ pub(super) fn visit_descriptions(
                     }
                     return definition;
                 }
-                // The rule of a `flattened` field has no definition.
-                if rule.is_some_and(|rule| rule.has_keyword_strings()) {
-                    return [("type", &keyword_name)].into();
-                }
                 [("type", &type_names[index])]
                     .into_iter()
-                    .chain(kinds.has_strings.then_some(("fields", &subfields)))
+                    .chain((field_type == FieldType::Text).then_some(("fields", &subfields)))
                     .collect()
             };
             let definition =

@@ -33,7 +33,7 @@ const INERT_FIELD_OPTIONS: &[&str] = &[
 pub(super) fn take_root_options(root: &mut ObjectReader, is_stored: bool) -> Result<Option<PathRule>> {
     let mut source_rule = None;
     root.ignore_keys(&["_meta", "_field_names", "_data_stream_timestamp"]);
-    let unsupported_keys = &["runtime", "derived", "numeric_detection", "dynamic_date_formats"];
+    let unsupported_keys = &["runtime", "derived", "dynamic_date_formats"];
     if is_stored {
         root.ignore_keys(unsupported_keys)
     } else {

@@ -86,6 +86,11 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
         if let Some(is_enabled) = root.take_value("date_detection", Node::read_boolean)? {
             parser.add_object_rule(String::new(), RuleEffect::DateDetection(is_enabled));
         }
+        if let Some(node) =
+            root.take_node("numeric_detection").filter(|node| !is_stored || node.read_boolean().is_ok())
+        {
+            parser.add_object_rule(String::new(), RuleEffect::NumericDetection(node.read_boolean()?));
+        }
         parser.take_object_options(root, String::new())?;
         parser.take_properties(root, "")?;
         for element in root.take_node("dynamic_templates").into_iter().flat_map(Node::iterate_elements) {

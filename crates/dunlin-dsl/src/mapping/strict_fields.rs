@@ -12,11 +12,10 @@ use dunlin_schema::write_options::{
     JSON_TYPES_OPTION_PREFIX, LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX,
     format_template_key, list_implied_types,
 };
-use dunlin_schema::{FieldMapping, FieldType, Mapping, PathRule, RuleEffect, TIMESTAMP_FIELD};
-use dunlin_segment::parse_large_integer_part;
+use dunlin_schema::{FieldMapping, FieldType, Mapping, PathRule, RuleEffect, TIMESTAMP_FIELD, ValueKind};
+use dunlin_segment::{classify_string, parse_large_integer_part};
 
 use super::parse::MAX_PATH_BYTES;
-use crate::response::fields::is_detected_date;
 use crate::response::source_walk::{Scalar, visit_values};
 
 /// The least magnitude that a `half_float` rounds to infinity.
@@ -178,19 +177,15 @@ impl StrictFields {
     }
 
     /// `value` is `None` for an object, here and in the next methods.
-    fn get_json_type(&self, value: Option<Scalar>) -> &'static str {
-        match value {
-            None => "object",
-            Some(Scalar { text, is_string: true })
-                if is_detected_date(text) && !self.mapping.has_text_dates() =>
-            {
-                "date"
-            }
-            Some(Scalar { is_string: true, .. }) => "string",
-            Some(Scalar { text: "true" | "false", .. }) => "boolean",
-            Some(Scalar { text, .. }) if text.contains(['.', 'e', 'E']) => "double",
-            Some(_) => "long",
-        }
+    fn get_json_type(&self, path: &str, value: Option<Scalar>) -> &'static str {
+        let kind = match value {
+            None => return "object",
+            Some(Scalar { text, is_string: true }) => classify_string(text, None),
+            Some(Scalar { text: "true" | "false", .. }) => ValueKind::Boolean,
+            Some(Scalar { text, .. }) if text.contains(['.', 'e', 'E']) => ValueKind::Float,
+            Some(_) => ValueKind::Integer,
+        };
+        self.mapping.detect_type(path, kind)
     }
 
     /// Whether the undeclared `path` is a declared object, or belongs to a field such as a `geo_point` or a `flattened`.
@@ -217,7 +212,7 @@ impl StrictFields {
             checks.iter().all(|check| value.is_some_and(|value| check.accepts_value(value.text)))
         };
         let Some(declared) = self.mapping.fields.get_key_value(path) else {
-            let json_type = std::cell::LazyCell::new(|| self.get_json_type(value));
+            let json_type = std::cell::LazyCell::new(|| self.get_json_type(path, value));
             let template = self.templates.iter().find(|template| {
                 template.json_types.iter().any(|name| name == *json_type)
                     && self.mapping.rules[template.rule_index].selects_path(path)

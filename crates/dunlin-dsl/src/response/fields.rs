@@ -1,8 +1,7 @@
 //! The `fields` of a hit, for `fields`, `docvalue_fields` and `stored_fields`. Values come from the source
-//! and are converted to each field's type; one that does not fit is left out.
+//! and are converted to each field's type; one that does not fit a declared type is left out.
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use dunlin_core::{
@@ -12,8 +11,8 @@ use dunlin_core::{
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{HitRow, TIMESTAMP_FIELD, Value};
-use dunlin_schema::{FieldMapping, FieldType, Mapping};
-use dunlin_segment::{has_day_suffix, parse_timestamp, starts_like_date};
+use dunlin_schema::FieldType;
+use dunlin_segment::{has_day_suffix, parse_iso_date, parse_template_date, parse_timestamp};
 
 use super::hits::write_value;
 use super::source_walk::{FieldLister, PathCache, PathField, Scalar, visit_scalars};
@@ -24,54 +23,20 @@ use crate::source_filter::SourceFilter;
 
 /// One field as one request selects it.
 struct Selection<'a> {
-    field: PathField<'a>,
+    field: PathField,
     request: &'a FieldRequest,
     request_index: usize,
     /// The field is a `.keyword` that holds the text of numbers, booleans and dates.
     has_scalar_texts: bool,
+    /// `date_detection` is false.
+    has_text_dates: bool,
     /// The declared format, which stored values are in.
     stored_format: Option<DateFormat>,
     date_format: DateFormat,
 }
 
-/// The undeclared fields in which a hit has a string that a mixed field reads differently.
-pub(super) struct QuotedFields<'a> {
-    /// Pairs of an index name and a path, ascending.
-    pub mixed_paths: &'a [(String, String)],
-    pub paths: BTreeSet<String>,
-}
-
-impl QuotedFields<'_> {
-    /// In a mixed field, removes the quotes of a number or a boolean, and returns `None` for an empty string.
-    fn unquote_scalar<'s>(
-        &mut self,
-        index_name: &str,
-        field: &PathField,
-        scalar: Scalar<'s>,
-    ) -> Option<Scalar<'s>> {
-        let is_affected = scalar.is_string
-            && field.declared.is_none()
-            && !field.is_dynamic_keyword
-            && !field.options.has_text_scalars
-            && !matches!(field.name.as_str(), "_id" | "_index")
-            && (matches!(scalar.text, "" | "true" | "false") || parse_number(scalar.text).is_some());
-        if !is_affected {
-            return Some(scalar);
-        }
-        if !self.paths.contains(&field.name) {
-            self.paths.insert(field.name.clone());
-        }
-        let is_string = self
-            .mixed_paths
-            .binary_search_by_key(&(index_name, &field.name), |(name, path)| (name, path))
-            .is_err();
-        (is_string || !scalar.text.is_empty()).then_some(Scalar { is_string, ..scalar })
-    }
-}
-
 pub(super) struct FieldWriter<'a> {
     options: &'a HitOptions,
-    mapping: &'a Mapping,
     fields: FieldLister<'a>,
     /// The mapping's filter of `_source`. It applies only to [`FieldOrigin::Fields`].
     source_filter: Option<SourceFilter>,
@@ -84,7 +49,8 @@ pub(super) struct FieldWriter<'a> {
 }
 
 impl<'a> FieldWriter<'a> {
-    pub fn new(options: &'a HitOptions, mapping: &'a Mapping) -> Result<Self> {
+    pub fn new(options: &'a HitOptions, fields: FieldLister<'a>) -> Result<Self> {
+        let mapping = fields.mapping;
         for FieldRequest { format, .. } in &options.fields {
             let declared = mapping.fields.get(&format.field);
             if let Some(option) = declared
@@ -111,8 +77,7 @@ impl<'a> FieldWriter<'a> {
                 ));
             }
         }
-        let fields = FieldLister::new(mapping);
-        let timestamp_selections = select_fields(options, mapping, &fields, TIMESTAMP_FIELD, true);
+        let timestamp_selections = select_fields(options, &fields, TIMESTAMP_FIELD, true);
         Ok(Self {
             options,
             reads_source: options
@@ -120,7 +85,6 @@ impl<'a> FieldWriter<'a> {
                 .iter()
                 .any(|request| request.format.field != TIMESTAMP_FIELD || timestamp_selections.is_empty()),
             timestamp_selections,
-            mapping,
             fields,
             source_filter: SourceFilter::from_mapping(mapping),
             selections: PathCache::new(),
@@ -129,13 +93,7 @@ impl<'a> FieldWriter<'a> {
         })
     }
 
-    pub fn write_fields(
-        &mut self,
-        json: &mut JsonWriter,
-        index: &IndexMetadata,
-        row: &HitRow,
-        quoted_fields: &mut QuotedFields,
-    ) -> Result<()> {
+    pub fn write_fields(&mut self, json: &mut JsonWriter, index: &IndexMetadata, row: &HitRow) -> Result<()> {
         self.values.clear();
         self.values.extend(
             self.timestamp_selections
@@ -143,7 +101,7 @@ impl<'a> FieldWriter<'a> {
                 .map(|selection| (selection.clone(), selection.convert_time(row.metadata.timestamp))),
         );
         if self.reads_source {
-            self.collect_values(index, row, quoted_fields)?;
+            self.collect_values(index, row)?;
         }
         if self.values.is_empty() {
             return Ok(());
@@ -172,12 +130,7 @@ impl<'a> FieldWriter<'a> {
         Ok(())
     }
 
-    fn collect_values(
-        &mut self,
-        index: &IndexMetadata,
-        row: &HitRow,
-        quoted_fields: &mut QuotedFields,
-    ) -> Result<()> {
+    fn collect_values(&mut self, index: &IndexMetadata, row: &HitRow) -> Result<()> {
         let options = self.options;
         let mut collect_scalar = |path: &str, scalar: Scalar| {
             let create_selections = || {
@@ -186,13 +139,11 @@ impl<'a> FieldWriter<'a> {
                 if path == TIMESTAMP_FIELD {
                     Vec::new()
                 } else {
-                    select_fields(options, self.mapping, &self.fields, path, is_in_source)
+                    select_fields(options, &self.fields, path, is_in_source)
                 }
             };
             self.selections.visit_entries(path, create_selections, |selection| {
-                if !is_step_interrupted(1)
-                    && let Some(scalar) = quoted_fields.unquote_scalar(&index.name, &selection.field, scalar)
-                {
+                if !is_step_interrupted(1) {
                     self.values
                         .extend(selection.convert_scalar(scalar).map(|value| (selection.clone(), value)));
                 }
@@ -219,21 +170,17 @@ impl<'a> FieldWriter<'a> {
 /// As in Elasticsearch, the last of `fields` that selects a field replaces every other request for it.
 fn select_fields<'a>(
     options: &'a HitOptions,
-    mapping: &Mapping,
     fields: &FieldLister<'a>,
     path: &str,
     is_in_source: bool,
 ) -> Vec<Rc<Selection<'a>>> {
-    // Of a dynamic template for dates, only the precision applies to `@timestamp`.
-    let timestamp_template = (path == TIMESTAMP_FIELD && mapping.has_nanosecond_dates(path))
-        .then(|| FieldMapping::new(FieldType::DateNanos));
     let mut selections: Vec<Rc<Selection>> = Vec::new();
     for (request_index, request) in options.fields.iter().enumerate() {
         for field in fields.list_fields(path) {
             let is_excluded = (field.is_dynamic_keyword
                 && (path == TIMESTAMP_FIELD || matches!(path, "_id" | "_index" | "_version")))
                 || (request.origin == FieldOrigin::Fields && !is_in_source)
-                || (request.origin == FieldOrigin::StoredFields && field.declared.is_none());
+                || (request.origin == FieldOrigin::StoredFields && !field.is_declared);
             if is_excluded || !matches_wildcard(&request.format.field, &field.name) {
                 continue;
             }
@@ -246,8 +193,7 @@ fn select_fields<'a>(
                     .any(|selection| selection.has_scalar_texts && selection.field.name == field.name);
                 selections.retain(|selection| selection.field.name != field.name);
             }
-            let declaration =
-                field.declared.or_else(|| fields.find_date_template(&field)).or(timestamp_template.as_ref());
+            let declaration = field.conversion.as_ref().or(field.date_template.as_ref());
             selections.push(Rc::new(Selection {
                 stored_format: declaration
                     .and_then(|field| DateFormat::parse(field.date_format.as_ref()?).ok()),
@@ -256,6 +202,7 @@ fn select_fields<'a>(
                 request,
                 request_index,
                 has_scalar_texts,
+                has_text_dates: fields.mapping.has_text_dates(),
             }));
         }
     }
@@ -293,19 +240,15 @@ fn is_iso_date(text: &str) -> bool {
     ) && parse_timestamp(text).is_some()
 }
 
-pub(crate) fn is_detected_date(text: &str) -> bool {
-    starts_like_date(text.as_bytes()) && !has_day_suffix(text.as_bytes()) && parse_timestamp(text).is_some()
-}
-
 impl Selection<'_> {
     fn get_type(&self) -> Option<FieldType> {
-        self.field.declared.map(|field| field.field_type)
+        self.field.conversion.as_ref().map(|field| field.field_type)
     }
 
     /// Without a requested format, a date in another spelling than ISO 8601 is returned as it was sent.
     fn is_formatted_as_date(&self, text: &str) -> bool {
         let has_format = self.request.format.date_format.is_some() && !self.field.is_dynamic_keyword;
-        (is_iso_date(text) && !self.field.options.has_text_dates) || (has_format && is_detected_date(text))
+        (is_iso_date(text) && !self.has_text_dates) || (has_format && parse_iso_date(text).is_some())
     }
 
     fn convert_time(&self, time: Timestamp) -> Value {
@@ -324,23 +267,32 @@ impl Selection<'_> {
         if self.has_scalar_texts {
             return Some(Value::String(scalar.text.to_owned()));
         }
-        let text = Some(scalar.text).filter(|_| self.field.accepts_value(scalar))?;
-        match self.get_type() {
+        if !self.field.accepts_value(scalar) {
+            return None;
+        }
+        // A number that does not fit has overflowed a 32-bit float.
+        let keeps_own_type =
+            || !self.field.is_declared && !scalar.text.is_empty() && parse_number(scalar.text).is_none();
+        self.convert_to_type(scalar, self.get_type())
+            .or_else(|| self.convert_to_type(scalar, None).filter(|_| keeps_own_type()))
+    }
+
+    fn convert_to_type(&self, scalar: Scalar, field_type: Option<FieldType>) -> Option<Value> {
+        let text = scalar.text;
+        match field_type {
             None if scalar.is_string && self.is_formatted_as_date(text) => parse_timestamp(text)
                 .filter(|_| !self.field.is_dynamic_keyword)
                 .map(|time| self.convert_time(time)),
-            None if let Some(time) = self
-                .stored_format
-                .as_ref()
-                .and_then(|format| dunlin_query::parse_template_date(format, text)) =>
+            None if let Some(time) =
+                self.stored_format.as_ref().and_then(|format| parse_template_date(format, text)) =>
             {
                 Some(self.convert_time(time))
             }
-            None if !scalar.is_string && !self.field.options.has_text_scalars => {
-                if self.field.options.omits_overflows() && text.parse().is_ok_and(f32::is_infinite) {
-                    return None;
-                }
-                text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text))
+            None if self.field.has_scalars && text.is_empty() => None,
+            None if (!scalar.is_string || self.field.has_scalars)
+                && let Some(value) = text.parse().map(Value::Boolean).ok().or_else(|| parse_number(text)) =>
+            {
+                Some(value)
             }
             None | Some(FieldType::Text | FieldType::Keyword) => Some(Value::String(text.to_owned())),
             Some(FieldType::Long) => match Value::parse_number(text.trim_ascii())? {

@@ -16,7 +16,7 @@ use crate::json::JsonWriter;
 const MAX_MATCH_COUNT: usize = 10_000;
 
 struct Selection<'a> {
-    field: PathField<'a>,
+    field: PathField,
     request: &'a HighlightRequest,
     highlighter: Highlighter<'a>,
 }
@@ -63,14 +63,14 @@ pub(super) fn compile_highlights<'a>(
 }
 
 impl<'a> HighlightWriter<'a> {
-    pub fn new(requests: &'a [CompiledHighlight<'a>], mapping: &'a Mapping) -> Self {
-        Self { requests, fields: FieldLister::new(mapping), selections: PathCache::new() }
+    pub fn new(requests: &'a [CompiledHighlight<'a>], fields: FieldLister<'a>) -> Self {
+        Self { requests, fields, selections: PathCache::new() }
     }
 
     pub fn write_highlights(&mut self, json: &mut JsonWriter, source: &[u8]) -> Result<()> {
         let (mut fragments, mut match_budget) = (Vec::new(), MAX_MATCH_COUNT);
         visit_scalars(source, |path, scalar| {
-            let select_field = |field: PathField<'a>| {
+            let select_field = |field: PathField| {
                 let (request, plan) = self
                     .requests
                     .iter()
@@ -81,7 +81,7 @@ impl<'a> HighlightWriter<'a> {
             let create_selections =
                 || self.fields.list_fields(path).into_iter().filter_map(select_field).collect();
             self.selections.visit_entries(path, create_selections, |selection| {
-                if (scalar.is_string || selection.field.declared.is_some())
+                if (scalar.is_string || selection.field.conversion.is_some())
                     && selection.field.accepts_value(scalar)
                 {
                     let mut matches = selection.highlighter.find_matches(scalar.text);

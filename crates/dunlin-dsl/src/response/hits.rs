@@ -12,6 +12,7 @@ use dunlin_schema::{FieldType, Mapping};
 
 use super::fields::FieldWriter;
 use super::highlight::{HighlightWriter, compile_highlights};
+use super::source_walk::FieldLister;
 use super::{ResponseWriter, check_response_size, create_mismatch_error};
 use crate::cursor::{CursorKeyWriter, create_exact_element, mark_missing_group};
 use crate::hit_options::HitOptions;
@@ -82,7 +83,7 @@ impl ResponseWriter<'_> {
         let compiled_highlights =
             vec![OnceCell::new(); if list.hits.is_empty() { 0 } else { self.response.indexes.len() }];
         let (mut states, mut prefixes) = (HashMap::default(), HashMap::default());
-        let mut row_index = 0;
+        let (mut first_positions, mut row_index) = (HashMap::default(), 0);
         for hit in list.hits {
             let (index, row) =
                 find_row(self.response, hit, &mut row_index).ok_or_else(|| create_mismatch_error("hits"))?;
@@ -91,17 +92,27 @@ impl ResponseWriter<'_> {
                 JsonWriter { output: &mut prefix }.write_raw(r#"{"_index":"#).write_string(&index.name);
                 prefix
             });
-            let state = match states.entry(Arc::as_ptr(&index.mapping).addr()) {
+            let kinds = self.response.field_kinds.get(row.index as usize);
+            let state = match states
+                .entry((Arc::as_ptr(&index.mapping).addr(), kinds.map(|kinds| kinds.get_version())))
+            {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let compiled =
-                        compile_highlights(&options.highlights, &self.search.request.query, &index.mapping)?;
+                    let position = *first_positions.entry(entry.key().0).or_insert(row.index as usize);
+                    let compiled = match compiled_highlights[position].get() {
+                        Some(_) => Vec::new(),
+                        None => compile_highlights(
+                            &options.highlights,
+                            &self.search.request.query,
+                            &index.mapping,
+                        )?,
+                    };
                     entry.insert(MappingState {
                         has_source_filter: SourceFilter::from_mapping(&index.mapping).is_some(),
-                        fields: FieldWriter::new(options, &index.mapping)?,
+                        fields: FieldWriter::new(options, FieldLister::new(index, kinds))?,
                         highlights: HighlightWriter::new(
-                            compiled_highlights[row.index as usize].get_or_init(|| compiled),
-                            &index.mapping,
+                            compiled_highlights[position].get_or_init(|| compiled),
+                            FieldLister::new(index, kinds),
                         ),
                     })
                 }
@@ -135,7 +146,7 @@ impl ResponseWriter<'_> {
                 options.source.write_source(json.output, &source)?;
             }
             if !options.fields.is_empty() {
-                state.fields.write_fields(json, index, row, &mut self.quoted_fields)?;
+                state.fields.write_fields(json, index, row)?;
             }
             if !options.highlights.is_empty() {
                 state.highlights.write_highlights(json, &source)?;

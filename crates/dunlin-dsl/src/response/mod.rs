@@ -2,21 +2,18 @@
 
 mod aggregations;
 mod cost;
-pub(crate) mod fields;
+mod fields;
 mod highlight;
 mod hits;
 mod metrics;
 mod ranges;
 pub(crate) mod source_walk;
 
-use std::collections::BTreeSet;
-
 use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, check_job_cancellation, format_error};
 use dunlin_date::DateFormat;
 use dunlin_query::SearchResponse;
 use dunlin_schema::{FieldMapping, FieldType};
 
-use self::fields::QuotedFields;
 use self::hits::HitList;
 use crate::json::JsonWriter;
 use crate::search::ParsedSearch;
@@ -36,8 +33,6 @@ pub struct ResponseMetadata<'a> {
     pub omits_start: bool,
     /// Leaves out what follows the hits.
     pub omits_end: bool,
-    /// The index names and paths at which `fields` returns quoted numbers and booleans as plain ones. Ascending.
-    pub mixed_paths: &'a [(String, String)],
     /// Grows with the response.
     pub memory: Option<&'a MemoryReservation>,
 }
@@ -69,28 +64,20 @@ pub fn get_error_type(kind: ErrorKind) -> &'static str {
 }
 
 /// Appends the response to `search`. After an error, `output` is as it was.
-///
-/// Returns the paths at which the response depends on `metadata.mixed_paths`.
 pub fn write_search_response(
     output: &mut Vec<u8>,
     search: &ParsedSearch,
     response: &SearchResponse,
     metadata: ResponseMetadata,
-) -> Result<BTreeSet<String>> {
+) -> Result<()> {
     const HIT_OVERHEAD_BYTES: usize = 192;
     let initial_length = output.len();
     output.reserve(
         1_024 + response.rows.iter().map(|row| row.source.len() + HIT_OVERHEAD_BYTES).sum::<usize>(),
     );
-    let mut writer = ResponseWriter {
-        json: JsonWriter { output },
-        search,
-        response,
-        memory: metadata.memory,
-        quoted_fields: QuotedFields { mixed_paths: metadata.mixed_paths, paths: BTreeSet::new() },
-    };
-    writer.write_response(metadata).inspect_err(|_| writer.json.output.truncate(initial_length))?;
-    Ok(writer.quoted_fields.paths)
+    let mut writer =
+        ResponseWriter { json: JsonWriter { output }, search, response, memory: metadata.memory };
+    writer.write_response(metadata).inspect_err(|_| writer.json.output.truncate(initial_length))
 }
 
 /// Appends the response to a search from [`parse_count`](crate::parse_count).
@@ -143,7 +130,6 @@ fn create_mismatch_error(subject: &str) -> Error {
 }
 
 struct ResponseWriter<'a> {
-    quoted_fields: QuotedFields<'a>,
     json: JsonWriter<'a>,
     search: &'a ParsedSearch,
     response: &'a SearchResponse,

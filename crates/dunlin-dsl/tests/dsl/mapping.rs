@@ -2,8 +2,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use dunlin_dsl::{FieldCapsWriter, IndexFields, parse_field_caps, parse_mapping, write_mapping};
-use dunlin_query::ValueKinds;
-use dunlin_schema::{FieldMapping, FieldType};
+use dunlin_schema::{FieldMapping, FieldType, PathKind, ValueKind};
 use serde_json::{Map, Value, json};
 
 use crate::{NOW, build_parameters};
@@ -80,8 +79,8 @@ fn parses_a_mapping_of_twenty_thousand_fields() {
 #[test]
 fn describes_declared_and_stored_fields() {
     let sources = [Bytes::from(build_mapping_json().to_string())];
-    let strings = ValueKinds { has_strings: true, ..ValueKinds::default() };
-    let integers = ValueKinds { has_integers: true, ..ValueKinds::default() };
+    let strings = PathKind::from(ValueKind::Text);
+    let integers = PathKind::from(ValueKind::Integer);
     let stored_fields = BTreeMap::from(
         [("app", strings), ("app.id", integers), ("host.port", strings)]
             .map(|(path, kinds)| (path.to_owned(), kinds)),
@@ -134,7 +133,7 @@ fn field_caps_combines_shared_declarations_with_the_fields_of_each_index() {
         "host.name": {"type": "keyword"},
     });
     let sources = [Bytes::from(json!({"properties": properties}).to_string())];
-    let integers = ValueKinds { has_integers: true, ..ValueKinds::default() };
+    let integers = PathKind::from(ValueKind::Integer);
     let stored_fields = [&["app", "app.raw", "status"][..], &["host"], &[], &["app"]]
         .map(|paths| BTreeMap::from_iter(paths.iter().map(|&path| (path.to_owned(), integers))));
     let indexes =

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use dunlin_core::{ErrorKind, HashSet, IndexUuid, Result, SegmentId};
 use dunlin_schema::{
-    FieldKinds, FirstValue, FirstValues, JsonTypes, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, Mapping,
-    PathKind, TIMESTAMP_FIELD, ValueKind,
+    FieldKinds, FirstValue, FirstValues, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, Mapping, PathKind,
+    TIMESTAMP_FIELD, ValueKind,
 };
 use dunlin_segment::{
     ChunkSource, ColumnId, ReadResult, SegmentReader, ValueType, classify_string, load_detection_format,
@@ -88,11 +88,7 @@ fn choose_first_value(counts: &KindCounts) -> FirstValue {
     // Of equal elements, `max_by_key` returns the last.
     let first =
         present_kinds.clone().rev().max_by_key(count_fitting_values).unwrap_or(ValueKind::Placeholder);
-    let mut json_types =
-        present_kinds.fold(first.get_json_type(), |types, kind| types | kind.get_json_type());
-    if number_count > 0 && counts[ValueKind::QuotedFloat as usize] > 0 {
-        json_types = json_types | JsonTypes::FLOAT;
-    }
+    let json_types = present_kinds.fold(first.get_json_type(), |types, kind| types | kind.get_json_type());
     let arrival_time = PRECEDENCE.iter().take_while(|&&kind| kind != first).count() as i64;
     FirstValue { kind: PathKind { first, json_types }, arrival_time }
 }

@@ -132,6 +132,7 @@ impl RootSearch<'_> {
         Ok(Some(SearchResponse {
             result,
             indexes: Vec::new(),
+            field_kinds: Vec::new(),
             rows,
             shard_count,
             failures: Vec::new(),

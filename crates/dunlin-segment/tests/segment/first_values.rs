@@ -2,8 +2,8 @@
 
 use dunlin_core::SegmentId;
 use dunlin_schema::{
-    FirstValue, FirstValues, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, Mapping, TIMESTAMP_FIELD,
-    ValueKind,
+    FirstValue, FirstValues, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, Mapping, PathKind,
+    TIMESTAMP_FIELD, ValueKind,
 };
 use dunlin_segment::{InputRow, NovelRows, build_segments, classify_string, record_first_values};
 
@@ -35,7 +35,19 @@ fn record_every_value(documents: &[Document]) -> FirstValues {
             (path.as_str(), FirstValue { kind: kind.into(), arrival_time: document.sequence.0 as i64 })
         })
     });
-    FirstValues::default().record_values(values)
+    let mut kinds = std::collections::BTreeMap::<&str, PathKind>::new();
+    FirstValues::default().record_values(values.map(|(path, mut value)| {
+        if value.kind.first == ValueKind::QuotedFloat
+            && kinds.get(path).is_some_and(|kind| !kind.may_gain_fraction())
+        {
+            value.kind = ValueKind::Text.into();
+        }
+        kinds
+            .entry(path)
+            .and_modify(|kind| *kind = kind.combine_with_later(value.kind))
+            .or_insert(value.kind);
+        (path, value)
+    }))
 }
 
 fn replace_values(document: &mut Document, values: Vec<(String, &str)>) {

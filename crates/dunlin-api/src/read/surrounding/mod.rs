@@ -16,7 +16,6 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use self::writer::{FieldValues, MAX_FIELD_COUNT, list_candidates, list_field_values, select_writer_fields};
-use super::search::ResponseOrigin;
 use crate::transport::{Reply, Request};
 
 const DEFAULT_LINE_COUNT: usize = 10;
@@ -125,11 +124,10 @@ impl LineSearch<'_> {
         search.timeout = request.compute_remaining_time(Some(self.timeout));
         let target = request.select_target(request.index, request.parameters, &search).await?;
         let call = request.create_admitted_search_call(target, &search, request.parameters)?;
-        let (origin, response) =
-            (ResponseOrigin::from_call(&call), Box::pin(request.run_search(call)).await?);
+        let response = Box::pin(request.run_search(call)).await?;
         search.timeout = Some(self.timeout);
         let (body, _body_memory) =
-            request.write_search_body(search, &origin, response, None, ResponseMetadata::default()).await?;
+            request.write_search_body(search, response, None, ResponseMetadata::default()).await?;
         let byte_count = body.len();
         let read_page = move || {
             let response: HitsMember<HitsMember<Vec<&RawValue>>> = serde_json::from_slice(&body)?;
