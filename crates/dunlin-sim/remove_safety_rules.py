@@ -72,6 +72,20 @@ RULES = [
     Rule("orphan-sweep", "indexer", "table.is_orphan(object)", "false", ("GarbageCollection",)),
     Rule("deduplication", "indexer", "state.senders.get(&batch.id.sender)", "None", ("NoDuplicate",)),
     Rule(
+        "request-deadline",
+        "cluster",
+        "peer_clock.translate_deadline(deadline)",
+        "MonotonicTime(Duration::MAX)",
+        ("LateRequest",),
+    ),
+    Rule(
+        "unchanged-request",
+        "catalog",
+        "self.set_request_entry(request.number, @@Some(entry)@@)",
+        "Some(entry).filter(|_| self.queued_changes.keys().any(|key| !matches!(key, EntryKey::Request(_))))",
+        ("LateRequest",),
+    ),
+    Rule(
         "token-check",
         "views",
         "request.session.get_sequence(shard)",

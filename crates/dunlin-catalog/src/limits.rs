@@ -18,6 +18,8 @@ pub const MAX_TERM_COUNT: usize = 1 << 17;
 pub const MAX_EXPRESSION_STEP_COUNT: usize = 1 << 25;
 /// An expensive index expression is refused after this long in a queue, so that it does not reach the timeout of a read.
 pub(crate) const EXPRESSION_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+/// Elasticsearch's default timeout for administrative calls.
+pub(crate) const MUTATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
 /// Pairs of an index and a setting that one request sets or resets.
 pub const MAX_SETTING_UPDATE_COUNT: usize = 4_000_000;
 /// The terms of one index expression times the patterns of its [`crate::NameScope`].

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::codec::{RecordFormat, encode_message, measure_message};
-use dunlin_core::{IndexUuid, Result, ShardId, Timestamp, format_error};
+use dunlin_core::{ErrorKind, IndexUuid, Result, ShardId, Timestamp, format_error};
 use dunlin_protocol::IndexMetadata;
 use dunlin_schema::Mapping;
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,7 @@ pub(crate) enum EntryKey {
     Policy(String),
     /// The namespace and the key.
     Resource(String, String),
-    /// A slot in the ring of completed requests.
+    /// At most the `number` of its [`CompletedRequest`].
     Request(u64),
 }
 
@@ -93,9 +93,20 @@ pub(crate) enum Entry {
     Policy(Arc<LifecyclePolicy>),
     Resource(Bytes),
     Request(CompletedRequest),
+    RefusedRequest(CompletedRequest, ErrorKind),
 }
 
-/// Lets a repeat of an administrative request succeed without being applied again, even after a failover.
+impl Entry {
+    pub fn get_decision(&self) -> Option<(CompletedRequest, Result<(), ErrorKind>)> {
+        match *self {
+            Self::Request(request) => Some((request, Ok(()))),
+            Self::RefusedRequest(request, kind) => Some((request, Err(kind))),
+            _ => None,
+        }
+    }
+}
+
+/// Gives a repeat of an administrative request its first outcome, even after a failover.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CompletedRequest {
     pub id: u64,

@@ -21,8 +21,8 @@ impl Membership {
         request: &R,
         deadline: MonotonicTime,
     ) -> Result<R::Response> {
-        let timeout = deadline - self.get_environment().get_monotonic_time();
         let attempt = |owner: Arc<Member>| async move {
+            let timeout = deadline - self.get_environment().get_monotonic_time();
             self.get_rpc_client().call(&owner.rpc_address, request, timeout).await
         };
         self.run_at_shard_owner(shard, deadline, attempt).await

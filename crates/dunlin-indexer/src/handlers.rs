@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dunlin_cluster::RpcServer;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{MonotonicTime, Result, format_error};
 use dunlin_protocol::{
     BatchOutcomesRequest, BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest,
     ExpungeDeletesRequest, GetRequest, ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest,
@@ -16,20 +16,30 @@ use crate::handover::HandoverRequest;
 use crate::node::Node;
 use crate::shard::Shard;
 
-/// The handler holds the node weakly, since the node's membership holds the server.
 fn register_handler<R: Rpc, F>(node: &Arc<Node>, server: &RpcServer, handler: fn(Arc<Node>, R) -> F)
 where
     F: Future<Output = Result<R::Response>> + Send + 'static,
 {
+    register_handler_with_deadline(node, server, move |node, request, _| handler(node, request));
+}
+
+/// The handler holds the node weakly, since the node's membership holds the server.
+fn register_handler_with_deadline<R: Rpc, F>(
+    node: &Arc<Node>,
+    server: &RpcServer,
+    handler: impl Fn(Arc<Node>, R, MonotonicTime) -> F + Send + Sync + 'static,
+) where
+    F: Future<Output = Result<R::Response>> + Send + 'static,
+{
     let node = Arc::downgrade(node);
-    server.register_handler(move |request: R| {
-        let response = node.upgrade().map(|node| handler(node, request));
+    server.register_handler_with_deadline(move |request: R, deadline| {
+        let response = node.upgrade().map(|node| handler(node, request, deadline));
         async { response.ok_or_else(|| format_error!(Unavailable, "the indexer has stopped"))?.await }
     });
 }
 
 pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
-    register_handler(node, server, |node, mut batch: WriteBatch| async move {
+    register_handler_with_deadline(node, server, |node, mut batch: WriteBatch, deadline| async move {
         if node.get_shard(batch.shard, Shard::is_writable).is_err()
             && node.delayed_bytes.get_bytes() < node.config.max_uncommitted_bytes / 2
         {
@@ -39,18 +49,23 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
             batch.admission_timeout =
                 batch.admission_timeout.map(|timeout| timeout.saturating_sub(node.get_time() - start_time));
         }
-        node.get_shard(batch.shard, Shard::is_writable)?.write_batch(batch).await
+        node.get_shard(batch.shard, Shard::is_writable)?.write_batch(batch, deadline).await
     });
     register_handler(node, server, |node, request: CheckAdmissionRequest| async move {
         node.park_request(&[request.shard], |&shard| shard, Shard::is_writable).await;
         let shard = node.get_shard(request.shard, Shard::is_writable)?;
         check_admission(&shard, request.batch).await
     });
-    register_handler(node, server, |node, request: BatchProgressRequest| async move {
-        let shard = node.get_shard(request.shard, Shard::is_writable)?;
-        check_store_progress(&shard).await?;
-        Ok(shard.running_batches.get_progress_time(request.batch).map(|time| node.get_time() - time))
-    });
+    register_handler_with_deadline(
+        node,
+        server,
+        |node, request: BatchProgressRequest, deadline| async move {
+            let shard = node.get_shard(request.shard, Shard::is_writable)?;
+            shard.running_batches.extend_sender_deadline(request.batch, deadline);
+            check_store_progress(&shard).await?;
+            Ok(shard.running_batches.get_progress_time(request.batch).map(|time| node.get_time() - time))
+        },
+    );
     register_handler(node, server, |node, request: BatchOutcomesRequest| async move {
         node.get_shard(request.shard, Shard::is_writable)?.read_outcomes(&request).await
     });

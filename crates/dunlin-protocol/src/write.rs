@@ -266,7 +266,7 @@ pub struct CheckAdmissionRequest {
 declare_rpc!(109, CheckAdmissionRequest => Headroom);
 
 /// Asks for the time since a running [`WriteBatch`] last made progress. The response is `None` if it has made none or is not
-/// running, and `Unavailable` if the owner does not reach the store.
+/// running, and `Unavailable` if the owner does not reach the store. The batch may be logged until this request's deadline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BatchProgressRequest {
     pub shard: ShardId,

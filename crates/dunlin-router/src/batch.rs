@@ -234,6 +234,10 @@ impl Router {
         if let Err(error @ Error { kind: ErrorKind::OutcomeUnknown, .. }) = &result {
             self.record_failure(shard, error);
         }
+        if result.is_err() && delivery.is_in_doubt.load(Ordering::Relaxed) {
+            // Until then, an unanswered attempt could be logged behind the client's next write.
+            self.environment.sleep_until(delivery.get_deadline()).await;
+        }
         let (outcome, later_outcomes) =
             result.map_err(|error| match delivery.is_in_doubt.load(Ordering::Relaxed) {
                 true => Error { kind: ErrorKind::OutcomeUnknown, ..error },
@@ -299,7 +303,12 @@ impl Router {
             let result = self
                 .membership
                 .get_rpc_client()
-                .call_with_clone(&owner.rpc_address, &*batch, MAX_WRITE_DURATION)
+                .call_with_clone(
+                    &owner.rpc_address,
+                    &*batch,
+                    delivery.get_deadline() - send_time,
+                    MAX_WRITE_DURATION,
+                )
                 .await;
             let is_unanswered = result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown);
             is_in_doubt.store(was_in_doubt || is_unanswered, Ordering::Relaxed);

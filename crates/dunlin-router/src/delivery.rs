@@ -64,7 +64,7 @@ impl Router {
         let mut poll_time = delivery.start_time + FIRST_POLL_DELAY;
         loop {
             self.environment.sleep_until(poll_time.min(deadline - WRITE_RESPONSE_TIME)).await;
-            let send_time = self.environment.get_monotonic_time();
+            let (send_time, sent_deadline) = (self.environment.get_monotonic_time(), deadline);
             let call = Box::pin(self.membership.call_shard_owner(batch.shard, &request, deadline));
             if let Ok(idle_duration) = call.await
                 && let Some(progress_time) =
@@ -81,6 +81,10 @@ impl Router {
                 break;
             }
             poll_time = send_time + POLL_INTERVAL;
+            if deadline > sent_deadline {
+                // The owner learns of the extension from the next request, and stops at `sent_deadline` without it.
+                poll_time = poll_time.min(sent_deadline - 2 * WRITE_RESPONSE_TIME);
+            }
         }
         self.environment.sleep_until(deadline).await;
     }

@@ -51,7 +51,7 @@ pub struct Position {
 
 #[derive(Clone, Debug)]
 pub enum WriteOutcome {
-    /// It may take effect at any later time, or never.
+    /// It may or may not take effect.
     Unknown,
     /// The cluster said that nothing was written.
     Refused,
@@ -74,6 +74,8 @@ pub struct Write {
     pub source: Bytes,
     pub timestamp_millis: i64,
     pub waits_until_visible: bool,
+    /// False if the client gave up or its node ended.
+    pub is_answered: bool,
     pub outcome: WriteOutcome,
 }
 

@@ -17,6 +17,7 @@ pub mod load;
 mod network;
 mod ordering_workload;
 mod process;
+mod resource_workload;
 mod run;
 mod scenarios;
 mod settings;

@@ -169,6 +169,7 @@ impl Run {
         crate::catalog_workload::start_catalog_workload(&self);
         if scenario.is_none() {
             crate::ordering_workload::start_ordering_workload(&self);
+            crate::resource_workload::start_resource_workload(&self);
         }
         let observe_bucket = async {
             loop {

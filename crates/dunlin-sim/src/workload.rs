@@ -349,6 +349,7 @@ impl Workload {
                     source,
                     timestamp_millis,
                     waits_until_visible: bulk.wait_until_visible,
+                    is_answered: false,
                     outcome,
                 });
             }
@@ -379,7 +380,7 @@ impl Workload {
                 Some(Err(error)) if error.kind != ErrorKind::OutcomeUnknown => WriteOutcome::Refused,
                 _ => WriteOutcome::Unknown,
             };
-            write.span.end = span.end;
+            (write.span.end, write.is_answered) = (span.end, result.is_some());
             tracing::debug!(
                 "write {} to {} {:?} {:?}: {:?}",
                 first_number + item_index,

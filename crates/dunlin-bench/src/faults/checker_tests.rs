@@ -189,6 +189,14 @@ fn valid_requests_fail_only_as_a_whole() {
 }
 
 #[test]
+fn failed_write_must_not_replace_a_later_write() {
+    let (later, read) = (create_overwrite(1.0, 1, 20), create_read(2.0, false, &[(2, 10)]));
+    let create_failure = |sent_seconds| mark_failed(create_overwrite(sent_seconds, 0, 10), 503);
+    assert_breaks(&[&create_failure(0.0), &later, &read], &[], &[Rule::Durability]);
+    assert_breaks(&[&create_failure(0.8), &later, &read], &[], &[]);
+}
+
+#[test]
 fn registers_must_be_linearizable() {
     let (first, second) = (create_overwrite(0.0, 1, 10), create_overwrite(1.0, 2, 20));
     assert_breaks(

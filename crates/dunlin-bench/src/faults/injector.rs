@@ -126,6 +126,7 @@ impl Injector {
             Disruption::Cut(links, _) => {
                 self.network.cut_links.send_modify(|cut_links| cut_links.extend(links))
             }
+            Disruption::Backoff(links) => self.network.lossy_links.lock().clone_from(links),
             Disruption::StoreOutage => self.set_store_fault(r#"{"outage":true}"#).await?,
             Disruption::StoreStall => self.set_store_fault(r#"{"stall_ms":120000}"#).await?,
             Disruption::Overload => self.is_overloading.store(true, Ordering::Relaxed),
@@ -161,6 +162,7 @@ impl Injector {
                     .cut_links
                     .send_modify(|cut_links| cut_links.retain(|link| !links.contains(link)));
             }
+            Disruption::Backoff(_) => self.network.lossy_links.lock().clear(),
             Disruption::StoreOutage => self.set_store_fault(r#"{"outage":false}"#).await?,
             Disruption::StoreStall => self.set_store_fault(r#"{"stall_ms":0}"#).await?,
             Disruption::Overload => self.is_overloading.store(false, Ordering::Relaxed),

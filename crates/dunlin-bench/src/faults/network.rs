@@ -1,11 +1,13 @@
 //! TCP proxies that cut links between nodes and to the store, without privileges.
 //!
 //! A cut link holds bytes, as a network that drops packets makes TCP do, and delivers them when it
-//! heals. So a request can take effect long after its sender gave up.
+//! heals. So a request can take effect long after its sender gave up. A lossy link delivers them only at
+//! TCP's next retransmission, so they also arrive after requests on newer connections.
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -19,18 +21,27 @@ use tokio::sync::{OnceCell, watch};
 pub const STORE: usize = usize::MAX;
 /// The sender and the receiver.
 pub type Link = (usize, usize);
+/// Linux's minimum. Each timeout doubles the next.
+const FIRST_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct Network {
     /// The proxies carry heartbeats, so they must not wait behind the clients.
     runtime: Handle,
     pub cut_links: watch::Sender<HashSet<Link>>,
+    /// Those of `cut_links` that drop packets silently.
+    pub lossy_links: Mutex<Vec<Link>>,
     /// Pairs of a node index and its process id.
     pub process_ids: Mutex<Vec<(usize, u32)>>,
 }
 
 impl Network {
     pub fn new(runtime: Handle) -> Arc<Self> {
-        Arc::new(Self { runtime, cut_links: Default::default(), process_ids: Default::default() })
+        Arc::new(Self {
+            runtime,
+            cut_links: Default::default(),
+            lossy_links: Default::default(),
+            process_ids: Default::default(),
+        })
     }
 
     /// Forwards connections to `destination`. If `source` is `None`, it is looked up per connection.
@@ -90,6 +101,11 @@ impl Network {
             }
             if let Ok(&source) = source.get_or_try_init(find_source).await {
                 let link = if is_response { (destination, source) } else { (source, destination) };
+                let mut retransmission_timeout = FIRST_RETRANSMISSION_TIMEOUT;
+                while self.lossy_links.lock().contains(&link) {
+                    tokio::time::sleep(retransmission_timeout).await;
+                    retransmission_timeout *= 2;
+                }
                 let _ = self.cut_links.subscribe().wait_for(|links| !links.contains(&link)).await;
             }
         };
@@ -137,8 +153,6 @@ fn find_socket_owner((local_port, remote_port): (u16, u16), process_ids: &[(usiz
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::local_cluster::allocate_addresses;
 

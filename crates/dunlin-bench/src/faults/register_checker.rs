@@ -98,4 +98,21 @@ fn check_register(history: &History, operations: &[&Operation], violations: &mut
             report(*rule, format_args!("version {version}, expected at least {minimum}"));
         }
     }
+    let get_written_version = |operation: &Operation| match operation.call {
+        Call::RegisterWrite { state, .. } => versions_by_value.get(&state.value).copied(),
+        _ => None,
+    };
+    for failure in operations.iter().filter(|operation| operation.status == 503) {
+        let Some(version) = get_written_version(failure) else { continue };
+        let later_operations = successes().filter(|operation| operation.sent_ms > failure.received_ms);
+        if let Some(replaced_version) = later_operations
+            .filter_map(|operation| get_written_version(operation))
+            .find(|other| *other < version)
+        {
+            let problem = format_args!(
+                "version {version} follows version {replaced_version}, which was sent after this failure"
+            );
+            violations.add_for_operation(Rule::Durability, history, failure, problem);
+        }
+    }
 }

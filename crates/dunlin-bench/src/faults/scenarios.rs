@@ -43,6 +43,8 @@ pub enum Scenario {
     CutNodeFromCoordinators,
     CutNodeOneWay,
     CutRandomLinks,
+    /// Silently drops a searcher's packets to the indexers. Its first requests arrive 12 s after the fault has ended.
+    DropPackets,
     StoreOutage,
     StoreStall,
     Overload,
@@ -75,6 +77,8 @@ pub enum Disruption {
     Delay(u64),
     /// The links, and the nodes that need not answer meanwhile.
     Cut(Vec<Link>, Vec<usize>),
+    /// Makes a following cut of these links deliver held bytes with TCP's backoff.
+    Backoff(Vec<Link>),
     StoreOutage,
     StoreStall,
     Overload,
@@ -146,6 +150,10 @@ impl Scenario {
                     endpoints().flat_map(|sender| endpoints().map(move |receiver| (sender, receiver)));
                 let links = links.filter(|link| link.0 != link.1 && rng.u8(..8) == 0).collect();
                 (vec![Disruption::Cut(links, Vec::new())], 12.0)
+            }
+            Self::DropPackets => {
+                let links = Vec::from_iter(INDEXERS.map(|indexer| (searcher, indexer)));
+                (vec![Disruption::Backoff(links.clone()), Disruption::Cut(links, vec![searcher])], 13.5)
             }
             Self::StoreOutage => (vec![Disruption::StoreOutage], 60.0),
             Self::StoreStall => (vec![Disruption::StoreStall], 4.0 + 8.0 * rng.f64()),

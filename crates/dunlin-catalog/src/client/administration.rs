@@ -1,7 +1,6 @@
 //! The administrative calls. None reads the cache, and each change is applied once however often it is retried.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::{ErrorKind, IndexUuid, Result, ShardId, format_error};
@@ -9,13 +8,11 @@ use dunlin_protocol::IndexMetadata;
 use dunlin_schema::Mapping;
 
 use super::{CatalogClient, READ_TIMEOUT};
+use crate::limits::MUTATION_TIMEOUT;
 use crate::messages::*;
 use crate::names::check_expression_size;
 use crate::records::{IndexRecord, build_metadata};
 use crate::types::*;
-
-/// Elasticsearch's default timeout for administrative calls.
-const MUTATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl CatalogClient {
     pub(super) async fn send_mutation(&self, mutation: Mutation) -> Result<()> {
@@ -25,7 +22,12 @@ impl CatalogClient {
             quota: self.1.quota.clone(),
         };
         let deadline = self.0.environment.get_monotonic_time() + MUTATION_TIMEOUT;
-        Box::pin(self.0.membership.call_shard_owner(ShardId::CATALOG, &request, deadline)).await
+        let result = Box::pin(self.0.membership.call_shard_owner(ShardId::CATALOG, &request, deadline)).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown) {
+            // Until then, an unanswered attempt could be applied behind the caller's next change.
+            self.0.environment.sleep_until(deadline).await;
+        }
+        result
     }
 
     /// Sends a mutation of `indexes`, and drops them from the cache.

@@ -1,6 +1,7 @@
 //! The catalog service of an indexer: it follows the ownership of shard 0 and dispatches requests.
 
 mod alias_changes;
+mod deduplication;
 mod definition_changes;
 mod definitions;
 mod delivery;
@@ -21,7 +22,7 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_cluster::{Membership, RpcServer};
-use dunlin_core::{CpuPriority, Environment, ErrorKind, Result, TaskGuard, format_error};
+use dunlin_core::{CpuPriority, Environment, ErrorKind, MonotonicTime, Result, TaskGuard, format_error};
 use dunlin_protocol::Rpc;
 use parking_lot::Mutex;
 
@@ -88,8 +89,8 @@ impl CatalogService {
         service.register_read_handler(server, |ownership, request| async move {
             ownership.handle_lookups(request).await
         });
-        service.register_handler(server, |ownership, request| async move {
-            ownership.handle_mutation(request).await
+        service.register_handler(server, |ownership, request, deadline| async move {
+            ownership.handle_mutation(request, deadline).await
         });
         service.register_read_handler(server, |ownership, request| async move {
             ownership.handle_exclusive_lookup(request).await
@@ -107,7 +108,7 @@ impl CatalogService {
                 result => result,
             }
         });
-        service.register_handler(server, |ownership, request| async move {
+        service.register_handler(server, |ownership, request, _| async move {
             ownership.redeliver_changes(request).await
         });
         service.register_reader(server, |state, ListTemplatesRequest(kind, pattern)| {
@@ -174,13 +175,13 @@ impl CatalogService {
     fn register_handler<R: Rpc, F>(
         &self,
         server: &RpcServer,
-        handle: impl Fn(Arc<Ownership>, R) -> F + Send + Sync + 'static,
+        handle: impl Fn(Arc<Ownership>, R, MonotonicTime) -> F + Send + Sync + 'static,
     ) where
         F: Future<Output = Result<R::Response>> + Send + 'static,
     {
         let service = self.clone();
-        server.register_handler(move |request| {
-            let response = service.get_ownership().map(|ownership| handle(ownership, request));
+        server.register_handler_with_deadline(move |request, deadline| {
+            let response = service.get_ownership().map(|ownership| handle(ownership, request, deadline));
             async move { response?.await }
         });
     }
@@ -193,8 +194,8 @@ impl CatalogService {
     ) where
         F: Future<Output = Result<R::Response>> + Send + 'static,
     {
-        self.register_handler(server, handle);
-        self.register_handler(server, move |ownership, ConfirmedRead(request)| async move {
+        self.register_handler(server, move |ownership, request, _| handle(ownership, request));
+        self.register_handler(server, move |ownership, ConfirmedRead(request), _| async move {
             ownership.confirm_ownership().await?;
             handle(ownership, request).await
         });

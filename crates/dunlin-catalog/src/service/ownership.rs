@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_cluster::Membership;
-use dunlin_core::{CpuPriority, Environment, Error, HashSet, IndexUuid, Result, format_error};
+use dunlin_core::{CpuPriority, Environment, Error, HashSet, IndexUuid, MonotonicTime, Result, format_error};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
@@ -68,8 +68,10 @@ impl Ownership {
         mut state: CatalogState,
     ) -> Self {
         let upgraded_entries = state.upgrade_schemas();
-        let (mut working, changes_queued) =
-            (WorkingState::new(state.clone(), shard.get_epoch()), Notify::new());
+        let (mut working, changes_queued) = (
+            WorkingState::new(state.clone(), shard.get_epoch(), environment.get_monotonic_time()),
+            Notify::new(),
+        );
         working.queued_changes.extend(upgraded_entries.into_iter().map(|(key, entry)| (key, Some(entry))));
         let _ = working.run_transaction(&environment, &membership.get_state(), |transaction| {
             transaction.lengthen_retentions();
@@ -291,6 +293,7 @@ impl Ownership {
     pub async fn handle_mutation(
         &self,
         MutationRequest { id, mut mutation, quota }: MutationRequest,
+        deadline: MonotonicTime,
     ) -> Result<()> {
         // Keeps changes from queueing while the store is down.
         self.read_state(|_| Ok(())).await?;
@@ -300,8 +303,17 @@ impl Ownership {
             Ok(list_awaited_versions(transaction.get_state(), &mutation))
         };
         let change = |working: &mut WorkingState| {
-            let result = self.run_transaction(working, apply_request);
-            // A refusal or a no-op must not rest on the lease, since a deposed owner could decide it on outdated
+            let now = self.environment.get_monotonic_time();
+            if now >= deadline {
+                return Err(format_error!(Unavailable, "the catalog could not apply the change in time"));
+            }
+            let decide = |working: &mut WorkingState| self.run_transaction(working, apply_request);
+            let result = match mutation {
+                // Every router may send one, and `known_shard_count` already makes a repeat harmless.
+                Mutation::GrowIndex { .. } => decide(working),
+                _ => working.record_decision(id, now, decide),
+            };
+            // No reply may rest on the lease, since a deposed owner could decide it on outdated
             // state. Removing a key that never exists makes the reply wait for a write.
             working.queued_changes.insert(EntryKey::Request(u64::MAX), None);
             result

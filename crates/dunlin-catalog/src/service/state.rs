@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{HashMap, HashSet, IndexUuid, Result, ShardId, format_error};
+use dunlin_core::{ErrorKind, HashMap, HashSet, IndexUuid, Result, ShardId, format_error};
 
 use crate::records::*;
 use crate::{LifecyclePolicy, Template, TemplateKind};
@@ -20,13 +20,14 @@ pub(super) struct CatalogState {
     pub resources: BTreeMap<(String, String), Bytes>,
     /// With `Schema::count_definition_bytes`.
     schemas: HashMap<SchemaKey, (Arc<Schema>, usize)>,
-    requests: HashMap<u64, CompletedRequest>,
+    pub requests: BTreeMap<u64, Entry>,
 
     /// The names of each alias's indexes. Never an empty set.
     pub aliases: BTreeMap<String, BTreeSet<String>>,
     /// The indexes that have a pending version or are being deleted.
     pub unsettled_indexes: BTreeSet<IndexUuid>,
-    pub completed_request_ids: HashSet<u64>,
+    /// By request id.
+    pub request_outcomes: HashMap<u64, Result<(), ErrorKind>>,
     pub last_request_number: u64,
     pub index_change_count: u64,
     /// Of all schemas, index records, templates and policies.
@@ -107,17 +108,17 @@ impl CatalogState {
                 replace_value(&mut self.resources, (namespace, key), extract_payload!(Resource, entry))
                     .map(Entry::Resource)
             }
-            EntryKey::Request(slot) => {
-                let previous = self.requests.remove(&slot);
-                if let Some(previous) = previous {
-                    self.completed_request_ids.remove(&previous.id);
+            EntryKey::Request(key) => {
+                let decision = entry.as_ref().and_then(Entry::get_decision);
+                let previous = replace_value(&mut self.requests, key, entry);
+                if let Some((request, _)) = previous.as_ref().and_then(Entry::get_decision) {
+                    self.request_outcomes.remove(&request.id);
                 }
-                if let Some(request) = extract_payload!(Request, entry) {
-                    self.completed_request_ids.insert(request.id);
+                if let Some((request, outcome)) = decision {
+                    self.request_outcomes.insert(request.id, outcome);
                     self.last_request_number = self.last_request_number.max(request.number);
-                    self.requests.insert(slot, request);
                 }
-                previous.map(Entry::Request)
+                previous
             }
         }
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use dunlin_cluster::ClusterState;
 use dunlin_core::{Environment, HashMap, IndexUuid, MonotonicTime, Result, ShardId, format_error};
 
+use super::deduplication::{DecisionTimes, list_decision_times};
 use super::placement::IndexPlacer;
 use super::quota::{QuotaChecker, check_definition_bytes, check_definition_growth};
 use super::state::CatalogState;
@@ -17,8 +18,6 @@ use crate::records::*;
 use crate::{IndexQuota, TemplateKind};
 
 const VERSION_COUNT_PER_EPOCH: u64 = 1 << 24;
-/// The number of completed requests whose repeats are recognized.
-const REQUEST_RING_LENGTH: u64 = 8_192;
 
 type TemplateKey = (TemplateKind, String);
 
@@ -29,6 +28,7 @@ pub(super) struct WorkingState {
     pub queued_changes: BTreeMap<EntryKey, Option<Entry>>,
     /// The schema that a list of templates gives, so that a large one is not merged and hashed per index.
     pub composed_schemas: BTreeMap<Vec<TemplateKey>, (SchemaKey, Arc<Schema>)>,
+    pub decision_times: DecisionTimes,
     pub placer: IndexPlacer,
     pub quota_checker: QuotaChecker,
     /// With the shard count before that growth.
@@ -51,8 +51,9 @@ pub(super) struct Transaction<'a> {
 }
 
 impl WorkingState {
-    pub fn new(state: CatalogState, epoch: u64) -> Self {
+    pub fn new(state: CatalogState, epoch: u64, now: MonotonicTime) -> Self {
         Self {
+            decision_times: list_decision_times(&state, now),
             state,
             min_version_number: epoch.saturating_sub(1) * VERSION_COUNT_PER_EPOCH,
             ..Self::default()
@@ -189,26 +190,17 @@ impl Transaction<'_> {
         indexes.iter().copied().filter(|uuid| self.get_state().find_record(*uuid).is_some()).collect()
     }
 
-    /// Applies `mutation`, unless the request `id` was applied before.
+    /// Applies `mutation`, unless the request `id` was decided before.
     pub fn apply_request(
         &mut self,
         id: u64,
         mutation: &Mutation,
         quota: Option<&Arc<IndexQuota>>,
     ) -> Result<()> {
-        if self.get_state().completed_request_ids.contains(&id) {
-            return Ok(());
-        }
-        self.apply_mutation(mutation, quota)?;
-        self.check_definition_bytes(quota)?;
-        if !self.changes.is_empty() {
-            let number = self.get_state().last_request_number + 1;
-            self.set_entry(
-                EntryKey::Request(number % REQUEST_RING_LENGTH),
-                Some(Entry::Request(CompletedRequest { id, number })),
-            );
-        }
-        Ok(())
+        self.apply_once(id, |transaction| {
+            transaction.apply_mutation(mutation, quota)?;
+            transaction.check_definition_bytes(quota)
+        })
     }
 
     fn apply_mutation(&mut self, mutation: &Mutation, quota: Option<&Arc<IndexQuota>>) -> Result<()> {

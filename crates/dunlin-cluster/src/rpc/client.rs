@@ -8,7 +8,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{CpuPriority, Environment, Error, HashMap, HashSet, Result, TaskGuard, format_error};
+use dunlin_core::{
+    CpuPriority, Environment, Error, HashMap, HashSet, MonotonicTime, Result, TaskGuard, format_error,
+};
 use dunlin_protocol::Rpc;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
@@ -18,6 +20,7 @@ use super::connection::{ConnectionState, MAX_QUEUED_BYTES, run_connection};
 use super::frame::{FrameKind, Header, Message};
 use super::handshake::{HANDSHAKE_TIMEOUT, run_client_handshake};
 use super::metrics::{MethodCounters, RpcMetrics};
+use super::peer_clock::PeerClock;
 use super::server::Handlers;
 use super::{Address, ByteStream, Transport};
 
@@ -62,11 +65,16 @@ struct Connection {
 struct OutboundCalls {
     phase: Phase,
     last_call_id: u32,
-    pending: HashMap<u32, oneshot::Sender<Vec<u8>>>,
+    pending: HashMap<u32, oneshot::Sender<Reply>>,
     /// Whether a request was queued since the last read. It outlasts calls whose timeout is below a sweep.
     expects_input: bool,
     silent_sweep_count: u32,
     idle_sweep_count: u32,
+}
+
+enum Reply {
+    Response(Vec<u8>),
+    Expired,
 }
 
 #[derive(Default)]
@@ -104,24 +112,51 @@ impl RpcClient {
 
     /// Fails with `Unavailable` if the request was certainly not delivered, and with `OutcomeUnknown` if it
     /// was sent but not answered: within `timeout`, or before the peer had been unresponsive for 4 s.
-    /// Dropping the future drops the remote handler's future.
-    pub async fn call<R: Rpc>(
+    /// Dropping the future drops the remote handler's future. No handler starts after `timeout`.
+    pub fn call<R: Rpc>(
         &self,
         address: &Address,
         request: &R,
         timeout: Duration,
+    ) -> impl Future<Output = Result<R::Response>> {
+        self.call_with_start_timeout(address, request, timeout, timeout)
+    }
+
+    async fn call_with_start_timeout<R: Rpc>(
+        &self,
+        address: &Address,
+        request: &R,
+        start_timeout: Duration,
+        timeout: Duration,
     ) -> Result<R::Response> {
-        let request = Message::encode(request)?;
+        let deadline = self.0.environment.get_monotonic_time() + start_timeout;
         let mut is_sent = false;
         let call = async {
             if *address == self.0.local_address {
                 is_sent = true;
-                let response = self.0.local_handlers.start_call(R::METHOD, request.get_body());
-                drop(request);
+                let response = self.0.local_handlers.start_call(
+                    R::METHOD,
+                    Message::encode(request)?.get_body(),
+                    deadline,
+                );
                 return decode_message(response.await.get_body())?;
             }
             let counters = self.0.metrics.register_method::<R>();
-            let response = self.call_remote(address, R::METHOD, &counters, request, &mut is_sent).await?;
+            let response = loop {
+                let message = Message::encode_request(request)?;
+                match self.call_remote(address, R::METHOD, &counters, message, deadline, &mut is_sent).await?
+                {
+                    Reply::Response(body) => break body,
+                    // The reading of the peer's clock was old or delayed, and the reply has replaced it.
+                    Reply::Expired if self.0.environment.get_monotonic_time() < deadline => is_sent = false,
+                    Reply::Expired => {
+                        return Err(format_error!(
+                            Unavailable,
+                            "the request did not reach {address} within {start_timeout:?}"
+                        ));
+                    }
+                }
+            };
             if response.len() <= R::MAX_INLINE_RESPONSE_BYTES {
                 return decode_message(&response)?;
             }
@@ -136,19 +171,24 @@ impl RpcClient {
     }
 
     /// As [`Self::call`], but this node's own handler gets a clone of `request`, for which encoding would be costly.
+    /// The handler's deadline is after `start_timeout`, and its response is awaited for `timeout`.
     pub async fn call_with_clone<R: Rpc + Clone>(
         &self,
         address: &Address,
         request: &R,
+        start_timeout: Duration,
         timeout: Duration,
     ) -> Result<R::Response> {
         if *address == self.0.local_address
-            && let Some(call) = self.0.local_handlers.start_local_call(request)
+            && let Some(call) = self
+                .0
+                .local_handlers
+                .start_local_call(request, self.0.environment.get_monotonic_time() + start_timeout)
         {
             let result = self.0.environment.run_with_timeout(timeout, call).await;
             return result.ok_or_else(|| create_timeout_error(address, timeout))?;
         }
-        self.call(address, request, timeout).await
+        self.call_with_start_timeout(address, request, start_timeout, timeout).await
     }
 
     pub fn get_local_address(&self) -> &Address {
@@ -182,15 +222,16 @@ impl RpcClient {
         address: &Address,
         method: u16,
         counters: &MethodCounters,
-        request: Message,
+        mut request: Message,
+        deadline: MonotonicTime,
         is_sent: &mut bool,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<Reply> {
         let connection = self.get_connection(address);
         let (sender, receiver) = oneshot::channel();
         let call_id = loop {
             let phase_changed = connection.phase_changed.notified();
             {
-                let ConnectionState { outbox, calls, .. } = &mut *connection.state.lock();
+                let ConnectionState { outbox, calls, peer_clock, .. } = &mut *connection.state.lock();
                 match &calls.phase {
                     Phase::Connecting => {}
                     Phase::Closed(cause) => {
@@ -207,6 +248,7 @@ impl RpcClient {
                         let call_id = calls.last_call_id.wrapping_add(1);
                         (calls.last_call_id, calls.expects_input) = (call_id, true);
                         calls.pending.insert(call_id, sender);
+                        request.set_deadline(peer_clock.translate_deadline(deadline));
                         counters.calls.inc();
                         counters.record_sent_message(request.get_body());
                         outbox.send_message(Header { kind: FrameKind::Request, call_id, method }, request);
@@ -218,7 +260,10 @@ impl RpcClient {
         };
         *is_sent = true;
         let mut guard = CancelGuard { connection: &connection, call_id: Some(call_id) };
-        let response = receiver.await.inspect(|body| counters.record_received_message(body));
+        let response = receiver.await;
+        if let Ok(Reply::Response(body)) = &response {
+            counters.record_received_message(body);
+        }
         guard.call_id = None;
         response.map_err(|_| match &connection.state.lock().calls.phase {
             Phase::Closed(cause) => {
@@ -269,13 +314,15 @@ async fn open_stream(
     transport: Arc<dyn Transport>,
     address: Address,
     cluster_secret: Arc<str>,
-) -> io::Result<Box<dyn ByteStream>> {
+) -> io::Result<(Box<dyn ByteStream>, PeerClock)> {
     let socket_address = address.with_node_id(None);
     let connect = environment.run_with_timeout(CONNECT_TIMEOUT, transport.connect(&socket_address));
     let stream = connect.await.ok_or(io::ErrorKind::TimedOut)??;
     let handshake = async {
         let mut stream = transport.secure_outbound_stream(stream).await?;
-        run_client_handshake(&mut *stream, &cluster_secret, address.get_node_id()).await.map(|()| stream)
+        let peer_clock =
+            run_client_handshake(&environment, &mut *stream, &cluster_secret, address.get_node_id()).await?;
+        Ok((stream, peer_clock))
     };
     Box::pin(environment.run_with_timeout(HANDSHAKE_TIMEOUT, handshake))
         .await
@@ -286,12 +333,13 @@ impl Connection {
     async fn run_io(
         self: Arc<Self>,
         environment: Environment,
-        stream: impl Future<Output = io::Result<Box<dyn ByteStream>>>,
+        stream: impl Future<Output = io::Result<(Box<dyn ByteStream>, PeerClock)>>,
     ) {
-        let stream = match stream.await {
-            Ok(stream) => stream,
+        let (stream, peer_clock) = match stream.await {
+            Ok(opened) => opened,
             Err(error) => return self.close(error.to_string()),
         };
+        self.state.lock().peer_clock = peer_clock;
         self.state.lock().calls.phase = Phase::Established;
         self.phase_changed.notify_waiters();
         let error = run_connection(
@@ -303,10 +351,13 @@ impl Connection {
             |header, body| {
                 let calls = &mut self.state.lock().calls;
                 calls.expects_input = false;
-                if header.kind == FrameKind::Response
-                    && let Some(sender) = calls.pending.remove(&header.call_id)
-                {
-                    let _ = sender.send(body.into_owned());
+                let reply = match header.kind {
+                    FrameKind::Response => Reply::Response(body.into_owned()),
+                    FrameKind::Expired => Reply::Expired,
+                    _ => return,
+                };
+                if let Some(sender) = calls.pending.remove(&header.call_id) {
+                    let _ = sender.send(reply);
                 }
             },
         );

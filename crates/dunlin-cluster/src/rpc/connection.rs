@@ -17,6 +17,7 @@ use super::ByteStream;
 use super::frame::{
     Body, FrameKind, FrameParser, FrameQueue, Header, Message, WriteBatch, prepend_clock_frame,
 };
+use super::peer_clock::{PeerClock, decode_time};
 
 /// Past this many queued bytes, a client refuses calls and a server stops reading.
 pub(super) const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -56,6 +57,7 @@ pub(super) struct ConnectionState<T> {
     pub outbox: Outbox,
     /// Set by every read, and cleared by whoever watches for silence.
     pub has_received: bool,
+    pub peer_clock: PeerClock,
     pub calls: T,
 }
 
@@ -77,7 +79,7 @@ pub(super) async fn run_connection<T>(
         let wall_time = environment.get_wall_time();
         if wall_time.abs_diff(sent_wall_time) >= CLOCK_FRAME_INTERVAL_NANOS {
             sent_wall_time = wall_time;
-            prepend_clock_frame(batch, wall_time);
+            prepend_clock_frame(batch, wall_time, environment.get_monotonic_time());
         }
     };
     let result = std::future::poll_fn(|context| -> Poll<io::Result<std::convert::Infallible>> {
@@ -103,6 +105,14 @@ pub(super) async fn run_connection<T>(
                 }
                 state.lock().has_received = true;
                 while let Some((header, body)) = parser.parse_message(&mut input).map_err(convert_error)? {
+                    if let (FrameKind::Clock | FrameKind::Expired, Some(bytes)) =
+                        (header.kind, body.last_chunk())
+                    {
+                        state.lock().peer_clock = PeerClock {
+                            peer_time: decode_time(*bytes),
+                            arrival_time: environment.get_monotonic_time(),
+                        };
+                    }
                     match (header.kind, body.first_chunk()) {
                         (FrameKind::Clock, Some(bytes)) => {
                             environment.record_peer_time(Timestamp::from_le_bytes(*bytes))

@@ -9,8 +9,10 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 use dunlin_core::codec::append_message;
-use dunlin_core::{Result, Timestamp, format_error};
+use dunlin_core::{MonotonicTime, Result, Timestamp, format_error};
 use serde::Serialize;
+
+use super::peer_clock::{EncodedTime, encode_time};
 
 /// Above `limits::MAX_BODY_BYTES`, so that a whole bulk fits with its operation list.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -19,6 +21,7 @@ pub(super) const HEADER_BYTES: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameKind {
+    /// Its body starts with its deadline on the server's monotonic clock.
     Request,
     Response,
     /// The caller no longer waits. Also discards the call's partly received request.
@@ -26,8 +29,10 @@ pub enum FrameKind {
     Ping,
     Pong,
     Fragment,
-    /// Its body is the wall time at which the following frames were written, as a little-endian `i64`.
+    /// Its body is the wall time at which the following frames were written, as a little-endian `i64`, and the monotonic time.
     Clock,
+    /// Answers a request that arrived after its deadline, and was not started. Its body is the server's monotonic time.
+    Expired,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +62,8 @@ impl Header {
         let mut bytes = &bytes[..];
         let (length, call_id, method) = (bytes.get_u32_le() as usize, bytes.get_u32_le(), bytes.get_u16_le());
         let kind_number = bytes.get_u16_le();
-        match [Request, Response, Cancel, Ping, Pong, Fragment, Clock].get(usize::from(kind_number)) {
+        match [Request, Response, Cancel, Ping, Pong, Fragment, Clock, Expired].get(usize::from(kind_number))
+        {
             Some(&kind) if length <= FRAGMENT_BYTES => Ok((Self { kind, call_id, method }, length)),
             _ => Err(format_error!(Corrupt, "invalid RPC frame of kind {kind_number} and length {length}")),
         }
@@ -81,6 +87,19 @@ impl Message {
         }
     }
 
+    /// Leaves space for `set_deadline`.
+    pub fn encode_request<T: Serialize>(request: &T) -> Result<Self> {
+        Self::encode(&(EncodedTime::default(), request))
+    }
+
+    pub fn set_deadline(&mut self, deadline: MonotonicTime) {
+        self.0[HEADER_BYTES..][..size_of::<EncodedTime>()].copy_from_slice(&encode_time(deadline));
+    }
+
+    pub fn from_time(time: MonotonicTime) -> Self {
+        Self([&[0; HEADER_BYTES][..], &encode_time(time)].concat())
+    }
+
     pub fn create_empty() -> Self {
         Self(vec![0; HEADER_BYTES])
     }
@@ -93,9 +112,14 @@ impl Message {
 /// Bytes to write: whole small frames, then at most one fragment.
 pub(super) type WriteBatch = bytes::buf::Chain<Bytes, Bytes>;
 
-pub(super) fn prepend_clock_frame(batch: &mut WriteBatch, wall_time: Timestamp) {
-    let header = Header::new(FrameKind::Clock, 0).encode(size_of::<Timestamp>());
-    *batch.first_mut() = [&header[..], &wall_time.to_le_bytes(), batch.first_ref()].concat().into();
+pub(super) fn prepend_clock_frame(
+    batch: &mut WriteBatch,
+    wall_time: Timestamp,
+    monotonic_time: MonotonicTime,
+) {
+    let times = [wall_time.to_le_bytes(), encode_time(monotonic_time)];
+    let header = Header::new(FrameKind::Clock, 0).encode(size_of_val(&times));
+    *batch.first_mut() = [&header[..], times.as_flattened(), batch.first_ref()].concat().into();
 }
 
 /// Holds no allocation while it is empty.
@@ -328,7 +352,7 @@ mod tests {
 
         #[test]
         fn arbitrary_frames_yield_no_more_bytes_than_were_sent(
-            frames in prop::collection::vec((0..20u32, 0..3u32, 0..7u32, prop::collection::vec(any::<u8>(), 0..20)), 0..12),
+            frames in prop::collection::vec((0..20u32, 0..3u32, 0..8u32, prop::collection::vec(any::<u8>(), 0..20)), 0..12),
             read_length in 1..40usize,
         ) {
             let mut wire = Vec::new();

@@ -2,19 +2,20 @@
 //!
 //! Each side sends `magic (4) | version (u16 LE) | nonce (16)`, the server first. The client then proves that
 //! it knows the cluster secret with an HMAC of both greetings, and only then does the server. The secret never
-//! travels. The server then sends its node id (u64 LE), and the client refuses any but the one that it has called.
+//! travels. The server then sends its node id (u64 LE) and monotonic time. The client refuses any id but the one that it has called.
 //! The frames that follow are not protected: that is the transport's job.
 
 use std::io;
 use std::time::Duration;
 
-use dunlin_core::NodeId;
+use dunlin_core::{Environment, NodeId};
 use dunlin_protocol::PROTOCOL_VERSION;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::ByteStream;
+use super::peer_clock::{EncodedTime, PeerClock, decode_time, encode_time};
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAGIC: [u8; 4] = *b"DLRP";
@@ -22,10 +23,11 @@ type Greeting = [u8; 22];
 type Proof = [u8; 32];
 
 pub(super) async fn run_client_handshake(
+    environment: &Environment,
     stream: &mut dyn ByteStream,
     secret: &str,
     expected_id: Option<NodeId>,
-) -> io::Result<()> {
+) -> io::Result<PeerClock> {
     let server_greeting = read_greeting(stream).await?;
     let client_greeting = create_greeting()?;
     let compute_mac = |side| compute_mac(secret, side, &server_greeting, &client_greeting);
@@ -33,15 +35,18 @@ pub(super) async fn run_client_handshake(
         .await?;
     verify_proof(stream, compute_mac("server")?).await?;
     let actual_id = NodeId(stream.read_u64_le().await?);
+    let mut time = EncodedTime::default();
+    stream.read_exact(&mut time).await?;
     match expected_id {
         Some(expected_id) if expected_id != actual_id => {
             Err(io::Error::other(format!("the peer is node {actual_id}, not node {expected_id}")))
         }
-        _ => Ok(()),
+        _ => Ok(PeerClock { peer_time: decode_time(time), arrival_time: environment.get_monotonic_time() }),
     }
 }
 
 pub(super) async fn run_server_handshake(
+    environment: &Environment,
     stream: &mut dyn ByteStream,
     secret: &str,
     node_id: NodeId,
@@ -56,7 +61,8 @@ pub(super) async fn run_server_handshake(
         return Err(error);
     }
     let proof = compute_mac("server")?.finalize().into_bytes();
-    write_bytes(stream, &[&proof[..], &node_id.0.to_le_bytes()].concat()).await
+    let time = encode_time(environment.get_monotonic_time());
+    write_bytes(stream, &[&proof[..], &node_id.0.to_le_bytes(), &time].concat()).await
 }
 
 /// The nonce must be unpredictable, so it does not come from the `Environment`. No behavior depends on its value.

@@ -7,6 +7,7 @@ mod handshake;
 mod large_requests;
 mod memory;
 mod metrics;
+mod peer_clock;
 mod read_ahead;
 mod server;
 #[cfg(test)]

@@ -1,7 +1,8 @@
 //! The serving side: the listener, its connections and the handler table.
 //!
 //! A handler is polled once on its connection's task, and gets a task of its own only if it has to wait.
-//! Invariant: that task is aborted when the caller cancels or the connection ends.
+//! Invariants: that task is aborted when the caller cancels or the connection ends. No handler starts after its request's
+//! deadline, which passes no later than the caller's.
 
 use std::any::Any;
 use std::panic::AssertUnwindSafe;
@@ -10,7 +11,9 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use dunlin_core::codec::decode_message;
-use dunlin_core::{Environment, Error, HashMap, MemoryReservation, NodeId, Result, TaskGuard, format_error};
+use dunlin_core::{
+    Environment, Error, HashMap, MemoryReservation, MonotonicTime, NodeId, Result, TaskGuard, format_error,
+};
 use dunlin_protocol::Rpc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -22,6 +25,7 @@ use super::frame::{FrameKind, Header, Message};
 use super::handshake::{HANDSHAKE_TIMEOUT, run_server_handshake};
 use super::large_requests::{ArrivingRequest, LargeRequests};
 use super::metrics::RpcMetrics;
+use super::peer_clock::decode_time;
 use super::{Address, ByteStream, Listener, RpcClient, Transport};
 
 const MAX_CONNECTION_COUNT: usize = 32_768;
@@ -50,9 +54,10 @@ impl RpcConfig {
     }
 }
 
-type Handler = Arc<dyn Fn(&[u8]) -> BoxFuture<'static, Message> + Send + Sync>;
+type Handler = Arc<dyn Fn(&[u8], MonotonicTime) -> BoxFuture<'static, Message> + Send + Sync>;
 
-type LocalHandler<R> = Box<dyn Fn(R) -> BoxFuture<'static, Result<<R as Rpc>::Response>> + Send + Sync>;
+type LocalHandler<R> =
+    Box<dyn Fn(R, MonotonicTime) -> BoxFuture<'static, Result<<R as Rpc>::Response>> + Send + Sync>;
 
 /// For each method, also its [`LocalHandler`].
 #[derive(Default)]
@@ -65,16 +70,22 @@ impl Handlers {
     pub fn start_local_call<R: Rpc + Clone>(
         &self,
         request: &R,
+        deadline: MonotonicTime,
     ) -> Option<BoxFuture<'static, Result<R::Response>>> {
         let handler = self.0.read().get(&R::METHOD)?.1.clone();
-        Some(handler.downcast_ref::<LocalHandler<R>>()?(request.clone()))
+        Some(handler.downcast_ref::<LocalHandler<R>>()?(request.clone(), deadline))
     }
 
     /// The future yields an encoded `Result` of the method's response.
-    pub fn start_call(&self, method: u16, request: &[u8]) -> BoxFuture<'static, Message> {
+    pub fn start_call(
+        &self,
+        method: u16,
+        request: &[u8],
+        deadline: MonotonicTime,
+    ) -> BoxFuture<'static, Message> {
         let handler = self.0.read().get(&method).map(|(handler, _)| handler.clone());
         match handler {
-            Some(handler) => handler(request),
+            Some(handler) => handler(request, deadline),
             None => {
                 let error = format_error!(Unavailable, "the node does not serve RPC method {method}");
                 std::future::ready(encode_error(error)).boxed()
@@ -152,19 +163,30 @@ impl RpcServer {
     where
         F: Future<Output = Result<R::Response>> + Send + 'static,
     {
+        self.register_handler_with_deadline(move |request, _| handler(request));
+    }
+
+    /// For a handler that may wait before it changes state. After the deadline that it gets, the caller may have
+    /// reported a failure, so a change could replace a later one.
+    pub fn register_handler_with_deadline<R: Rpc, F>(
+        &self,
+        handler: impl Fn(R, MonotonicTime) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
         self.0.state.metrics.register_method::<R>();
         let handler = Arc::new(handler);
         let create_panic_error =
             || format_error!(Internal, "the handler of RPC method {} panicked", R::METHOD);
         let local_handler = handler.clone();
-        let handle_value: LocalHandler<R> = Box::new(move |request| {
+        let handle_value: LocalHandler<R> = Box::new(move |request, deadline| {
             let handler = local_handler.clone();
-            let call = AssertUnwindSafe(async move { handler(request).await }).catch_unwind();
+            let call = AssertUnwindSafe(async move { handler(request, deadline).await }).catch_unwind();
             call.map(move |result| result.unwrap_or_else(|_| Err(create_panic_error()))).boxed()
         });
-        let handle_bytes = move |bytes: &[u8]| {
+        let handle_bytes = move |bytes: &[u8], deadline| {
             let (handler, request) = (handler.clone(), decode_message::<R>(bytes));
-            let call = AssertUnwindSafe(async move { handler(request?).await }).catch_unwind();
+            let call = AssertUnwindSafe(async move { handler(request?, deadline).await }).catch_unwind();
             call.map(move |result| match result {
                 Ok(result) => Message::encode(&result).unwrap_or_else(encode_error),
                 Err(_) => encode_error(create_panic_error()),
@@ -239,7 +261,9 @@ impl ServerState {
     async fn run_connection_task(self: Arc<Self>, key: u64, stream: Box<dyn ByteStream>) {
         let handshake = async {
             let mut stream = self.transport.secure_inbound_stream(stream).await?;
-            run_server_handshake(&mut *stream, &self.cluster_secret, self.node_id).await.map(|()| stream)
+            run_server_handshake(&self.environment, &mut *stream, &self.cluster_secret, self.node_id)
+                .await
+                .map(|()| stream)
         };
         match Box::pin(self.environment.run_with_timeout(HANDSHAKE_TIMEOUT, handshake)).await {
             Some(Ok(stream)) => {
@@ -272,7 +296,11 @@ impl ServerState {
                         .lock()
                         .outbox
                         .send_message(Header::new(FrameKind::Pong, 0), Message::create_empty()),
-                    FrameKind::Response | FrameKind::Pong | FrameKind::Fragment | FrameKind::Clock => {}
+                    FrameKind::Response
+                    | FrameKind::Pong
+                    | FrameKind::Fragment
+                    | FrameKind::Clock
+                    | FrameKind::Expired => {}
                 }
             });
         let mut io = std::pin::pin!(io);
@@ -302,10 +330,16 @@ impl ServerState {
         }
         let counters = self.metrics.find_counters(header.method);
         counters.iter().for_each(|counters| counters.record_received_message(request));
+        let now = self.environment.get_monotonic_time();
+        let parts = request.split_first_chunk().map(|(deadline, request)| (decode_time(*deadline), request));
+        let Some((deadline, request)) = parts.filter(|(deadline, _)| now < *deadline) else {
+            let header = Header::new(FrameKind::Expired, header.call_id);
+            return connection.lock().outbox.send_message(header, Message::from_time(now));
+        };
         let record_response = move |response: &Message| {
             counters.iter().for_each(|counters| counters.record_sent_message(response.get_body()));
         };
-        let mut call = self.handlers.start_call(header.method, request).inspect(record_response);
+        let mut call = self.handlers.start_call(header.method, request, deadline).inspect(record_response);
         if let Poll::Ready(response) = call.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             return connection.lock().outbox.send_message(response_header, response);
         }

@@ -142,6 +142,38 @@ async fn replaces_silent_connection_even_if_every_call_times_out_early() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn delayed_request_starts_only_before_its_deadline() {
+    for (delay_millis, expected_start_count) in [(500, 1), (1_001, 0), (30_000, 0)] {
+        let fixture = Fixture::start().await;
+        fixture.call_echo(TIMEOUT).await.unwrap();
+        let starts = Arc::new(Semaphore::new(0));
+        let handler_starts = starts.clone();
+        fixture.server.register_handler(move |_: TestRequest| {
+            handler_starts.add_permits(1);
+            std::future::ready(Ok(Bytes::new()))
+        });
+        fixture.network.block_link(fixture.client.get_local_address(), fixture.server.get_address());
+        let (result, ()) = tokio::join!(fixture.call(TestRequest::Fail, Duration::from_secs(1)), async {
+            fixture.environment.sleep(Duration::from_millis(delay_millis)).await;
+            fixture.network.restore_links();
+            fixture.environment.sleep(Duration::from_secs(1)).await;
+        });
+        assert_eq!(
+            (result.is_ok(), starts.available_permits()),
+            (expected_start_count == 1, expected_start_count)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_call_succeeds_with_an_old_reading_of_the_peer_clock() {
+    let fixture = Fixture::start().await;
+    fixture.call_echo(TIMEOUT).await.unwrap();
+    fixture.environment.sleep(Duration::from_secs(50)).await;
+    assert_eq!(fixture.call_echo(Duration::from_millis(50)).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn small_call_overtakes_large_call() {
     let fixture = Fixture::start().await;
     fixture.call_echo(TIMEOUT).await.unwrap();
@@ -195,8 +227,8 @@ async fn counts_remote_calls_and_bytes_by_method_on_both_sides() {
     for client in [caller.get_client(), server.get_client()] {
         client.call(server.get_address(), &TestRequest::Fail, TIMEOUT).await.unwrap();
     }
-    // Each message has a 12-byte header and a variant tag. The response also has a length.
-    for (environment, expected_values) in environments.iter().zip([[1, 13, 114], [0, 114, 13]]) {
+    // Each message has a 12-byte header and a variant tag. The request also has an 8-byte deadline, and the response a length.
+    for (environment, expected_values) in environments.iter().zip([[1, 21, 114], [0, 114, 21]]) {
         let text = environment.encode_metrics().unwrap();
         for (name, value) in ["calls", "sent_bytes", "received_bytes"].iter().zip(expected_values) {
             let expected_line = format!("dunlin_rpc_{name}_total{{method=\"TestRequest\"}} {value}\n");

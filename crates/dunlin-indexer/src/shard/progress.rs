@@ -1,6 +1,7 @@
 //! Tracks the progress of running write batches, which extends their deadlines here and at their senders.
 //!
-//! Invariant: a batch stops logging `WRITE_RESPONSE_TIME` before its sender's deadline, so one that logged nothing is refused.
+//! Invariants: a batch is never logged after the last deadline that its sender has sent, so it cannot replace a write that follows
+//! its failure. One that arrived without delay stops `WRITE_RESPONSE_TIME` earlier, so that its refusal reaches the sender.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ pub(crate) struct BatchDeadline {
     start_time: MonotonicTime,
     initial_timeout: Duration,
     last_progress_time: Mutex<Option<MonotonicTime>>,
+    sender_deadline: Mutex<MonotonicTime>,
 }
 
 impl BatchDeadline {
@@ -25,6 +27,12 @@ impl BatchDeadline {
     /// Until the batch must be logged.
     pub(super) fn get_logging_timeout(&self) -> Duration {
         self.compute_timeout(self.initial_timeout, WRITE_TIMEOUT - WRITE_RESPONSE_TIME)
+            .min(self.get_sender_timeout())
+    }
+
+    /// Until the sender may report that the write has failed.
+    pub(super) fn get_sender_timeout(&self) -> Duration {
+        *self.sender_deadline.lock() - self.environment.get_monotonic_time()
     }
 
     /// Until the batch must be durable.
@@ -61,7 +69,12 @@ pub(super) struct RunningBatch<'a> {
 }
 
 impl RunningBatches {
-    pub(super) fn register_batch(&self, environment: &Environment, batch: &WriteBatch) -> RunningBatch<'_> {
+    pub(super) fn register_batch(
+        &self,
+        environment: &Environment,
+        batch: &WriteBatch,
+        sender_deadline: MonotonicTime,
+    ) -> RunningBatch<'_> {
         let deadline = Arc::new(BatchDeadline {
             environment: environment.clone(),
             start_time: environment.get_monotonic_time(),
@@ -70,6 +83,7 @@ impl RunningBatches {
                 .unwrap_or(WRITE_TIMEOUT)
                 .clamp(WRITE_RESPONSE_TIME / 2, WRITE_TIMEOUT),
             last_progress_time: Mutex::default(),
+            sender_deadline: sender_deadline.into(),
         });
         self.0.lock().insert(batch.id, deadline.clone());
         RunningBatch { batches: self, id: batch.id, deadline }
@@ -81,6 +95,13 @@ impl RunningBatches {
 
     pub(super) fn list_senders(&self) -> HashSet<NodeId> {
         self.0.lock().keys().map(|id| id.sender).collect()
+    }
+
+    pub(crate) fn extend_sender_deadline(&self, id: BatchId, deadline: MonotonicTime) {
+        if let Some(batch) = self.0.lock().get(&id) {
+            let mut sender_deadline = batch.sender_deadline.lock();
+            *sender_deadline = deadline.max(*sender_deadline);
+        }
     }
 
     pub(crate) fn get_progress_time(&self, id: BatchId) -> Option<MonotonicTime> {

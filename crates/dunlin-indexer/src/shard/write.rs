@@ -12,7 +12,8 @@ use bytes::Bytes;
 use dunlin_core::codec::decode_message;
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{
-    CpuPriority, Error, ErrorKind, IndexUuid, MemoryReservation, Result, SequenceNumber, format_error,
+    CpuPriority, Error, ErrorKind, IndexUuid, MemoryReservation, MonotonicTime, Result, SequenceNumber,
+    format_error,
 };
 use dunlin_log::{LogPayload, LogPosition};
 use dunlin_protocol::{
@@ -92,8 +93,13 @@ fn count_tombstone_bytes(batch: &WriteBatch, continuations: &[WriteBatch]) -> us
 }
 
 impl Shard {
-    pub(crate) async fn write_batch(self: &Arc<Self>, mut batch: WriteBatch) -> Result<BatchResponse> {
-        let running_batch = self.running_batches.register_batch(&self.node.environment, &batch);
+    pub(crate) async fn write_batch(
+        self: &Arc<Self>,
+        mut batch: WriteBatch,
+        sender_deadline: MonotonicTime,
+    ) -> Result<BatchResponse> {
+        let running_batch =
+            self.running_batches.register_batch(&self.node.environment, &batch, sender_deadline);
         let deadline = &running_batch.deadline;
         validate_batch(&batch)?;
         let (continuations, permit) = decode_continuations(&self.node, &mut batch).await?;
@@ -124,9 +130,7 @@ impl Shard {
             Ok(logged_batch)
         };
         let result = deadline.run_logging(log_all).await;
-        let timeout_error =
-            || Err(format_error!(Unavailable, "shard {} could not log the batch in time", self.id));
-        let (outcome, position) = match result.unwrap_or_else(timeout_error) {
+        let (outcome, position) = match result.unwrap_or_else(|| Err(self.create_logging_timeout_error())) {
             Ok(LoggedBatch::Applied(outcome, position)) => (outcome, position),
             Ok(LoggedBatch::NeedMetadata(indexes)) => return Ok(BatchResponse::NeedMetadata(indexes)),
             // The sender repeats the message, and its logged operations are then duplicates.
@@ -280,6 +284,9 @@ impl Shard {
         loop {
             let step = {
                 let mut state = self.lock_writable_state()?;
+                if deadline.get_sender_timeout().is_zero() {
+                    return Err(self.create_logging_timeout_error());
+                }
                 let (arrival_time, max_id_count) =
                     (node.clock.get_arrival_time(), node.config.get_max_id_count());
                 match resolve_batch(
@@ -425,6 +432,10 @@ impl Shard {
                 None => {}
             }
         }
+    }
+
+    fn create_logging_timeout_error(&self) -> Error {
+        format_error!(Unavailable, "shard {} could not log the batch in time", self.id)
     }
 
     fn create_unconfirmed_error(&self) -> Error {

@@ -45,6 +45,8 @@ pub enum Promise {
     CurrentCatalog,
     /// The items of one bulk for one id apply in request order, whichever names they use.
     ItemOrder,
+    /// No request is applied after one that was sent once it had been answered, even with an error.
+    LateRequest,
     /// Once the faults end, every request succeeds.
     Progress,
     /// No panic, busy loop or error that indicates a defect.
@@ -268,6 +270,7 @@ mod tests {
         let position =
             Position { index, shard: ShardId(1), sequence: SequenceNumber(1), epoch: Epoch(1), version: 1 };
         history.writes.push(Write {
+            is_answered: true,
             session: 0,
             span: create_span(5, 6),
             index_name: TEMPORARY_PREFIX.to_owned(),

@@ -108,6 +108,14 @@ impl Checker<'_> {
                         SingleOwner,
                         "{latest_sent} was sent after {later} took effect"
                     ));
+                } else if later.write.is_answered
+                    && later.write.span.end < latest_sent.write.span.start
+                    && !self.settings.has_stopping_clocks
+                {
+                    self.violations.push(format_violation!(
+                        LateRequest,
+                        "{later} had failed before {latest_sent} was sent, but was applied after it"
+                    ));
                 }
                 if later.write.span.start > latest_sent.write.span.start {
                     latest_sent = later;
