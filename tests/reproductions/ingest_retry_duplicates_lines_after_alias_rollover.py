@@ -1,11 +1,9 @@
 """`dunlin ingest` never duplicates a line on a retry, also if `--index` is an alias (L4).
 
 Trigger: the response to a bulk is lost, and the alias gets another write index before the retry.
-Cause: `send_documents` in dunlin/src/ingest/mod.rs repeats the bulk to the alias, and an id is unique only in one index.
 With --control the response is lost too, but the alias keeps its write index.
 """
 
-# Expected failure: always
 # Duration: 5 s
 
 import http.client
@@ -33,7 +31,6 @@ def start_proxy(
             connection.request(self.command, self.path, body, dict(self.headers))
             response = connection.getresponse()
             content = response.read()
-            # The command's first bulk is a probe, which stores nothing.
             if b'"status":201' in content and not response_loss.is_set():
                 response_loss.set()
                 handle_lost_response()

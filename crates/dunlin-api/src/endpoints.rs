@@ -10,7 +10,7 @@ use crate::status::{cat, cluster, handshakes, metrics, statistics, usage};
 use crate::transport::request::SEARCH_DSL_PARAMETERS as DSL;
 use crate::transport::routes::Endpoint;
 use crate::web_page;
-use crate::write::{bulk, delete_by_query, document, otlp};
+use crate::write::{bulk, delete_by_query, document, otlp, write_index};
 
 const ANY: Access = Access::Index(Privileges::ANY);
 const READ: Access = Access::Index(Privileges::READ);
@@ -27,6 +27,7 @@ const SEARCH: &[&str] = &["allow_partial_search_results", "wait_for_writes", "ro
 const SOURCE: &[&str] = &["_source", "_source_includes", "_source_excludes"];
 const WRITING: &[&str] =
     &["refresh", "routing", "pipeline", "require_alias", "require_data_stream", "include_source_on_error"];
+const PINNING: &[&str] = &[write_index::PIN_PARAMETER];
 const CONDITION: &[&str] = &["if_seq_no", "if_primary_term", "version", "version_type", "op_type"];
 const GETTING: &[&str] =
     &["realtime", "refresh", "preference", "routing", "stored_fields", "version", "version_type"];
@@ -82,7 +83,7 @@ macro_rules! define_endpoints {
 
 pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET|POST "/{index}?/_search", READ, BODY, [DSL, SEARCH, RESOLVE, &["scroll"]] => search::serve_search;
-    POST|PUT "/{index}?/_bulk", CREATE_DOC, BODY, [WRITING, SOURCE] => bulk::serve_bulk;
+    POST|PUT "/{index}?/_bulk", CREATE_DOC, BODY, [WRITING, SOURCE, PINNING] => bulk::serve_bulk;
     GET|POST "/{index}?/_msearch", READ, BODY, [DSL, SEARCH, RESOLVE, &["max_concurrent_searches"]] => search::serve_multi_search;
     GET|POST "/{index}?/_count", READ, BODY, [DSL, SEARCH, RESOLVE] => search::serve_count;
     POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [&["refresh"]] => otlp::serve_logs;
@@ -95,6 +96,7 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     POST|PUT "/{index}/_create/{name}", CREATE_DOC, BODY, [WRITING, CONDITION] => document::serve_create;
     POST "/{index}/_update/{name}", WRITE, BODY, [WRITING, CONDITION, SOURCE, &["retry_on_conflict"]] => document::serve_update;
     DELETE "/{index}/_doc/{name}", WRITE, NO_BODY, [WRITING, CONDITION] => document::serve_delete;
+    POST "/{index}/_write_index", CREATE_DOC, NO_BODY, [] => write_index::serve_write_index;
     POST "/{index}/_delete_by_query", READ_WRITE, BODY, [DELETING, RESOLVE] => delete_by_query::serve_delete_by_query;
     GET "/{index}/_doc/{name}", READ, NO_BODY, [GETTING, SOURCE] => get::serve_get;
     GET "/{index}/_source/{name}", READ, NO_BODY, [GETTING, SOURCE] => get::serve_source;

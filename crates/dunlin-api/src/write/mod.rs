@@ -12,3 +12,4 @@ mod plan;
 pub(crate) mod policy;
 mod receipt;
 mod updated_sources;
+pub(crate) mod write_index;

@@ -17,6 +17,7 @@ use super::action::{Action, ActionKind};
 use super::invalid_lines::{find_authorized_repair, is_repairable, repair_action, store_invalid_lines};
 use super::metering::run_metered_write;
 use super::updated_sources::{SourceRequest, fetch_updated_sources};
+use super::write_index::{PIN_PARAMETER, apply_pin};
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
@@ -230,6 +231,9 @@ impl WritePlan {
                 self.refuse_unauthorized_items(request)
             });
         }
+        if let Some(pin) = request.find_parameter(PIN_PARAMETER) {
+            Box::pin(apply_pin(request, pin, &mut self.write)).await?;
+        }
         self.write.key_id.clone_from(&request.principal.key_id);
         self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
@@ -344,7 +348,7 @@ pub(super) fn reserve_write_memory(request: &Request, action_count: usize) -> Re
 }
 
 /// Whether `item` leaves every stored document unchanged.
-fn is_append(item: &WriteItem) -> bool {
+pub(super) fn is_append(item: &WriteItem) -> bool {
     matches!((&item.action, &item.id), (ItemAction::Create, _) | (ItemAction::Index, None))
         && item.condition == WriteCondition::None
 }

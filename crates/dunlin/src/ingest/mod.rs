@@ -4,8 +4,8 @@
 //! so a repeated `create` gets a 409, which means that an earlier attempt stored it. Every document has
 //! `@timestamp`, so this also holds outside an id window, which it therefore accepts in any index.
 
+mod bulk_sender;
 mod container;
-mod declared_format;
 mod file_type;
 mod input;
 mod line_time;
@@ -16,7 +16,7 @@ mod time_suffix;
 mod upload_window;
 
 use std::cell::Cell;
-use std::fmt::Write;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::BufReader;
 use std::os::fd::AsFd;
@@ -24,20 +24,20 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anstream::{eprintln, println};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
+use dunlin_date::DateFormat;
 use encoding_rs::Encoding;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::Timestamp;
-use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::sync::mpsc;
 
+use self::bulk_sender::BulkSender;
 use self::input::InputFormat;
 use self::line_time::{TimeArguments, TimeParser};
 use self::records::RecordReader;
-use self::upload_window::UploadWindow;
 use crate::client::{ClusterArguments, ClusterClient};
 use crate::signal::ShutdownSignal;
 use crate::terminal::escape_text;
@@ -49,7 +49,6 @@ const FLUSH_DELAY: Duration = Duration::from_millis(250);
 /// How long a pipe is read after SIGINT or SIGTERM, which its writer may have got too.
 const PIPE_DRAIN_DURATION: Duration = Duration::from_millis(500);
 const QUEUED_LINE_COUNT: usize = 256;
-const BULK_QUERY: &str = "filter_path=items.*.status,items.*.error";
 
 #[derive(Args, Debug)]
 pub struct IngestArguments {
@@ -83,28 +82,11 @@ struct Bulk {
     refused_lines: Vec<(u64, String)>,
     /// Every earlier line is in this bulk or in an earlier one.
     first_pending_number: u64,
-}
-
-#[derive(Deserialize)]
-struct BulkResponse {
-    items: Vec<BulkItem>,
-}
-
-#[derive(Deserialize)]
-struct BulkItem {
-    create: ItemResult,
-}
-
-#[derive(Deserialize)]
-struct ItemResult {
-    status: u16,
-    error: Option<ItemError>,
-}
-
-#[derive(Deserialize)]
-struct ItemError {
-    r#type: String,
-    reason: String,
+    /// The name to which it was sent.
+    index_name: String,
+    stored_count: usize,
+    /// The stored lines that an earlier attempt may also have stored in another index.
+    uncertain_count: usize,
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {
@@ -125,7 +107,6 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let (input, format) = (BufReader::with_capacity(1 << 16, progress.wrap_read(input)), *format);
     let reader =
         tokio::task::spawn_blocking(move || input::read_lines(input, format, arguments.encoding, &sender));
-    let id_prefix = &format!("{:016x}", fastrand::u64(..));
     let parser = TimeParser::new(arguments.time.clone(), modification_time);
     let mut records =
         RecordReader::new(receiver, parser, !arguments.no_multiline, modification_time.is_none());
@@ -146,30 +127,35 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
             () = stop_input => {}
         }
     };
-    let window = UploadWindow::new(MAX_BULK_BYTES);
-    let (mut stored_count, mut refused_count, mut first_pending_number) = (0, 0, 1);
+    let (mut stored_count, mut refused_count, mut uncertain_count, mut first_pending_number) = (0, 0, 0, 1);
     let store_records = async {
-        if records.wait_for_first_line().await {
-            records.parser.declared_format =
-                declared_format::fetch_declared_format(&client, index, id_prefix).await?;
+        if !records.wait_for_first_line().await {
+            return Ok(());
         }
+        let (sender, mut written_names) = (BulkSender::open_index(&client, index).await?, BTreeSet::new());
+        records.parser.declared_format =
+            sender.first_write_index.timestamp_format.as_deref().map(DateFormat::parse).transpose()?;
         let bulks = stream::unfold(&mut records, |records| async move {
             collect_bulk(records).await.map(|bulk| (bulk, records))
         });
-        let results = bulks.map(|bulk| send_bulk(&client, &window, index, id_prefix, bulk));
+        let results = bulks.map(|bulk| sender.send_bulk(bulk));
         let mut results = Box::pin(results.buffered(arguments.concurrency.into()));
         while let Some(result) = results.next().await {
-            let (line_count, bulk) = result?;
+            let bulk = result?;
             first_pending_number = bulk.first_pending_number;
-            stored_count += line_count;
+            stored_count += bulk.stored_count;
+            uncertain_count += bulk.uncertain_count;
+            written_names.extend((bulk.stored_count > 0).then_some(bulk.index_name));
             refused_count += bulk.refused_lines.len();
             progress.set_message(format!("{stored_count} lines stored"));
             for (number, reason) in bulk.refused_lines {
                 progress.suspend(|| eprintln!("line {number}: {}", escape_text(&reason)));
             }
         }
-        if stored_count > 0 {
-            client.post_json::<IgnoredAny>(&[index, "_refresh"], "", String::new()).await?;
+        for name in &written_names {
+            client
+                .post_json::<IgnoredAny>(&[name, "_refresh"], "ignore_unavailable=true", String::new())
+                .await?;
         }
         Ok(())
     };
@@ -182,6 +168,11 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     progress.finish_and_clear();
     println!("Stored {stored_count} lines in {index}.");
     records.list_time_notes().iter().for_each(|note| eprintln!("note: {note}"));
+    if uncertain_count > 0 {
+        eprintln!(
+            "note: {uncertain_count} lines may also be in an index that left {index} during their retry"
+        );
+    }
     // The reader may be blocked on a pipe.
     ensure!(!is_interrupted.get(), "interrupted by a signal; {}", describe_pending_lines());
     reader.await?.with_context(describe_input)?;
@@ -231,70 +222,4 @@ async fn collect_bulk(records: &mut RecordReader) -> Option<Bulk> {
     let _ = tokio::time::timeout(FLUSH_DELAY, fill_bulk).await;
     bulk.first_pending_number = records.get_first_pending_number();
     Some(bulk)
-}
-
-fn format_bulk(documents: &[(u64, String)], id_prefix: &str) -> String {
-    let mut body = String::new();
-    for (number, document) in documents {
-        let _ = writeln!(body, "{{\"create\":{{\"_id\":\"{id_prefix}-{number}\"}}}}\n{document}");
-    }
-    body
-}
-
-/// Sends the prefix of `documents` that `window` admits, and returns a result for each document in it.
-async fn send_documents(
-    client: &ClusterClient,
-    window: &UploadWindow,
-    index: &str,
-    id_prefix: &str,
-    documents: &[(u64, String)],
-) -> Result<Vec<BulkItem>> {
-    let mut schedule = None;
-    loop {
-        let permit = window.acquire_permit(documents.iter().map(|(_, document)| document.len())).await;
-        let schedule = schedule.get_or_insert_with(|| client.create_retry_schedule());
-        let line_count = permit.document_count;
-        let body = format_bulk(&documents[..line_count], id_prefix);
-        let request = client.create_post_request(&[index, "_bulk"], BULK_QUERY, body);
-        let result = client.send_attempt(request.header("x-dunlin-id-window", "true"), usize::MAX).await;
-        permit.record_outcome(result.is_ok());
-        match result {
-            Ok(text) => {
-                let BulkResponse { items } =
-                    serde_json::from_str(&text).context("the cluster's response is invalid")?;
-                ensure!(
-                    items.len() == line_count,
-                    "a bulk of {line_count} lines got {} results",
-                    items.len()
-                );
-                return Ok(items);
-            }
-            Err(attempt) => schedule.wait_for_retry(attempt).await?,
-        }
-    }
-}
-
-/// Returns the number of stored lines, and `bulk` without its documents and with all refused lines in order.
-async fn send_bulk(
-    client: &ClusterClient,
-    window: &UploadWindow,
-    index: &str,
-    id_prefix: &str,
-    mut bulk: Bulk,
-) -> Result<(usize, Bulk)> {
-    let mut stored_count = 0;
-    while !bulk.documents.is_empty() {
-        let items = send_documents(client, window, index, id_prefix, &bulk.documents).await?;
-        for ((number, _), BulkItem { create }) in bulk.documents.drain(..items.len()).zip(items) {
-            match create.error {
-                Some(error) if create.status == 403 || error.r#type == "invalid_index_name_exception" => {
-                    bail!("cannot write to --index: {}", escape_text(&error.reason))
-                }
-                Some(error) if create.status != 409 => bulk.refused_lines.push((number, error.reason)),
-                _ => stored_count += 1,
-            }
-        }
-    }
-    bulk.refused_lines.sort_unstable();
-    Ok((stored_count, bulk))
 }

@@ -26,3 +26,4 @@ mod security;
 mod tls;
 mod transport;
 mod values;
+mod write_index;

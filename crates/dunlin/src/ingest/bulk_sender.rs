@@ -1,0 +1,152 @@
+//! Sends bulks, and repeats them until each line has an outcome.
+//!
+//! Invariant: every attempt of a line goes to one index, unless that index was deleted or can no longer be written.
+
+use std::fmt::Write;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+
+use super::upload_window::UploadWindow;
+use super::{Bulk, MAX_BULK_BYTES};
+use crate::client::ClusterClient;
+use crate::terminal::escape_text;
+
+const BULK_QUERY: &str = "filter_path=items.*.status,items.*.error";
+/// For one bulk. Each resolution after the first follows a concurrent change of the alias.
+const MAX_RESOLUTION_COUNT: usize = 8;
+
+/// The response of `_write_index`.
+#[derive(Clone, Deserialize)]
+pub struct WriteIndex {
+    /// `--index`, with its date math evaluated.
+    name: String,
+    /// Present if `name` is an alias.
+    pin: Option<String>,
+    pub timestamp_format: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct BulkResponse {
+    items: Vec<BulkItem>,
+}
+
+#[derive(Deserialize)]
+struct BulkItem {
+    create: ItemResult,
+}
+
+#[derive(Deserialize)]
+struct ItemResult {
+    status: u16,
+    error: Option<ItemError>,
+}
+
+#[derive(Deserialize)]
+struct ItemError {
+    reason: String,
+}
+
+pub struct BulkSender<'a> {
+    client: &'a ClusterClient,
+    index: &'a str,
+    pub first_write_index: WriteIndex,
+    id_prefix: String,
+    window: UploadWindow,
+}
+
+async fn fetch_write_index(client: &ClusterClient, index: &str) -> Result<WriteIndex> {
+    client.post_json(&[index, "_write_index"], "", String::new()).await.context("cannot write to --index")
+}
+
+fn format_bulk(documents: &[(u64, String)], id_prefix: &str) -> String {
+    let mut body = String::new();
+    for (number, document) in documents {
+        let _ = writeln!(body, "{{\"create\":{{\"_id\":\"{id_prefix}-{number}\"}}}}\n{document}");
+    }
+    body
+}
+
+impl<'a> BulkSender<'a> {
+    /// Creates `index` if it is missing.
+    pub async fn open_index(client: &'a ClusterClient, index: &'a str) -> Result<Self> {
+        let first_write_index = fetch_write_index(client, index).await?;
+        let id_prefix = format!("{:016x}", fastrand::u64(..));
+        Ok(Self { client, index, first_write_index, id_prefix, window: UploadWindow::new(MAX_BULK_BYTES) })
+    }
+
+    /// Only an alias or date math needs a request.
+    async fn resolve_write_index(&self) -> Result<WriteIndex> {
+        match &self.first_write_index {
+            WriteIndex { name, pin: None, .. } if name == self.index => Ok(self.first_write_index.clone()),
+            _ => fetch_write_index(self.client, self.index).await,
+        }
+    }
+
+    /// Sends the prefix of `documents` that the window admits. Returns a result for each document in it, and whether
+    /// an earlier attempt failed.
+    async fn send_documents(
+        &self,
+        WriteIndex { name, pin, .. }: &WriteIndex,
+        documents: &[(u64, String)],
+    ) -> Result<(Vec<BulkItem>, bool)> {
+        let query =
+            pin.as_ref().map_or(BULK_QUERY.to_owned(), |pin| format!("{BULK_QUERY}&write_index_pin={pin}"));
+        let (client, mut schedule) = (self.client, None);
+        loop {
+            let permit =
+                self.window.acquire_permit(documents.iter().map(|(_, document)| document.len())).await;
+            let is_retry = schedule.is_some();
+            let schedule = schedule.get_or_insert_with(|| client.create_retry_schedule());
+            let line_count = permit.document_count;
+            let body = format_bulk(&documents[..line_count], &self.id_prefix);
+            let request = client.create_post_request(&[name, "_bulk"], &query, body);
+            let result = client.send_attempt(request.header("x-dunlin-id-window", "true"), usize::MAX).await;
+            permit.record_outcome(result.is_ok());
+            match result {
+                Ok(text) => {
+                    let BulkResponse { items } =
+                        serde_json::from_str(&text).context("the cluster's response is invalid")?;
+                    ensure!(
+                        items.len() == line_count,
+                        "a bulk of {line_count} lines got {} results",
+                        items.len()
+                    );
+                    return Ok((items, is_retry));
+                }
+                Err(attempt) => schedule.wait_for_retry(attempt).await?,
+            }
+        }
+    }
+
+    /// Returns `bulk` with its counts, without its documents and with all refused lines in order.
+    pub async fn send_bulk(&self, mut bulk: Bulk) -> Result<Bulk> {
+        for _ in 0..MAX_RESOLUTION_COUNT {
+            let (write_index, mut redirected_documents) = (self.resolve_write_index().await?, Vec::new());
+            while !bulk.documents.is_empty() {
+                let (items, is_retry) = self.send_documents(&write_index, &bulk.documents).await?;
+                for (document, BulkItem { create }) in bulk.documents.drain(..items.len()).zip(items) {
+                    match create.error {
+                        Some(error) if create.status == 403 => {
+                            bail!("cannot write to --index: {}", escape_text(&error.reason))
+                        }
+                        Some(_) if create.status == 404 && write_index.pin.is_some() => {
+                            bulk.uncertain_count += usize::from(is_retry);
+                            redirected_documents.push(document);
+                        }
+                        Some(error) if create.status != 409 => {
+                            bulk.refused_lines.push((document.0, error.reason))
+                        }
+                        _ => bulk.stored_count += 1,
+                    }
+                }
+            }
+            if redirected_documents.is_empty() {
+                bulk.refused_lines.sort_unstable();
+                return Ok(Bulk { index_name: write_index.name, ..bulk });
+            }
+            bulk.documents = redirected_documents;
+        }
+        bail!("--index lost its write index {MAX_RESOLUTION_COUNT} times during one bulk")
+    }
+}

@@ -1,0 +1,42 @@
+//! `_write_index`, and bulks with its pin.
+
+use serde_json::{Value, json};
+
+use crate::client::*;
+use crate::security::{create_key, start_secured_cluster};
+
+#[tokio::test]
+async fn pin_reaches_a_former_write_index_only_while_the_key_may_write_it() {
+    let (_cluster, administrator) = start_secured_cluster().await;
+    let role = json!({"indices": [{"names": ["app"], "privileges": ["write"]}]});
+    let (shipper, _) = create_key(&administrator, role.clone(), json!({})).await;
+    let (other_shipper, _) = create_key(&administrator, role, json!({})).await;
+    administrator.fetch_json("PUT /app-1", json!({"aliases": {"app": {}}})).await;
+    let write_index = shipper.fetch_json("POST /app/_write_index", "").await;
+    let request_line = format!("POST /app/_bulk?write_index_pin={}", write_index["pin"].as_str().unwrap());
+    let format_bulk = |action: &str, id: &str| format!("{}\n{{}}\n", json!({action: {"_id": id}}));
+    let create_document =
+        async |id| list_item_statuses(&shipper.fetch_json(&request_line, format_bulk("create", id)).await);
+    assert_eq!(create_document("1").await, json!([201]));
+
+    administrator.fetch_json("PUT /app-2", json!({"aliases": {"app": {"is_write_index": true}}})).await;
+    assert_eq!(create_document("1").await, json!([409]));
+    assert_eq!(create_document("2").await, json!([201]));
+    administrator.fetch_json("GET /app-1/_doc/2", "").await;
+    shipper.assert_error(&request_line, format_bulk("index", "1"), 400, "add a document").await;
+    other_shipper.assert_error(&request_line, format_bulk("create", "3"), 404, "not issued").await;
+
+    administrator.fetch_json("DELETE /app-1/_alias/app", "").await;
+    assert_eq!(create_document("3").await, json!([404]));
+    administrator.fetch_json("DELETE /app-1", "").await;
+    assert_eq!(create_document("3").await, json!([404]));
+    administrator.assert_error("GET /app-1", "", 404, "no such index").await;
+    assert_eq!(administrator.count_documents("app-2").await, 0);
+
+    let write_index =
+        administrator.fetch_json("POST /%3Cdaily-%7Bnow%7Byyyy%7D%7D%3E/_write_index", "").await;
+    assert_eq!(
+        (write_index["name"].as_str().unwrap().len(), &write_index["pin"]),
+        ("daily-2026".len(), &Value::Null)
+    );
+}
