@@ -14,6 +14,14 @@ allowPlainHttp: false
 serviceAccountName: default
 # Variables for every node, such as AWS_REGION or any DUNLIN_* option.
 env: {}
+# Existing Secrets for the image's registry, such as [{name: registry}].
+imagePullSecrets: []
+# Further labels for every pod.
+podLabels: {}
+# Each role's pods are spread over these labels of the machines. Remove one that the machines lack, or nothing is spread.
+topologyKeys: [topology.kubernetes.io/zone, kubernetes.io/hostname]
+# Stops every node, for a backup or a change of the protocol or the secret. Their replacements stay unscheduled.
+stopped: false
 
 autoscaling:
   # The URL of a Prometheus that scrapes the coordinators. If set, KEDA scales indexers and searchers between
@@ -29,6 +37,7 @@ deregistrationSeconds: 30
 
 # Utilization is measured against the cores that a node may use, so keep each CPU limit equal to its request.
 # The default disk caches fit a machine with a 20 GiB disk. An indexer's should hold its last hour of segments.
+# An upgrade keeps a role's live count, unless `replicas` has changed and the role is not autoscaled.
 roles:
   coordinator:
     replicas: 2
@@ -36,6 +45,7 @@ roles:
     memory: 1Gi
     diskCacheMb: 0
     nodeSelector: {}
+    tolerations: []
   indexer:
     replicas: 2
     maxReplicas: 16
@@ -43,6 +53,7 @@ roles:
     memory: 4Gi
     diskCacheMb: 8192
     nodeSelector: {}
+    tolerations: []
   searcher:
     replicas: 2
     maxReplicas: 64
@@ -50,3 +61,4 @@ roles:
     memory: 4Gi
     diskCacheMb: 8192
     nodeSelector: {}
+    tolerations: []

@@ -34,6 +34,21 @@ def test_chart_needs_a_certificate_or_an_explicit_choice() -> None:
     assert "--allow-plain-http" not in run_helm("template dunlin", ALL_OPTIONS).stdout
 
 
+@pytest.mark.parametrize(
+    ("values", "expected_message"),
+    [
+        ("roles.indexer.replicas=17", "exceeds roles.indexer.maxReplicas"),
+        ("roles.indexer.replica=3", "'replica'"),
+        ("roles.indexers.replicas=3", "'indexers'"),
+        ("autoscaling.enabled=true", "'enabled'"),
+        ("tlsSecret=tls", "'tlsSecret'"),
+    ],
+)
+def test_chart_refuses_unknown_and_inconsistent_values(values: str, expected_message: str) -> None:
+    result = run_helm("template dunlin", f"{ALL_OPTIONS},{values}")
+    assert result.returncode == 1 and expected_message in result.stderr, result.stderr
+
+
 @pytest.mark.parametrize("values", ["allowPlainHttp=true", ALL_OPTIONS])
 def test_chart_passes_lint_and_the_kubernetes_schemas(values: str, tmp_path: Path) -> None:
     assert run_helm("lint --strict", values).returncode == 0
@@ -71,6 +86,8 @@ def test_rendered_containers_form_a_cluster_and_pass_their_probes(tmp_path: Path
     with Cluster(tmp_path, is_secured=False) as cluster:
         cluster.start_blob_service()
         cluster.variables["DUNLIN_CLUSTER_SECRET"] = cluster.secret
+        # As in a pod without a zone label.
+        cluster.variables["DUNLIN_ZONE"] = ""
         nodes = [start_container(cluster, pod["containers"][0]) for pod in pods]
         for node, pod in zip(nodes, pods, strict=True):
             for probe in ["readinessProbe", "livenessProbe"]:

@@ -1,30 +1,45 @@
 {{- if not (or .Values.tlsSecretName .Values.allowPlainHttp) }}
 {{- fail "set tlsSecretName, or allowPlainHttp=true if a proxy or a mesh encrypts" }}
 {{- end }}
+{{- if and .Values.stopped (semverCompare "<1.27.0-0" .Capabilities.KubeVersion.Version) }}
+{{- fail "stopped=true needs the scheduling gates of Kubernetes 1.27" }}
+{{- end }}
 {{- range $role, $settings := .Values.roles }}
 {{- $name := printf "%s-%s" $.Release.Name $role }}
 {{- $labels := dict "app.kubernetes.io/name" "dunlin" "app.kubernetes.io/instance" $.Release.Name "app.kubernetes.io/component" $role | toJson }}
 {{- $isAutoscaled := and $.Values.autoscaling.prometheusUrl (ne $role "coordinator") }}
 {{- $hasCertificate := and $.Values.tlsSecretName (ne $role "coordinator") }}
+{{- if and $isAutoscaled (gt (int $settings.replicas) (int $settings.maxReplicas)) }}
+{{- fail (printf "roles.%s.replicas (%v) exceeds roles.%s.maxReplicas (%v)" $role $settings.replicas $role $settings.maxReplicas) }}
+{{- end }}
+{{- $live := lookup "apps/v1" "Deployment" $.Release.Namespace $name }}
 ---
 apiVersion: apps/v1
 kind: Deployment
 metadata:
   name: {{ $name }}
   labels: {{ $labels }}
+  annotations:
+    dunlin/configured-replicas: {{ quote $settings.replicas }}
 spec:
-  {{- if not $isAutoscaled }}
-  replicas: {{ $settings.replicas }}
+  {{- with include "dunlin.chooseReplicaCount" (dict "live" $live "configuredCount" (int $settings.replicas) "isAutoscaled" $isAutoscaled) }}
+  replicas: {{ . }}
   {{- end }}
   # Gives each new pod time to fill its cache before the next old one stops.
   minReadySeconds: 30
+  {{- if or $.Values.stopped (dig "spec" "template" "spec" "schedulingGates" list $live) }}
+  # All pods stop at once, and start at once afterwards.
+  strategy: {type: Recreate}
+  {{- else }}
   strategy:
+    type: RollingUpdate
     rollingUpdate: {maxUnavailable: 0, maxSurge: 25%}
+  {{- end }}
   selector:
     matchLabels: {{ $labels }}
   template:
     metadata:
-      labels: {{ $labels }}
+      labels: {{ merge (fromJson $labels) ($.Values.podLabels | default dict) | toJson }}
       annotations:
         prometheus.io/scrape: "true"
         prometheus.io/port: "9200"
@@ -37,12 +52,26 @@ spec:
       # The preStop hook, a drain of up to 30 s, and a margin.
       terminationGracePeriodSeconds: {{ add $.Values.deregistrationSeconds 40 }}
       nodeSelector: {{ toJson $settings.nodeSelector }}
+      {{- with $settings.tolerations }}
+      tolerations: {{ toJson . }}
+      {{- end }}
+      {{- with $.Values.imagePullSecrets }}
+      imagePullSecrets: {{ toJson . }}
+      {{- end }}
+      {{- if $.Values.stopped }}
+      # Unlike 0 replicas, no autoscaler undoes this, and it keeps the count for the restart.
+      schedulingGates: [{name: dunlin/stopped}]
+      {{- end }}
       topologySpreadConstraints:
+        {{- range $.Values.topologyKeys | default (list "kubernetes.io/hostname") }}
         - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
+          topologyKey: {{ . }}
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{ $labels }}
+          # The pods that a rolling update replaces do not count.
+          matchLabelKeys: [pod-template-hash]
+        {{- end }}
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001
@@ -71,6 +100,12 @@ spec:
             - name: POD_IP
               valueFrom:
                 fieldRef: {fieldPath: status.podIP}
+            {{- if not (hasKey $.Values.env "DUNLIN_ZONE") }}
+            # Kubernetes copies this label from the pod's machine at scheduling. Without it, the variable is empty.
+            - name: DUNLIN_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            {{- end }}
             {{- range $key, $value := $.Values.env }}
             - {name: {{ quote $key }}, value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}}
             {{- end }}
