@@ -3,6 +3,7 @@
 //! [`CatalogService`] runs in the process that owns shard 0. Every other use goes through [`CatalogClient`].
 
 mod client;
+mod lifecycle;
 pub mod limits;
 mod messages;
 mod names;
@@ -11,6 +12,7 @@ mod service;
 mod types;
 
 pub use client::CatalogClient;
+pub use lifecycle::{parse_policy_retention, round_up_to_seconds, validate_lifecycle_policy};
 pub use messages::RedeliveryRequest;
 pub use names::{matches_name_patterns, repair_index_name, validate_alias_name, validate_index_name};
 pub use records::{StoredIndex, decode_stored_index, is_obsolete_entry};

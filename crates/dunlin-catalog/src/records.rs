@@ -13,6 +13,7 @@ use dunlin_core::codec::{RecordFormat, encode_message, measure_message};
 use dunlin_core::{ErrorKind, IndexUuid, Result, ShardId, Timestamp, format_error};
 use dunlin_protocol::IndexMetadata;
 use dunlin_schema::Mapping;
+pub(crate) use dunlin_schema::Schema;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -118,13 +119,6 @@ pub(crate) struct CompletedRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SchemaKey(pub u128);
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Schema {
-    #[serde(deserialize_with = "Mapping::deserialize_interned")]
-    pub mapping: Arc<Mapping>,
-    pub mapping_sources: Vec<Bytes>,
-}
-
 /// Lets an ordinary index be created at any total. `MAX_INDEX_COUNT` bounds these bytes.
 const UNCOUNTED_DEFINITION_BYTES: usize = 1 << 10;
 /// The same for the memory that an index's settings and aliases take beyond their encoding.
@@ -134,16 +128,16 @@ const ALIAS_OVERHEAD_BYTES: usize = 1 << 10;
 /// A B-tree entry and two allocations.
 const SETTING_OVERHEAD_BYTES: usize = 128;
 
-impl Schema {
-    /// Its part of `MAX_TOTAL_DEFINITION_BYTES`.
-    pub fn count_definition_bytes(&self) -> usize {
-        let source_bytes: usize = self.mapping_sources.iter().map(Bytes::len).sum();
-        (self.mapping.estimate_memory_bytes() + source_bytes).saturating_sub(UNCOUNTED_DEFINITION_BYTES)
-    }
+/// A schema's part of `MAX_TOTAL_DEFINITION_BYTES`.
+pub(crate) fn count_schema_bytes(schema: &Schema) -> usize {
+    let source_bytes: usize = schema.mapping_sources.iter().map(Bytes::len).sum();
+    (schema.mapping.estimate_memory_bytes() + source_bytes).saturating_sub(UNCOUNTED_DEFINITION_BYTES)
+}
 
-    pub fn compute_key(&self) -> Result<SchemaKey> {
-        let hash = Sha256::digest(encode_definition("mapping", self)?);
-        Ok(SchemaKey(hash[..16].iter().fold(0, |key, &byte| key << 8 | u128::from(byte))))
+impl SchemaKey {
+    pub fn from_schema(schema: &Schema) -> Result<Self> {
+        let hash = Sha256::digest(encode_definition("mapping", schema)?);
+        Ok(Self(hash[..16].iter().fold(0, |key, &byte| key << 8 | u128::from(byte))))
     }
 }
 

@@ -10,8 +10,6 @@
 mod aggregation;
 mod cursor;
 mod hit_options;
-pub mod json;
-mod lifecycle;
 mod literal;
 mod mapping;
 mod multi_search;
@@ -24,11 +22,9 @@ mod sort;
 mod source_filter;
 mod value_format;
 
-pub use lifecycle::{parse_policy_retention, round_up_to_seconds, validate_lifecycle_policy};
-pub use literal::parse_duration;
+pub use dunlin_json::{self as json, parse_duration};
 pub use mapping::{
-    FieldCapsRequest, FieldCapsWriter, IndexFields, StrictFields, list_field_aliases, parse_field_caps,
-    parse_mapping, parse_stored_mapping, strip_dynamic_templates, write_mapping,
+    FieldCapsRequest, FieldCapsWriter, IndexFields, parse_field_caps, write_field_declarations, write_mapping,
 };
 pub use multi_search::{MultiSearchItem, parse_multi_search};
 pub use parameters::{Parameters, find_parameter, is_search_parameter, read_flag, split_list};

@@ -23,7 +23,7 @@ struct SampleIndex {
 }
 
 static SAMPLE_INDEX: LazyLock<SampleIndex> = LazyLock::new(|| {
-    let mapping = Arc::new(dunlin_dsl::parse_mapping(MAPPING.as_bytes()).unwrap());
+    let mapping = Arc::new(dunlin_schema::parse_mapping(MAPPING.as_bytes()).unwrap());
     SampleIndex { segment: build_sample_segment(&mapping, &list_sample_documents(24)), mapping }
 });
 
@@ -117,7 +117,7 @@ pub fn check_query_string(text: &[u8]) {
 
 /// An accepted mapping can be described, and applies to any stored values.
 pub fn check_mapping(source: &[u8]) {
-    let Some(mapping) = accept_client_error(dunlin_dsl::parse_mapping(source)) else { return };
+    let Some(mapping) = accept_client_error(dunlin_schema::parse_mapping(source)) else { return };
     let (mut output, mapping_sources) = (Vec::new(), &[source.to_vec().into()]);
     let index = IndexFields {
         name: "logs",

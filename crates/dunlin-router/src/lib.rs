@@ -16,6 +16,7 @@ mod metering;
 mod pending;
 mod shard_choice;
 mod shards;
+mod strict_fields;
 mod write;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use dunlin_core::Environment;
 pub use get::{GetItem, GetOutcome, GetResult};
 pub use item::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, WrittenDocument};
 pub use shards::ShardReport;
+pub use strict_fields::StrictFields;
 use tokio::sync::Semaphore;
 
 use crate::admission::HeadroomCache;

@@ -11,7 +11,6 @@ use dunlin_core::{
     Result, SessionToken, ShardId, Timestamp, format_error,
 };
 use dunlin_date::DateFormat;
-use dunlin_dsl::StrictFields;
 use dunlin_protocol::IndexMetadata;
 use futures::future::{join_all, try_join_all};
 
@@ -20,6 +19,7 @@ use crate::batch::{BatchPlan, MAX_BATCH_OPERATION_COUNT, PlanOutcome, PlannedIte
 use crate::delivery::Delivery;
 use crate::linked_targets::LinkedTargets;
 use crate::shard_choice::choose_shard;
+use crate::strict_fields::StrictFields;
 use crate::{BulkOutcome, BulkWrite, Router, WriteItem, WrittenDocument};
 
 /// Larger writes are validated on the CPU pool, so that they do not delay the I/O thread by over about 0.3 ms.

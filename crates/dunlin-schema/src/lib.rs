@@ -7,8 +7,11 @@ mod field_kinds;
 mod first_values;
 mod mapping;
 mod mapping_memory;
+mod migration;
+mod parse;
 mod path_rules;
 mod resolve;
+mod schema;
 pub mod shared_mapping;
 mod value_kind;
 pub mod write_options;
@@ -16,6 +19,12 @@ pub mod write_options;
 pub use field_kinds::{FieldKinds, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, PathKind, shared_kinds};
 pub use first_values::{FirstValue, FirstValues};
 pub use mapping::{FieldMapping, FieldType, Mapping, TIMESTAMP_FIELD};
+pub use migration::{PARSER_VERSION, reparse_schema};
+pub use parse::{
+    MAX_DECLARED_PATH_BYTES, MIXED_TYPES_KEY, join_path, parse_mapping, parse_stored_mapping,
+    strip_dynamic_templates, unwrap_mapping_type,
+};
 pub use path_rules::{FieldTemplate, PathRule, RuleEffect, ValueOptions};
 pub use resolve::{FieldResolution, IndexSchema, KEYWORD_SUFFIX, TypeOrigin, TypedField};
+pub use schema::{Schema, SchemaLayer};
 pub use value_kind::{JsonTypes, ValueKind, is_placeholder};

@@ -66,6 +66,15 @@ impl JsonTypes {
     /// A [`ValueKind::QuotedFloat`]. It is recorded only while [`crate::PathKind::may_gain_fraction`].
     pub const QUOTED_FLOAT: Self = Self(16);
 
+    /// Whether it has more than one of strings, numbers and booleans.
+    pub fn is_mixed(self) -> bool {
+        [Self::STRING, Self::INTEGER | Self::FLOAT, Self::BOOLEAN]
+            .iter()
+            .filter(|types| self.0 & types.0 != 0)
+            .count()
+            > 1
+    }
+
     pub fn has_fractions(self) -> bool {
         self.contains(Self::FLOAT) || self.contains(Self::QUOTED_FLOAT)
     }

@@ -1,7 +1,7 @@
 //! Reads the rows of hits from one segment, within the request's limits.
 
 use dunlin_core::{RequestLimits, SegmentId};
-use dunlin_dsl::SourceFilter;
+use dunlin_json::write_filtered_source;
 use dunlin_segment::{ChunkSource, FetchedRow, ReadResult, SegmentReader};
 
 use crate::{HitContent, HitRow};
@@ -20,16 +20,14 @@ pub(crate) fn read_rows(
     content: &HitContent,
     limits: &RequestLimits,
 ) -> ReadResult<Vec<HitRow>> {
-    let (mut filter, mut unchecked_bytes, mut reserved_bytes) = (None, 0, 0);
+    let (mut unchecked_bytes, mut reserved_bytes) = (0, 0);
     let finish_source = &mut |sources: &mut Vec<u8>, start: usize| {
         unchecked_bytes += sources.len() - start;
         if let HitContent::FilteredSource(patterns) = content
             && sources.len() - start >= MIN_FILTERED_SOURCE_BYTES
         {
             let source = sources.split_off(start);
-            filter
-                .get_or_insert_with(|| SourceFilter::from_patterns(patterns))
-                .write_source(sources, &source)?;
+            write_filtered_source(sources, &source, &patterns.includes, &patterns.excludes)?;
         }
         if unchecked_bytes >= CHECK_INTERVAL_BYTES {
             // A partial result fetches its hits after the deadline.

@@ -1,8 +1,7 @@
-//! JSON documents: validation, and the text forms of their strings, numbers and timestamps.
+//! JSON documents: validation, and the text forms of their numbers and timestamps.
 
 pub(crate) mod field_paths;
 pub(crate) mod number_text;
-pub(crate) mod string_text;
 pub(crate) mod timestamp_text;
 mod validate;
 

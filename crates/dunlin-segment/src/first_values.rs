@@ -3,18 +3,18 @@
 //! Invariant: [`record_first_values`] gives the same result for all rows of a build as for those that
 //! [`NovelRows`] selects. So an index whose fields do not change parses no row twice.
 
-use dunlin_core::{HashMap, SequenceNumber, Timestamp};
+use dunlin_core::{HashMap, Result, SequenceNumber, Timestamp};
 use dunlin_date::{DateFormat, TimeZone};
+use dunlin_json::{Scalar, visit_scalars};
 use dunlin_schema::{
     FieldKinds, FirstValue, FirstValues, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, Mapping, PathKind,
     TIMESTAMP_FIELD, ValueKind, is_placeholder,
 };
-use smallvec::SmallVec;
 
 use crate::analyzer::convert_to_str;
 use crate::column::ColumnBuilder;
 use crate::document::number_text::parse_number;
-use crate::{ValueType, has_day_suffix, parse_timestamp, scan_string, starts_like_date, unescape_string};
+use crate::{ValueType, has_day_suffix, parse_timestamp, starts_like_date};
 
 impl ValueType {
     /// For a string, the kind if [`classify_string`] finds no other.
@@ -67,86 +67,47 @@ pub fn classify_string(text: &str, format: Option<&DateFormat>) -> ValueKind {
     }
 }
 
-/// Calls `visit` with the path, the type and the JSON text of each value of the valid `source`. A string's text is
-/// escaped, and has no quotes.
-fn visit_values(source: &[u8], mut visit: impl FnMut(&[u8], ValueType, &[u8])) -> Option<()> {
-    // The length of each open container's path, and whether it is an array.
-    let mut containers = SmallVec::<[(usize, bool); 16]>::new();
-    let (mut position, mut path, mut expects_key) = (0, Vec::new(), false);
-    while let Some(&byte) = source.get(position) {
-        position += 1;
-        match byte {
-            b'"' => {
-                let (end, _) = scan_string(source, position).ok()?;
-                if std::mem::take(&mut expects_key) {
-                    path.truncate(containers.last()?.0);
-                    path.extend((containers.len() > 1).then_some(b'.'));
-                    unescape_string(&source[position..end], &mut path);
-                } else {
-                    visit(&path, ValueType::String, &source[position..end]);
-                }
-                position = end + 1;
-            }
-            b'0'..=b'9' | b'-' => {
-                let (number, _, end) = parse_number(source, position - 1)?;
-                visit(&path, number.get_type(), &source[position - 1..end]);
-                position = end;
-            }
-            // No other letter of `true`, `false` and `null` is one of these.
-            b't' | b'f' => visit(&path, ValueType::Boolean, &[]),
-            b'{' | b'[' => {
-                containers.push((path.len(), byte == b'['));
-                expects_key = byte == b'{';
-            }
-            b'}' | b']' => path.truncate(containers.pop()?.0),
-            b',' => expects_key = !containers.last()?.1,
-            _ => {}
-        }
-    }
-    Some(())
-}
-
 /// `known`, with the values of `rows`: sources and their arrival times, in the order of the shard's log.
 pub fn record_first_values<'a>(
     known: &FirstValues,
     mapping: &Mapping,
     rows: impl IntoIterator<Item = (&'a [u8], Timestamp)>,
-) -> FirstValues {
+) -> Result<FirstValues> {
     let known_kinds = known.get_kinds();
     let (mut path_count, mut is_truncated) = (known_kinds.count_paths(), known_kinds.is_truncated());
     // Only values that change the table are kept, so the memory does not grow with `rows`.
     let (mut changed_kinds, mut values) = (HashMap::<String, PathKind>::default(), Vec::new());
-    let mut buffer = Vec::new();
-    for (source, arrival_time) in rows {
-        visit_values(source, |path, value_type, text| {
-            if path == TIMESTAMP_FIELD.as_bytes() || is_truncated && path.len() > MAX_STORED_PATH_BYTES {
+    for (source, arrival_time) in rows.into_iter().filter(|(source, _)| !source.is_empty()) {
+        visit_scalars(source, |path, Scalar { text, is_string }| {
+            if path == TIMESTAMP_FIELD || is_truncated && path.len() > MAX_STORED_PATH_BYTES {
                 return;
             }
-            let (path, mut kind) = (convert_to_str(path), value_type.get_default_kind());
             let current = changed_kinds.get(path).copied().or_else(|| known_kinds.find_kind(path));
             let is_storable = current.is_some()
                 || path_count < MAX_STORED_PATH_COUNT && path.len() <= MAX_STORED_PATH_BYTES;
             if !is_storable && std::mem::replace(&mut is_truncated, true) {
                 return;
             }
-            if value_type == ValueType::String && current.is_none_or(PathKind::may_gain_fraction) {
-                buffer.clear();
-                unescape_string(text, &mut buffer);
-                kind =
-                    classify_string(convert_to_str(&buffer), load_detection_format(mapping, path).as_ref());
-            }
+            let kind = match is_string {
+                true if current.is_none_or(PathKind::may_gain_fraction) => {
+                    classify_string(text, load_detection_format(mapping, path).as_ref())
+                }
+                true => ValueKind::Text,
+                false => parse_number(text.as_bytes(), 0)
+                    .map_or(ValueKind::Boolean, |(number, ..)| number.get_type().get_default_kind()),
+            };
             let combined = current.map_or(kind.into(), |current| current.combine_with_later(kind.into()));
             if current != Some(combined) {
                 path_count += usize::from(current.is_none() && is_storable);
                 changed_kinds.extend(is_storable.then(|| (path.to_owned(), combined)));
                 values.push((path.to_owned(), FirstValue { kind: kind.into(), arrival_time }));
             }
-        });
+        })?;
     }
     if values.is_empty() {
-        return known.clone();
+        return Ok(known.clone());
     }
-    known.record_values(values.iter().map(|(path, value)| (path.as_str(), *value)))
+    Ok(known.record_values(values.iter().map(|(path, value)| (path.as_str(), *value))))
 }
 
 /// Collects the rows of a build that may change the index's [`FirstValues`].

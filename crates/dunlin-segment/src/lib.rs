@@ -38,11 +38,10 @@ pub use column::{
     TokenMatcher, ValueIndex, ValueType,
 };
 pub use document::field_paths::visit_field_paths;
-pub use document::number_text::parse_large_integer_part;
-pub use document::string_text::{scan_string, unescape_string};
 pub use document::{
     has_day_suffix, parse_timestamp, starts_like_date, validate_document, validate_document_with_format,
 };
+pub use dunlin_json::{parse_large_integer_part, scan_string, unescape_string};
 pub use filter::{FilterProbe, hash_client_id};
 pub use first_values::{
     NovelRows, classify_string, load_detection_format, parse_iso_date, parse_template_date,

@@ -1,13 +1,18 @@
 //! Creating, describing, refreshing and deleting indexes.
 
+use std::collections::BTreeMap;
+
 use dunlin_catalog::{IndexDefinition, IndexDescription, ResolveOptions};
-use dunlin_core::{IndexUuid, Result, format_error};
+use dunlin_core::{IndexUuid, Result, check_job_cancellation, format_error};
 use dunlin_dsl::json::{Json, Node, ObjectReader};
-use dunlin_schema::Mapping;
+use dunlin_dsl::{IndexFields, write_field_declarations};
+use dunlin_schema::{FieldType, Mapping, TIMESTAMP_FIELD};
 use serde_json::{Value, json};
 
 use super::{aliases, parse_stored_json, serialize_node, settings};
-use crate::read::fields::{ListedIndex, describe_listed_indexes, group_by_mapping, list_fields};
+use crate::read::fields::{
+    ListedIndex, describe_listed_indexes, estimate_bytes, group_by_mapping, list_fields,
+};
 use crate::security::scope::AuthorizedExpression;
 use crate::transport::request::read_resolve_options;
 use crate::transport::{Reply, Request};
@@ -19,7 +24,7 @@ const DEFINITION_PARSING_WEIGHT: usize = 16;
 pub(super) fn take_definition(object: &mut ObjectReader) -> Result<IndexDefinition> {
     let mut definition = IndexDefinition::default();
     if let Some(source) = object.take_node("mappings").map(serialize_node) {
-        definition.mapping = dunlin_dsl::parse_mapping(&source)?;
+        definition.mapping = dunlin_schema::parse_mapping(&source)?;
         definition.mapping_source = source.into();
     }
     definition.settings = object.take_value("settings", settings::read_settings)?.unwrap_or_default();
@@ -92,47 +97,59 @@ pub(crate) async fn serve_description(request: &Request<'_>) -> Result<Reply> {
     .await
 }
 
-/// In Elasticsearch, a new `dynamic` or dynamic template leaves existing fields unchanged. Here it would change them.
-/// `updated` is the index's mapping with the rules of `addition`.
-fn check_stored_fields(index: &ListedIndex, addition: &Mapping, updated: &Mapping) -> Result<()> {
-    let current = &*index.description.metadata.mapping;
-    let is_changed = |path: &&String| {
-        let is_declared = current.fields.contains_key(*path) || addition.fields.contains_key(*path);
+/// In Elasticsearch, an update's rules apply only to new fields. Here they would apply to existing ones, so this returns a
+/// mapping that declares those as they are, if any would change. `updated` is the index's mapping with the rules of `addition`.
+fn declare_changed_fields(
+    index: &ListedIndex,
+    addition: &Mapping,
+    updated: &Mapping,
+) -> Result<Option<Vec<u8>>> {
+    let (current, mut stored_fields) = (&*index.description.metadata.mapping, BTreeMap::new());
+    for (path, &kind) in index.stored_fields.iter().filter(|(path, _)| *path != TIMESTAMP_FIELD) {
+        check_job_cancellation()?;
+        let is_declared = current.fields.contains_key(path) || addition.fields.contains_key(path);
         let [before, after] = [current, updated].map(|mapping| {
-            let reading = (!is_declared).then(|| {
-                let field = mapping.infer_field(path, index.stored_fields[*path]);
-                let template =
-                    field.template_index.and_then(|position| mapping.rules[position].get_template());
-                let typing_template = template.filter(|template| !template.is_for_strings_only);
-                (
-                    field.mapping.field_type,
-                    field.mapping.date_format,
-                    typing_template.map(|template| &template.field),
-                )
-            });
-            mapping.find_excluding_option(path, is_declared).is_none().then_some(reading)
+            let field = (!is_declared).then(|| mapping.infer_field(path, kind));
+            mapping.find_excluding_option(path, is_declared).is_none().then_some(field)
         });
-        *path != dunlin_schema::TIMESTAMP_FIELD && before.is_some() && before != after
-    };
-    index.stored_fields.keys().find(is_changed).map_or(Ok(()), |path| {
-        Err(format_error!(
-            Unsupported,
-            "[date_detection], [dynamic], [dynamic_templates], [enabled], [nested] or [numeric_detection] would change the existing field [{path}]; declare that field in the same request"
-        ))
-    })
-}
-
-/// `updated` is `current` after `merge_rules`, which replaces a rule at its position and appends new ones.
-fn has_replaced_rule(current: &Mapping, updated: &Mapping) -> bool {
-    let [before, after] =
-        [current, updated].map(|mapping| mapping.rules.iter().filter(|rule| !rule.is_write_option()));
-    before.zip(after).any(|(before, after)| before != after)
+        let has_declaration = match (before, after) {
+            (Some(_), None) => false,
+            (Some(Some(before)), Some(Some(after))) => {
+                let [template_before, template_after] = [(current, &before), (updated, &after)]
+                    .map(|(mapping, field)| mapping.rules[field.template_index?].get_template());
+                if (&before.mapping, template_before) == (&after.mapping, template_after) {
+                    continue;
+                }
+                // In a declared field, a value of another type would be absent.
+                template_before.is_some()
+                    || !kind.json_types.is_mixed()
+                    || matches!(before.mapping.field_type, FieldType::Text | FieldType::Keyword)
+            }
+            _ => continue,
+        };
+        if !has_declaration {
+            return Err(format_error!(
+                Unsupported,
+                "[date_detection], [dynamic], [dynamic_templates], [enabled], [nested] or [numeric_detection] would change the existing field [{path}]; declare that field in the same request"
+            ));
+        }
+        stored_fields.insert(path.clone(), kind);
+    }
+    if stored_fields.is_empty() {
+        return Ok(None);
+    }
+    let mut source = Vec::new();
+    write_field_declarations(
+        &mut source,
+        IndexFields { stored_fields: &stored_fields, ..index.get_fields() },
+    )?;
+    Ok(Some(source))
 }
 
 pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply> {
     let body = request.require_body()?;
     let mut source = body.to_vec();
-    let parse_mapping = move || Ok((dunlin_dsl::parse_mapping(&body)?, parse_stored_json(&body).ok()));
+    let parse_mapping = move || Ok((dunlin_schema::parse_mapping(&body)?, parse_stored_json(&body).ok()));
     let (mapping, value) =
         request.run_sized_job(source.len() * DEFINITION_PARSING_WEIGHT, parse_mapping).await?;
     let indexes = request.describe_indexes().await?;
@@ -146,25 +163,30 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
     };
     source = indexes.first().and_then(find_equal_source).map_or(source, Vec::from);
     let uuids = list_uuids(&indexes);
-    let replaces_templates = dunlin_dsl::strip_dynamic_templates(&source).is_some();
+    let replaces_templates = dunlin_schema::strip_dynamic_templates(&source).is_some();
     if mapping.rules.iter().any(|rule| !rule.is_write_option()) || replaces_templates {
         let memory = request.reserve_memory(0)?;
         let indexes =
             Box::pin(list_fields(request, indexes, &dunlin_query::Query::MatchAll, &memory)).await?;
-        for group in group_by_mapping(&indexes) {
-            let description = &group[0].description;
-            let (current, equal_source) = (&*description.metadata.mapping, find_equal_source(description));
-            let mut updated = current.clone();
-            if replaces_templates && equal_source.is_none() {
-                updated.remove_dynamic_templates();
+        let (byte_count, addition) = (estimate_bytes(&indexes), mapping.clone());
+        let list_declarations = move || {
+            let mut uuids_by_source = BTreeMap::<_, Vec<_>>::new();
+            for group in group_by_mapping(&indexes) {
+                let updated =
+                    group[0].description.metadata.mapping.apply_rules(&addition, replaces_templates);
+                for index in group {
+                    if let Some(source) = declare_changed_fields(index, &addition, &updated)? {
+                        uuids_by_source.entry(source).or_default().push(index.description.metadata.uuid);
+                    }
+                }
             }
-            updated.merge_rules(&mapping);
-            let reverts_later_update = |source| {
-                description.mapping_sources.last() != Some(&source) && has_replaced_rule(current, &updated)
-            };
-            if equal_source.is_none_or(reverts_later_update) {
-                group.iter().try_for_each(|index| check_stored_fields(index, &mapping, &updated))?;
-            }
+            let parse_source =
+                |(source, uuids): (Vec<u8>, _)| Ok((uuids, dunlin_schema::parse_mapping(&source)?, source));
+            uuids_by_source.into_iter().map(parse_source).collect::<Result<Vec<_>>>()
+        };
+        // These change no search, so it does not matter if the update itself is then refused.
+        for (uuids, declarations, source) in request.run_sized_job(byte_count, list_declarations).await? {
+            request.get_catalog_with_quota()?.update_mapping(uuids, declarations, source.into()).await?;
         }
     }
     request.get_catalog_with_quota()?.update_mapping(uuids, mapping, source.into()).await?;

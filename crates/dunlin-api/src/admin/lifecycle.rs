@@ -12,12 +12,12 @@ use crate::transport::{Reply, Request};
 pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
     let source = request.read_body_with(|body| {
         let policy = body.require_node("policy")?;
-        dunlin_dsl::validate_lifecycle_policy(policy)?;
+        dunlin_catalog::validate_lifecycle_policy(policy)?;
         Ok(convert_to_value(policy)?.to_string())
     })?;
     let policy = LifecyclePolicy {
         name: request.get_name().to_owned(),
-        delete_after_seconds: dunlin_dsl::parse_policy_retention(source.as_bytes())?,
+        delete_after_seconds: dunlin_catalog::parse_policy_retention(source.as_bytes())?,
         source: source.into(),
     };
     request.get_catalog()?.put_lifecycle_policy(policy).await?;

@@ -167,7 +167,7 @@ pub(super) fn read_retention(node: Node) -> Result<Retention> {
             match node.locate_error(dunlin_dsl::parse_duration(text))? {
                 duration if duration.as_secs() == 0 => Err(node
                     .create_invalid_error("the retention or window must be at least 1s, or -1 for no limit")),
-                duration => Ok(Retention::Seconds(dunlin_dsl::round_up_to_seconds(duration))),
+                duration => Ok(Retention::Seconds(dunlin_catalog::round_up_to_seconds(duration))),
             }
         }
     }

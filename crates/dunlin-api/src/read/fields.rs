@@ -44,7 +44,7 @@ impl ListedIndex {
         self.stored_fields.len() + self.description.metadata.mapping.fields.len() + 1
     }
 
-    fn get_fields(&self) -> IndexFields<'_> {
+    pub fn get_fields(&self) -> IndexFields<'_> {
         let IndexDescription { metadata, mapping_sources, .. } = &self.description;
         IndexFields {
             name: &metadata.name,
@@ -285,7 +285,7 @@ pub(crate) async fn describe_listed_indexes(
 }
 
 /// Describing `indexes` also takes about as long as copying this many bytes.
-fn estimate_bytes(indexes: &[ListedIndex]) -> usize {
+pub(crate) fn estimate_bytes(indexes: &[ListedIndex]) -> usize {
     indexes.iter().map(ListedIndex::count_fields).sum::<usize>() * DESCRIBED_BYTES_PER_FIELD
 }
 

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use dunlin_core::{Result, format_error};
-use dunlin_schema::{FieldMapping, FieldType, Mapping};
+use dunlin_schema::SchemaLayer;
 
 use super::retention::INTERNAL_SETTING_KEYS;
 use super::state::CatalogState;
@@ -75,133 +73,20 @@ impl IndexSettings {
     }
 }
 
-/// Adds the options that release 0.1.0 ignored in a stored template. If its JSON is now refused, the stored mapping
-/// is used, because a failure to create the index would make shippers drop lines.
-fn reparse_mapping(definition: &IndexDefinition) -> Mapping {
-    let mut mapping = definition.mapping.clone();
-    if let Ok(parsed) = dunlin_dsl::parse_stored_mapping(&definition.mapping_source) {
-        mapping.fields.extend(parsed.fields);
-        if !parsed.rules.is_empty() {
-            mapping.rules = parsed.rules;
-            // A definition of an earlier release must not start to refuse documents.
-            mapping.copy_strict_rule(&definition.mapping);
-        }
-    }
-    mapping
-}
-
-/// The schema of a new index. A later definition replaces an earlier one's fields; if that changes a field's
-/// type, the earlier multi-fields go too.
+/// The schema of a new index, from `definitions` in ascending precedence.
 pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefinition>) -> Schema {
-    let (mut mapping, mut mapping_sources) = (Mapping::default(), Vec::new());
-    for definition in definitions {
-        let parsed = reparse_mapping(definition);
-        let fields = &parsed.fields;
-        for (path, field) in fields {
-            if mapping.fields.get(path).is_some_and(|earlier| earlier.field_type != field.field_type) {
-                let is_multi_field =
-                    |_: &String, field: &mut FieldMapping| field.source_path.as_ref() == Some(path);
-                mapping
-                    .fields
-                    .extract_if(format!("{path}.")..format!("{path}/"), is_multi_field)
-                    .for_each(drop);
-            }
-        }
-        mapping.fields.extend(fields.clone());
-        mapping.merge_rules(&parsed);
-        if let Some(fields) = definition.settings.get_default_fields() {
-            mapping.set_default_fields(fields);
-        }
-        // Only `definition.mapping` enables the default, since an earlier release stored the setting without effect.
-        if definition.settings.get_strict_default() == Some(false) {
-            mapping.set_strict_default(false);
-        }
-        mapping_sources.extend(Some(definition.mapping_source.clone()).filter(|source| !source.is_empty()));
-    }
-    mapping.resolve_aliases();
-    Schema { mapping: Arc::new(mapping), mapping_sources }
-}
-
-/// Gives each field alias of `mapping_sources` the present options of its target.
-pub(super) fn refresh_aliases(mapping: &mut Mapping, mapping_sources: &[Bytes]) {
-    for (name, target_name) in
-        mapping_sources.iter().flat_map(|json| dunlin_dsl::list_field_aliases(json)).flatten()
-    {
-        mapping.refresh_alias(&name, &target_name);
-    }
-}
-
-/// The schema of an existing index after a mapping update. Refuses what its segments could not answer.
-pub(super) fn extend_schema(schema: &Schema, addition: &Mapping, source: &Bytes) -> Result<Schema> {
-    let mut mapping = Mapping::clone(&schema.mapping);
-    let mut mapping_sources = schema.mapping_sources.clone();
-    // As in Elasticsearch, an update's list replaces the index's. A mapping that is sent again removes nothing.
-    if !mapping_sources.contains(source) && dunlin_dsl::strip_dynamic_templates(source).is_some() {
-        mapping.remove_dynamic_templates();
-        for earlier in &mut mapping_sources {
-            *earlier = dunlin_dsl::strip_dynamic_templates(earlier).map_or(earlier.clone(), Bytes::from);
-        }
-        mapping_sources.retain(|earlier| earlier.as_ref() != b"{}");
-    }
-    mapping.merge_rules(addition);
-    mapping.resolve_aliases();
-    for (path, field) in &addition.fields {
-        let field = &mapping.resolve_alias(field).unwrap_or_else(|| field.clone());
-        let Some(mut declared) = mapping.fields.insert(path.clone(), field.clone()) else { continue };
-        // Version 0.1.0 stored these types without their precision, and a client may send its mapping again.
-        if let (FieldType::Float, FieldType::HalfFloat) | (FieldType::Double, FieldType::ScaledFloat { .. }) =
-            (declared.field_type, field.field_type)
-        {
-            declared.field_type = field.field_type;
-        }
-        if declared.field_type != field.field_type {
-            let [old_type, new_type] =
-                [declared.field_type, field.field_type].map(|name| format!("{name:?}").to_lowercase());
-            return Err(format_error!(
-                InvalidArgument,
-                "mapper [{path}] cannot be changed from type [{old_type}] to [{new_type}]"
-            ));
-        }
-        // Release 0.1.0 recorded fewer unsupported options, so the same JSON may now add one.
-        let unsupported_option =
-            field.unsupported_option.clone().filter(|_| schema.mapping_sources.contains(source));
-        let unsupported_option = unsupported_option.or(declared.unsupported_option.clone());
-        if (FieldMapping { ignore_above: field.ignore_above, unsupported_option, ..declared }) != *field {
-            return Err(format_error!(
-                InvalidArgument,
-                "mapper [{path}] is already declared, and only its ignore_above can change"
-            ));
-        }
-    }
-    let changes_limit = |(path, field): (_, &FieldMapping)| {
-        schema
-            .mapping
-            .fields
-            .get::<String>(path)
-            .is_some_and(|earlier| earlier.ignore_above != field.ignore_above)
-    };
-    if addition.fields.iter().any(changes_limit) {
-        refresh_aliases(&mut mapping, &mapping_sources);
-    }
-    mapping.resolve_aliases();
-    let mut source_paths = addition.fields.values().filter_map(|field| field.source_path.as_deref());
-    if let Some(path) =
-        source_paths.find(|path| mapping.needs_tokens(path) && !schema.mapping.needs_tokens(path))
-    {
-        return Err(format_error!(
-            Unsupported,
-            "a text multi-field cannot be added to [{path}], whose stored values have no tokens"
-        ));
-    }
-    if !source.is_empty() {
-        mapping_sources.retain(|earlier| earlier != source);
-        mapping_sources.push(source.clone());
-    }
-    Ok(Schema { mapping: Arc::new(mapping), mapping_sources })
+    Schema::from_layers(definitions.map(|definition| SchemaLayer {
+        mapping: &definition.mapping,
+        source: &definition.mapping_source,
+        default_fields: definition.settings.get_default_fields(),
+        resets_strict_default: definition.settings.get_strict_default() == Some(false),
+    }))
 }
 
 #[cfg(test)]
 mod tests {
+    use dunlin_schema::{FieldMapping, FieldType};
+
     use super::*;
 
     #[test]

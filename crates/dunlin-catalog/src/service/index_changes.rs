@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dunlin_core::{IndexUuid, MonotonicTime, Result, ShardId, format_error};
 use dunlin_schema::Mapping;
 
-use super::definitions::{compose_schema, extend_schema};
+use super::definitions::compose_schema;
 use super::retention::REPLACED_RETENTION_KEY;
 use super::transaction::{Transaction, WorkingState};
 use crate::limits::MAX_INDEX_COUNT;
@@ -177,7 +177,7 @@ impl Transaction<'_> {
             None => {
                 let schema =
                     compose_schema(templates.iter().map(|template| &template.definition).chain([definition]));
-                (schema.compute_key()?, Arc::new(schema))
+                (SchemaKey::from_schema(&schema)?, Arc::new(schema))
             }
         };
         if cache.len() >= MAX_COMPOSED_SCHEMA_COUNT {
@@ -222,7 +222,7 @@ impl Transaction<'_> {
         source: &Bytes,
         quota: Option<&Arc<IndexQuota>>,
     ) -> Result<()> {
-        self.change_schemas(indexes, quota, |schema| extend_schema(schema, mapping, source))
+        self.change_schemas(indexes, quota, |schema| schema.apply_update(mapping, source))
     }
 
     /// Applies the settings that are part of the mapping.
@@ -260,7 +260,7 @@ impl Transaction<'_> {
                 Some(&new_key) => new_key,
                 None => {
                     let schema = change_schema(self.get_state().get_schema(old_key)?)?;
-                    let new_key = schema.compute_key()?;
+                    let new_key = SchemaKey::from_schema(&schema)?;
                     self.put_schema(new_key, Arc::new(schema));
                     *new_keys.entry(old_key).or_insert(new_key)
                 }

@@ -18,7 +18,7 @@ pub(super) struct CatalogState {
     pub templates: BTreeMap<(TemplateKind, String), Arc<Template>>,
     pub policies: BTreeMap<String, Arc<LifecyclePolicy>>,
     pub resources: BTreeMap<(String, String), Bytes>,
-    /// With `Schema::count_definition_bytes`.
+    /// With `count_schema_bytes`.
     schemas: HashMap<SchemaKey, (Arc<Schema>, usize)>,
     pub requests: BTreeMap<u64, Entry>,
 
@@ -83,7 +83,7 @@ impl CatalogState {
                 let (previous, previous_bytes) = self.schemas.remove(&key).unzip();
                 self.definition_bytes -= previous_bytes.unwrap_or(0);
                 if let Some(schema) = extract_payload!(Schema, entry) {
-                    let byte_count = schema.count_definition_bytes();
+                    let byte_count = count_schema_bytes(&schema);
                     self.definition_bytes += byte_count;
                     self.schemas.insert(key, (schema, byte_count));
                 }

@@ -6,10 +6,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use dunlin_core::Result;
-use dunlin_schema::{FieldType, JsonTypes, Mapping, PathKind, PathRule, TIMESTAMP_FIELD};
+use dunlin_schema::{
+    FieldType, JsonTypes, MIXED_TYPES_KEY, Mapping, PathKind, PathRule, TIMESTAMP_FIELD, join_path,
+    unwrap_mapping_type,
+};
 
-use super::parse::MIXED_TYPES_KEY;
-use super::{join_path, unwrap_mapping_type};
 use crate::json::{Json, JsonWriter, Node};
 
 /// Below this many objects, `_mapping` shows the rest of a path as one dotted name.
@@ -273,6 +274,20 @@ pub fn write_mapping(output: &mut Vec<u8>, index: IndexFields) -> Result<()> {
         let mut fields = Vec::from_iter(description.fields.iter().chain(undeclared_fields));
         fields.sort_by_key(|&(path, _)| path);
         for (path, definition) in fields {
+            tree.insert_field(path, definition, 0);
+        }
+        tree.write_to(&mut JsonWriter { output });
+        Ok(())
+    })
+}
+
+/// Appends a mapping that declares only the undeclared paths of `index.stored_fields`, as [`write_mapping`] lists them.
+pub fn write_field_declarations(output: &mut Vec<u8>, index: IndexFields) -> Result<()> {
+    visit_descriptions(&[index], |_, _, undeclared_fields| {
+        let mut tree = PropertyTree::default();
+        for (path, definition) in
+            undeclared_fields.iter().filter(|(path, _)| index.stored_fields.contains_key(&***path))
+        {
             tree.insert_field(path, definition, 0);
         }
         tree.write_to(&mut JsonWriter { output });

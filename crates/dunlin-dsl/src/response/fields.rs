@@ -15,9 +15,9 @@ use dunlin_schema::FieldType;
 use dunlin_segment::{has_day_suffix, parse_iso_date, parse_template_date, parse_timestamp};
 
 use super::hits::write_value;
-use super::source_walk::{FieldLister, PathCache, PathField, Scalar, visit_scalars};
+use super::source_walk::{FieldLister, PathCache, PathField};
 use crate::hit_options::{FieldOrigin, FieldRequest, HitOptions};
-use crate::json::{JsonWriter, format_float};
+use crate::json::{JsonWriter, Scalar, format_float, visit_scalars};
 use crate::literal::EPOCH_MILLIS;
 use crate::source_filter::SourceFilter;
 

@@ -8,9 +8,9 @@ use dunlin_core::{Result, matches_wildcard};
 use dunlin_query::{Highlighter, Query, SearchPlan, SearchRequest};
 use dunlin_schema::Mapping;
 
-use super::source_walk::{FieldLister, PathCache, PathField, visit_scalars};
+use super::source_walk::{FieldLister, PathCache, PathField};
 use crate::hit_options::HighlightRequest;
-use crate::json::JsonWriter;
+use crate::json::{JsonWriter, visit_scalars};
 
 /// The matches that are marked in one hit.
 const MAX_MATCH_COUNT: usize = 10_000;

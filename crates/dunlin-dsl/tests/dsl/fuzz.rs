@@ -2,10 +2,10 @@
 
 use dunlin_core::{ErrorKind, Result};
 use dunlin_dsl::{
-    IndexFields, ResponseMetadata, parse_mapping, parse_multi_search, parse_search, write_mapping,
-    write_search_response,
+    IndexFields, ResponseMetadata, parse_multi_search, parse_search, write_mapping, write_search_response,
 };
 use dunlin_query::PartialResult;
+use dunlin_schema::parse_mapping;
 use fastrand::Rng;
 use serde_json::{Value, json};
 

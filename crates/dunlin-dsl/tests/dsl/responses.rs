@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use dunlin_core::{DocumentId, Epoch, IndexUuid, SegmentId, SequenceNumber, ShardId, format_error};
-use dunlin_dsl::{ResponseMetadata, parse_mapping, write_search_response};
+use dunlin_dsl::{ResponseMetadata, write_search_response};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{
     AggregationResult, Bucket, BucketKey, Hit, HitRow, SearchResponse, SearchResult, ShardFailure, TotalHits,
     Value,
 };
+use dunlin_schema::parse_mapping;
 use dunlin_segment::RowMetadata;
 use serde_json::{Value as Json, json};
 
@@ -117,7 +118,7 @@ fn source_filter_of_mapping_keeps_stored_fields_and_doc_values() {
             json!({"_source": filter, "properties": {"host.name": {"type": "keyword", "store": true}}});
         let mut response = build_response(Vec::new(), Vec::new());
         Arc::make_mut(&mut response.indexes[0]).mapping =
-            Arc::new(dunlin_dsl::parse_stored_mapping(mapping.to_string().as_bytes()).unwrap());
+            Arc::new(dunlin_schema::parse_stored_mapping(mapping.to_string().as_bytes()).unwrap());
         let render_first_hit = |body| {
             serde_json::from_str::<Json>(&render_response(body, "", &response)).unwrap()["hits"]["hits"][0]
                 .take()

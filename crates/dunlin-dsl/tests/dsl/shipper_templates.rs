@@ -1,4 +1,4 @@
-use dunlin_dsl::parse_mapping;
+use dunlin_schema::parse_mapping;
 use serde_json::json;
 
 /// The lists have the order and the kinds of patterns of Beats, Logstash and ECS.

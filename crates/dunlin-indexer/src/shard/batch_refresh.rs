@@ -110,7 +110,7 @@ impl Shard {
                     refresh.output.extend([job.build_segments()?]);
                 }
                 refresh.first_values =
-                    recorder.record_rows(&records, std::mem::take(&mut refresh.output.novel_sequences));
+                    recorder.record_rows(&records, std::mem::take(&mut refresh.output.novel_sequences))?;
                 Ok(refresh)
             };
         let build_all = move || {

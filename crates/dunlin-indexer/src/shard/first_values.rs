@@ -50,7 +50,7 @@ impl ValueRecorder {
         self,
         records: &[BufferedWrites],
         mut sequences: Vec<SequenceNumber>,
-    ) -> Option<RecordedValues> {
+    ) -> Result<Option<RecordedValues>> {
         sequences.sort_unstable();
         sequences.dedup();
         let find_row = |sequence| {
@@ -59,10 +59,10 @@ impl ValueRecorder {
             Some((record.get_bytes(&row.source), record.get_arrival_time(row)))
         };
         let values =
-            record_first_values(&self.known, &self.mapping, sequences.into_iter().filter_map(find_row));
+            record_first_values(&self.known, &self.mapping, sequences.into_iter().filter_map(find_row))?;
         let has_deletes = |record: &BufferedWrites| !record.get_writes().superseded_rows.is_empty();
-        (values != self.known)
-            .then(|| RecordedValues { values, has_superseded_rows: records.iter().any(has_deletes) })
+        Ok((values != self.known)
+            .then(|| RecordedValues { values, has_superseded_rows: records.iter().any(has_deletes) }))
     }
 }
 

@@ -322,8 +322,8 @@ impl Shard {
             let tenant = recorder.tenant;
             let record_rows = move || recorder.record_rows(&records, sequences);
             first_values = match byte_count <= MAX_INLINE_BUILD_BYTES {
-                true => record_rows(),
-                false => environment.run_tenant_job(CpuPriority::Foreground, tenant, record_rows).await?,
+                true => record_rows()?,
+                false => environment.run_tenant_job(CpuPriority::Foreground, tenant, record_rows).await??,
             };
         }
         Ok(Some(Refresh { index: uuid, sequence, output, first_values, changed_entries, deferred_deletes }))

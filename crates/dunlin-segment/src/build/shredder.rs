@@ -7,12 +7,12 @@
 //! which together determine that value's path and container.
 
 use dunlin_core::{Error, Result, Timestamp, format_error};
+use dunlin_json::{escape_string, scan_string, unescape_string};
 
 use super::InputRow;
 use super::group_builder::GroupBuilder;
 use crate::document::TIMESTAMP_FIELD;
 use crate::document::number_text::{NumberStyle, parse_number};
-use crate::document::string_text::{escape_string, scan_string, unescape_string};
 use crate::document::timestamp_text::TimestampStyle;
 use crate::interner::{Interner, are_equal};
 use crate::shapes::SlotFormat;

@@ -1,9 +1,8 @@
 //! Lists the field paths of a document as hashes, for limits and estimates that depend on distinct fields.
 
+use dunlin_json::scan_string;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use super::string_text::scan_string;
 
 /// Calls `visit(hash, length)` for the dotted path of each key in `source`, which is valid JSON. An array directly
 /// inside an array counts as a path of length 0, since a build also keeps state for it.

@@ -81,21 +81,6 @@ pub(crate) fn parse_number(source: &[u8], start: usize) -> Option<(Number, Numbe
     Some((Number::Float(signed as f64 / POWERS_OF_TEN[scale]), style, end))
 }
 
-/// The exact integer part of the decimal number `text`, and whether it has a fraction. `nearest_float` is `text` as a
-/// float. `None` unless its magnitude is from 2^52, where floats have no fraction, to 2^64.
-pub fn parse_large_integer_part(text: &str, nearest_float: f64) -> Option<(i128, bool)> {
-    if !((1_u64 << 52) as f64..=u64::MAX as f64).contains(&nearest_float.abs()) {
-        return None;
-    }
-    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let length = whole.len().checked_add_signed(exponent.parse().ok()?)?;
-    // With fewer digits, as in `1.2e18`, the text is a rounded float and not an exact integer.
-    let digits = [whole, fraction].concat();
-    let (whole, fraction) = digits.split_at_checked(length)?;
-    Some((whole.parse().ok()?, fraction.bytes().any(|digit| digit != b'0')))
-}
-
 #[inline(never)]
 fn parse_uncommon_number(source: &[u8], start: usize) -> Option<(Number, NumberStyle, usize)> {
     let end = scan_number(source, start)?;
@@ -108,7 +93,7 @@ fn parse_uncommon_number(source: &[u8], start: usize) -> Option<(Number, NumberS
     // A float would change the integer part, by which an integer field finds the value.
     if let Number::Float(float) = number
         && let Some((integer, _)) =
-            parse_large_integer_part(text, float).filter(|part| part.0 != float as i128)
+            crate::parse_large_integer_part(text, float).filter(|part| part.0 != float as i128)
         && let Ok(integer) =
             integer.try_into().map(Number::Integer).or_else(|_| integer.try_into().map(Number::Unsigned))
     {

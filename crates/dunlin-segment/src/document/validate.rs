@@ -7,11 +7,11 @@ use dunlin_core::limits::{
 };
 use dunlin_core::{Error, HashSet, Result, Timestamp, format_error};
 use dunlin_date::{DateFormat, TimeZone, parse_log_timestamp};
+use dunlin_json::{scan_string, unescape_string};
 
 use super::TIMESTAMP_FIELD;
 use super::field_paths::visit_field_paths;
 use super::number_text::scan_number;
-use super::string_text::{scan_string, unescape_string};
 use super::timestamp_text::{parse_epoch_number, parse_timestamp, parse_timestamp_bytes};
 
 /// The dotted paths of a document's keys may total this many bytes per byte of source, plus

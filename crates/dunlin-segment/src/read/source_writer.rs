@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use dunlin_core::limits::MAX_DOCUMENT_BYTES;
 use dunlin_core::{Result, Timestamp};
+use dunlin_json::escape_string;
 
 use super::{Column, RowGroup};
 use crate::document::number_text::write_number;
-use crate::document::string_text::escape_string;
 use crate::kernels::prefetch_elements;
 use crate::packed::append_range;
 use crate::section::{Section, report_malformed};

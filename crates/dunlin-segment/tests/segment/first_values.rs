@@ -23,6 +23,7 @@ fn record_build(known: &FirstValues, documents: &[Document]) -> FirstValues {
     build_segments(SegmentId::default, &Mapping::default(), &rows, &mut novel_rows).unwrap();
     let rows = rows.iter().filter(|row| novel_rows.sequences.contains(&row.sequence));
     record_first_values(known, &Mapping::default(), rows.map(|row| (row.source, row.sequence.0 as i64)))
+        .unwrap()
 }
 
 fn record_every_value(documents: &[Document]) -> FirstValues {

@@ -95,12 +95,12 @@ impl JsonWriter<'_> {
 }
 
 /// Java's `Double.toString`, which also names the buckets of a `range` aggregation.
-pub(crate) fn format_double(value: f64) -> String {
+pub fn format_double(value: f64) -> String {
     format_shortest(value, value)
 }
 
 /// Java's `Float.toString`.
-pub(crate) fn format_float(value: f32) -> String {
+pub fn format_float(value: f32) -> String {
     format_shortest(value, value.into())
 }
 

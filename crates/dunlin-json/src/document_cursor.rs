@@ -6,7 +6,8 @@
 use std::borrow::Cow;
 
 use dunlin_core::{Result, format_error};
-use dunlin_segment::{scan_string, unescape_string};
+
+use crate::{scan_string, unescape_string};
 
 pub struct DocumentCursor<'a> {
     rest: &'a str,

@@ -3,25 +3,28 @@
 //! Shippers install templates with options that Dunlin lacks, and send nothing until they are accepted. So
 //! such a field is accepted, and a search that reads it is refused (`FieldMapping::unsupported_option`).
 
+mod dynamic_template;
+mod options;
+
 use std::collections::BTreeMap;
 
 use dunlin_core::codec::measure_message;
 use dunlin_core::{ErrorKind, Result};
 use dunlin_date::DateFormat;
-use dunlin_schema::write_options::{LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX};
-use dunlin_schema::{FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, RuleEffect};
+use dunlin_json::{Json, Node, ObjectReader};
 
-use super::dynamic_template::read_dynamic_template;
-use super::options::{take_root_options, take_unsupported_option};
-use super::{join_path, unwrap_mapping_type};
-use crate::json::{Json, Node, ObjectReader};
+use self::dynamic_template::read_dynamic_template;
+pub use self::dynamic_template::strip_dynamic_templates;
+use self::options::{take_root_options, take_unsupported_option};
+use crate::write_options::{LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX};
+use crate::{FieldMapping, FieldTemplate, FieldType, Mapping, PathRule, RuleEffect};
 
 const MAX_FIELD_COUNT: usize = 100_000;
 /// The key of `meta` with which `_mapping` marks an undeclared field that has booleans beside its listed type. No type
 /// holds both, so a field with this key stays undeclared.
-pub(super) const MIXED_TYPES_KEY: &str = "dunlin_mixed_with";
+pub const MIXED_TYPES_KEY: &str = "dunlin_mixed_with";
 const MAX_RULE_COUNT: usize = 4_096;
-pub(super) const MAX_PATH_BYTES: usize = 1_024;
+pub const MAX_DECLARED_PATH_BYTES: usize = 1_024;
 /// A path repeats its parents, and an alias its target, so a small JSON can expand. The catalog stores only half of this.
 const MAX_EXPANDED_BYTES: usize = 16 << 20;
 
@@ -79,6 +82,18 @@ pub fn list_field_aliases(json: &[u8]) -> Result<Vec<(String, String)>> {
         .collect()
 }
 
+/// Removes the type name that mappings had before Elasticsearch 7.
+pub fn unwrap_mapping_type(root: Node<'_>) -> Result<Node<'_>> {
+    Ok(match root.read_members()?[..] {
+        [("_doc" | "doc" | "_default_", mapping)] => mapping,
+        _ => root,
+    })
+}
+
+pub fn join_path(parent: &str, name: &str) -> String {
+    if parent.is_empty() { name.to_owned() } else { format!("{parent}.{name}") }
+}
+
 fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser<'a>> {
     let mut parser = MappingParser { is_stored, ..MappingParser::default() };
     unwrap_mapping_type(Node::from_root(tree))?.read_object_with(|root| {
@@ -118,7 +133,7 @@ fn read_mapping<'a>(tree: &'a Json<'a>, is_stored: bool) -> Result<MappingParser
 }
 
 /// Parses one field's definition as if it were declared at `path`.
-pub(super) fn parse_field(definition: Node, path: &str) -> Result<Mapping> {
+fn parse_field(definition: Node, path: &str) -> Result<Mapping> {
     let mut parser = MappingParser::default();
     parser.read_field(definition, path.to_owned(), None)?;
     parser.resolve_references()
@@ -192,10 +207,10 @@ impl<'a> MappingParser<'a> {
     }
 
     fn read_field(&mut self, definition: Node<'a>, path: String, source_path: Option<&str>) -> Result<()> {
-        if path.len() > MAX_PATH_BYTES || self.mapping.fields.len() >= MAX_FIELD_COUNT {
+        if path.len() > MAX_DECLARED_PATH_BYTES || self.mapping.fields.len() >= MAX_FIELD_COUNT {
             return Err(definition.create_error(
                 ErrorKind::LimitExceeded,
-                format_args!("the mapping exceeds the limit of {MAX_FIELD_COUNT} fields or of {MAX_PATH_BYTES} bytes in a path"),
+                format_args!("the mapping exceeds the limit of {MAX_FIELD_COUNT} fields or of {MAX_DECLARED_PATH_BYTES} bytes in a path"),
             ));
         }
         charge_expanded_bytes(&mut self.expanded_bytes, path.len(), definition)?;
@@ -293,9 +308,7 @@ impl<'a> MappingParser<'a> {
         let multi_fields = object.take_value("fields", Node::read_members)?.unwrap_or_default();
         let copy_targets = object.take_value("copy_to", Node::read_strings)?.unwrap_or_default();
         // An invalid `@timestamp` is always an error.
-        if let Some(node) =
-            object.take_node("ignore_malformed").filter(|_| path != dunlin_schema::TIMESTAMP_FIELD)
-        {
+        if let Some(node) = object.take_node("ignore_malformed").filter(|_| path != crate::TIMESTAMP_FIELD) {
             let option = if node.is_disabled() { STRICT_OPTION } else { LENIENT_OPTION };
             self.get_or_add_write_option(option).paths.push(path.clone());
         }

@@ -3,9 +3,9 @@
 //! Invariant: an option that is neither implemented nor listed here is refused by name.
 
 use dunlin_core::Result;
-use dunlin_schema::{PathRule, RuleEffect};
+use dunlin_json::{Node, ObjectReader};
 
-use crate::json::{Node, ObjectReader};
+use crate::{PathRule, RuleEffect};
 
 /// These choose Lucene's data structures or describe a field. `ignore_malformed` changes no search.
 const INERT_FIELD_OPTIONS: &[&str] = &[

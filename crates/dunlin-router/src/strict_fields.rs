@@ -7,16 +7,17 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use dunlin_core::{HashMap, Result, format_error};
+use dunlin_json::{Scalar, parse_large_integer_part, visit_values};
 use dunlin_query::ValueCheck;
 use dunlin_schema::write_options::{
     JSON_TYPES_OPTION_PREFIX, LENIENT_OPTION, NO_SUBOBJECTS_OPTION, STRICT_OPTION, TYPE_OPTION_PREFIX,
     format_template_key, list_implied_types,
 };
-use dunlin_schema::{FieldMapping, FieldType, Mapping, PathRule, RuleEffect, TIMESTAMP_FIELD, ValueKind};
-use dunlin_segment::{classify_string, parse_large_integer_part};
-
-use super::parse::MAX_PATH_BYTES;
-use crate::response::source_walk::{Scalar, visit_values};
+use dunlin_schema::{
+    FieldMapping, FieldType, MAX_DECLARED_PATH_BYTES, Mapping, PathRule, RuleEffect, TIMESTAMP_FIELD,
+    ValueKind,
+};
+use dunlin_segment::classify_string;
 
 /// The least magnitude that a `half_float` rounds to infinity.
 const HALF_FLOAT_OVERFLOW: f32 = 65_520.0;
@@ -191,7 +192,8 @@ impl StrictFields {
     /// Whether the undeclared `path` is a declared object, or belongs to a field such as a `geo_point` or a `flattened`.
     fn is_in_declared_value(&self, path: &str) -> bool {
         let find_type = |path: &str| self.field_options.get(path)?.type_name.as_deref();
-        let mut ends = path.match_indices('.').map(|(end, _)| end).take_while(|&end| end <= MAX_PATH_BYTES);
+        let mut ends =
+            path.match_indices('.').map(|(end, _)| end).take_while(|&end| end <= MAX_DECLARED_PATH_BYTES);
         find_type(path).is_some()
             || self.list_subfields(path).next().is_some()
             || ends.any(|end| find_type(&path[..end]).is_some_and(|name| name != "object"))
@@ -246,7 +248,7 @@ impl StrictFields {
         let (mut result, mut flat_prefix) = (Ok(()), None::<String>);
         visit_values(source, |path, value, is_implied| {
             // A dotted key implies an object for each period, so the limit keeps the cost linear in the key's length.
-            let is_checked = value.is_some() || (1..=MAX_PATH_BYTES).contains(&path.len());
+            let is_checked = value.is_some() || (1..=MAX_DECLARED_PATH_BYTES).contains(&path.len());
             if is_checked && value.is_none() {
                 if flat_prefix.as_ref().is_some_and(|prefix| path.starts_with(prefix)) {
                     // A declared object is flat if a document preceded its declaration, which is not recorded. So only

@@ -1,17 +1,15 @@
 //! Parses one of `dynamic_templates`.
 //!
-//! Elasticsearch types a field by its first value. Dunlin keeps no such state, so a template that depends on a value's
-//! JSON type takes effect only where the path alone decides. Any other that changes a type is refused.
+//! A template that converts values of one JSON type to another kind needs a condition on the path, and is otherwise refused.
 
 use dunlin_core::Result;
-use dunlin_schema::write_options::{
+use dunlin_json::{Json, JsonWriter, Node};
+
+use super::{parse_field, unwrap_mapping_type};
+use crate::write_options::{
     JSON_TYPES, JSON_TYPES_OPTION_PREFIX, NO_SUBOBJECTS_OPTION, format_template_key, list_implied_types,
 };
-use dunlin_schema::{FieldMapping, FieldTemplate, FieldType, PathRule, RuleEffect};
-
-use super::parse::parse_field;
-use super::unwrap_mapping_type;
-use crate::json::{Json, JsonWriter, Node};
+use crate::{FieldMapping, FieldTemplate, FieldType, PathRule, RuleEffect};
 
 const SCALAR_TYPES: [&str; 5] = ["string", "long", "double", "boolean", "date"];
 /// The path at which a template's `mapping` is parsed.

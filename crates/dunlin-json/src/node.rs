@@ -3,9 +3,8 @@
 use std::fmt::Display;
 
 use dunlin_core::{Error, ErrorKind, Result};
-use dunlin_segment::parse_large_integer_part;
 
-use super::Json;
+use crate::{Json, parse_large_integer_part};
 
 /// Parses a decimal number without a fraction. The result is exact within the range of `i64`.
 fn parse_exact_integer(text: &str) -> Option<i128> {
@@ -219,7 +218,7 @@ pub struct ObjectReader<'a> {
 
 impl<'a> ObjectReader<'a> {
     /// Reads `value` as if it were `{key: value}`.
-    pub(crate) fn from_member(key: &'a str, value: Node<'a>) -> Self {
+    pub fn from_member(key: &'a str, value: Node<'a>) -> Self {
         Self { node: value, remaining: vec![(key, value)] }
     }
 

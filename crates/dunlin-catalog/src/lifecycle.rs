@@ -6,9 +6,7 @@
 use std::time::Duration;
 
 use dunlin_core::Result;
-
-use crate::json::{Json, Node};
-use crate::literal::read_duration;
+use dunlin_json::{Json, Node, read_duration};
 
 /// Each phase with the actions that Elasticsearch allows in it.
 const PHASES: [(&str, &str); 5] = [

@@ -13,7 +13,7 @@ const ESCAPES_EQUALS_SIGN: u8 = 32;
 
 /// The position of the first quote, backslash or control character at or after `position`, or `source.len()`.
 #[inline(always)]
-pub(crate) fn find_special_byte(source: &[u8], mut position: usize) -> usize {
+fn find_special_byte(source: &[u8], mut position: usize) -> usize {
     #[inline(always)]
     fn find_in_block(block: [u8; 16]) -> u32 {
         let bytes = u8x16::from_array(block);
@@ -114,8 +114,8 @@ fn get_escape_flag(character: char) -> u8 {
 }
 
 /// Appends `value` as the content of a JSON string.
-pub(crate) fn escape_string(value: &[u8], flags: u8, output: &mut Vec<u8>) {
-    let mut rest = crate::analyzer::convert_to_str(value);
+pub fn escape_string(value: &[u8], flags: u8, output: &mut Vec<u8>) {
+    let mut rest = simdutf8::basic::from_utf8(value).unwrap_or_default();
     loop {
         let length = if flags & !USES_UPPERCASE_HEX == 0 {
             find_special_byte(rest.as_bytes(), 0)
