@@ -1,7 +1,8 @@
-//! Decompresses and decodes a file, and splits it into lines of JSON or text.
+//! Decompresses and decodes a file, and splits it into lines of JSON, CSV or text.
 
 use std::borrow::Cow;
 use std::io::{BufRead, BufReader, Chain, Cursor, Read};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
@@ -13,6 +14,7 @@ use serde::de::IgnoredAny;
 use tokio::sync::mpsc;
 
 use super::container::SplitCharacters;
+use super::csv_rows::CsvReader;
 use super::file_type::{
     MIN_PADDING_BYTES, WIDE_ENCODING, find_unsupported_type, has_wide_characters, is_binary, is_binary_line,
 };
@@ -22,12 +24,29 @@ const MAGIC_NUMBER_BYTES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum InputFormat {
-    /// A line that is a JSON object is stored as it is, and any other is text.
+    /// CSV if the first line is a header. Otherwise a line that is a JSON object is stored as it is, and any other is text.
     Auto,
+    /// The same, for a file whose header need not name a time column.
+    #[value(skip)]
+    AutoWithCsvExtension,
+    /// The first line names the columns.
+    Csv,
     /// Every line is a JSON object.
     Ndjson,
     /// Every line becomes the field `message`.
     Text,
+}
+
+impl InputFormat {
+    pub fn apply_file_name(self, path: &Path) -> Self {
+        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        let has_csv_extension = name.split('.').skip(1).any(|extension| matches!(extension, "csv" | "tsv"));
+        if self == Self::Auto && has_csv_extension { Self::AutoWithCsvExtension } else { self }
+    }
+
+    fn is_detected(self) -> bool {
+        matches!(self, Self::Auto | Self::AutoWithCsvExtension)
+    }
 }
 
 pub struct InputLine {
@@ -40,7 +59,13 @@ pub struct InputLine {
 pub enum LineContent {
     /// An object.
     Json(String),
+    /// An object with a member for each cell that is not empty.
+    CsvRow(String),
     Text(String),
+    /// Text that starts as a JSON object does.
+    InvalidJson(String),
+    /// A row whose cell count differs from the header's.
+    InvalidCsvRow(String),
 }
 
 fn check_first_bytes(first_bytes: &[u8], format: InputFormat) -> Result<()> {
@@ -52,11 +77,11 @@ fn check_first_bytes(first_bytes: &[u8], format: InputFormat) -> Result<()> {
         bail!("it is {name}; convert it to uncompressed UTF-8");
     }
     ensure!(
-        format != InputFormat::Auto || !is_binary(first_bytes),
+        !format.is_detected() || !is_binary(first_bytes),
         "it is binary; convert it to uncompressed UTF-8, or pass --format text or --format ndjson"
     );
     ensure!(
-        format != InputFormat::Auto || !is_json_without_lines(first_bytes),
+        !format.is_detected() || !is_json_without_lines(first_bytes),
         "it is a JSON array or indented JSON; convert it to one object a line with `jq -c '.[]'` or `jq -c .`, \
          or pass --format text"
     );
@@ -134,10 +159,14 @@ fn send_lines(
 ) -> Result<()> {
     let (mut bytes, mut number, mut first_invalid_line_number) = (Vec::new(), 0, None);
     let (mut is_binary_data, mut split_characters) = (false, SplitCharacters::default());
+    let (mut csv_reader, mut is_first_line) = (None::<CsvReader>, true);
     loop {
         bytes.clear();
         skip_nul_bytes(&mut input)?;
         if input.by_ref().take(MAX_DOCUMENT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
+            if let Some(row) = csv_reader.as_mut().and_then(CsvReader::take_incomplete_row) {
+                _ = sender.blocking_send(row);
+            }
             bytes = match (split_characters.take_remaining_line(), first_invalid_line_number) {
                 (Some(line), _) => line,
                 (None, None) => return Ok(()),
@@ -150,7 +179,7 @@ fn send_lines(
         if encoding.is_none_or(|encoding| encoding == UTF_8) {
             split_characters.realign_line(&mut bytes);
         }
-        is_binary_data = format == InputFormat::Auto && is_binary_line(&bytes, is_binary_data);
+        is_binary_data = format.is_detected() && is_binary_line(&bytes, is_binary_data);
         let text = if bytes.len() > MAX_DOCUMENT_BYTES && !bytes.ends_with(b"\n") {
             // The record after long padding is read as the next line.
             if !bytes.ends_with(&[0; MIN_PADDING_BYTES]) {
@@ -173,12 +202,19 @@ fn send_lines(
             let record;
             (record, remaining_text) = split_at_padding(records);
             number += 1;
-            let content = match (&text, remove_color_codes(trim_line(record))) {
-                (Err(reason), _) => Err(reason.clone()),
-                (_, line) if line.trim().is_empty() => continue,
-                (_, line) => convert_line(&line, format),
+            let line = remove_color_codes(trim_line(record));
+            let input_line = match (&text, &mut csv_reader) {
+                (Err(reason), _) => Some(InputLine { number, content: Err(reason.clone()) }),
+                (_, Some(reader)) => reader.add_line(number, &line),
+                _ if line.trim().is_empty() => None,
+                _ => {
+                    if std::mem::take(&mut is_first_line) {
+                        csv_reader = CsvReader::read_header(&line, format);
+                    }
+                    csv_reader.is_none().then(|| InputLine { number, content: convert_line(&line, format) })
+                }
             };
-            if sender.blocking_send(InputLine { number, content }).is_err() {
+            if input_line.is_some_and(|line| sender.blocking_send(line).is_err()) {
                 return Ok(());
             }
         }
@@ -256,6 +292,9 @@ fn convert_line(line: &str, format: InputFormat) -> Result<LineContent, String> 
         if result.is_ok() || format == InputFormat::Ndjson {
             return result.map(LineContent::Json);
         }
+        if line.strip_prefix('{').is_some_and(|members| members.trim_start().starts_with('"')) {
+            return Ok(LineContent::InvalidJson(line.to_owned()));
+        }
     }
     Ok(LineContent::Text(line.to_owned()))
 }
@@ -281,8 +320,10 @@ mod tests {
         let lines: Vec<_> = std::iter::from_fn(|| receiver.try_recv().ok()).collect();
         assert!(lines.is_sorted_by(|left, right| left.number < right.number));
         let values = lines.into_iter().map(|line| match line.content {
-            Ok(LineContent::Text(text)) => text.into(),
-            Ok(LineContent::Json(text)) => {
+            Ok(
+                LineContent::Text(text) | LineContent::InvalidJson(text) | LineContent::InvalidCsvRow(text),
+            ) => text.into(),
+            Ok(LineContent::Json(text) | LineContent::CsvRow(text)) => {
                 let document: serde_json::Value = serde_json::from_str(&text).unwrap();
                 document.get("message").unwrap_or(&document).clone()
             }

@@ -6,8 +6,10 @@
 
 mod bulk_sender;
 mod container;
+mod csv_rows;
 mod file_type;
 mod input;
+mod invalid_json;
 mod line_time;
 mod records;
 mod stack_trace;
@@ -52,7 +54,7 @@ const QUEUED_LINE_COUNT: usize = 256;
 
 #[derive(Args, Debug)]
 pub struct IngestArguments {
-    /// NDJSON or plain text, optionally compressed with gzip or zstd. `-` is standard input.
+    /// NDJSON, CSV or plain text, optionally compressed with gzip or zstd. `-` is standard input.
     file: PathBuf,
     /// The index to write to. It is created if it is missing.
     #[arg(long, env = "DUNLIN_INDEX", default_value = "logs-default")]
@@ -104,7 +106,8 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
 
     let mut shutdown = ShutdownSignal::install()?;
     let (sender, receiver) = mpsc::channel(QUEUED_LINE_COUNT);
-    let (input, format) = (BufReader::with_capacity(1 << 16, progress.wrap_read(input)), *format);
+    let (input, format) =
+        (BufReader::with_capacity(1 << 16, progress.wrap_read(input)), format.apply_file_name(file));
     let reader =
         tokio::task::spawn_blocking(move || input::read_lines(input, format, arguments.encoding, &sender));
     let parser = TimeParser::new(arguments.time.clone(), modification_time);
@@ -167,7 +170,7 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     result.with_context(describe_pending_lines)?;
     progress.finish_and_clear();
     println!("Stored {stored_count} lines in {index}.");
-    records.list_time_notes().iter().for_each(|note| eprintln!("note: {note}"));
+    records.list_notes().iter().for_each(|note| eprintln!("note: {note}"));
     if uncertain_count > 0 {
         eprintln!(
             "note: {uncertain_count} lines may also be in an index that left {index} during their retry"

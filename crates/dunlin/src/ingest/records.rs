@@ -20,7 +20,9 @@ use tokio::time::Instant;
 use super::container::{
     Stream, find_part_tag, format_source_key, is_partial_log, parse_cri_prefix, parse_stream,
 };
+use super::csv_rows::is_time_column;
 use super::input::{InputLine, LineContent};
+use super::invalid_json::list_valid_members;
 use super::line_time::{TIME_FIELDS, TimeParser, has_padded_level};
 use super::stack_trace::TraceState;
 use super::time_sequence::TimeSequence;
@@ -102,6 +104,9 @@ pub struct RecordReader {
     /// Whether the last text line with a time was unindented, so that indentation marks a continuation.
     is_last_dated_line_unindented: bool,
     idle_start: Option<Instant>,
+    csv_row_count: u64,
+    invalid_csv_row_count: u64,
+    invalid_json_count: u64,
 }
 
 impl OpenRecord {
@@ -208,6 +213,9 @@ impl RecordReader {
             last_line_number: 0,
             is_last_dated_line_unindented: false,
             idle_start: None,
+            csv_row_count: 0,
+            invalid_csv_row_count: 0,
+            invalid_json_count: 0,
         }
     }
 
@@ -260,9 +268,25 @@ impl RecordReader {
         open_numbers.chain(closed_numbers).min().unwrap_or(self.last_line_number + 1)
     }
 
-    /// Describes the lines that may not have got their own time.
-    pub fn list_time_notes(&self) -> Vec<String> {
+    /// Describes the lines that may not have got their own time or fields.
+    pub fn list_notes(&self) -> Vec<String> {
         let counted_notes = [
+            (
+                self.csv_row_count,
+                "were read as rows of CSV, with the first line as the header; --format text stores lines as they are",
+            ),
+            (
+                self.invalid_csv_row_count,
+                "do not have one cell for each column of the CSV header, and were stored as text",
+            ),
+            (
+                self.invalid_json_count,
+                "are invalid JSON, and were stored as text; --format ndjson lists them",
+            ),
+            (
+                self.times.excess_tie_count,
+                "follow a million others with the same time, so their order is not kept",
+            ),
             (
                 self.times.undated_count,
                 "have no recognized time, and got the current time; --time-format or --time-field reads other formats",
@@ -297,15 +321,32 @@ impl RecordReader {
         self.times.total_idle_time +=
             idle_time.filter(|time| *time >= CONTINUATION_TIMEOUT).unwrap_or_default();
         let result = content.and_then(|content| match content {
-            LineContent::Json(json) => self.add_json(number, json),
-            LineContent::Text(text) => self.add_text(number, text),
+            LineContent::Json(json) => self.add_json(number, json, false),
+            LineContent::CsvRow(json) => {
+                self.csv_row_count += 1;
+                self.add_json(number, json, true)
+            }
+            LineContent::Text(text) => self.add_text(number, text, None),
+            LineContent::InvalidCsvRow(text) => {
+                self.invalid_csv_row_count += 1;
+                self.add_text(number, text, None)
+            }
+            LineContent::InvalidJson(text) => {
+                self.invalid_json_count += 1;
+                let members = list_valid_members(&text);
+                let time = self.find_member_time(&members).map(|(_, time)| time);
+                self.add_text(number, text, time)
+            }
         });
         self.closed_records.extend(result.err().map(|reason| (number, Err(reason))));
+        // A row of CSV follows a refused line inside one of its cells.
+        let number = number.max(self.last_line_number);
         self.last_line_number = number;
         self.close_records(|record| number - record.last_number > MAX_INTERLEAVED_LINE_COUNT);
     }
 
-    fn add_text(&mut self, number: u64, text: String) -> Result<(), String> {
+    /// `member_time` is that of invalid JSON.
+    fn add_text(&mut self, number: u64, text: String, member_time: Option<Timestamp>) -> Result<(), String> {
         if let Some(prefix) = parse_cri_prefix(text.as_bytes())
             && let time_text = &text[..prefix.time_length]
             && let Some(time) = self.parser.parse_prefix(time_text)
@@ -331,10 +372,10 @@ impl RecordReader {
         let may_be_continuation = self.is_last_dated_line_unindented
             && !has_padded_level(&text)
             && TraceState::Message.accept_line(&text).is_some();
-        let time = match may_be_continuation {
+        let time = member_time.or_else(|| match may_be_continuation {
             true => self.parser.find_continuation_time(&text),
             false => self.parser.find_text_time(&text),
-        };
+        });
         if time.is_some() {
             self.is_last_dated_line_unindented = !text.starts_with([' ', '\t']) || has_padded_level(&text);
         }
@@ -378,14 +419,36 @@ impl RecordReader {
     /// Returns whether `line` continues the open record of its source.
     fn extend_open_record(&mut self, number: u64, line: &TextLine, read_time: Instant) -> bool {
         let Some(record) = self.open_records.get_mut(&line.source) else { return false };
-        let is_appended = record.append_line(line, number - self.last_line_number);
+        let is_appended = record.append_line(line, number.saturating_sub(self.last_line_number).max(1));
         if is_appended {
             (record.last_number, record.last_read_time) = (number, read_time);
         }
         is_appended
     }
 
-    fn add_json(&mut self, number: u64, json: String) -> Result<(), String> {
+    /// Reads `--time-field`, or else the first valid time member. Also returns the latter's name.
+    fn find_member_time(&mut self, members: &[(String, &str)]) -> Option<(Option<&'static str>, Timestamp)> {
+        let time_field = self.parser.arguments.time_field.clone();
+        let mut read_field =
+            |path| self.parser.parse_member_value(path, &decode_value(find_member(members, path)?));
+        match &time_field {
+            Some(path) => Some((None, read_field(path)?)),
+            None => [TIMESTAMP_FIELD]
+                .into_iter()
+                .chain(TIME_FIELDS)
+                .find_map(|path| Some((Some(path), read_field(path)?))),
+        }
+    }
+
+    /// The first cell that has a time, if it is the row's first or its column is named as a time.
+    fn find_cell_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
+        let cells = cells.iter().enumerate();
+        let mut cells = cells
+            .filter(|(index, (name, value))| is_time_column(name) || *index == 0 && value.starts_with('"'));
+        cells.find_map(|(_, (_, value))| self.parser.parse_value(decode_value(value).trim()))
+    }
+
+    fn add_json(&mut self, number: u64, json: String, is_csv_row: bool) -> Result<(), String> {
         if self.append_indented_json(number, &json) {
             return Ok(());
         }
@@ -408,19 +471,15 @@ impl RecordReader {
             });
             return self.add_dated_document(number, document.unwrap_or(json), time);
         }
-        let mut read_field = |path| {
-            let text = decode_value(find_member(&members, path)?);
-            Some((path, self.parser.parse_member_value(path, &text)?))
-        };
-        let (time_key, time) = match &time_field {
-            Some(path) => read_field(path.as_str()),
-            None => [TIMESTAMP_FIELD].into_iter().chain(TIME_FIELDS).find_map(read_field),
+        let (time_key, mut time) = self.find_member_time(&members).unzip();
+        let time_key = time_key.and_then(|key| key.or(time_field.as_deref()));
+        if is_csv_row && time.is_none() && time_field.is_none() {
+            time = self.find_cell_time(&members);
         }
-        .unzip();
         self.check_override(time.is_some())?;
         let has_time_member = || TIME_FIELDS.iter().any(|path| find_member(&members, path).is_some());
         self.times.unread_count +=
-            u64::from(time.is_none() && self.times.last_time.is_some() && has_time_member());
+            u64::from(time.is_none() && self.times.last_time.is_some() && (is_csv_row || has_time_member()));
         let body = &json.trim_start()[1..];
         if let Some(time_key) = time_key.filter(|_| stored_value.is_none())
             && let Some(line) = time.and_then(|time| parse_container_line(body, &members, time_key, time))

@@ -25,6 +25,8 @@ pub struct TimeSequence {
     pub unread_count: u64,
     /// Lines whose `@timestamp` ties, and could not take the nanoseconds.
     pub unordered_count: u64,
+    /// Lines for which no nanosecond of their millisecond was left.
+    pub excess_tie_count: u64,
 }
 
 impl TimeSequence {
@@ -45,6 +47,7 @@ impl TimeSequence {
         let count =
             current_counts.entry(time).or_insert_with(|| previous_counts.get(&time).copied().unwrap_or(0));
         let tie_offset = Duration::from_nanos(MAX_TIE_NANOSECONDS.min(*count));
+        self.excess_tie_count += u64::from(*count > MAX_TIE_NANOSECONDS);
         *count += 1;
         time.checked_add(self.total_idle_time + tie_offset).unwrap_or(time)
     }

@@ -45,7 +45,7 @@ async fn read_file_with_format(
     while let Some(record) = reader.read_record().await {
         records.push(record);
     }
-    (records, reader.list_time_notes())
+    (records, reader.list_notes())
 }
 
 /// A refusal is a string.
@@ -454,5 +454,46 @@ async fn time_field_accepts_the_forms_of_the_server() {
         let flags = ["--time-field", "@timestamp", "--time-zone", "Europe/Paris"];
         let documents = read_documents(&json!({"@timestamp": value}).to_string(), &flags).await;
         assert_eq!(documents, [json!({"@timestamp": expected})], "{value}");
+    }
+}
+
+#[tokio::test]
+async fn invalid_json_gets_its_own_time_and_a_note() {
+    let invalid_lines = [
+        r#"{"@timestamp":"2026-01-02T00:00:00Z","message":"truncated he"#,
+        r#"{"agent":"\x22probe\x22","time_local":"03/Jan/2026:01:00:00 +0100"}"#,
+        "{\"message\":\"raw\ttab\",\"body\":{\"time\":\"2020-01-01T00:00:00Z\"},\"ts\":1767484800,}",
+    ];
+    let text = format!("{{\"@timestamp\":\"2026-01-01T00:00:00Z\"}}\n{}", invalid_lines.join("\n"));
+    let expected_times = [1, 2, 3, 4].map(|day| format!("2026-01-0{day}T00:00:00Z"));
+    assert_eq!(read_field(&text, &[], "@timestamp").await, json!(expected_times));
+    assert_eq!(read_field(&text, &[], "message").await[1], invalid_lines[0]);
+    assert!(read_file(&text, &[]).await.1[0].starts_with("3 lines are invalid JSON"));
+}
+
+#[tokio::test]
+async fn reads_csv_as_fields() {
+    let text = "\u{feff}status,CreatedTime,id,message\r\n504,2026-01-02 03:04:05,007,\"a \"\"b\"\"\n\n c\"\r\n,,,\r\n";
+    let expected = json!({
+        "@timestamp": "2026-01-02T03:04:05Z",
+        "status": 504,
+        "CreatedTime": "2026-01-02 03:04:05",
+        "id": "007",
+        "message": "a \"b\"\n\n c",
+    });
+    for delimiter in [",", ";", "\t"] {
+        assert_eq!(json!(read_documents(&text.replace(',', delimiter), &[]).await), json!([expected]));
+    }
+    let text = "time,message\n2026-01-02 03:04:05,a,b\ntime,message\n2026-01-02 03:04:06,\"open\nrest";
+    let expected = json!([
+        "a quoted cell does not end, so 2 lines were not stored",
+        {"@timestamp": "2026-01-02T03:04:05Z", "message": "2026-01-02 03:04:05,a,b"},
+    ]);
+    assert_eq!(json!(read_documents(text, &[]).await), expected);
+    assert!(read_file(text, &[]).await.1[0].starts_with("1 lines do not have one cell"));
+    for line in
+        ["INFO,main,started", "Out of time, retrying", "Checking for an update", "2026-01-02 03:04:05,time"]
+    {
+        assert_eq!(read_field(line, &[], "message").await, json!([line]));
     }
 }
