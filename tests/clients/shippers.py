@@ -5,6 +5,7 @@ import os
 import shlex
 import subprocess
 import sys
+import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -28,7 +29,7 @@ class Shipper:
 
     def write_lines(self, lines: list[str]) -> None:
         if self.name == "elasticdump":
-            lines = [json.dumps({"_id": line, "_source": {"message": line}}) for line in lines]
+            lines = [json.dumps({"_id": uuid.uuid4().hex, "_source": {"message": line}}) for line in lines]
         self.input_stream.write("".join(f"{line}\n" for line in lines))
         self.input_stream.flush()
 
@@ -80,7 +81,8 @@ def create_daemon_command(name: str, url: str, input_path: Path) -> list[str]:
         config_path.write_text(
             f'global(workDirectory="{directory}" processInternalMessages="on")\n'
             f'if $inputname == "rsyslogd" then {{ action(type="omfile" file="{directory}/output.log") stop }}\n'
-            + config
+            # As in some distributions' rsyslog.conf.
+            "$RepeatedMsgReduction on\n" + config
         )
         module_directory = next(PACKAGE_ROOT.glob("lib/*/rsyslog"))
         options = ["-n", "-i", "NONE", "-M", f"{module_directory}/"]

@@ -4,6 +4,7 @@ An export by elasticdump runs through the same faults.
 """
 
 import json
+import re
 import subprocess
 import time
 from collections import Counter
@@ -14,7 +15,7 @@ from pathlib import Path
 from urllib.error import HTTPError
 
 import pytest
-from conftest import DevCluster, send_json, start_cluster
+from conftest import REPOSITORY, DevCluster, send_json, start_cluster
 from elasticsearch import Elasticsearch, helpers
 from shippers import SHIPPER_NAMES, Shipper, create_elasticdump_command, create_environment, start_shipper
 
@@ -99,6 +100,26 @@ def test_shippers_deliver_every_line(pipeline: Pipeline) -> None:
     pipeline.send_batch()
     pipeline.send_batch()
     pipeline.assert_all_lines_arrive()
+
+
+def test_shippers_keep_equal_lines(pipeline: Pipeline) -> None:
+    line, deadline = "connection refused", time.monotonic() + DELIVERY_TIMEOUT_SECONDS
+    pipeline.sent_lines.append(line)
+    for shipper in pipeline.shippers:
+        shipper.write_lines([line] * BATCH_LINE_COUNT)
+    for shipper in pipeline.shippers:
+        while (stored_count := pipeline.count_stored_lines(shipper)[line]) < BATCH_LINE_COUNT:
+            assert time.monotonic() < deadline, f"{shipper.name}: {stored_count} of {BATCH_LINE_COUNT} lines"
+            time.sleep(0.5)
+
+
+def test_manual_derives_no_id_from_the_content_of_a_line() -> None:
+    """It covers the table of settings for the clients that cannot be run."""
+    rows = [
+        line for line in (REPOSITORY / "docs/clients.md").read_text().splitlines() if line.startswith("|")
+    ]
+    assert any("Retry_Limit" in row for row in rows)
+    assert [row for row in rows if re.search("generate_id|fingerprint|document_id|id_key", row.lower())] == []
 
 
 def test_shippers_lose_no_line_when_indexers_are_killed(pipeline: Pipeline, tmp_path: Path) -> None:

@@ -156,7 +156,8 @@ def test_verify_fails_a_copy_of_a_cluster_that_did_not_stop_cleanly(cluster: Clu
 
     nodes = cluster.start_nodes(*ROLES, "indexer", "indexer")
     cluster.create_client(nodes[2]).wait_for_success("GET /_cluster/health?wait_for_status=green")
-    stop_cluster(cluster, nodes)
+    # The chart's `stopped` signals the coordinators together with the other nodes.
+    assert set(cluster.stop_nodes(nodes)) == {0}
     copy_objects(cluster, "live", "drained")
     assert verify_prefix("drained") == verify_prefix("drained", "--backup") == (0, True)
 
