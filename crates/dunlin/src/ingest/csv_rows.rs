@@ -17,12 +17,19 @@ const MAX_INTEGER_DIGIT_COUNT: usize = 15;
 pub struct CsvReader {
     parser: csv_core::Reader,
     column_names: Vec<String>,
+    /// The header has spaces around its names, so those around cells are no data either.
+    is_padded: bool,
     /// The lines of the current row, each with a LF. A quoted cell can span lines.
     row_text: String,
     first_line_number: u64,
     /// The unquoted cells of the current row, and the end offset of each complete one.
     cell_bytes: Vec<u8>,
     cell_ends: Vec<usize>,
+}
+
+/// Exports, Dunlin's too, put `'` before text that a spreadsheet would run.
+fn remove_formula_escape(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|text| text.trim_start().starts_with(['=', '+', '-', '@'])).unwrap_or(cell)
 }
 
 fn is_column_name(cell: &str) -> bool {
@@ -54,13 +61,17 @@ impl CsvReader {
             let mut reader = Self {
                 parser: ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build(),
                 column_names: Vec::new(),
+                is_padded: false,
                 row_text: String::new(),
                 first_line_number: 0,
                 cell_bytes: Vec::new(),
                 cell_ends: Vec::new(),
             };
             reader.parse_line(first_line);
-            reader.column_names = reader.take_cells().iter().map(|name| name.trim().to_owned()).collect();
+            let cells = reader.take_cells();
+            reader.is_padded = cells.iter().any(|cell| cell != cell.trim());
+            reader.column_names =
+                cells.iter().map(|cell| remove_formula_escape(cell.trim()).to_owned()).collect();
             reader
         };
         let reader =
@@ -144,10 +155,11 @@ impl CsvReader {
         {
             let key =
                 Value::from(if name.is_empty() { format!("column_{}", index + 1) } else { name.clone() });
+            let cell = if self.is_padded { cell.trim() } else { cell };
             let separator = if members.is_empty() { "" } else { "," };
             let _ = match is_decimal_number(cell) {
                 true => write!(members, "{separator}{key}:{cell}"),
-                false => write!(members, "{separator}{key}:{}", Value::from(cell.as_str())),
+                false => write!(members, "{separator}{key}:{}", Value::from(remove_formula_escape(cell))),
             };
         }
         format!("{{{members}}}")

@@ -484,6 +484,13 @@ async fn reads_csv_as_fields() {
     for delimiter in [",", ";", "\t"] {
         assert_eq!(json!(read_documents(&text.replace(',', delimiter), &[]).await), json!([expected]));
     }
+    let expected = json!([{"@timestamp": "2026-01-02T03:04:05Z", "a": "-5", "b": 1}]);
+    for text in [
+        "\"'@timestamp\",a,b\n2026-01-02T03:04:05Z,\"'-5\",1",
+        "@timestamp, a, b\n2026-01-02T03:04:05Z, '-5, 1",
+    ] {
+        assert_eq!(json!(read_documents(text, &[]).await), expected);
+    }
     let text = "time,message\n2026-01-02 03:04:05,a,b\ntime,message\n2026-01-02 03:04:06,\"open\nrest";
     let expected = json!([
         "a quoted cell does not end, so 2 lines were not stored",
