@@ -52,6 +52,8 @@ pub enum TimerScenario {
     PointInTimeInStoreOutage,
     /// The id of a deleted document leaves the bucket with its index.
     DeletedIdErased,
+    /// The same while another index, created afterwards, gets a line every 5 s.
+    DeletedIdErasedUnderWrites,
     /// An id that an item error named leaves the bucket with its index.
     ConflictingIdErased,
 }
@@ -81,9 +83,10 @@ impl TimerScenario {
     fn get_promise(self) -> Promise {
         match self {
             Self::IdleIndexKeepsIds => Promise::NoDuplicate,
-            Self::CrashDuringDeletionWait | Self::DeletedIdErased | Self::ConflictingIdErased => {
-                Promise::GarbageCollection
-            }
+            Self::CrashDuringDeletionWait
+            | Self::DeletedIdErased
+            | Self::DeletedIdErasedUnderWrites
+            | Self::ConflictingIdErased => Promise::GarbageCollection,
             Self::PointInTimeAfterMerge
             | Self::PointInTimeInRollingRestart
             | Self::PointInTimeInStoreOutage => Promise::FileLease,
@@ -165,16 +168,18 @@ impl TimerScenario {
                     .check_hit_count(SearchTarget::PointInTime { id, keep_alive: None }, 1, DOCUMENT_COUNT)
                     .await
             }
-            Self::DeletedIdErased => {
+            Self::DeletedIdErased | Self::DeletedIdErasedUnderWrites => {
                 client.index_documents(0..1, 1).await?;
                 client.write_documents(AutoCreate::Never, ItemAction::Delete, 0..1, 1).await?;
                 client.expunge_deletes().await?;
-                client.check_id_erasure().await
+                client.check_id_erasure(self == Self::DeletedIdErasedUnderWrites).await
             }
             Self::ConflictingIdErased => {
                 client.index_documents(0..1, 1).await?;
                 match client.write_documents(AutoCreate::Never, ItemAction::Create, 0..1, 2).await {
-                    Err(error) if error.kind == ErrorKind::VersionConflict => client.check_id_erasure().await,
+                    Err(error) if error.kind == ErrorKind::VersionConflict => {
+                        client.check_id_erasure(false).await
+                    }
                     result => Err(format_error!(Internal, "create of a stored id returned {result:?}")),
                 }
             }
@@ -231,7 +236,6 @@ impl Client {
         receiver.await.map_err(|_| format_error!(Unavailable, "the indexer has stopped"))?
     }
 
-    /// Returns the first item error, if there is one.
     async fn write_documents(
         &self,
         auto_create: AutoCreate,
@@ -246,12 +250,18 @@ impl Client {
             id: Some(format!("{number}{ID_SUFFIX}")),
             source: json!({"generation": generation}).to_string().into(),
         };
-        let bulk = Arc::new(BulkWrite {
+        self.send_bulk(BulkWrite {
             targets: vec![TargetName { name: INDEX_NAME.to_owned(), auto_create }],
             items: numbers.map(create_item).collect(),
             wait_until_visible: true,
             ..BulkWrite::default()
-        });
+        })
+        .await
+    }
+
+    /// Returns the first item error, if there is one.
+    async fn send_bulk(&self, bulk: BulkWrite) -> Result<()> {
+        let bulk = Arc::new(bulk);
         let outcome =
             self.send_request(|clients| async move { clients.router.write_documents(bulk).await }).await?;
         outcome.items.into_iter().try_for_each(|item| item.map(drop))
@@ -337,10 +347,35 @@ impl Client {
     }
 
     /// Deletes the index once a commit has stored the id.
-    async fn check_id_erasure(&self) -> Result<()> {
+    async fn check_id_erasure(&self, has_other_writes: bool) -> Result<()> {
         self.cluster.executor.sleep_seconds(12.0).await;
         self.wait_until("an object has the id", Duration::ZERO, || self.has_stored_id()).await?;
         self.delete_index().await?;
-        self.wait_until("no object has the id", ERASURE_TIMEOUT, || !self.has_stored_id()).await
+        tokio::select! {
+            biased;
+            result = self.write_other_index(), if has_other_writes => result,
+            result = self.wait_until("no object has the id", ERASURE_TIMEOUT, || !self.has_stored_id()) => result,
+        }
+    }
+
+    /// Returns only if a write fails.
+    async fn write_other_index(&self) -> Result<()> {
+        let item = WriteItem {
+            target: 0,
+            action: ItemAction::Index,
+            condition: WriteCondition::None,
+            id: None,
+            source: r#"{"message":"another line"}"#.into(),
+        };
+        let targets = vec![TargetName { name: "logs".to_owned(), auto_create: AutoCreate::Index }];
+        loop {
+            self.send_bulk(BulkWrite {
+                targets: targets.clone(),
+                items: vec![item.clone()],
+                ..BulkWrite::default()
+            })
+            .await?;
+            self.cluster.executor.sleep_seconds(5.0).await;
+        }
     }
 }
