@@ -4,8 +4,6 @@ Trigger: the index already has the update's body, merged with another list. Rele
 Control: the body differs by its `_meta`.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

@@ -1,11 +1,11 @@
 //! Adds segments that have no bytes to a shard's manifest, so that a benchmark can have a long history.
 //! A search that has to read one of them fails.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dunlin_core::{Result, SegmentSummary, ShardId, format_error};
+use dunlin_core::{HashSet, Result, SegmentSummary, ShardId, format_error};
 use dunlin_protocol::{IndexMetadata, ObjectId, SegmentEntry, SegmentLocation};
+use dunlin_schema::FirstValues;
 use dunlin_store::{Store, layout};
 
 use crate::IndexerConfig;
@@ -14,6 +14,7 @@ use crate::format::format_object_key;
 use crate::format::head::Head;
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
 use crate::format::manifest_writer::ManifestWriter;
+use crate::migration::Seeding;
 
 /// Above any number that the owner of a benchmark's shard has used.
 const FIRST_NUMBER: u64 = 1 << 24;
@@ -23,6 +24,8 @@ pub struct GeneratedSegment {
     /// Its id is replaced.
     pub summary: SegmentSummary,
     pub is_late: bool,
+    /// They replace those of `index`.
+    pub first_values: FirstValues,
 }
 
 /// No indexer may be running. `segments` are in the order of their creation, and are bundled as a commit would.
@@ -36,18 +39,12 @@ pub async fn append_generated_segments(
     let stored = stored.ok_or_else(|| format_error!(NotFound, "{head_key} is missing"))?;
     let (mut head, mut pages) = (Head::decode(shard, Some(&stored.bytes))?, PageCache::default());
     fetch_pages(store, &head, &mut pages).await?;
-    let manifest = Manifest::decode(&head, &pages)?;
-    let uuids = segments.iter().map(|segment| segment.index.uuid);
-    let new_uuids = BTreeSet::from_iter(uuids.filter(|&uuid| manifest.get_index_settings(uuid).is_none()));
-    let mut manifest = ManifestWriter::new(shard, manifest)?;
-    for uuid in new_uuids {
-        manifest.apply_change((
-            Key::FirstValues(uuid),
-            Some(Value::FirstValues(Default::default(), Default::default())),
-        ))?;
-    }
+    let mut manifest = ManifestWriter::new(shard, Manifest::decode(&head, &pages)?)?;
     let (mut object, mut object_bytes) = (ObjectId { epoch: head.epoch, number: FIRST_NUMBER }, 0);
-    for (number, GeneratedSegment { index, mut summary, is_late }) in (FIRST_NUMBER..).zip(segments) {
+    let mut uuids = HashSet::default();
+    for (number, GeneratedSegment { index, mut summary, is_late, first_values }) in
+        (FIRST_NUMBER..).zip(segments)
+    {
         summary.id = dunlin_core::SegmentId { shard, epoch: head.epoch, number };
         if summary.byte_count.max(object_bytes) >= crate::shard::STANDALONE_SEGMENT_BYTES as u64 {
             (object.number, object_bytes) = (object.number + 1, 0);
@@ -60,6 +57,10 @@ pub async fn append_generated_segments(
             retention_start: summary.time_range.end,
             entry: Arc::new(SegmentEntry { summary, location, deletes: None }),
         };
+        if uuids.insert(index.uuid) {
+            let value = Value::FirstValues(first_values, Seeding::Complete);
+            manifest.apply_change((Key::FirstValues(index.uuid), Some(value)))?;
+        }
         for (key, value) in [
             (Key::Index(index.uuid), Value::Index(Some((&*index).into()))),
             (Key::Object(object), Value::Object { byte_count: object_bytes, wait: None }),

@@ -28,3 +28,6 @@ pub use path_rules::{FieldTemplate, PathRule, RuleEffect, ValueOptions};
 pub use resolve::{FieldResolution, IndexSchema, KEYWORD_SUFFIX, TypeOrigin, TypedField};
 pub use schema::{Schema, SchemaLayer};
 pub use value_kind::{JsonTypes, ValueKind, is_placeholder};
+
+#[cfg(test)]
+mod tests;

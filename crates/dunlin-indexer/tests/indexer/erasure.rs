@@ -18,7 +18,7 @@ fn get_location(entry: &SegmentEntry) -> (ObjectId, std::ops::Range<usize>) {
     }
 }
 
-async fn list_keys_with_bytes(cluster: &Cluster, needle: &[u8]) -> Vec<String> {
+pub async fn list_keys_with_bytes(cluster: &Cluster, needle: &[u8]) -> Vec<String> {
     let mut keys = Vec::new();
     for key in cluster.list_keys("") {
         let bytes = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;

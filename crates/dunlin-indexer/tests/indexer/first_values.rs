@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dunlin_core::codec::measure_message;
 use dunlin_core::{ShardId, Timestamp};
@@ -11,6 +12,7 @@ use dunlin_protocol::*;
 use dunlin_schema::{FirstValues, ValueKind};
 use futures::future::join_all;
 
+use crate::erasure::list_keys_with_bytes;
 use crate::harness::*;
 
 const VALUES: [(&str, ValueKind); 7] = [
@@ -22,11 +24,18 @@ const VALUES: [(&str, ValueKind); 7] = [
     ("0.5", ValueKind::Float),
     ("true", ValueKind::Boolean),
 ];
+/// It has no repetition, so a manifest page's compression keeps it as it is.
+const ERASED_PATH: &str = "alice_7f3a9c@example";
 
 async fn fetch_first_values(cluster: &Cluster, index: &IndexMetadata, start_time: Timestamp) -> FirstValues {
     let mut request = create_view_request(index, ViewRequirement::Acknowledged);
     request.indexes[0].start_time = start_time;
     cluster.get_view(&request).await.indexes.remove(0).first_values.unwrap()
+}
+
+async fn list_kinds(cluster: &Cluster, index: &IndexMetadata) -> Vec<(String, ValueKind)> {
+    let values = fetch_first_values(cluster, index, Timestamp::MIN).await;
+    values.list_values().map(|(path, value)| (path.to_owned(), value.kind.first)).collect()
 }
 
 /// By path, the kind of the first value and the times between which it arrived.
@@ -149,4 +158,50 @@ async fn views_send_equal_kinds_once_and_unchanged_ones_never() {
     let view = cluster.get_view(&request).await.indexes.remove(0);
     assert_eq!(view.segments, SegmentListUpdate::Unchanged);
     assert_eq!(view.first_values.unwrap().get_kinds().count_paths(), 101);
+}
+
+#[tokio::test(start_paused = true)]
+async fn erases_a_path_with_its_last_row_and_keeps_the_kind_of_any_other() {
+    for removal in ["expiry", "delete", "delete before the build", "index deletion"] {
+        for (manifest_page_bytes, restarts_owner) in [(64, false), (64, true), (256 << 10, true)] {
+            let (expunge_delay, path_review_delay) = (Duration::from_secs(20), Duration::from_secs(100));
+            let config = IndexerConfig {
+                manifest_page_bytes,
+                expunge_delay,
+                path_review_delay,
+                ..create_short_config()
+            };
+            let cluster = Cluster::start(1, 1, config).await;
+            let retention_seconds = (removal == "expiry").then_some(60);
+            let index =
+                Arc::new(IndexMetadata { retention_seconds, ..Arc::unwrap_or_clone(create_index(1, 1)) });
+            let mut writes = vec![create_put("a", &format!(r#"{{"{ERASED_PATH}":1,"kept":1}}"#))];
+            writes.extend((removal == "delete before the build").then(|| create_delete("a")));
+            cluster.write_documents(&index, &writes).await;
+            cluster.sleep_seconds(10.0).await;
+            assert_eq!(list_kinds(&cluster, &index).await.len(), 2);
+            assert_ne!(list_keys_with_bytes(&cluster, ERASED_PATH.as_bytes()).await, [""; 0]);
+            if removal == "index deletion" {
+                cluster.change_index(ShardId(1), IndexChange::Delete(index.uuid)).await;
+                cluster.sleep_seconds(100.0).await;
+            } else {
+                if removal == "delete" {
+                    cluster.write_document(&index, create_delete("a")).await.unwrap();
+                }
+                for step in 0..36 {
+                    cluster.write_document(&index, create_put("", r#"{"kept":"word"}"#)).await.unwrap();
+                    cluster.sleep_seconds(10.0).await;
+                    if restarts_owner && step % 6 == 5 && step < 24 {
+                        cluster.restart_all_nodes().await;
+                    }
+                }
+                assert_eq!(
+                    list_kinds(&cluster, &index).await,
+                    [("kept".into(), ValueKind::Integer)],
+                    "{removal}"
+                );
+            }
+            assert_eq!(list_keys_with_bytes(&cluster, ERASED_PATH.as_bytes()).await, [""; 0], "{removal}");
+        }
+    }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use dunlin_core::{ChunkRange, SegmentSummary, SequenceNumber, TimeRange, Timestamp};
 use dunlin_indexer::GeneratedSegment;
 use dunlin_protocol::IndexMetadata;
+use dunlin_schema::{FirstValue, FirstValues, ValueKind};
 
 pub const DAY: Timestamp = 86_400 * 1_000_000_000;
 pub const SOURCE_BYTES_PER_LINE: f64 = 500.0;
@@ -25,6 +26,16 @@ pub struct History {
     active_count: usize,
     /// Of rank 1.
     lines_per_day: f64,
+}
+
+/// 30 fields, of which 5 arrived later than the others. Each of 1,000 sets of fields is shared by the indexes of one kind of service.
+fn create_first_values(rank: usize) -> FirstValues {
+    let paths = Vec::from_iter((0..30).map(|number| format!("service{}.field{number:02}", rank % 1_000)));
+    let values = (0..).zip(&paths).map(|(number, path)| {
+        let arrival_time = 20_000 * DAY + rank as i64 + if number % 6 == 3 { number } else { 0 };
+        (path.as_str(), FirstValue { kind: ValueKind::Text.into(), arrival_time })
+    });
+    FirstValues::default().record_values(values)
 }
 
 impl History {
@@ -62,6 +73,7 @@ impl History {
     /// The segments of one day on each shard of the index.
     pub fn list_segments(&self, rank: usize, index: &Arc<IndexMetadata>, day: i64) -> Vec<GeneratedSegment> {
         let mut segments = Vec::new();
+        let first_values = create_first_values(rank);
         for (total_rows, is_late) in self.count_shard_rows(rank, index, day).into_iter().zip([false, true]) {
             let total_bytes = total_rows * STORED_BYTES_PER_LINE;
             let count = (total_bytes / MEAN_SEGMENT_BYTES).max(total_bytes.div_ceil(MAX_SEGMENT_BYTES));
@@ -85,7 +97,12 @@ impl History {
                     filter_chunk_length: (byte_count / 640) as u32,
                     filter_chunk_count: 64,
                 };
-                segments.push(GeneratedSegment { index: index.clone(), summary, is_late });
+                segments.push(GeneratedSegment {
+                    index: index.clone(),
+                    summary,
+                    is_late,
+                    first_values: first_values.clone(),
+                });
             }
         }
         segments

@@ -335,7 +335,9 @@ async fn replaces_dynamic_templates(client: Client) {
     let mut mappings = create_mapping(&["host", "user"]);
     mappings["properties"] = json!({"labels": {"type": "flattened"}});
     create_index(&client, "replaced", mappings, &[json!({"host": "web 1", "labels": {"team": "a b"}})]).await;
-    client.assert_error("PUT /replaced/_mapping", &create_mapping(&[]), 400, "existing field [host]").await;
+    client.fetch_json("PUT /replaced/_mapping", create_mapping(&[])).await;
+    check_hits(&client, "replaced", json!({"match": {"host": "web"}}), &[]).await;
+    check_hits(&client, "replaced", json!({"term": {"host": "web 1"}}), &[0]).await;
     client.fetch_json("PUT /replaced/_mapping", create_mapping(&["host"])).await;
     client.fetch_json("PUT /replaced/_doc/1?refresh", json!({"user": "ann lee"})).await;
     check_hits(&client, "replaced", json!({"match": {"user": "ann"}}), &[1]).await;

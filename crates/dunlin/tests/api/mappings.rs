@@ -13,6 +13,7 @@ async fn applies_or_refuses_mapping_options() {
         refuses_searches_that_read_an_unsupported_option,
         applies_dynamic_templates,
         applies_value_options,
+        applies_numeric_detection,
         applies_object_options,
         applies_default_fields,
         lists_dynamic_templates_in_the_order_in_which_they_apply,
@@ -50,12 +51,34 @@ async fn refuses_definitions_by_name(client: Client) {
         (json!({"mappings": {"_source": {"excludes": ["secret"]}}}), "[_source.excludes]"),
         (json!({"mappings": {"_source": {"enabled": false}}}), "[_source.enabled]"),
         (json!({"mappings": {"_routing": {"required": true}}}), "[_routing.required]"),
-        (json!({"mappings": {"numeric_detection": true}}), "[numeric_detection]"),
+        (json!({"mappings": {"dynamic_date_formats": ["yyyy"]}}), "[dynamic_date_formats]"),
         (json!({"mappings": {"dynamic_templates": [template]}}), "match_mapping_type: long"),
         (json!({"settings": {"index.mapping.ignore_above": 5}}), "[index.mapping.ignore_above]"),
         (json!({"aliases": {"routed-alias": {"search_routing": "1"}}}), "[search_routing]"),
     ] {
         client.assert_error("PUT /refused", definition, 400, fragment).await;
+    }
+}
+
+async fn applies_numeric_detection(client: Client) {
+    let documents = [
+        json!({"count": "9", "ratio": "1", "name": "a"}),
+        json!({"count": "10", "ratio": "1.50", "name": "7"}),
+    ];
+    for (is_enabled, types, fields) in [
+        (true, ["long", "double", "text"], json!({"count": [10], "ratio": [1.5], "name": ["7"]})),
+        (false, ["text"; 3], json!({"count": ["9"], "ratio": ["1"], "name": ["a"]})),
+    ] {
+        let (index, names) = (format!("numeric-{is_enabled}"), ["count", "ratio", "name"]);
+        create_index(&client, &index, json!({"mappings": {"numeric_detection": is_enabled}}), &documents)
+            .await;
+        let mappings = &client.fetch_json(&format!("GET /{index}/_mapping"), "").await[&index]["mappings"];
+        assert_eq!(names.map(|name| mappings["properties"][name]["type"].clone()), types);
+        let search = json!({"sort": {"count": "desc"}, "size": 1, "fields": names});
+        assert_eq!(
+            client.fetch_json(&format!("POST /{index}/_search"), search).await["hits"]["hits"][0]["fields"],
+            fields
+        );
     }
 }
 
@@ -309,9 +332,10 @@ async fn lists_dynamic_templates_in_the_order_in_which_they_apply(client: Client
     client.fetch_json("PUT /_index_template/composed", index_template).await;
     client.fetch_json("PUT /composed", json!({"mappings": second})).await;
     client.fetch_json("POST /composed/_doc?refresh", json!({"user": "Ann Lee"})).await;
-    for _ in 0..2 {
+    // The update's list replaces the index's, and the existing field keeps its type.
+    for expected_templates in [&templates[..], &templates[..1]] {
         let mappings = &client.fetch_json("GET /composed/_mapping", "").await["composed"]["mappings"];
-        assert_eq!(mappings["dynamic_templates"], json!(templates));
+        assert_eq!(mappings["dynamic_templates"], json!(expected_templates));
         assert_eq!(mappings["properties"]["user"]["type"], "keyword");
         assert_counts(&client, "composed", &[("user:ann", 0)]).await;
         client.fetch_json("PUT /composed/_mapping", &first).await;
