@@ -10,5 +10,5 @@ Known from the manual; reproduced by an independent model's test of the known bu
   Past the limit on ids, bulks now scan too, and no longer read a filter for each id. A small batch reads a chunk of each old segment for each id. None of that was timed.
 - **Changed outcome:** for two rows of version 1 that an earlier release stored, a get returned the older, until [a later fix](upgrade-reverses-overwrite.md).
 - **Rejected:** exact checks of every bulk with a window, whose cost grows with the index.
-- **Test:** tests/reproductions/create_duplicates_id.py and idle_index_duplicates_id.py, `plain_index_and_unlimited_id_window_are_exact_at_any_size` and
+- **Test:** tests/reproductions/create_duplicates_id.py and timer scenario `idle-index-keeps-ids`, `plain_index_and_unlimited_id_window_are_exact_at_any_size` and
   `id_window_bounds_look_ups_and_still_finds_retries`.

@@ -5,4 +5,4 @@
 - **Cause.** An idle shard recorded its served time only when its ownership had doubled in length.
 - **Fix.** It commits at the normal interval while an object waits for its deletion or rewrite.
 - **Cost,** by design: one PUT of the head per 10 s for that time, which is 6 minutes, or up to 67 for a shared bundle.
-- **Tests.** `failure_restarts_deletion_wait.py`, and `crash_of_an_idle_owner_delays_a_deletion_by_at_most_25_seconds` in `dunlin-indexer`.
+- **Tests.** timer scenario `crash-during-deletion-wait`, and `crash_of_an_idle_owner_delays_a_deletion_by_at_most_25_seconds` in `dunlin-indexer`.

@@ -6,4 +6,4 @@
 - **Fix.** Once a sender has been silent for twice the write timeout, its errors keep only their kind, and the shard commits. A page with such a message is
   [rewritten](deleted-id-stays-in-head.md). Forgetting the outcomes instead would fail a late repeat of the batch.
 - **Cost.** A repeat after that time gets the same statuses with a general reason. No format changed.
-- **Tests.** `item_error_keeps_deleted_id.py`, and `erasure.rs` in `dunlin-indexer`.
+- **Tests.** timer scenario `conflicting-id-erased`, and `erasure.rs` in `dunlin-indexer`.
