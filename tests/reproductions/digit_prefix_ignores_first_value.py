@@ -4,8 +4,6 @@ Trigger: a later value is a quoted number, or a quoted boolean among plain ones.
 The expected values are those of OpenSearch.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

@@ -31,7 +31,8 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     template = {"match_mapping_type": "double", "mapping": {"type": "float", "ignore_malformed": True}}
     documents = [{"load": 0.5}, {"load": None if is_control else 1e39}]
     client.create_index("loads", documents, mappings={"dynamic_templates": [{"floats": template}]})
-    yield "an overflow", [0], client.list_ids("loads", {"query": {"range": {"load": {"gt": 0}}}})
+    query = {"range": {"load": {"gt": 0, "lt": 4e38}}}
+    yield "an overflow, which is not clamped", [0], client.list_ids("loads", {"query": query})
 
 
 run_checks(list_checks)

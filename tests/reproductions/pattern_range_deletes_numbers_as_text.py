@@ -53,7 +53,7 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     create_index("plain", {}, [5, 200])
     yield "a deletion without a template", (200, []), delete_matches("plain", body)
     create_index("mixed", STRING_MAPPINGS, [200, 4, "5"])
-    yield "a deletion in a mixed field", (200 if is_control else 400, []), delete_matches("mixed", body)
+    yield "a deletion in a mixed field", (200, []), delete_matches("mixed", body)
 
 
 run_checks(list_checks)

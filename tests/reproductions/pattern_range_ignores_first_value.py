@@ -3,8 +3,6 @@
 Trigger: a later value is a plain number, so a range on a field pattern skips the field's text. The control quotes it too.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

@@ -4,8 +4,6 @@ Trigger: a template for `double` precedes one to `keyword`, and the field's only
 The control deletes another document. The expected values are those of OpenSearch.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

@@ -115,7 +115,7 @@ def check_template_format(client: SearchClient, is_control: bool) -> Checks:
 
 
 def check_quoted_numbers(client: SearchClient, properties: dict[str, Any]) -> Checks:
-    documents = [{"size": 40}, {"size": "40"}, {"size": "-"}, {"body": 40}, {"body": "40"}, {"body": "ok"}]
+    documents = [{"size": 40}, {"size": "40"}, {"size": "-"}, {"body": "40"}, {"body": 40}, {"body": "ok"}]
     client.create_index("mixed", documents, properties)
     for options in ({"query": "GET 40"}, {"query": "GET 40", "fields": ["size", "body"], "lenient": True}):
         yield str(options), [3, 4], sorted(client.list_ids("mixed", {"query": {"multi_match": options}}))

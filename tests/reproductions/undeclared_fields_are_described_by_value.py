@@ -36,7 +36,7 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     )
     body = {"query": {"range": {"@timestamp": {"gte": "2025-01-01"}}}, "docvalue_fields": ["code"]}
     hit = client.require_success("POST", "/years/_search", body)["hits"]["hits"][0]
-    yield "a field without a number in the time range", ["007"], hit["fields"]["code"]
+    yield "a field without a number in the time range", [7], hit["fields"]["code"]
 
 
 run_checks(list_checks)

@@ -3,8 +3,6 @@
 Trigger: the bound's month or day lacks its leading zero. Control: the bound's month is 13.
 """
 
-# Expected failure: always
-
 from typing import Any
 
 from local_cluster import LocalCluster, send_with_retries

@@ -22,9 +22,9 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     for target in ("logs-jobs", "logs-*"):
         for kind, query in queries.items():
             yield f"ids of {kind} in {target}", [], client.list_ids(target, {"query": {kind: query}})
-    client.write_documents("logs-tasks", [{"due": "2026-01-02"}, {"due": "never"}], first_id=2)
+    client.write_documents("logs-tasks", [{"due": "never"}, {"due": "2026-01-02"}], first_id=2)
     body = {"query": {"query_string": queries["query_string"]}}
-    yield "ids with that date beside a word", [2], client.list_ids("logs-*", body)
+    yield "ids with that date beside a word", [3], client.list_ids("logs-*", body)
 
 
 run_checks(list_checks)

@@ -233,7 +233,7 @@ fn run_search(request: &SearchRequest, segments: &[(SegmentReader, BuiltSegment)
         let statistics = Some(run_search(&request.create_statistics_request(), segments)?.statistics);
         return run_search(&SearchRequest { statistics, ..request.clone() }, segments);
     }
-    let plan = SearchPlan::compile(request, &MAPPING)?;
+    let plan = SearchPlan::compile(request, &*MAPPING)?;
     let limits = &dunlin_core::RequestLimits::create_unlimited();
     let mut merged = PartialResult::default();
     for (reader, BuiltSegment { summary, bytes }) in segments.iter().rev() {

@@ -7,8 +7,10 @@ use dunlin_core::{
     find_millisecond_start, format_error,
 };
 use dunlin_date::{DateFormat, NANOSECONDS_PER_MILLISECOND, TimeZone};
-use dunlin_schema::{FieldType, ValueOptions};
-use dunlin_segment::{Number, ValueType, has_day_suffix, parse_timestamp, starts_like_date};
+use dunlin_schema::{FieldType, ValueOptions, is_placeholder};
+use dunlin_segment::{
+    Number, ValueType, parse_iso_date, parse_template_date, parse_timestamp, starts_like_date,
+};
 use multiversion::multiversion;
 
 use crate::cursor::create_date_or_integer;
@@ -23,7 +25,7 @@ pub(crate) enum Conversion {
         has_nanoseconds: bool,
     },
     /// As the `Raw` or `RawWithDates` inside, but a string that spells a number or a boolean is that value, and an
-    /// empty string is absent. See [`crate::plan::mixed`].
+    /// empty string is absent. See [`crate::plan::inferred`].
     Mixed(Box<Self>),
     /// As the conversion inside, with the options of an undeclared field.
     Adjusted(Box<Self>, ValueOptions),
@@ -43,10 +45,10 @@ pub(crate) enum Conversion {
     DatePrefixedStrings {
         ignore_above: Option<u32>,
     },
-    /// Strings that no segment's footer counts as dates. Unlike [`parse_iso_date`], old footers count `2026-01-02-13`.
-    FooterStrings,
-    /// Those of `FooterStrings` that are no placeholder, number or boolean.
-    Words,
+    /// Strings that spell no number or boolean.
+    NonScalarStrings,
+    /// As `Raw`, for only the values that do not fit the conversion inside. An empty string is absent.
+    Unconverted(Box<Self>),
     /// Numbers, and strings that spell one.
     Numbers,
     /// As `Numbers`, and also booleans and ISO 8601 strings.
@@ -79,26 +81,6 @@ pub(crate) enum Conversion {
     Boolean,
 }
 
-/// Parses a string that starts with a full ISO 8601 date. Other strings are rejected after a few bytes.
-fn parse_full_date(text: &str) -> Option<Timestamp> {
-    starts_like_date(text.as_bytes()).then(|| parse_timestamp(text))?
-}
-
-/// Detects a date in a field other than `@timestamp`.
-pub(crate) fn parse_iso_date(text: &str) -> Option<Timestamp> {
-    parse_full_date(text).filter(|_| !has_day_suffix(text.as_bytes()))
-}
-
-/// Reads `text` in the `format` of a dynamic template for dates. A string that spells a number is no date. As without a
-/// template, neither is `1234-05` if `format` reads it as an abbreviated ISO 8601 time.
-pub fn parse_template_date(format: &DateFormat, text: &str) -> Option<Timestamp> {
-    let is_abbreviated =
-        || matches!(text.as_bytes(), [_, _, _, _, b'-', _, _]) && !format.reads_without_iso_8601(text);
-    format
-        .parse_date(text, &TimeZone::UTC, false)
-        .filter(|_| Value::parse_number(text).is_none() && !is_abbreviated())
-}
-
 /// `text` with every digit replaced by 1, which is valid in each part of a date.
 pub(crate) fn replace_digits(text: &str) -> String {
     text.replace(|character: char| character.is_ascii_digit(), "1")
@@ -123,13 +105,6 @@ fn round_all_to_f32(floats: &mut [f64]) {
     floats.iter_mut().for_each(|float| *float = round_to_f32(*float));
 }
 
-/// Whether `text` stands for the lack of a number, as `-` and `NaN` do.
-fn is_placeholder(text: &str) -> bool {
-    !text.contains(char::is_alphanumeric)
-        || text.eq_ignore_ascii_case("n/a")
-        || text.parse().is_ok_and(|float: f64| !float.is_finite())
-}
-
 fn format_number(number: Number) -> String {
     match number {
         Number::Integer(integer) => integer.to_string(),
@@ -147,20 +122,14 @@ pub(crate) fn round_number(value: Value, options: &ValueOptions, is_bound: bool)
         Value::Float(_) => options.float_type,
         _ => None,
     };
-    let Some((field_type, float)) = field_type.zip(value.to_f64()) else { return value };
+    // A number beyond the range of an inferred type keeps its value.
+    let float = value.to_f64().filter(|&float| (float as f32).is_finite());
+    let Some((field_type, float)) = field_type.zip(float) else { return value };
     Value::from_float(match (field_type, is_bound) {
         (FieldType::Float, _) | (FieldType::HalfFloat, true) => round_to_f32(float),
         (_, true) => float,
         (_, false) => field_type.round_float(float),
     })
-}
-
-/// As [`round_number`], for a value of a document.
-fn round_stored_number(value: Value, options: &ValueOptions) -> Value {
-    match value {
-        Value::Float(float) if (float as f32).is_infinite() && options.omits_overflows() => Value::Missing,
-        _ => round_number(value, options, false),
-    }
 }
 
 impl Conversion {
@@ -186,9 +155,12 @@ impl Conversion {
         }
     }
 
-    /// The same conversion, which [`Self::exclude_overflows`] leaves unchanged.
-    pub fn keep_overflows(self) -> Self {
-        Self::Adjusted(Box::new(self), ValueOptions::default())
+    /// This conversion without the options and the date format of an undeclared field.
+    pub fn get_unadjusted(&self) -> &Self {
+        match self {
+            Self::Adjusted(inner, _) | Self::Formatted(inner, _) => inner.get_unadjusted(),
+            _ => self,
+        }
     }
 
     pub fn has_date_format(&self) -> bool {
@@ -200,6 +172,7 @@ impl Conversion {
         match (self, value_type) {
             (Self::Raw | Self::RawWithDates { .. } | Self::Metric | Self::Keyword { .. }, _) => true,
             (Self::Mixed(_), _) => true,
+            (Self::Unconverted(inner), _) => !inner.accepts_all(value_type),
             (Self::Adjusted(inner, _) | Self::Formatted(inner, _), _) => inner.accepts_some(value_type),
             (_, ValueType::String) => !matches!(self, Self::Scalars | Self::PlainNumbers | Self::ScalarText),
             (_, ValueType::Boolean) => matches!(self, Self::Scalars | Self::ScalarText | Self::Boolean),
@@ -208,8 +181,7 @@ impl Conversion {
                 Self::Strings
                     | Self::NonDateStrings
                     | Self::DatePrefixedStrings { .. }
-                    | Self::FooterStrings
-                    | Self::Words
+                    | Self::NonScalarStrings
                     | Self::IsoDates
                     | Self::Ip
                     | Self::Boolean
@@ -224,7 +196,6 @@ impl Conversion {
             Self::Formatted(inner, _) => inner.accepts_all(value_type),
             Self::Adjusted(inner, options) => {
                 inner.accepts_all(value_type)
-                    && !(value_type == ValueType::Float && options.omits_overflows())
                     && (value_type != ValueType::String && !options.has_text_scalars
                         || options.ignore_above.is_none())
             }
@@ -246,6 +217,7 @@ impl Conversion {
                 | Self::ScalarText
                 | Self::Weight
                 | Self::Finite(_)
+                | Self::Unconverted(_)
                 | Self::Formatted(..)
                 | Self::Date { format: Some(_), .. }
         )
@@ -331,6 +303,7 @@ impl Conversion {
             (Self::Adjusted(inner, options), _) => inner.convert_rounded_number(number, options),
             (Self::Formatted(inner, _), _) => inner.convert_rounded_number(number, &ValueOptions::default()),
             (Self::Mixed(_), _) => convert_raw_number(number),
+            (Self::Unconverted(inner), _) => inner.read_unconverted_number(number),
             (_, Number::Boolean(_)) => Value::Missing,
             _ => self.narrow_number(convert_raw_number(number)),
         }
@@ -342,7 +315,13 @@ impl Conversion {
         if options.has_text_scalars {
             return Self::Keyword { ignore_above: options.ignore_above }.convert_number(number);
         }
-        round_stored_number(self.convert_number(number), options)
+        round_number(self.convert_number(number), options, false)
+    }
+
+    /// `number`, if it does not fit this conversion.
+    #[inline(never)]
+    fn read_unconverted_number(&self, number: Number) -> Value {
+        if self.convert_number(number).is_missing() { convert_raw_number(number) } else { Value::Missing }
     }
 
     fn narrow_number(&self, number: Value) -> Value {
@@ -403,13 +382,15 @@ impl Conversion {
             &Self::DatePrefixedStrings { ignore_above } => {
                 return Self::Keyword { ignore_above }.convert_string(text, output);
             }
-            Self::FooterStrings | Self::Words if parse_full_date(text).is_some() => None,
-            Self::Words if is_placeholder(text) || Value::parse_scalar(text).is_some() => None,
+            Self::NonScalarStrings if Value::parse_scalar(text).is_some() => None,
+            Self::Unconverted(inner) => {
+                inner.convert_string(text, output);
+                (output.is_missing() && !text.is_empty()).then(|| Value::String(text.to_owned()))
+            }
             Self::Raw
             | Self::Strings
             | Self::NonDateStrings
-            | Self::FooterStrings
-            | Self::Words
+            | Self::NonScalarStrings
             | Self::Keyword { .. } => {
                 return output.assign_string(text);
             }
@@ -438,7 +419,7 @@ impl Conversion {
                 if is_string {
                     return Self::Keyword { ignore_above: options.ignore_above }.convert_string(text, output);
                 }
-                Some(round_stored_number(std::mem::replace(output, Value::Missing), options))
+                Some(round_number(std::mem::replace(output, Value::Missing), options, false))
             }
             Self::Scalars | Self::PlainNumbers | Self::ScalarText | Self::Timestamp { .. } => None,
             Self::Numbers | Self::Weight => parse_number(text),

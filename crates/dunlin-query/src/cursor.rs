@@ -10,7 +10,7 @@ use dunlin_core::{
     Result, convert_from_milliseconds, convert_from_nanoseconds, convert_to_milliseconds,
     convert_to_nanoseconds,
 };
-use dunlin_schema::{FieldType, Mapping};
+use dunlin_schema::FieldType;
 use serde::{Deserialize, Serialize};
 
 use crate::conversion::Conversion;
@@ -132,8 +132,8 @@ pub(crate) fn read_cursor_value(
 }
 
 /// The conversion of `name`. It has an undeclared field's options only if they make its numbers strings.
-fn resolve_key_conversion(name: &str, usage: Usage, mapping: &Mapping) -> Result<Conversion> {
-    let mut resolver = FieldResolver::new(mapping);
+fn resolve_key_conversion(name: &str, usage: Usage, schema: BoundSchema) -> Result<Conversion> {
+    let mut resolver = FieldResolver::new(schema);
     let conversion = resolver.resolve_values(name, usage)?.get_conversion().clone();
     Ok(match resolver.resolve_name(name)?.first() {
         Some((_, FieldClass::Undeclared { options, .. })) if options.has_text_scalars => {
@@ -167,10 +167,10 @@ impl CursorKey {
     }
 
     /// Skips a mapping that refuses `name`, which fails the search when it is compiled.
-    fn from_field(name: &str, usage: Usage, mappings: &[&Mapping]) -> Self {
+    fn from_field(name: &str, usage: Usage, schemas: &[BoundSchema]) -> Self {
         let mut conversions = Vec::new();
-        for equal_mappings in mappings.chunk_by(|left, right| std::ptr::eq(*left, *right)) {
-            if let Ok(conversion) = resolve_key_conversion(name, usage, equal_mappings[0])
+        for schema in schemas {
+            if let Ok(conversion) = resolve_key_conversion(name, usage, *schema)
                 && !conversions.contains(&conversion)
             {
                 conversions.push(conversion);
@@ -180,10 +180,10 @@ impl CursorKey {
     }
 
     /// The key is in nanoseconds if `numeric_type` says so, or if it is absent and any index declares `date_nanos`.
-    fn from_sort_field(field: &SortField, mappings: &[&Mapping]) -> Self {
+    fn from_sort_field(field: &SortField, schemas: &[BoundSchema]) -> Self {
         let SortKey::Field(name) = &field.key else { return Self::new(Vec::new()) };
         let mut key =
-            Self::from_field(name, Usage::Sort { has_nanoseconds: field.nanosecond_override }, mappings);
+            Self::from_field(name, Usage::Sort { has_nanoseconds: field.nanosecond_override }, schemas);
         if key.has_nanoseconds() {
             key.conversions.iter_mut().for_each(|conversion| *conversion = conversion.with_precision(true));
         }
@@ -192,13 +192,13 @@ impl CursorKey {
 
     /// The sort key of `request` at `index`. It keeps the unit of `search_after` if the first `date_nanos` index was
     /// created, or the last one deleted, after that cursor was returned.
-    pub fn from_search_key(request: &SearchRequest, index: usize, mappings: &[&Mapping]) -> Self {
+    pub fn from_search_key(request: &SearchRequest, index: usize, schemas: &[BoundSchema]) -> Self {
         let field = &request.sort[index];
-        let key = Self::from_sort_field(field, mappings);
+        let key = Self::from_sort_field(field, schemas);
         match key.find_earlier_unit(request, index) {
             None => key,
             nanosecond_override => {
-                Self::from_sort_field(&SortField { nanosecond_override, ..field.clone() }, mappings)
+                Self::from_sort_field(&SortField { nanosecond_override, ..field.clone() }, schemas)
             }
         }
     }
@@ -235,10 +235,10 @@ impl CursorKey {
         (has_only_dates && !self.has_nanoseconds() && NANOSECOND_CURSORS.contains(&count)).then_some(true)
     }
 
-    pub fn from_composite_source(source: &CompositeSource, mappings: &[&Mapping]) -> Self {
+    pub fn from_composite_source(source: &CompositeSource, schemas: &[BoundSchema]) -> Self {
         match source.kind.get_key_conversion() {
             Some(conversion) => Self::new(vec![conversion]),
-            None => Self::from_field(&source.field, Usage::Keys, mappings),
+            None => Self::from_field(&source.field, Usage::Keys, schemas),
         }
     }
 
@@ -251,10 +251,9 @@ impl CursorKey {
         if self.conflict == TypeConflict::WithKeywords {
             return KEYWORD.convert_literal(literal).ok();
         }
-        let declared = self
-            .conversions
-            .iter()
-            .filter(|conversion| !matches!(conversion, Conversion::Raw | Conversion::RawWithDates { .. }));
+        let declared = self.conversions.iter().filter(|conversion| {
+            !matches!(conversion, Conversion::Raw | Conversion::RawWithDates { .. } | Conversion::Mixed(_))
+        });
         let conversion = declared.min_by_key(|conversion| !conversion.is_date())?;
         let mut value = read_cursor_value(conversion, self.conflict, literal).ok()?;
         convert_to_sort_value(&mut value);
@@ -294,8 +293,9 @@ impl CursorKey {
         if self.find_literal_unit(literal).is_some() {
             return false;
         }
-        // If the field is mixed, its indexes read a quoted number as a number.
-        if self.conflict == TypeConflict::WithoutKeywords
+        // A field of another type than text reads a quoted number as a number or a date.
+        if !self.conversions.is_empty()
+            && !self.conversions.iter().any(Conversion::reads_numbers_as_text)
             && matches!(value, Value::String(text) if Value::parse_scalar(text).is_some())
         {
             return false;
@@ -327,9 +327,9 @@ impl CompositeSourceKind {
 
 type TypeConflicts = Vec<(String, TypeConflict)>;
 
-fn unify_sort(sort: &mut [SortField], mappings: &[&Mapping], conflicts: &mut TypeConflicts) {
+fn unify_sort(sort: &mut [SortField], schemas: &[BoundSchema], conflicts: &mut TypeConflicts) {
     for field in sort {
-        let key = CursorKey::from_sort_field(field, mappings);
+        let key = CursorKey::from_sort_field(field, schemas);
         if key.has_nanoseconds() {
             field.nanosecond_override = Some(true);
         }
@@ -346,40 +346,40 @@ fn unify_sort(sort: &mut [SortField], mappings: &[&Mapping], conflicts: &mut Typ
 
 fn unify_aggregations(
     aggregations: &mut [Aggregation],
-    mappings: &[&Mapping],
+    schemas: &[BoundSchema],
     conflicts: &mut TypeConflicts,
 ) {
     for aggregation in aggregations {
         match &mut aggregation.kind {
-            AggregationKind::TopHits { sort, .. } => unify_sort(sort, mappings, conflicts),
-            AggregationKind::DateHistogram(histogram) => histogram.apply_declared_format(mappings),
+            AggregationKind::TopHits { sort, .. } => unify_sort(sort, schemas, conflicts),
+            AggregationKind::DateHistogram(histogram) => histogram.apply_declared_format(schemas),
             AggregationKind::Range { source, range_type, ranges, bucket_order } => {
-                *bucket_order = order_formatted_ranges(&source.field, *range_type, ranges, mappings)
+                *bucket_order = order_formatted_ranges(&source.field, *range_type, ranges, schemas)
             }
             AggregationKind::Composite(composite) => {
                 for source in &composite.sources {
-                    let key = CursorKey::from_composite_source(source, mappings);
+                    let key = CursorKey::from_composite_source(source, schemas);
                     conflicts.extend(key.has_type_conflict().then(|| (source.field.clone(), key.conflict)));
                 }
             }
             _ => {}
         }
-        unify_aggregations(&mut aggregation.children, mappings, conflicts);
+        unify_aggregations(&mut aggregation.children, schemas, conflicts);
     }
 }
 
 impl SearchRequest {
-    /// Gives each sort key one unit for the indexes with `mappings`, fills `type_conflicts`, and reads histogram bounds in
+    /// Gives each sort key one unit for the indexes with `schemas`, fills `type_conflicts`, and reads histogram bounds in
     /// their declared format. `None` if that changes nothing.
-    pub fn unify_key_types(&self, mappings: &[&Mapping]) -> Option<Self> {
+    pub fn unify_key_types(&self, schemas: &[BoundSchema]) -> Option<Self> {
         let (mut sort, mut aggregations) = (self.sort.clone(), self.aggregations.clone());
         let mut type_conflicts = Vec::new();
         for (index, field) in sort.iter_mut().enumerate().filter(|_| self.search_after.is_some()) {
-            let earlier_unit = CursorKey::from_sort_field(field, mappings).find_earlier_unit(self, index);
+            let earlier_unit = CursorKey::from_sort_field(field, schemas).find_earlier_unit(self, index);
             field.nanosecond_override = earlier_unit.or(field.nanosecond_override);
         }
-        unify_sort(&mut sort, mappings, &mut type_conflicts);
-        unify_aggregations(&mut aggregations, mappings, &mut type_conflicts);
+        unify_sort(&mut sort, schemas, &mut type_conflicts);
+        unify_aggregations(&mut aggregations, schemas, &mut type_conflicts);
         (sort != self.sort || aggregations != self.aggregations || type_conflicts != self.type_conflicts)
             .then(|| Self { sort, aggregations, type_conflicts, ..self.clone() })
     }

@@ -3,11 +3,10 @@
 use std::cell::LazyCell;
 
 use dunlin_core::{Result, TimeRange, Timestamp, format_error};
-use dunlin_schema::Mapping;
 
 use crate::conversion::Conversion;
 use crate::plan::field::{FieldClass, FieldResolver};
-use crate::{BucketRange, DateHistogramAggregation, HistogramBounds, Literal, RangeType, Value};
+use crate::{BoundSchema, BucketRange, DateHistogramAggregation, HistogramBounds, Literal, RangeType, Value};
 
 fn read_bounds(key: &str, bounds: &HistogramBounds<Literal>) -> Result<[Option<Timestamp>; 2]> {
     let read_bound = |literal: &Literal| {
@@ -38,14 +37,14 @@ impl DateHistogramAggregation {
         read_bounds("hard_bounds", &self.hard_bounds)
     }
 
-    /// Reads each bound in the first format that one of `mappings` declares for the field and that fits the bound.
-    pub(crate) fn apply_declared_format(&mut self, mappings: &[&Mapping]) {
+    /// Reads each bound in the first format that one of `schemas` declares for the field and that fits the bound.
+    pub(crate) fn apply_declared_format(&mut self, schemas: &[BoundSchema]) {
         let bounds = [&mut self.extended_bounds, &mut self.hard_bounds];
         let literals = bounds.into_iter().flat_map(|bounds| bounds.min.iter_mut().chain(&mut bounds.max));
-        let conversions = LazyCell::new(|| list_date_conversions(&self.source.field, mappings));
+        let conversions = LazyCell::new(|| list_date_conversions(&self.source.field, schemas));
         for literal in literals.filter(|literal| literal.default_format_zone.is_some()) {
             let is_scaled_epoch = self.source.field == crate::TIMESTAMP_FIELD
-                && mappings.iter().all(|mapping| literal.read_scaled_epoch_in(mapping).is_some());
+                && schemas.iter().all(|schema| literal.read_scaled_epoch_in(schema.mapping).is_some());
             if !is_scaled_epoch {
                 literal.time_range = read_declared_range(literal, &conversions).or(literal.time_range);
             }
@@ -53,19 +52,18 @@ impl DateHistogramAggregation {
     }
 }
 
-/// The distinct conversions that declarations and dynamic templates in `mappings` give to the dates of the field `name`.
-fn list_date_conversions(name: &str, mappings: &[&Mapping]) -> Vec<Conversion> {
-    let find_conversion = |run: &[&Mapping]| {
+/// The distinct conversions that declarations and dynamic templates in `schemas` give to the dates of the field `name`.
+fn list_date_conversions(name: &str, schemas: &[BoundSchema]) -> Vec<Conversion> {
+    let find_conversion = |schema: &BoundSchema| {
         // Compilation reports a field that cannot be resolved.
-        let mut resolver = FieldResolver::new(run[0]);
+        let mut resolver = FieldResolver::new(*schema);
         match resolver.resolve_name(name).ok()?.first()? {
             (_, FieldClass::Typed(conversion @ Conversion::Date { .. })) => Some(conversion.clone()),
             (_, class) => resolver.resolve_class_template(class).ok()?,
         }
     };
     let mut conversions = Vec::new();
-    for conversion in mappings.chunk_by(|left, right| std::ptr::eq(*left, *right)).filter_map(find_conversion)
-    {
+    for conversion in schemas.iter().filter_map(find_conversion) {
         if !conversions.contains(&conversion) {
             conversions.push(conversion);
         }
@@ -84,11 +82,11 @@ pub(crate) fn order_formatted_ranges(
     name: &str,
     range_type: RangeType,
     ranges: &[BucketRange],
-    mappings: &[&Mapping],
+    schemas: &[BoundSchema],
 ) -> Vec<u32> {
-    let conversions = list_date_conversions(name, mappings);
+    let conversions = list_date_conversions(name, schemas);
     let is_declared =
-        !conversions.is_empty() && mappings.iter().any(|mapping| mapping.fields.contains_key(name));
+        !conversions.is_empty() && schemas.iter().any(|schema| schema.mapping.fields.contains_key(name));
     let find_formatted_time = |bound: &Literal| {
         // In `range`, no format applies to a JSON number, nor to a quoted one if the field may hold numbers.
         let is_formatted = range_type == RangeType::Date

@@ -1,11 +1,12 @@
 //! Plans a search, runs it on one segment and merges the partial results. It does no I/O.
 //!
-//! A [`SearchRequest`] and a mapping compile to a [`SearchPlan`], which turns each segment into a
+//! A [`SearchRequest`] and a [`BoundSchema`] compile to a [`SearchPlan`], which turns each segment into a
 //! [`PartialResult`]. Those merge in any order, and finalize to a [`SearchResult`].
 //!
 //! Invariant: a result is a function of the live rows, never of how they are split into segments or row
-//! groups. So each value's meaning depends only on itself and the mapping, not on its neighbours' types.
+//! groups. So each value's meaning depends only on itself and the schema, not on its neighbours' types.
 
+mod binding;
 mod conversion;
 mod cursor;
 mod epoch;
@@ -13,7 +14,6 @@ mod execute;
 mod finalize;
 mod highlight;
 mod histogram_bounds;
-mod inspection;
 mod matcher;
 mod partial;
 mod phrase;
@@ -23,23 +23,19 @@ mod response;
 mod result;
 mod sort_mode;
 mod substrings;
-mod template_choice;
 mod value;
 
-pub use conversion::parse_template_date;
+pub use binding::{BoundRequest, BoundSchema};
 pub use cursor::{CursorKey, TypeConflict};
 pub use execute::{HitMode, ReadStrategy, SegmentContext};
 pub use finalize::MAX_RESULT_VALUES;
 pub use highlight::Highlighter;
-pub use inspection::{FieldInspection, InspectedPath};
 pub use matcher::{MAX_AUTOMATON_BYTES, MAX_PATTERN_CHARACTERS, MAX_QUERY_AUTOMATON_BYTES};
 pub use partial::{MAX_AGGREGATION_BYTES, PartialResult};
 pub use plan::SearchPlan;
 pub use plan::field::{ValueCheck, is_tokenized_field};
-pub use plan::negation::NegatedClause;
 pub use plan::pattern::{EXISTS_FIELD, selects_scalar_texts};
 pub use request::*;
 pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};
 pub use result::*;
-pub use template_choice::{TemplateChoices, choose_template, has_template_choices};
 pub use value::Value;

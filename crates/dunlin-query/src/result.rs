@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use dunlin_core::{SegmentId, SequenceNumber, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{InspectedPath, Value};
+use crate::Value;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SearchResult {
@@ -19,8 +19,6 @@ pub struct SearchResult {
     pub statistics: ScoringStatistics,
     /// The kinds of values at each `index/path`. The mapping is not applied and `.keyword` is not listed.
     pub fields: BTreeMap<String, ValueKinds>,
-    /// For [`crate::FieldInspection`].
-    pub inspected_paths: BTreeMap<String, InspectedPath>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +154,16 @@ impl Stats {
 }
 
 impl SearchResult {
+    /// This result of [`crate::RequestKind::ListFields`] by index name and path.
+    pub fn into_index_fields(self) -> BTreeMap<String, BTreeMap<String, ValueKinds>> {
+        let mut indexes = BTreeMap::<String, BTreeMap<_, _>>::new();
+        for (key, kinds) in self.fields {
+            let Some((index_name, path)) = key.split_once('/') else { continue };
+            indexes.entry(index_name.to_owned()).or_default().insert(path.to_owned(), kinds);
+        }
+        indexes
+    }
+
     /// The hits, then those of every `top_hits` aggregation. A row may occur more than once.
     pub fn collect_hits(&self) -> Vec<&Hit> {
         let mut hits = self.hits.iter().collect();

@@ -86,7 +86,7 @@ impl FieldKinds {
     }
 
     /// The paths of `kinds` are strictly ascending, and have at most [`MAX_STORED_PATH_BYTES`].
-    pub(crate) fn from_sorted<'a>(
+    pub fn from_sorted<'a>(
         kinds: impl IntoIterator<Item = (&'a str, PathKind)>,
         is_truncated: bool,
     ) -> Arc<Self> {

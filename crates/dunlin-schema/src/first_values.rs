@@ -33,7 +33,7 @@ impl FirstValue {
 }
 
 /// Immutable, and cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FirstValues {
     #[serde(with = "crate::shared_kinds")]
     kinds: Arc<FieldKinds>,

@@ -73,18 +73,9 @@ pub struct ValueOptions {
     pub integer_type: Option<FieldType>,
     /// The type to whose precision other numbers are rounded.
     pub float_type: Option<FieldType>,
-    /// A number beyond the range of a 32-bit `float_type` is clamped, not absent.
-    pub keeps_overflows: bool,
     /// The position in [`Mapping::list_date_templates`] of the template for dates, if it has a `format` or is `date_nanos`.
     /// Templates with equal mappings share the position of the first.
     pub date_template: Option<usize>,
-}
-
-impl ValueOptions {
-    /// Whether a number beyond the range of `f32` is absent.
-    pub fn omits_overflows(&self) -> bool {
-        matches!(self.float_type, Some(FieldType::Float | FieldType::HalfFloat)) && !self.keeps_overflows
-    }
 }
 
 /// The `mapping` of a dynamic template.
@@ -247,7 +238,6 @@ impl Mapping {
             .and_then(|(_, field)| self.list_date_templates().position(|(_, other)| other == field));
         Some(ValueOptions {
             date_template,
-            keeps_overflows: false,
             has_text_dates: self.has_text_dates(),
             has_text_scalars,
             ignore_above: template_index.and_then(|index| self.rules[index].get_ignore_above()),

@@ -378,7 +378,7 @@ impl SearchClient {
             None => request.clone(),
             filter => Arc::new(add_filter(SearchRequest::clone(request), filter)),
         };
-        let is_recent = compute_time_range(&request, &metadata).start
+        let is_recent = compute_time_range(&request, &metadata, &[]).start
             >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
         let random = environment.generate_random_u64();
         let is_wide = can_search_by_shard(&metadata, &request, options, is_recent)

@@ -6,6 +6,7 @@
 //!
 //! Invariant: a search is refused only while others are answered. If none is, the cause is an outage and not the load.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::{Environment, MonotonicTime, Result, ShardId, format_error};
@@ -13,6 +14,7 @@ use dunlin_protocol::IndexMetadata;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::shard_kinds::ShardKinds;
 use crate::topology::Topology;
 use crate::units::compute_shard_unit;
 
@@ -31,6 +33,7 @@ const NEW_SHARD_PERIOD: Duration = Duration::from_secs(3);
 pub(crate) struct FanOut {
     permits: Semaphore,
     state: Mutex<State>,
+    pub shard_kinds: Mutex<Arc<ShardKinds>>,
 }
 
 #[derive(Default)]
@@ -43,7 +46,11 @@ struct State {
 
 impl FanOut {
     pub(crate) fn new(core_count: usize) -> Self {
-        Self { permits: Semaphore::new(MAX_CALLS_PER_CORE * core_count), state: Mutex::default() }
+        Self {
+            permits: Semaphore::new(MAX_CALLS_PER_CORE * core_count),
+            state: Mutex::default(),
+            shard_kinds: Mutex::default(),
+        }
     }
 
     /// Waits for room for `shard_count` calls, for at most `max_timeout`. Returns `None` after a timeout during which

@@ -24,6 +24,7 @@ use dunlin_query::{
     SegmentContext, TrackTotalHits,
 };
 use dunlin_scheduler::{InlineSlot, Lane, SearchClass, Ticket};
+use dunlin_schema::FieldKinds;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -106,6 +107,7 @@ pub(crate) struct Execution<'a> {
     pub ticket: &'a Ticket,
     pub request: &'a Arc<SearchRequest>,
     pub indexes: &'a [Arc<IndexMetadata>],
+    kinds: &'a [Arc<FieldKinds>],
     pub tasks: &'a [SegmentTask],
     pub allows_failures: bool,
     deadline: MonotonicTime,
@@ -176,7 +178,7 @@ fn limit_inline_duration(ticket: &Ticket, max_duration: Duration) -> Option<Dura
     (ticket.get_class() == SearchClass::Ordinary).then_some(max_duration)
 }
 
-fn create_step_options(ticket: &Ticket, ignores_deadline: bool) -> StepOptions {
+pub(crate) fn create_step_options(ticket: &Ticket, ignores_deadline: bool) -> StepOptions {
     StepOptions { ignores_deadline, max_duration: limit_inline_duration(ticket, MAX_INLINE_STEP_DURATION) }
 }
 
@@ -190,17 +192,17 @@ impl<'a> Execution<'a> {
         ticket: &'a Ticket,
         deadline: MonotonicTime,
         request: &'a Arc<SearchRequest>,
-        indexes: &'a [Arc<IndexMetadata>],
+        (indexes, kinds): (&'a [Arc<IndexMetadata>], &'a [Arc<FieldKinds>]),
         tasks: &'a [SegmentTask],
         allows_failures: bool,
     ) -> Result<Self> {
         let mut plans = vec![None; indexes.len()];
         let (mut plan_memory, mut plan_bytes) = (ticket.limits.memory.create_part(), 0);
         ticket.limits.run_step(create_step_options(ticket, false), || {
-            for (request, mapping, positions) in request.group_indexes(indexes) {
-                check_step(mapping.fields.len())?;
+            for (request, schema, positions) in request.group_indexes(indexes, kinds) {
+                check_step(schema.mapping.fields.len())?;
                 let compile =
-                    || SearchPlan::compile_within(&request, mapping, Some(&ticket.limits)).map(Arc::new);
+                    || SearchPlan::compile_within(&request, schema, Some(&ticket.limits)).map(Arc::new);
                 let (plan, allocated_bytes) = measure_allocation(compile);
                 let plan = plan?;
                 plan_bytes += plan.get_automaton_bytes().max(allocated_bytes.max(0) as usize);
@@ -243,6 +245,7 @@ impl<'a> Execution<'a> {
             ticket,
             request,
             indexes,
+            kinds,
             tasks,
             allows_failures,
             deadline,
@@ -267,6 +270,7 @@ impl<'a> Execution<'a> {
             header: self.node.create_header(self.ticket, self.deadline),
             request: self.request.clone(),
             indexes: Vec::new(),
+            kinds: Vec::new(),
             tasks: Vec::new(),
             allows_failures: self.allows_failures,
         }
@@ -281,6 +285,7 @@ impl<'a> Execution<'a> {
             let Some(hit_mode) = self.select_hit_mode(task) else { continue };
             let index = *leaf_indexes.entry(task.index).or_insert_with(|| {
                 request.indexes.push(self.indexes[task.index as usize].clone());
+                request.kinds.extend(self.kinds.get(task.index as usize).cloned());
                 request.indexes.len() as u32 - 1
             });
             request.tasks.push(SegmentTask { index, skips_hits: hit_mode == HitMode::Skip, ..task.clone() });
@@ -568,13 +573,13 @@ impl SearcherNode {
     }
 
     async fn run_admitted_leaf(&self, request: &LeafRequest, ticket: &Ticket) -> Result<LeafResponse> {
-        let LeafRequest { header, request, indexes, tasks, allows_failures } = request;
+        let LeafRequest { header, request, indexes, kinds, tasks, allows_failures } = request;
         let units = self.load_meter.record_arrivals(tasks.iter().map(|task| task.placement.unit));
         let serve = |deadline| async move {
             let mut slot = InlineSlot::new(ticket);
             slot.acquire().await;
             let execution =
-                Execution::new(self, ticket, deadline, request, indexes, tasks, *allows_failures)?;
+                Execution::new(self, ticket, deadline, request, (indexes, kinds), tasks, *allows_failures)?;
             execution.run_tasks(&(0..tasks.len()).collect::<Vec<_>>(), &mut slot).await?;
             slot.release();
             self.load_meter.record_cost(

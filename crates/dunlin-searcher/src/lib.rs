@@ -49,6 +49,7 @@ mod running;
 mod scroll_calls;
 mod scroll_state;
 mod searcher;
+mod shard_kinds;
 mod tasks;
 mod topology;
 mod units;

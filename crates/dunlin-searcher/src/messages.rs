@@ -9,6 +9,7 @@ use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToke
 use dunlin_protocol::{IndexMetadata, SegmentEntry, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use dunlin_scheduler::SearchClass;
+use dunlin_schema::{FieldKinds, FirstValues};
 use dunlin_views::Resolved;
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +76,9 @@ pub(crate) struct LeafRequest {
     pub request: Arc<SearchRequest>,
     /// Only those that `tasks` refer to.
     pub indexes: Vec<Arc<IndexMetadata>>,
+    /// Parallel to `indexes`. See `BoundRequest`.
+    #[serde(with = "dunlin_schema::shared_kinds::list")]
+    pub kinds: Vec<Arc<FieldKinds>>,
     pub tasks: Vec<SegmentTask>,
     /// If false, the first failed segment ends the request.
     pub allows_failures: bool,
@@ -98,6 +102,11 @@ pub(crate) struct ShardSearchRequest {
     pub index: Arc<IndexMetadata>,
     pub shard: ShardId,
     pub minimum_sequence: SequenceNumber,
+    /// See `BoundRequest`.
+    #[serde(with = "dunlin_schema::shared_kinds")]
+    pub kinds: Arc<FieldKinds>,
+    /// Of the shard's first values from which `kinds` were bound.
+    pub first_values_hash: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +114,8 @@ pub(crate) struct ShardSearchResponse {
     pub result: PartialResult,
     /// Of the view.
     pub sequence: SequenceNumber,
+    /// Those of the view, unless the request had their hash.
+    pub first_values: Option<FirstValues>,
     /// The segments that hold the hits of `result`.
     pub hit_segments: Vec<SegmentTask>,
     /// 0 for the root's own shard, whose time its ticket already has.

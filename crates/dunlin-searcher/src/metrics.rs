@@ -85,7 +85,7 @@ impl SearchMetrics {
         if *next_log_time <= now {
             *next_log_time = now + SLOW_LOG_INTERVAL;
             drop(next_log_time);
-            let time_range = compute_time_range(request, indexes);
+            let time_range = compute_time_range(request, indexes, &[]);
             let get_millis = |phase| ticket.get_phase_time(phase).as_millis() as u64;
             tracing::info!(
                 first_index = indexes.first().map(|index| index.name.as_str()),

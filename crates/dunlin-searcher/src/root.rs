@@ -5,7 +5,6 @@
 //! caller that allows partial results.
 
 mod by_shard;
-mod field_kinds;
 mod nested_terms;
 mod term_listing;
 
@@ -22,13 +21,14 @@ use dunlin_core::{
     format_error,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::{FieldInspection, PartialResult, SearchRequest, SearchResult, StringlessField};
+use dunlin_query::{BoundRequest, PartialResult, RequestKind, SearchRequest, SearchResult};
 use dunlin_scheduler::{InlineSlot, Phase, Ticket};
+use dunlin_schema::FieldKinds;
 use dunlin_views::{Resolved, Snapshot, SnapshotRequest};
 use futures::future::{maybe_done, try_join_all};
 
 use crate::dispatch::TaskGroup;
-use crate::leaf::{Execution, is_segment_failure};
+use crate::leaf::{Execution, create_step_options, is_segment_failure};
 use crate::load_meter::RequestCost;
 use crate::messages::{RootRequest, RootResponse, RootTarget, SegmentTask};
 use crate::node::SearcherNode;
@@ -37,6 +37,7 @@ use crate::placement::Placement;
 use crate::prefetch::prefetch_announced_segments;
 use crate::reading::record_store_failure;
 use crate::routing::compute_time_range;
+use crate::shard_kinds::ShardKinds;
 use crate::{SearchOptions, SearchResponse, ShardFailure};
 
 /// The root's own segments are the newest. If they finish within this time, their hits spare the leaves work.
@@ -56,11 +57,8 @@ struct RootSearch<'a> {
     request: &'a Arc<SearchRequest>,
     options: &'a SearchOptions,
     unit: Option<UnitKey>,
-    /// If the snapshot's values choose between dynamic templates, `request` before the mappings were applied to it,
-    /// and the patterns of those fields.
-    unbound_request: Option<(&'a Arc<SearchRequest>, &'a [String])>,
-    /// The snapshot's values in these fields decide what `request` means.
-    possibly_stringless_fields: &'a [StringlessField],
+    /// Empty until `request` is bound. See [`Self::with_binding`].
+    kinds: &'a [Arc<FieldKinds>],
     time_range: TimeRange,
     deadline: MonotonicTime,
 }
@@ -121,14 +119,11 @@ impl SearcherNode {
         request: &Arc<SearchRequest>,
         snapshot: Option<&Snapshot>,
     ) -> Result<Resolved<RootResponse>> {
-        let template_patterns = &field_kinds::list_template_patterns(request, &call.options, indexes)[..];
-        let unbound_request = (!template_patterns.is_empty()).then_some((request, template_patterns));
-        let (request, possibly_stringless_fields) = &field_kinds::bind_request(request, indexes);
         let (options, start_time) = (&call.options, ticket.arrival_time);
         self.metrics.searches.inc();
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
         let deadline = start_time + timeout;
-        let time_range = compute_time_range(request, indexes);
+        let time_range = compute_time_range(request, indexes, &[]);
         let search = RootSearch {
             node: self,
             ticket,
@@ -136,8 +131,7 @@ impl SearcherNode {
             request,
             options,
             unit: call.unit,
-            unbound_request,
-            possibly_stringless_fields,
+            kinds: &[],
             time_range,
             deadline,
         };
@@ -156,10 +150,35 @@ impl SearcherNode {
 }
 
 impl RootSearch<'_> {
+    fn bind_request(&self, stored_kinds: &[Arc<FieldKinds>]) -> Result<BoundRequest> {
+        let options = create_step_options(self.ticket, true);
+        self.ticket.limits.run_step(options, || BoundRequest::new(self.request, self.indexes, stored_kinds))
+    }
+
+    fn with_binding<'b>(&'b self, BoundRequest { request, kinds }: &'b BoundRequest) -> RootSearch<'b> {
+        RootSearch { request, kinds, time_range: compute_time_range(request, self.indexes, kinds), ..*self }
+    }
+
+    /// Gives `response` the whole table of each index whose fields it lists or returns, and the bound one of the others.
+    fn set_field_kinds(&self, response: &mut SearchResponse, stored_kinds: &[Arc<FieldKinds>]) {
+        let lists_fields = self.request.kind == RequestKind::ListFields;
+        response.field_kinds = if lists_fields { stored_kinds } else { self.kinds }.to_vec();
+        for row in response.rows.iter().filter(|_| !self.options.hit_field_patterns.is_empty()) {
+            response.field_kinds[row.index as usize].clone_from(&stored_kinds[row.index as usize]);
+        }
+    }
+
     /// Searches `snapshot`, or the current views if it is `None`.
     async fn run_search(&self, snapshot: Option<&Snapshot>) -> Result<Resolved<(SearchResponse, u32)>> {
         let searched = match snapshot {
-            Some(snapshot) => self.search_snapshot(snapshot, false).await.map(Resolved::Current),
+            Some(snapshot) => {
+                let stored_kinds = snapshot.merge_field_kinds(self.indexes.len());
+                let bound = self.bind_request(&stored_kinds)?;
+                self.with_binding(&bound)
+                    .search_snapshot(snapshot, &stored_kinds, false)
+                    .await
+                    .map(Resolved::Current)
+            }
             None => self.search_current_views().await,
         };
         searched
@@ -188,17 +207,14 @@ impl RootSearch<'_> {
         }
         let view_timeout =
             VIEW_TIMEOUT.saturating_sub(environment.get_monotonic_time() - start_time).max(VIEW_TIMEOUT / 4);
+        let mut view_start_time =
+            if self.request.needs_term_listing() { TimeRange::ALL } else { self.time_range }.start;
         let mut restart_count = 0;
         loop {
             let now = environment.get_monotonic_time();
             let request = SnapshotRequest {
                 indexes: self.indexes,
-                start_time: match self.possibly_stringless_fields {
-                    [] if self.unbound_request.is_none() && !self.request.needs_term_listing() => {
-                        self.time_range.start
-                    }
-                    _ => TimeRange::ALL.start,
-                },
+                start_time: view_start_time,
                 session: &self.options.session,
                 requirement: match self.options.wait_for_writes {
                     _ if restart_count >= COMMITTED_RESTART_COUNT => ViewRequirement::Committed,
@@ -217,9 +233,20 @@ impl RootSearch<'_> {
                     Resolved::Current(snapshot) => snapshot,
                     Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
                 };
+            if let Some(fan_out) = &fan_out {
+                let parts = snapshot.parts.iter().map(|part| (part.shard, part.first_values.clone()));
+                *fan_out.shard_kinds.lock() = Arc::new(ShardKinds::default().apply_changes(parts));
+            }
+            let stored_kinds = snapshot.merge_field_kinds(self.indexes.len());
+            let bound = self.bind_request(&stored_kinds)?;
+            let search = self.with_binding(&bound);
+            if search.time_range.start < view_start_time {
+                view_start_time = TimeRange::ALL.start;
+                continue;
+            }
             let may_restart = restart_count < MAX_RESTART_COUNT
                 && (restart_count <= COMMITTED_RESTART_COUNT || now - start_time < VIEW_TIMEOUT);
-            match self.search_snapshot(&snapshot, may_restart).await {
+            match search.search_snapshot(&snapshot, &stored_kinds, may_restart).await {
                 Err(error) if error.kind == ErrorKind::SegmentUnavailable && may_restart => {
                     self.node.metrics.restarts.inc();
                     // The first restart needs no delay: the view was merely overtaken by a merge.
@@ -235,19 +262,10 @@ impl RootSearch<'_> {
     }
 
     /// With `may_restart`, fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
-    async fn search_snapshot(&self, snapshot: &Snapshot, may_restart: bool) -> Result<(SearchResponse, u32)> {
-        match self.unbound_request {
-            Some((request, patterns)) => {
-                Box::pin(self.choose_templates_and_search(request, patterns, snapshot, may_restart)).await
-            }
-            None => self.search_with_mappings(snapshot, may_restart).await,
-        }
-    }
-
-    /// [`Self::search_snapshot`] with the mappings that `indexes` have.
-    async fn search_with_mappings(
+    async fn search_snapshot(
         &self,
         snapshot: &Snapshot,
+        stored_kinds: &[Arc<FieldKinds>],
         may_restart: bool,
     ) -> Result<(SearchResponse, u32)> {
         let mut view_failures = BTreeMap::new();
@@ -264,17 +282,13 @@ impl RootSearch<'_> {
             }
             view_failures.insert((part.index, part.shard), error.clone());
         }
-        let search = async {
-            match self.possibly_stringless_fields {
-                [] => self.search_and_fetch(snapshot, view_failures, may_restart).await,
-                _ => Box::pin(self.inspect_and_search(snapshot, view_failures, may_restart)).await,
-            }
-        };
-        tokio::select! {
+        let (mut response, call_count) = tokio::select! {
             biased;
-            searched = search => searched,
+            searched = self.search_and_fetch(snapshot, view_failures, may_restart) => searched?,
             never = async { Box::pin(self.node.views.renew_leases(snapshot)).await } => match never {},
-        }
+        };
+        self.set_field_kinds(&mut response, stored_kinds);
+        Ok((response, call_count))
     }
 
     async fn search_and_fetch(
@@ -323,12 +337,6 @@ impl RootSearch<'_> {
             }
             let mut result =
                 self.run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
-            let inspection = FieldInspection::new(&request, &mut result);
-            if !inspection.is_result_final() {
-                let passes =
-                    self.finish_inspection(inspection, &placement, &mut slot, &mut outcome, &needs_restart);
-                result = Box::pin(passes).await?.unwrap_or(result);
-            }
             result.hits.extend_from_slice(&self.options.known_hits);
             let (mut rows, excluded_count) = (Vec::new(), excluded.len());
             let fetch =
@@ -397,7 +405,7 @@ impl RootSearch<'_> {
             self.ticket,
             self.deadline,
             request,
-            self.indexes,
+            (self.indexes, self.kinds),
             &placement.tasks,
             allows_failures,
         );

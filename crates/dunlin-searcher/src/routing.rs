@@ -8,6 +8,7 @@ use dunlin_core::codec::encode_message;
 use dunlin_core::{MonotonicTime, TimeRange};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{Aggregation, AggregationKind, FieldQuery, Predicate, Query, RequestKind, SearchRequest};
+use dunlin_schema::FieldKinds;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -84,11 +85,16 @@ pub(crate) fn select_root_unit(
     units.chunk_by(UnitKey::eq).max_by_key(compute_score).map(|shards| shards[0]).unwrap_or_default()
 }
 
-/// No row of `indexes` outside this range affects the result.
-pub(crate) fn compute_time_range(request: &SearchRequest, indexes: &[Arc<IndexMetadata>]) -> TimeRange {
+/// No row of `indexes` outside this range affects the result. `kinds` are those of a `BoundRequest`. Without them the range
+/// is an estimate, since a dropped clause can change the operators of a query string.
+pub(crate) fn compute_time_range(
+    request: &SearchRequest,
+    indexes: &[Arc<IndexMetadata>],
+    kinds: &[Arc<FieldKinds>],
+) -> TimeRange {
     request
-        .group_indexes(indexes)
-        .fold(TimeRange::EMPTY, |range, (request, mapping, _)| range.extend(request.get_time_range(mapping)))
+        .group_indexes(indexes, kinds)
+        .fold(TimeRange::EMPTY, |range, (request, schema, _)| range.extend(request.get_time_range(schema)))
 }
 
 /// With this many levels, one pass is not tried. See `journal/nested-terms.md`.

@@ -188,9 +188,9 @@ impl ResponseWriter<'_> {
         definitions: &[CompositeSource],
         values: &[Value],
     ) -> Option<String> {
-        let mappings = self.list_mappings();
+        let schemas = self.list_schemas();
         let create_writer = |((_, format), definition): (&(String, ValueFormat), _)| {
-            let key = CursorKey::from_composite_source(definition, &mappings);
+            let key = CursorKey::from_composite_source(definition, &schemas);
             CursorKeyWriter::new(key, format.date_format.clone(), format.zone.clone())
         };
         let writers: Vec<_> = sources.iter().zip(definitions).map(create_writer).collect();

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use dunlin_core::{Result, matches_wildcard};
 use dunlin_query::{Highlighter, Query, SearchPlan, SearchRequest};
-use dunlin_schema::Mapping;
 
 use super::source_walk::{FieldLister, PathCache, PathField};
 use crate::hit_options::HighlightRequest;
@@ -39,7 +38,7 @@ pub(super) type CompiledHighlight<'a> = (&'a HighlightRequest, Rc<SearchPlan>);
 pub(super) fn compile_highlights<'a>(
     requests: &'a [HighlightRequest],
     query: &Query,
-    mapping: &Mapping,
+    schema: dunlin_query::BoundSchema,
 ) -> Result<Vec<CompiledHighlight<'a>>> {
     let mut compiled: Vec<CompiledHighlight> = Vec::new();
     for request in requests {
@@ -53,7 +52,7 @@ pub(super) fn compile_highlights<'a>(
                 let query = request.query.as_deref().unwrap_or(query).clone();
                 Rc::new(SearchPlan::compile(
                     &SearchRequest { query, size: 0, ..SearchRequest::default() },
-                    mapping,
+                    schema,
                 )?)
             }
         };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use dunlin_core::{DocumentId, HashMap, Result, convert_to_milliseconds, convert_to_nanoseconds};
 use dunlin_date::{DateFormat, TimeZone};
 use dunlin_protocol::IndexMetadata;
-use dunlin_query::{CursorKey, Hit, HitRow, SearchResponse, SortKey, TotalHits, Value};
+use dunlin_query::{BoundSchema, CursorKey, Hit, HitRow, SearchResponse, SortKey, TotalHits, Value};
 use dunlin_schema::{FieldType, Mapping};
 
 use super::fields::FieldWriter;
@@ -57,17 +57,17 @@ impl ResponseWriter<'_> {
         json.write_key("max_score").write_score(list.max_score).write_raw(r#","hits":["#);
     }
 
-    pub(super) fn list_mappings(&self) -> Vec<&Mapping> {
-        self.response.indexes.iter().map(|index| &*index.mapping).collect()
+    pub(super) fn list_schemas(&self) -> Vec<BoundSchema<'_>> {
+        BoundSchema::list_distinct(&self.response.indexes, &self.response.field_kinds)
     }
 
     /// One for each sort key of the search.
     fn create_cursor_writers(&self, options: &HitOptions) -> Vec<CursorKeyWriter> {
-        let mappings = self.list_mappings();
+        let schemas = self.list_schemas();
         let create_writer = |index| {
             let format = options.sort_formats.get(index).cloned().flatten();
             CursorKeyWriter::new(
-                CursorKey::from_search_key(&self.search.request, index, &mappings),
+                CursorKey::from_search_key(&self.search.request, index, &schemas),
                 format,
                 TimeZone::UTC,
             )
@@ -98,14 +98,19 @@ impl ResponseWriter<'_> {
             {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let position = *first_positions.entry(entry.key().0).or_insert(row.index as usize);
+                    // Only a dynamic template lets the stored kinds change what is highlighted.
+                    let template_kinds = kinds.filter(|_| {
+                        index.mapping.rules.iter().any(|rule| {
+                            rule.get_template().is_some_and(|template| !template.is_for_strings_only)
+                        })
+                    });
+                    let schema =
+                        BoundSchema { mapping: &index.mapping, kinds: template_kinds.map(Arc::as_ref) };
+                    let position =
+                        *first_positions.entry(schema.get_identity()).or_insert(row.index as usize);
                     let compiled = match compiled_highlights[position].get() {
                         Some(_) => Vec::new(),
-                        None => compile_highlights(
-                            &options.highlights,
-                            &self.search.request.query,
-                            &index.mapping,
-                        )?,
+                        None => compile_highlights(&options.highlights, &self.search.request.query, schema)?,
                     };
                     entry.insert(MappingState {
                         has_source_filter: SourceFilter::from_mapping(&index.mapping).is_some(),

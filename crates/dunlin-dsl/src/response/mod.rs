@@ -11,7 +11,7 @@ pub(crate) mod source_walk;
 
 use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, check_job_cancellation, format_error};
 use dunlin_date::DateFormat;
-use dunlin_query::SearchResponse;
+use dunlin_query::{BoundSchema, SearchResponse};
 use dunlin_schema::{FieldMapping, FieldType};
 
 use self::hits::HitList;
@@ -168,7 +168,8 @@ impl ResponseWriter<'_> {
 
     /// The declaration of the first searched index that has one.
     fn find_declaration(&self, field: &str) -> Option<&FieldMapping> {
-        self.response.indexes.iter().find_map(|index| index.mapping.find_field(field))
+        BoundSchema::from_indexes(&self.response.indexes, &self.response.field_kinds)
+            .find_map(|schema| schema.find_declaration(field))
     }
 
     /// The declared type of `field`, except that `@timestamp` is always `Date`.

@@ -5,7 +5,6 @@ mod mapping;
 mod query_syntax;
 mod requests;
 mod responses;
-mod shipper_templates;
 mod source_filter;
 
 use dunlin_core::{Result, Timestamp};

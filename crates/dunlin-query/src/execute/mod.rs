@@ -7,9 +7,9 @@ mod dates;
 mod evaluate;
 mod group;
 mod hits;
-mod inspect;
 mod keys;
 mod leaf;
+mod list_fields;
 mod metric;
 mod partition;
 mod prune;
@@ -29,7 +29,6 @@ use dunlin_segment::{Bitmap, ChunkSource, MemoizedChunks, MissingChunks, ReadRes
 use evaluate::ScoreMode;
 use group::GroupReader;
 use hits::{HitList, HitReader, Scores};
-use inspect::SegmentInspector;
 use prune::{GroupPruner, LeafScope, find_id_rows};
 use roaring::RoaringBitmap;
 use rows::Rows;
@@ -126,10 +125,8 @@ impl SearchPlan {
     /// The result for a segment, if its summary is enough to compute it.
     pub fn search_summary(&self, context: &SegmentContext) -> Option<PartialResult> {
         let summary = context.summary;
-        let matches_nothing = matches!(self.root, Node::None)
-            && self.term_lists.is_empty()
-            && self.inspected_paths.is_empty()
-            && self.kind == RequestKind::Search;
+        let matches_nothing =
+            matches!(self.root, Node::None) && self.term_lists.is_empty() && self.kind == RequestKind::Search;
         if matches_nothing || summary.row_count == 0 || !self.time_range.overlaps(summary.time_range) {
             return Some(PartialResult::default());
         }
@@ -138,7 +135,6 @@ impl SearchPlan {
             || self.post_filter.is_some()
             // Only the footer tells whether rows have a `_doc_count`.
             || !self.aggregations.is_empty()
-            || !self.inspected_paths.is_empty()
             || !self.time_range.intersect(context.time_range).covers(summary.time_range)
             || (context.hit_mode == HitMode::Collect && self.hits.limit > 0)
         {
@@ -165,8 +161,7 @@ impl SearchPlan {
         }
         segment.prefetch_footer(group_range.clone());
         let chunks = &MemoizedChunks::new(chunks);
-        let id_lists = if self.kind.is_inspection() { &[][..] } else { &self.id_lists };
-        let id_rows = find_id_rows(id_lists, context, segment, chunks)?;
+        let id_rows = find_id_rows(&self.id_lists, context, segment, chunks)?;
         let group = segment.get_group(group_range.start, chunks);
         let mut reader = GroupReader {
             context,
@@ -180,13 +175,8 @@ impl SearchPlan {
             last_leaf_column: Default::default(),
             irregular_columns: None,
         };
-        let mut inspector =
-            SegmentInspector { plan: self, reader: &mut reader, chunks, group_range: group_range.clone() };
         match self.kind {
-            RequestKind::Search => {
-                inspector.inspect_footer(&mut result);
-                self.search_groups(&mut reader, chunks, group_range, &mut result)?
-            }
+            RequestKind::Search => self.search_groups(&mut reader, chunks, group_range, &mut result)?,
             RequestKind::Statistics => {
                 let mut collector = StatisticsCollector::new(&self.root, segment)?;
                 for index in group_range.clone() {
@@ -199,15 +189,7 @@ impl SearchPlan {
                 }
                 result.statistics = collector.into_statistics();
             }
-            RequestKind::InspectFields => inspector.inspect_fields(&mut result)?,
-            RequestKind::InspectFooters => inspector.inspect_footer(&mut result),
-            RequestKind::InspectRows => inspector.inspect_rows(&mut result)?,
-            RequestKind::InspectScalars => inspector.inspect_scalars(&mut result)?,
-            RequestKind::InspectTemplates => inspector.inspect_template_paths(&mut result)?,
-            RequestKind::ListFields if !self.inspected_paths.is_empty() => {
-                inspector.list_paths_with_words(&mut result)?
-            }
-            RequestKind::ListFields => inspector.list_fields(&mut result)?,
+            RequestKind::ListFields => list_fields::list_fields(segment, context.index_name, &mut result),
         }
         reader.missing.into_result().map(|()| result)
     }

@@ -145,6 +145,9 @@ impl<'a> GroupPruner<'a> {
             (LeafScope::One(Source::Columns(path)), _) => {
                 self.segment.find_columns(path).for_each(|column| check_type(column.value_type))
             }
+            (LeafScope::Pattern(_), _) if leaf.reads_only_other_types() => {
+                self.list_leaf_columns(leaf, scope).iter().for_each(|column| check_type(column.value_type))
+            }
             (LeafScope::AnyPath | LeafScope::Pattern(_), _) => {
                 [ValueType::String, ValueType::Integer, ValueType::Boolean].into_iter().for_each(check_type)
             }

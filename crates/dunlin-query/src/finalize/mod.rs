@@ -43,7 +43,6 @@ impl PartialResult {
             hits: finalize_hits(self.hits.hits, &request.sort, request.from),
             statistics: self.statistics,
             fields: self.fields,
-            inspected_paths: self.inspected_paths,
         })
     }
 }

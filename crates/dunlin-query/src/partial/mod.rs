@@ -47,7 +47,6 @@ pub struct PartialResult {
     pub(crate) aggregation_bytes: usize,
     pub(crate) statistics: ScoringStatistics,
     pub(crate) fields: BTreeMap<String, ValueKinds>,
-    pub(crate) inspected_paths: BTreeMap<String, crate::InspectedPath>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -125,12 +124,6 @@ impl PartialResult {
                 None => drop(self.fields.insert(path.clone(), *kinds)),
             }
         }
-        for (path, entry) in &other.inspected_paths {
-            match self.inspected_paths.get_mut(path) {
-                Some(own_entry) => own_entry.merge(*entry),
-                None => drop(self.inspected_paths.insert(path.clone(), *entry)),
-            }
-        }
         if self.aggregation_bytes > request.get_max_aggregation_bytes() {
             Err(create_memory_error())
         } else {
@@ -141,12 +134,7 @@ impl PartialResult {
     /// An estimate in bytes, for caches.
     pub fn get_memory_size(&self) -> usize {
         let terms = self.statistics.0.values().flat_map(|field| field.terms.keys());
-        let names = self
-            .fields
-            .keys()
-            .chain(self.inspected_paths.keys())
-            .chain(self.statistics.0.keys())
-            .chain(terms);
+        let names = self.fields.keys().chain(self.statistics.0.keys()).chain(terms);
         size_of::<Self>()
             + self.hits.get_heap_size()
             + self.aggregation_bytes
@@ -156,7 +144,7 @@ impl PartialResult {
     /// An estimate for the aggregations and the listed fields, in constant time.
     pub fn get_aggregation_bytes(&self) -> usize {
         const BYTES_PER_FIELD: usize = 128;
-        self.aggregation_bytes + (self.fields.len() + self.inspected_paths.len()) * BYTES_PER_FIELD
+        self.aggregation_bytes + self.fields.len() * BYTES_PER_FIELD
     }
 
     /// An estimate for the sort values of the hits.
@@ -171,11 +159,6 @@ impl PartialResult {
 }
 
 impl ValueKinds {
-    /// Plain numbers or booleans.
-    pub(crate) fn has_scalars(self) -> bool {
-        self.has_integers || self.has_floats || self.has_booleans
-    }
-
     pub(crate) fn merge(&mut self, other: Self) {
         self.has_strings |= other.has_strings;
         self.has_dates |= other.has_dates;

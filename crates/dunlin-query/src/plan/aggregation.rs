@@ -303,7 +303,6 @@ impl Compiler<'_> {
                     == Conversion::Timestamp { has_nanoseconds: key.uses_nanoseconds() };
             let missing = match &key.missing {
                 SortMissing::Value(literal) => {
-                    self.inspect_literal(&field, Some(literal));
                     let date = self.read_numeric_date(&field, literal);
                     let mut value = date.map_or_else(|| field.read_missing_value(literal), Ok)?;
                     convert_to_sort_value(&mut value);
@@ -357,13 +356,11 @@ impl Compiler<'_> {
     ) -> Result<Value> {
         let conflict = self.type_conflicts.iter().find(|(other, _)| other == name);
         let conflict = conflict.map_or(TypeConflict::None, |(_, conflict)| *conflict);
-        if conflict != TypeConflict::WithKeywords {
-            self.inspect_literal(field, Some(literal));
-            if let Some(date) =
+        if conflict != TypeConflict::WithKeywords
+            && let Some(date) =
                 field.read_template_date(literal).or_else(|| self.read_numeric_date(field, literal))
-            {
-                return Ok(date);
-            }
+        {
+            return Ok(date);
         }
         read_cursor_value(conversion, conflict, literal)
     }
@@ -432,10 +429,6 @@ impl Compiler<'_> {
             None => literal.as_ref().map(|literal| field.read_missing_value(literal)).transpose()?,
             date => date,
         };
-        self.inspect_literal(&field, source.missing.as_ref());
-        if let (Usage::Keys, Some(literal)) = (usage, &source.missing) {
-            self.inspect_missing_key(&field, literal);
-        }
         Ok((field, missing))
     }
 
@@ -605,7 +598,9 @@ impl Compiler<'_> {
             };
             let is_contained = match field.get_conversion() {
                 _ if range_type == RangeType::Ip => contains_missing(&Conversion::Ip)?,
-                Conversion::Raw | Conversion::Mixed(_) => {
+                _ if self.resolver.schema.find_declaration(&source.field).is_none()
+                    && !field.is_timestamp() =>
+                {
                     let options = self.resolver.get_mapping().find_value_options(&source.field);
                     let dates = self.resolver.resolve_date_template(&options)?.unwrap_or(DEFAULT_DATES);
                     contains_missing(&Conversion::Numbers)

@@ -103,7 +103,7 @@ impl Node {
     /// Whether every matching row has an identifier that the identifier filter can rule out.
     pub(super) fn requires_identifier(&self) -> bool {
         match self {
-            Self::Leaf(leaf) => leaf.get_probe().is_some(),
+            Self::Leaf(leaf) => leaf.get_probe().is_some() || leaf.reads_only_other_types(),
             Self::Fields { selectors, .. } => {
                 selectors.iter().flat_map(|selector| selector.list_nodes()).all(Self::requires_identifier)
             }
@@ -171,18 +171,12 @@ impl SearchPlan {
         row_count: u64,
         find_reader: impl FnOnce() -> Option<Arc<SegmentReader>>,
     ) -> u64 {
-        if matches!(self.kind, RequestKind::ListFields | RequestKind::InspectTemplates) {
+        if self.kind == RequestKind::ListFields {
             // A footer has at least about 8 bytes for each column.
             let max_column_count = summary.footer.length as usize / 8;
             let column_count =
                 find_reader().map_or(max_column_count, |reader| reader.list_columns().size_hint().0);
             return column_count as u64 * LISTED_FIELD_COST;
-        }
-        if self.kind.is_inspection() {
-            // Their query and aggregations are not run, and one row group usually decides.
-            let row_count =
-                if self.kind == RequestKind::InspectRows { row_count.min(GROUP_ROW_COUNT) } else { 0 };
-            return self.inspected_paths.len() as u64 * (LISTED_FIELD_COST + row_count);
         }
         let reads_one_end = matches!(self.root, Node::All(_))
             && self.post_filter.is_none()

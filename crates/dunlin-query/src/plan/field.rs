@@ -4,14 +4,15 @@ use std::hash::Hash;
 
 use dunlin_core::{Result, format_error};
 use dunlin_date::DateFormat;
+pub(crate) use dunlin_schema::KEYWORD_SUFFIX;
 use dunlin_schema::{FieldMapping, FieldType, Mapping, ValueOptions};
+use dunlin_segment::parse_template_date;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::node::{Leaf, Node};
-use crate::conversion::{Conversion, parse_template_date};
-use crate::{Literal, TIMESTAMP_FIELD, Value};
+use super::inferred::InferredType;
+use crate::conversion::Conversion;
+use crate::{BoundSchema, Literal, TIMESTAMP_FIELD, Value};
 
-pub(crate) const KEYWORD_SUFFIX: &str = ".keyword";
 pub(crate) const KEYWORD: Conversion = Conversion::Keyword { ignore_above: None };
 const UNSUPPORTED_METADATA_FIELDS: [&str; 7] =
     ["_id", "_seq_no", "_version", "_routing", "_source", "_field_names", "_ignored"];
@@ -51,6 +52,23 @@ pub(crate) enum FieldClass {
         is_indexed: bool,
     },
     Typed(Conversion),
+    /// A keyword with a `normalizer` that a pattern selects.
+    CaselessKeyword {
+        ignore_above: Option<u32>,
+    },
+}
+
+impl FieldClass {
+    /// If this class converts its values, the conversion of those that do not fit.
+    pub fn create_unconverted(&self) -> Option<Conversion> {
+        match self {
+            Self::Typed(Conversion::Keyword { .. }) => None,
+            Self::Typed(conversion) => {
+                Some(Conversion::Unconverted(Box::new(conversion.exclude_overflows().clone())))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// What an aggregation or a sort does with values.
@@ -62,8 +80,8 @@ pub(crate) enum Usage {
     Dates,
 }
 
-/// The values that an aggregation or a sort reads. Only an undeclared `a.keyword` has two parts: the path
-/// `a` as a keyword, and the path `a.keyword` itself.
+/// The values that an aggregation or a sort reads. An undeclared `a.keyword` has two parts: the path `a` as a keyword, and
+/// the path `a.keyword` itself. A type that a dynamic template infers has a second part for the values that do not fit.
 #[derive(Clone, Debug)]
 pub(crate) struct ValueField {
     /// Never empty. The first part reads literals.
@@ -73,11 +91,7 @@ pub(crate) struct ValueField {
 impl ValueField {
     /// The kind of the field's values, without an undeclared field's options. Stored values are read through `parts`.
     pub fn get_conversion(&self) -> &Conversion {
-        let mut conversion = &self.parts[0].1;
-        while let Conversion::Adjusted(inner, _) | Conversion::Formatted(inner, _) = conversion {
-            conversion = inner;
-        }
-        conversion
+        self.parts[0].1.get_unadjusted()
     }
 
     /// The date that `literal` is in the `format` of the field's dynamic template, unless the request has its own format.
@@ -137,22 +151,27 @@ impl ValueCheck {
 }
 
 pub(crate) struct FieldResolver<'a> {
-    mapping: &'a Mapping,
-    /// Receives every declaration that was used, for the cache key.
+    pub schema: BoundSchema<'a>,
+    /// Receives every declaration and kind that was used, for the cache key.
     pub hasher: Xxh3Default,
-    /// Whether a resolved field was a `float` or a `half_float`.
-    pub has_32_bit_floats: bool,
-    /// Makes those fields read a number beyond their range as the largest `f32`, as release 0.3.0 did.
-    pub keeps_overflows: bool,
 }
 
 impl<'a> FieldResolver<'a> {
-    pub fn new(mapping: &'a Mapping) -> Self {
-        Self { mapping, hasher: Xxh3Default::new(), has_32_bit_floats: false, keeps_overflows: false }
+    pub fn new(schema: impl Into<BoundSchema<'a>>) -> Self {
+        Self { schema: schema.into(), hasher: Xxh3Default::new() }
     }
 
     pub fn get_mapping(&self) -> &'a Mapping {
-        self.mapping
+        self.schema.mapping
+    }
+
+    /// Whether `path` is undeclared, and no row has a value in it.
+    pub fn is_absent(&mut self, path: &str) -> bool {
+        let is_absent = self.schema.has_all_kinds()
+            && self.schema.find_kind(path).is_none()
+            && !self.schema.mapping.fields.contains_key(path);
+        is_absent.hash(&mut self.hasher);
+        is_absent
     }
 
     pub fn resolve_declared(&mut self, name: &str, field: &FieldMapping) -> Result<(Source, FieldClass)> {
@@ -182,47 +201,14 @@ impl<'a> FieldResolver<'a> {
             FieldType::Ip => Conversion::Ip,
             FieldType::Boolean => Conversion::Boolean,
         };
-        self.has_32_bit_floats |= conversion.has_32_bit_floats();
-        let conversion = match self.keeps_overflows && conversion.has_32_bit_floats() {
-            true => conversion.keep_overflows(),
-            false => conversion,
-        };
         Ok((Source::Columns(path.to_owned()), FieldClass::Typed(conversion)))
-    }
-
-    /// Does for the leaves of one undeclared field's `node` what [`Self::resolve_declared`] does for a 32-bit float.
-    pub fn apply_overflow_mode(&mut self, node: &mut Node) {
-        match node {
-            Node::Leaf(leaf) => {
-                let (Leaf::Exists(conversion) | Leaf::Values(conversion, _)) = &mut **leaf else { return };
-                let mut conversion = conversion;
-                while let Conversion::Formatted(inner, _) = conversion {
-                    conversion = inner;
-                }
-                if let Conversion::Adjusted(_, options) = conversion
-                    && options.omits_overflows()
-                {
-                    (self.has_32_bit_floats, options.keeps_overflows) = (true, self.keeps_overflows);
-                }
-            }
-            Node::Bool(node) => {
-                for node in [&mut node.must, &mut node.filter, &mut node.should, &mut node.must_not]
-                    .into_iter()
-                    .flatten()
-                {
-                    self.apply_overflow_mode(node);
-                }
-            }
-            Node::ConstantScore(node) | Node::Boost(node, _) => self.apply_overflow_mode(node),
-            Node::DisMax { nodes, .. } => nodes.iter_mut().for_each(|node| self.apply_overflow_mode(node)),
-            Node::All(_) | Node::None | Node::Ids(_) | Node::Slice { .. } | Node::Fields { .. } => {}
-        }
     }
 
     /// The conversion of a field that is declared as the template `options.date_template` declares it.
     pub fn resolve_date_template(&mut self, options: &ValueOptions) -> Result<Option<Conversion>> {
-        let template =
-            options.date_template.and_then(|position| self.mapping.list_date_templates().nth(position));
+        let template = options
+            .date_template
+            .and_then(|position| self.schema.mapping.list_date_templates().nth(position));
         let Some((_, field)) = template else { return Ok(None) };
         field.hash(&mut self.hasher);
         let format = field.date_format.as_deref().map(DateFormat::parse).transpose()?;
@@ -241,7 +227,7 @@ impl<'a> FieldResolver<'a> {
 
     /// The `format` of the dynamic template for the dates at the undeclared `path`.
     pub fn resolve_template_format(&mut self, path: &str) -> Result<Option<DateFormat>> {
-        Ok(match self.resolve_date_template(&self.mapping.find_value_options(path))? {
+        Ok(match self.resolve_date_template(&self.schema.mapping.find_value_options(path))? {
             Some(Conversion::Date { format, .. }) => format,
             _ => None,
         })
@@ -260,7 +246,7 @@ impl<'a> FieldResolver<'a> {
 
     /// Returns one or two parts, as in [`ValueField`], or none if the mapping keeps `name` only in `_source`.
     pub fn resolve_name(&mut self, name: &str) -> Result<Vec<(Source, FieldClass)>> {
-        let mapping = self.mapping;
+        let mapping = self.schema.mapping;
         let declared = mapping.fields.get(name);
         match mapping.find_excluding_option(name, declared.is_some()) {
             _ if name == TIMESTAMP_FIELD
@@ -277,12 +263,13 @@ impl<'a> FieldResolver<'a> {
             return Ok(vec![self.resolve_supported(name, field)?]);
         }
         let multi_field = name.rfind('.').map(|offset| name.split_at(offset)).and_then(|(path, suffix)| {
-            let field = mapping.find_template(path)?.multi_fields.get(suffix)?;
+            let field = self.schema.find_template(path)?.multi_fields.get(suffix)?;
             (!mapping.fields.contains_key(path)).then_some((path, field))
         });
         let multi_field = multi_field.map(|(path, field)| self.resolve_supported(path, field)).transpose()?;
         let has_nanoseconds = mapping.has_nanosecond_dates(name);
-        has_nanoseconds.hash(&mut self.hasher);
+        let inferred = self.schema.find_inferred_field(name);
+        (has_nanoseconds, inferred).hash(&mut self.hasher);
         let part = match name {
             TIMESTAMP_FIELD => {
                 (Source::Timestamp, FieldClass::Typed(Conversion::Date { format: None, has_nanoseconds }))
@@ -294,10 +281,11 @@ impl<'a> FieldResolver<'a> {
                     "this use of the metadata field [{name}] is not supported"
                 ));
             }
-            _ => match mapping.find_field(name) {
-                Some(field) => self.resolve_supported(name, field)?,
-                None => {
-                    let has_keyword_strings = self.mapping.has_keyword_strings(name);
+            _ => match (self.schema.find_declaration(name), inferred) {
+                (Some(field), _) => self.resolve_supported(name, field)?,
+                (None, Some(field)) => (Source::Columns(name.to_owned()), field.create_value_class(true)),
+                (None, None) => {
+                    let has_keyword_strings = self.schema.mapping.has_keyword_strings(name);
                     let options = mapping.find_value_options(name);
                     (has_keyword_strings, options).hash(&mut self.hasher);
                     (
@@ -313,49 +301,82 @@ impl<'a> FieldResolver<'a> {
         Ok(multi_field.or(keyword).into_iter().chain([part]).collect())
     }
 
+    /// The conversion of the undeclared `path`, which has `options`.
+    fn resolve_undeclared_values(
+        &mut self,
+        path: &str,
+        options: ValueOptions,
+        usage: Usage,
+    ) -> Result<Conversion> {
+        let mut conversion = match usage {
+            Usage::Sort { has_nanoseconds } if !options.has_text_dates => Conversion::RawWithDates {
+                has_nanoseconds: has_nanoseconds
+                    .unwrap_or_else(|| self.schema.mapping.has_nanosecond_dates(path)),
+            },
+            Usage::Keys | Usage::Sort { .. } => Conversion::Raw,
+            Usage::Numbers => Conversion::Metric,
+            Usage::Dates => Conversion::Date { format: None, has_nanoseconds: false },
+        };
+        let mut value_options = ValueOptions { has_text_dates: false, ..options };
+        match (usage, self.schema.find_inferred_field(path).map(|field| field.inferred_type)) {
+            (Usage::Dates, _) => value_options = ValueOptions::default(),
+            (Usage::Numbers, _) => {
+                (value_options.has_text_scalars, value_options.ignore_above) = (false, None)
+            }
+            (_, Some(InferredType::Text)) => {
+                return Ok(Conversion::Keyword { ignore_above: options.ignore_above });
+            }
+            (_, Some(InferredType::Scalar)) => conversion = Conversion::Mixed(Box::new(conversion)),
+            _ => {}
+        }
+        let conversion = conversion.apply_options(value_options);
+        Ok(match self.resolve_date_template(&options)? {
+            Some(Conversion::Date { format, .. }) if usage != Usage::Keys => {
+                conversion.apply_format(format.as_ref())
+            }
+            _ => conversion,
+        })
+    }
+
     pub fn resolve_values(&mut self, name: &str, usage: Usage) -> Result<ValueField> {
-        let has_nanoseconds = self.mapping.has_nanosecond_dates(name);
-        let convert_part = |(source, class)| {
-            let conversion = match (&source, class, usage) {
-                (Source::Timestamp, FieldClass::Typed(Conversion::Date { has_nanoseconds, .. }), _) => {
+        let mut parts = Vec::new();
+        for (source, class) in self.resolve_name(name)? {
+            let is_inferred = |_: &_| self.schema.find_inferred_field(name).is_some();
+            let unconverted = class.create_unconverted().filter(|_| usage == Usage::Keys).filter(is_inferred);
+            let conversion = match (&source, class) {
+                (Source::Timestamp, FieldClass::Typed(Conversion::Date { has_nanoseconds, .. })) => {
                     Conversion::Timestamp { has_nanoseconds }
                 }
-                (_, FieldClass::Undeclared { .. }, Usage::Keys) => Conversion::Raw,
-                (_, FieldClass::Undeclared { options, .. }, Usage::Sort { .. }) if options.has_text_dates => {
-                    Conversion::Raw
+                (_, FieldClass::Undeclared { options, .. }) => {
+                    parts.push((source, self.resolve_undeclared_values(name, options, usage)?));
+                    continue;
                 }
-                (_, FieldClass::Undeclared { .. }, Usage::Sort { .. }) => {
-                    Conversion::RawWithDates { has_nanoseconds }
-                }
-                (_, FieldClass::Undeclared { .. }, Usage::Numbers) => Conversion::Metric,
-                (_, FieldClass::Undeclared { .. }, Usage::Dates) => {
-                    Conversion::Date { format: None, has_nanoseconds: false }
-                }
-                (_, FieldClass::Text { .. }, _) => KEYWORD,
-                (_, FieldClass::Typed(conversion), _) => conversion,
+                (_, FieldClass::Text { .. } | FieldClass::CaselessKeyword { .. }) => KEYWORD,
+                (_, FieldClass::Typed(conversion)) => conversion,
             };
-            match (usage, conversion) {
+            let conversion = match (usage, conversion) {
                 (Usage::Numbers | Usage::Dates, Conversion::Keyword { .. } | Conversion::Ip) => {
-                    Err(format_error!(
+                    return Err(format_error!(
                         InvalidArgument,
                         "Field [{name}] of type keyword, text or ip is not supported for an aggregation on numbers or dates"
-                    ))
+                    ));
                 }
                 (Usage::Sort { has_nanoseconds: Some(has_nanoseconds) }, conversion) => {
-                    Ok((source, conversion.with_precision(has_nanoseconds)))
+                    conversion.with_precision(has_nanoseconds)
                 }
-                (Usage::Sort { .. }, conversion) => Ok((source, conversion)),
-                (_, conversion) => Ok((source, conversion.with_precision(false))),
-            }
-        };
-        let parts = self.resolve_name(name)?;
+                (Usage::Sort { .. }, conversion) => conversion,
+                (_, conversion) => conversion.with_precision(false),
+            };
+            parts.push((source.clone(), conversion));
+            parts.extend(unconverted.map(|conversion| (source, conversion)));
+        }
         if parts.is_empty() {
-            let option = self.mapping.find_excluding_option(name, false).unwrap_or_default();
+            let option = self.schema.mapping.find_excluding_option(name, false).unwrap_or_default();
             return Err(format_error!(
                 Unsupported,
                 "field [{name}] cannot be sorted or aggregated, because its object has [{option}]"
             ));
         }
-        Ok(ValueField { parts: parts.into_iter().map(convert_part).collect::<Result<_>>()? })
+        Ok(ValueField { parts })
     }
 }

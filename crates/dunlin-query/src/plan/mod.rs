@@ -1,42 +1,41 @@
-//! A request compiled against one mapping.
+//! A request compiled against one schema.
 
 pub(crate) mod aggregation;
 mod cost;
 mod deletion;
 pub(crate) mod field;
 mod index_names;
-pub(crate) mod mixed;
-pub(crate) mod negation;
+pub(crate) mod inferred;
 pub(crate) mod node;
 pub(crate) mod pattern;
-mod predicate;
+pub(crate) mod predicate;
 mod query;
 mod ranking;
-mod subfield_ranges;
 pub(crate) mod tokenless;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::Hash;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use aggregation::{AggregationPlan, HitPlan};
 use dunlin_core::{
-    ChunkRange, RequestLimits, ReservationPart, Result, SegmentSummary, TimeRange, format_error,
+    ChunkRange, HashMap, HashSet, RequestLimits, ReservationPart, Result, SegmentSummary, TimeRange,
+    format_error,
 };
-use dunlin_schema::Mapping;
+use dunlin_protocol::IndexMetadata;
+use dunlin_schema::FieldKinds;
 use dunlin_segment::FilterProbe;
 use field::FieldResolver;
 use node::{BoolNode, BoundField, Node};
 use query::extract_time_range;
-use subfield_ranges::SubfieldReading;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::template_choice::find_epoch_template_format;
 use crate::*;
 
 /// A query with more identifiers than this reads no filter chunks, which would cost more than they save.
 const MAX_PROBE_COUNT: usize = 64;
 
-/// Immutable, and valid for every index with the mapping that it was compiled against.
+/// Immutable, and valid for every index with the schema that it was compiled against.
 pub struct SearchPlan {
     automaton_bytes: usize,
     pub(crate) kind: RequestKind,
@@ -57,15 +56,6 @@ pub struct SearchPlan {
     pub(crate) max_aggregation_bytes: usize,
     /// Parallel to `PartialResult::term_lists`.
     pub(crate) term_lists: Vec<AggregationPlan>,
-    /// Each segment reports the kinds of its values at these paths. See [`mixed`].
-    pub(crate) inspected_paths: BTreeMap<String, InspectedPath>,
-    /// For [`RequestKind::InspectFields`]: the mapping's rules, and the declared fields that those would type.
-    /// For [`RequestKind::InspectTemplates`], the whole mapping.
-    pub(crate) inspected_mapping: Mapping,
-    /// For inspections of rows and fields: the formats that dynamic templates give to the dates at `inspected_paths`.
-    pub(crate) inspected_formats: BTreeMap<String, dunlin_date::DateFormat>,
-    /// For [`RequestKind::ListFields`]: the formats of the templates that plain numbers select, joined with `inspected_formats`.
-    pub(crate) epoch_formats: BTreeMap<String, dunlin_date::DateFormat>,
     /// Of everything but `time_range` that a partial result depends on.
     hash: u128,
     /// If no column is a costly one.
@@ -84,22 +74,12 @@ pub(crate) struct Compiler<'a> {
     resolver: FieldResolver<'a>,
     limits: Option<(&'a RequestLimits, ReservationPart<'a>)>,
     id_lists: Vec<Vec<String>>,
-    mixed_paths: &'a [String],
-    scalar_paths: &'a [String],
-    keyword_paths: &'a [String],
-    wordless_paths: &'a BTreeMap<String, Vec<String>>,
-    date_paths: &'a [String],
-    absent_paths: &'a [String],
     type_conflicts: &'a [(String, TypeConflict)],
-    stringless_fields: &'a [StringlessField],
+    partial_fields: &'a BTreeMap<String, PartialField>,
     aliased_indexes: &'a [(Vec<String>, Vec<String>)],
-    inspected_paths: BTreeMap<String, InspectedPath>,
-    subfield_reading: SubfieldReading,
-    /// Whether a compiled node depends on `subfield_reading`.
-    has_subfield_ranges: bool,
-    /// Patterns for the paths at which such a node depends on whether the field is mixed, and has a word.
-    subfield_patterns: BTreeSet<String>,
-    refuses_mixed_subfields: bool,
+    is_deletion: bool,
+    /// For the second reading of a deletion: a quoted number is text and a plain one a number, whatever its field's type.
+    reads_own_types: bool,
     /// Set while the tokens of one text are compiled as separate predicates.
     split_text_tokens: Option<predicate::DateTokens>,
     leaf_count: usize,
@@ -127,8 +107,38 @@ impl Compiler<'_> {
 
 impl SearchRequest {
     /// No row outside this range affects the result. A declared date format can change it.
-    pub fn get_time_range(&self, mapping: &Mapping) -> TimeRange {
-        extract_time_range(&mut self.query.clone(), &mut FieldResolver::new(mapping), &self.stringless_fields)
+    pub fn get_time_range<'a>(&self, schema: impl Into<BoundSchema<'a>>) -> TimeRange {
+        extract_time_range(&mut self.query.clone(), &mut FieldResolver::new(schema))
+    }
+
+    /// Groups the `indexes` that can share a plan: those with one mapping and one table in `kinds`. Yields the request to
+    /// compile, the schema and the positions of each group. The request has the filters of the group's indexes only.
+    pub fn group_indexes<'a>(
+        &'a self,
+        indexes: &'a [Arc<IndexMetadata>],
+        kinds: &'a [Arc<FieldKinds>],
+    ) -> impl Iterator<Item = (Cow<'a, Self>, BoundSchema<'a>, Vec<usize>)> {
+        let (mut groups, mut group_numbers) = (Vec::new(), HashMap::default());
+        for (position, schema) in BoundSchema::from_indexes(indexes, kinds).enumerate() {
+            let number = *group_numbers.entry(schema.get_identity()).or_insert_with(|| {
+                groups.push((schema, Vec::new()));
+                groups.len() - 1
+            });
+            groups[number].1.push(position);
+        }
+        let guards = self.list_index_guards();
+        groups.into_iter().map(move |(schema, positions)| {
+            let mut request = Cow::Borrowed(self);
+            if !guards.is_empty() {
+                let names: HashSet<_> = positions.iter().map(|&position| &indexes[position].name).collect();
+                let guard_results: Vec<_> =
+                    guards.iter().map(|guard| guard.iter().any(|name| names.contains(name))).collect();
+                if guard_results.contains(&false) {
+                    request.to_mut().query.remove_guarded_clauses(false, &mut guard_results.into_iter());
+                }
+            }
+            (request, schema, positions)
+        })
     }
 }
 
@@ -156,8 +166,8 @@ fn clear_final_options(aggregations: &mut [Aggregation]) {
 }
 
 impl SearchPlan {
-    pub fn compile(request: &SearchRequest, mapping: &Mapping) -> Result<Self> {
-        Self::compile_within(request, mapping, None)
+    pub fn compile<'a>(request: &SearchRequest, schema: impl Into<BoundSchema<'a>>) -> Result<Self> {
+        Self::compile_within(request, schema.into(), None)
     }
 
     /// The memory of the plan's patterns.
@@ -168,29 +178,20 @@ impl SearchPlan {
     /// Checks `limits` after each pattern.
     pub fn compile_within(
         request: &SearchRequest,
-        mapping: &Mapping,
+        schema: BoundSchema,
         limits: Option<&RequestLimits>,
     ) -> Result<Self> {
         request.validate()?;
-        let resolver = FieldResolver::new(mapping);
+        let resolver = FieldResolver::new(schema);
         let mut compiler = Compiler {
             resolver,
             limits: limits.map(|limits| (limits, limits.memory.create_part())),
             id_lists: Vec::new(),
-            mixed_paths: &request.mixed_paths,
-            scalar_paths: &request.scalar_paths,
-            keyword_paths: &request.keyword_paths,
-            wordless_paths: &request.wordless_paths,
-            date_paths: &request.date_paths,
-            absent_paths: &request.absent_paths,
             type_conflicts: &request.type_conflicts,
-            stringless_fields: &request.stringless_fields,
+            partial_fields: &request.partial_fields,
             aliased_indexes: request.aliased_indexes.as_deref().unwrap_or_default(),
-            inspected_paths: BTreeMap::new(),
-            subfield_reading: SubfieldReading::TemplatePaths,
-            has_subfield_ranges: false,
-            subfield_patterns: BTreeSet::new(),
-            refuses_mixed_subfields: request.is_deletion,
+            is_deletion: request.is_deletion,
+            reads_own_types: false,
             split_text_tokens: None,
             leaf_count: 0,
             automaton_bytes: 0,
@@ -200,48 +201,10 @@ impl SearchPlan {
         if request.is_deletion {
             request.query = request.create_deletion_query(&mut compiler.resolver)?;
         }
-        let time_range =
-            extract_time_range(&mut request.query, &mut compiler.resolver, compiler.stringless_fields);
-        let mut inspected_mapping = Mapping::default();
-        if request.kind == RequestKind::InspectFields {
-            if request.stringless_fields.iter().any(|field| field.pattern.contains('*')) {
-                inspected_mapping.rules.clone_from(&mapping.rules);
-                let fields =
-                    mapping.fields.iter().filter(|(name, _)| inspected_mapping.find_field(name).is_some());
-                inspected_mapping.fields =
-                    fields.map(|(name, field)| (name.clone(), field.clone())).collect();
-                inspected_mapping.hash(&mut compiler.resolver.hasher);
-            }
-            let patterns = request.stringless_fields.iter().map(|field| field.pattern.clone());
-            let usage = InspectedPath { needs_dates: request.is_deletion, ..InspectedPath::default() };
-            compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, usage)));
-        }
+        let time_range = extract_time_range(&mut request.query, &mut compiler.resolver);
         let mut root = compiler.compile_query(&request.query)?;
-        if request.kind == RequestKind::InspectTemplates {
-            let patterns = request.candidate_paths.iter().cloned();
-            compiler.inspected_paths.extend(patterns.map(|pattern| (pattern, InspectedPath::default())));
-            inspected_mapping.clone_from(mapping);
-            inspected_mapping.hash(&mut compiler.resolver.hasher);
-        }
-        compiler.refuses_mixed_subfields = false;
-        if request.is_deletion && compiler.has_subfield_ranges {
-            let mut filter = vec![root];
-            for reading in [SubfieldReading::AllPaths, SubfieldReading::Disabled] {
-                (compiler.subfield_reading, compiler.leaf_count) = (reading, 0);
-                filter.push(compiler.compile_query(&request.query)?);
-            }
-            compiler.subfield_reading = SubfieldReading::TemplatePaths;
-            root = BoolNode { filter, ..BoolNode::default() }.simplify();
-        }
-        if request.is_deletion && compiler.resolver.has_32_bit_floats {
-            // An absent overflow widens a negated clause. A deleted row must also match with its value clamped.
-            (compiler.resolver.keeps_overflows, compiler.leaf_count) = (true, 0);
-            let filter = vec![root, compiler.compile_query(&request.query)?];
-            root = BoolNode { filter, ..BoolNode::default() }.simplify();
-        }
-        if request.is_deletion && !(request.scalar_paths.is_empty() && request.keyword_paths.is_empty()) {
-            // Other rows decide these lists, which widen a negated clause. A deleted row must also match without them.
-            (compiler.scalar_paths, compiler.keyword_paths, compiler.leaf_count) = (&[], &[], 0);
+        if request.is_deletion {
+            (compiler.reads_own_types, compiler.leaf_count) = (true, 0);
             let filter = vec![root, compiler.compile_query(&request.query)?];
             root = BoolNode { filter, ..BoolNode::default() }.simplify();
         }
@@ -263,39 +226,6 @@ impl SearchPlan {
         };
         let term_lists: Vec<_> =
             request.collect_zero_count_terms().into_iter().map(compile_term_list).collect::<Result<_>>()?;
-
-        let (mut inspected_formats, mut epoch_formats) = (BTreeMap::new(), BTreeMap::new());
-        if request.kind == RequestKind::InspectRows {
-            compiler.retain_candidate_paths(&request.candidate_paths);
-        }
-        if matches!(request.kind, RequestKind::ListFields | RequestKind::InspectScalars) {
-            let is_inspected =
-                |path: &&String| request.kind == RequestKind::ListFields || compiler.may_be_mixed(path);
-            let paths = request.candidate_paths.iter().filter(is_inspected);
-            compiler.inspected_paths = paths.map(|path| (path.clone(), InspectedPath::default())).collect();
-        }
-        if matches!(
-            request.kind,
-            RequestKind::InspectRows | RequestKind::InspectFields | RequestKind::ListFields
-        ) {
-            let is_listing = request.kind == RequestKind::ListFields;
-            for (path, usage) in &mut compiler.inspected_paths {
-                if let Some(format) = compiler.resolver.resolve_template_format(path)? {
-                    usage.needs_dates |= is_listing;
-                    inspected_formats.insert(path.clone(), format);
-                }
-                if is_listing && let Some(format) = find_epoch_template_format(mapping, path) {
-                    // A string in this format is no word, but is a date only beside plain numbers.
-                    (path, format).hash(&mut compiler.resolver.hasher);
-                    // The joined text may exceed the length limit of a format.
-                    let joined_format = inspected_formats.get(path).and_then(|other| {
-                        dunlin_date::DateFormat::parse(&format!("{format}||{}", other.as_str())).ok()
-                    });
-                    let format = joined_format.map_or_else(|| dunlin_date::DateFormat::parse(format), Ok)?;
-                    epoch_formats.insert(path.clone(), format);
-                }
-            }
-        }
 
         clear_final_options(&mut request.aggregations);
         let encoded = postcard::to_stdvec(&request)
@@ -331,10 +261,6 @@ impl SearchPlan {
             },
             aggregations,
             term_lists,
-            inspected_paths: compiler.inspected_paths,
-            inspected_mapping,
-            inspected_formats,
-            epoch_formats,
             hash: compiler.resolver.hasher.digest128(),
         };
         Ok(Self { row_cost: plan.estimate_row_cost(&|_, _| false), ..plan })

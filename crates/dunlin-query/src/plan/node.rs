@@ -9,7 +9,6 @@ use dunlin_schema::{Mapping, ValueOptions};
 use dunlin_segment::FilterProbe;
 
 use super::field::{KEYWORD_SUFFIX, Source};
-use super::subfield_ranges::SubfieldRanges;
 use crate::Value;
 use crate::conversion::Conversion;
 use crate::matcher::{EMPTY_PREFIX, TermMatcher};
@@ -97,16 +96,23 @@ pub(crate) struct PatternFields {
     /// For the paths that a template for numbers or dates selects by a pattern: by whether their strings are keywords, and
     /// by their options. Such a node replaces `undeclared`, or that of the path's template.
     pub option_nodes: HashMap<(bool, ValueOptions), Arc<Node>>,
-    /// By mixed path, the node that replaces any of those.
-    pub mixed_nodes: HashMap<String, Arc<Node>>,
-    /// For a range, the nodes that replace those of subfields.
-    pub subfield_ranges: Option<SubfieldRanges>,
-    /// The distinct nodes of `declared`, `template_nodes`, `option_nodes`, `mixed_nodes` and `subfield_ranges`.
+    /// For the paths whose inferred type matters to the predicate. Such a node replaces any of those.
+    pub inferred_nodes: HashMap<String, InferredNode>,
+    /// The distinct nodes of `declared`, `template_nodes`, `option_nodes` and `inferred_nodes`.
     pub declared_nodes: Vec<Arc<Node>>,
     /// The declared names that match the pattern, with or without `.keyword`.
     pub declared_names: HashSet<String>,
     /// If it is known, the ascending paths outside which no row matches.
     pub matching_paths: Option<Vec<String>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct InferredNode {
+    pub node: Arc<Node>,
+    /// The element of [`PatternFields::template_nodes`] that has the path's multi-fields.
+    pub template_index: Option<usize>,
+    /// Whether the pattern can select those, or else the path's `.keyword`.
+    pub has_subfields: bool,
 }
 
 /// A field's name in two pieces, so that `.keyword` is appended only if the name is needed.
@@ -155,9 +161,15 @@ impl PatternFields {
             .scalar_keyword
             .as_ref()
             .filter(|_| super::pattern::selects_scalar_texts(&self.pattern, path));
-        let path_node = self.mixed_nodes.get(path).or_else(find_option_node);
-        if let Some(index) = self.rules.find_template_index(path) {
-            for (suffix, node) in &self.template_nodes[index] {
+        let inferred = self.inferred_nodes.get(path);
+        let has_subfields = inferred.is_none_or(|inferred| inferred.has_subfields);
+        let path_node = inferred.map(|inferred| &inferred.node).or_else(find_option_node);
+        if let Some(index) =
+            inferred.map_or_else(|| self.rules.find_template_index(path), |inferred| inferred.template_index)
+        {
+            for (suffix, node) in
+                self.template_nodes[index].iter().filter(|(suffix, _)| has_subfields || suffix.is_empty())
+            {
                 let name = [path, suffix].concat();
                 if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
                     let has_default_keyword =
@@ -168,7 +180,6 @@ impl PatternFields {
                         scalar_keyword.filter(|_| has_default_keyword)
                     }
                     .unwrap_or(node);
-                    let node = if suffix.is_empty() { node } else { self.select_subfield_node(path, node) };
                     output.push((BoundField { name: (path, suffix), source }, node));
                 }
             }
@@ -181,12 +192,12 @@ impl PatternFields {
                 path_node.map_or(&self.undeclared, Arc::as_ref),
             ));
         }
-        if !(is_selected && self.is_keyword_redundant) {
+        if !(is_selected && self.is_keyword_redundant) && has_subfields {
             let name = [path, KEYWORD_SUFFIX].concat();
             if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
                 output.push((
                     BoundField { name: (path, KEYWORD_SUFFIX), source },
-                    self.select_subfield_node(path, scalar_keyword.map_or(&self.keyword, Arc::as_ref)),
+                    scalar_keyword.map_or(&self.keyword, Arc::as_ref),
                 ));
             }
         }
@@ -287,18 +298,23 @@ impl Node {
 
     /// Replaces each phrase of a compiled predicate that is not negated.
     pub fn map_phrases(self, map: &impl Fn(Phrase) -> Self) -> Self {
-        let map_all = |nodes: Vec<Self>| nodes.into_iter().map(|node| node.map_phrases(map)).collect();
+        self.map_leaves(&|leaf| match leaf {
+            Leaf::Phrase(phrase) => map(phrase),
+            leaf => leaf.into(),
+        })
+    }
+
+    /// Replaces each leaf of a compiled predicate that is not negated.
+    pub fn map_leaves(self, map: &impl Fn(Leaf) -> Self) -> Self {
+        let map_all = |nodes: Vec<Self>| nodes.into_iter().map(|node| node.map_leaves(map)).collect();
         match self {
-            Self::Leaf(leaf) => match *leaf {
-                Leaf::Phrase(phrase) => map(phrase),
-                leaf => leaf.into(),
-            },
+            Self::Leaf(leaf) => map(*leaf),
             Self::Bool(node) => {
                 let node = *node;
                 let (must, filter, should) = (map_all(node.must), map_all(node.filter), map_all(node.should));
                 Self::Bool(Box::new(BoolNode { must, filter, should, ..node }))
             }
-            Self::ConstantScore(node) => node.map_phrases(map).apply_constant_score(),
+            Self::ConstantScore(node) => node.map_leaves(map).apply_constant_score(),
             Self::DisMax { nodes, tie_breaker } => Self::DisMax { nodes: map_all(nodes), tie_breaker },
             node => node,
         }
@@ -427,6 +443,11 @@ impl Leaf {
             }
             _ => 0,
         }
+    }
+
+    /// Whether this is for the numbers of a text field or the strings of a numeric one, which most segments lack.
+    pub fn reads_only_other_types(&self) -> bool {
+        matches!(self, Self::Pattern(Conversion::ScalarText | Conversion::NonScalarStrings, _))
     }
 
     pub fn get_probe(&self) -> Option<&FilterProbe> {

@@ -8,7 +8,7 @@ use dunlin_core::{HashMap, HashSet, Result, matches_wildcard};
 use dunlin_schema::{FieldMapping, Mapping, PathRule, RuleEffect, ValueOptions};
 
 use super::Compiler;
-use super::field::{FieldClass, KEYWORD, KEYWORD_SUFFIX, Source, create_option_error};
+use super::field::{FieldClass, KEYWORD, KEYWORD_SUFFIX, create_option_error};
 use super::node::{Node, PatternFields, SelectedFields};
 use crate::conversion::Conversion;
 use crate::*;
@@ -22,24 +22,13 @@ const MAX_DATE_TEMPLATE_COUNT: usize = 64;
 /// One predicate, compiled once for each class of field.
 type ClassNodes = Vec<(FieldClass, Arc<Node>)>;
 
-/// Whether a pattern reads `field`. Fails on an unsupported option that changes which words or terms match.
-fn check_pattern_field(name: &str, field: &FieldMapping, predicate: &Predicate) -> Result<bool> {
-    let Some(option) = &field.unsupported_option else { return Ok(true) };
-    match option.split(':').next().unwrap_or_default() {
-        "index" => Ok(false),
-        "type" | "path" | "dynamic_templates" | "value" => Ok(true),
-        _ if *predicate == Predicate::Exists => Ok(true),
-        _ => Err(create_option_error(name, option)),
-    }
-}
-
 /// Whether the bytes of two patterns are equal up to the first `*` or the end of either.
-pub(crate) fn have_equal_literals(left: impl Iterator<Item = u8>, right: impl Iterator<Item = u8>) -> bool {
+fn have_equal_literals(left: impl Iterator<Item = u8>, right: impl Iterator<Item = u8>) -> bool {
     left.zip(right).take_while(|pair| pair.0 != b'*' && pair.1 != b'*').all(|(left, right)| left == right)
 }
 
 /// False only if no path matches both `pattern` and `rule`.
-pub(crate) fn may_overlap(pattern: &str, rule: &PathRule) -> bool {
+fn may_overlap(pattern: &str, rule: &PathRule) -> bool {
     let has_same_prefix = |other: &String| have_equal_literals(pattern.bytes(), other.bytes());
     !pattern.is_empty() && (rule.paths.is_empty() || rule.paths.iter().any(has_same_prefix))
 }
@@ -81,6 +70,29 @@ impl Compiler<'_> {
 
     pub(super) fn select_pattern(&mut self, pattern: &str, predicate: &Predicate) -> Result<SelectedFields> {
         self.select_names(pattern, &HashSet::default(), predicate)
+    }
+
+    /// The class with which a pattern reads `field`, if it does. One field must not fail the searches of all others, so an
+    /// unsupported option is approximated. A deletion refuses that.
+    pub(super) fn resolve_pattern_class(
+        &mut self,
+        name: &str,
+        field: &FieldMapping,
+        predicate: &Predicate,
+    ) -> Result<Option<FieldClass>> {
+        let (_, class) = self.resolver.resolve_declared("", field)?;
+        let Some(option) = &field.unsupported_option else { return Ok(Some(class)) };
+        Ok(match (option.split(':').next().unwrap_or_default(), class) {
+            ("index", _) => None,
+            ("type" | "path" | "dynamic_templates" | "value", class) => Some(class),
+            _ if self.is_deletion && *predicate != Predicate::Exists => {
+                return Err(create_option_error(name, option));
+            }
+            ("normalizer", FieldClass::Typed(Conversion::Keyword { ignore_above })) => {
+                Some(FieldClass::CaselessKeyword { ignore_above })
+            }
+            (_, class) => Some(class),
+        })
     }
 
     fn compile_shared(
@@ -126,9 +138,9 @@ impl Compiler<'_> {
         let main_field = (!is_for_strings_only).then_some(("", &template.field));
         let multi_fields = template.multi_fields.iter().map(|(suffix, field)| (suffix.as_str(), field));
         for (suffix, field) in main_field.into_iter().chain(multi_fields) {
-            if check_pattern_field(&rule.name, field, predicate)? {
-                classes.push((suffix, self.resolver.resolve_declared("", field)?.1));
-            }
+            classes.extend(
+                self.resolve_pattern_class(&rule.name, field, predicate)?.map(|class| (suffix, class)),
+            );
         }
         Ok(classes)
     }
@@ -159,23 +171,27 @@ impl Compiler<'_> {
                 continue;
             }
             declared_names.insert(name.clone());
-            if let (Source::Columns(path), class) = self.resolver.resolve_declared(name, field)?
-                && is_selected
+            let path = field.source_path.as_ref().unwrap_or(name);
+            name.hash(&mut self.resolver.hasher);
+            if is_selected
+                && path != TIMESTAMP_FIELD
                 && mapping.find_excluding_option(name, true).is_none()
-                && check_pattern_field(name, field, predicate)?
+                && let Some(class) = self.resolve_pattern_class(name, field, predicate)?
             {
                 declared
-                    .entry(path)
+                    .entry(path.clone())
                     .or_default()
                     .push((name.clone(), self.compile_shared(predicate, class, &mut nodes)?));
             }
         }
         // `ValueOptions::date_template` counts all templates for dates.
-        let is_relevant = |rule: &&PathRule| {
+        let is_relevant = |index: &usize| {
+            let rule = &mapping.rules[*index];
             matches!(rule.effect, RuleEffect::Dates(_))
                 || rule.effect != RuleEffect::DefaultFields && may_overlap(pattern, rule)
         };
-        let rules: Vec<_> = mapping.rules.iter().filter(is_relevant).cloned().collect();
+        let rule_indexes = Vec::from_iter((0..mapping.rules.len()).filter(is_relevant));
+        let rules = Vec::from_iter(rule_indexes.iter().map(|&index| mapping.rules[index].clone()));
         rules.hash(&mut self.resolver.hasher);
         let rules = Mapping { rules, ..Mapping::default() };
         if rules.list_date_templates().count() > MAX_DATE_TEMPLATE_COUNT {
@@ -245,12 +261,11 @@ impl Compiler<'_> {
             rules,
             template_nodes,
             option_nodes,
-            mixed_nodes: HashMap::default(),
-            subfield_ranges: None,
+            inferred_nodes: HashMap::default(),
             declared_nodes: nodes.iter().map(|entry| entry.1.clone()).chain(date_nodes).collect(),
             declared_names,
         };
-        self.adapt_subfield_ranges(&mut fields, &nodes, predicate)?;
+        self.add_inferred_nodes(&mut fields, &rule_indexes, predicate)?;
         Ok(SelectedFields::Pattern(Box::new(fields)))
     }
 }

@@ -1,7 +1,7 @@
 //! Compiles a predicate for one class of field.
 //!
-//! An undeclared field has no single type, so each stored value is tested by its own: a string by its
-//! tokens, an ISO 8601 string as a date, and a number or a boolean by its value.
+//! In an undeclared field, each stored value is tested by its own type: a string by its
+//! tokens, an ISO 8601 string as a date, and a number or a boolean by its value. [`super::inferred`] adapts that to the field's type.
 
 use std::borrow::Cow;
 use std::net::{IpAddr, Ipv6Addr};
@@ -12,13 +12,13 @@ use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{Result, format_error};
 use dunlin_schema::ValueOptions;
 use dunlin_segment::{
-    FilterProbe, TokenFragment, append_lowercase, parse_large_integer_part, starts_like_date, tokenize,
-    tokenize_unsplit,
+    FilterProbe, TokenFragment, append_lowercase, parse_iso_date, parse_large_integer_part,
+    parse_template_date, starts_like_date, tokenize, tokenize_unsplit,
 };
 
 use super::field::{FieldClass, KEYWORD};
 use super::node::{BoolNode, Leaf, Node, ValueRange, ValueRanges};
-use crate::conversion::{Conversion, parse_iso_date, parse_template_date, replace_digits, round_number};
+use crate::conversion::{Conversion, replace_digits, round_number};
 use crate::matcher::TermMatcher;
 use crate::phrase::{Phrase, TokenTest};
 use crate::value::convert_to_ipv6;
@@ -72,6 +72,9 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
         (FieldClass::Typed(conversion @ Conversion::Keyword { ignore_above }), _) => {
             compile_keyword(predicate, conversion, *ignore_above)
         }
+        (FieldClass::CaselessKeyword { ignore_above }, _) => {
+            compile_caseless_keyword(predicate, *ignore_above)
+        }
         (FieldClass::Typed(Conversion::Strings), _) => compile_keyword(predicate, &Conversion::Strings, None),
         (FieldClass::Typed(_), Predicate::Match(MatchOptions { comparison: Some(range), .. })) => {
             compile_predicate(range, class)
@@ -108,16 +111,30 @@ pub(crate) fn compile_predicate(predicate: &Predicate, class: &FieldClass) -> Re
     }
 }
 
-/// As [`compile_predicate`], but without the text of numbers and booleans. `None` unless `class` is text or a keyword.
-pub(super) fn compile_string_range(range: &Predicate, class: &FieldClass) -> Result<Option<Node>> {
-    match *class {
-        FieldClass::Text { is_indexed: true } => compile_text(range).map(Some),
-        FieldClass::Typed(Conversion::Keyword { ignore_above }) => {
-            let options = ValueOptions { ignore_above, ..ValueOptions::default() };
-            compile_keyword(range, &Conversion::Strings.apply_options(options), None).map(Some)
-        }
-        _ => Ok(None),
+/// Approximates a keyword with a `normalizer`, which nearly always converts it to lower case.
+fn compile_caseless_keyword(predicate: &Predicate, ignore_above: Option<u32>) -> Result<Node> {
+    let conversion = Conversion::Keyword { ignore_above };
+    let mut caseless = predicate.clone();
+    if let Predicate::Prefix { case_mode, .. }
+    | Predicate::Wildcard { case_mode, .. }
+    | Predicate::Regexp { case_mode, .. } = &mut caseless
+    {
+        *case_mode = CaseMode::Insensitive;
     }
+    let mut nodes = vec![compile_keyword(&caseless, &conversion, ignore_above)?];
+    for literal in list_equal_values(predicate).unwrap_or_default() {
+        let tests = Vec::from_iter(analyze_text(&literal.text)?.into_iter().map(TokenTest::Exact));
+        if !tests.is_empty() && literal.text.chars().count() <= crate::MAX_PATTERN_CHARACTERS {
+            // The tokens are in lower case, and skip the row groups that lack an identifier.
+            let filter = vec![Leaf::Phrase(Phrase::new(tests, 0)).into()];
+            let must = vec![
+                Leaf::Pattern(conversion.clone(), TermMatcher::from_caseless_text(&literal.text, false)?)
+                    .into(),
+            ];
+            nodes.push(BoolNode { must, filter, ..BoolNode::default() }.simplify());
+        }
+    }
+    Ok(Node::create_union(nodes))
 }
 
 /// For an undeclared field in which every value but a date is text or a keyword.
@@ -307,20 +324,29 @@ pub(super) fn create_phrase_values_node(node: &Node, conversion: &Conversion) ->
     Node::create_union(nodes)
 }
 
+/// Whether `token` can be one of the tokens of a number or a boolean. `1e+5` has the tokens `1e` and `5`.
+pub(super) fn may_be_scalar_token(token: &str) -> bool {
+    Value::parse_scalar(token).is_some() || token.strip_suffix('e').and_then(Value::parse_number).is_some()
+}
+
+/// False only if `phrase` matches the text of no number or boolean, or has a fragment without `includes_fragments`.
+pub(super) fn may_match_scalar(phrase: &Phrase, includes_fragments: bool) -> bool {
+    phrase.tests.iter().all(|test| match test {
+        TokenTest::Exact(token) => may_be_scalar_token(token),
+        TokenTest::Pattern(matcher) => {
+            let prefix = matcher.get_prefix();
+            prefix.starts_with(|first: char| first.is_ascii_digit())
+                || "true".starts_with(prefix)
+                || "false".starts_with(prefix)
+        }
+        TokenTest::Fragment(_) => includes_fragments,
+    })
+}
+
 /// Matches `phrase` in strings, and in the text of plain numbers and booleans.
 fn add_scalar_text(phrase: Phrase) -> Node {
-    let may_start_scalar = |text: &str| {
-        text.starts_with(|first: char| first.is_ascii_digit())
-            || "true".starts_with(text)
-            || "false".starts_with(text)
-    };
-    let may_match_scalar = phrase.tests.iter().all(|test| match test {
-        TokenTest::Exact(token) => may_start_scalar(token),
-        TokenTest::Pattern(matcher) => may_start_scalar(matcher.get_prefix()),
-        // `compile_scalar_texts` finds the whole value.
-        TokenTest::Fragment(_) => false,
-    });
-    let scalars = match may_match_scalar {
+    // For a fragment, `compile_scalar_texts` finds the whole value.
+    let scalars = match may_match_scalar(&phrase, false) {
         true => Leaf::Pattern(Conversion::ScalarText, TermMatcher::from_phrase(phrase.clone())).into(),
         false => Node::None,
     };
@@ -349,7 +375,7 @@ fn create_string_conversions(template: Option<&Conversion>) -> [Conversion; 2] {
 
 /// Whether the text of a `match` contains a date. Its tokens match in any order, so they must not match stored dates.
 #[derive(Clone, Default)]
-pub(super) struct DateTokens {
+pub(crate) struct DateTokens {
     has_iso_date: bool,
     /// The text has at least two runs of digits, so it may contain a date in any format.
     has_digit_runs: bool,
@@ -373,6 +399,11 @@ impl DateTokens {
         let is_longer = literal.time_range.is_none()
             && (has_iso_date || has_digit_runs && text.contains(char::is_whitespace));
         Self { has_iso_date, has_digit_runs, longer_text: is_longer.then(|| Arc::new(literal.clone())) }
+    }
+
+    /// Whether [`Self::may_have_date_among_words`] holds for some template.
+    pub fn is_longer_than_date(&self) -> bool {
+        self.longer_text.is_some()
     }
 
     /// As [`Self::may_contain_date`], but false if the whole text is a date.
@@ -619,20 +650,6 @@ pub(super) fn compares_numbers_as_text(predicate: &Predicate, class: &FieldClass
     let is_number = |bound: &RangeBound| Value::parse_number(&bound.value.text).is_some();
     lower.iter().chain(upper).all(is_number)
         && lower.iter().chain(upper).any(|bound| is_plain_number(&bound.value))
-}
-
-/// Compiles a `predicate` for which [`compares_numbers_as_text`] holds, for a mixed field: it compares only numbers.
-pub(super) fn compile_mixed_range(predicate: &Predicate, class: &FieldClass) -> Result<Node> {
-    match (predicate, class) {
-        (Predicate::Match(options @ MatchOptions { comparison: Some(range), .. }), _) => {
-            Ok(Node::create_union(vec![
-                compile_comparison_words(options, class)?,
-                compile_mixed_range(range, class)?,
-            ]))
-        }
-        (_, FieldClass::Undeclared { options, .. }) => compile_undeclared(predicate, true, true, *options),
-        _ => compile_predicate(predicate, class),
-    }
 }
 
 /// `predicate`, in which each range bound that `template` reads as a date has that date as its `time_range`.

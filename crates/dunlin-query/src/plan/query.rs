@@ -6,37 +6,32 @@ use dunlin_core::limits::MAX_QUERY_CLAUSES;
 use dunlin_core::{ErrorKind, Result, TimeRange, format_error, matches_wildcard};
 
 use super::Compiler;
-use super::field::{FieldClass, FieldResolver, Source};
+use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
+use super::inferred::InferredType;
 use super::node::{BoolNode, FieldSelector, Node, SelectedFields, ValueRanges};
 use super::predicate::{
     DateTokens, analyze_text, check_template_bounds, compile_predicate, exclude_template_dates, read_range,
 };
 use super::tokenless::resolve_clauses;
+use crate::conversion::Conversion;
 use crate::epoch::resolve_epoch_units;
 use crate::*;
 
 /// Replaces the required ranges on `@timestamp` with `MatchAll`, and returns their intersection.
-pub(crate) fn extract_time_range(
-    query: &mut Query,
-    resolver: &mut FieldResolver,
-    stringless_fields: &[StringlessField],
-) -> TimeRange {
+pub(crate) fn extract_time_range(query: &mut Query, resolver: &mut FieldResolver) -> TimeRange {
     match query {
         Query::Clauses(_) => {
-            *query = resolve_clauses(std::mem::take(query), resolver, stringless_fields);
-            extract_time_range(query, resolver, stringless_fields)
+            *query = resolve_clauses(std::mem::take(query), resolver);
+            extract_time_range(query, resolver)
         }
-        Query::ConstantScore(query) | Query::Boost { query, .. } => {
-            extract_time_range(query, resolver, stringless_fields)
-        }
+        Query::ConstantScore(query) | Query::Boost { query, .. } => extract_time_range(query, resolver),
         Query::Bool(BoolQuery { must, filter, should, minimum_should_match, .. }) => {
             let is_should_required =
                 should.len() == 1 && must.is_empty() && filter.is_empty() && minimum_should_match.is_none();
             let required =
                 must.iter_mut().chain(filter).chain(should.iter_mut().filter(|_| is_should_required));
-            required.fold(TimeRange::ALL, |range, clause| {
-                range.intersect(extract_time_range(clause, resolver, stringless_fields))
-            })
+            required
+                .fold(TimeRange::ALL, |range, clause| range.intersect(extract_time_range(clause, resolver)))
         }
         Query::Field(FieldQuery { fields, predicate: predicate @ Predicate::Range { .. }, .. })
             if fields.len() == 1 =>
@@ -66,7 +61,7 @@ impl Compiler<'_> {
             Query::MatchAll => Node::All(1.0),
             Query::MatchNone => Node::None,
             Query::Clauses(_) => {
-                let resolved = resolve_clauses(query.clone(), &mut self.resolver, self.stringless_fields);
+                let resolved = resolve_clauses(query.clone(), &mut self.resolver);
                 self.compile_query(&resolved)?
             }
             Query::ConstantScore(query) => self.compile_query(query)?.apply_constant_score(),
@@ -126,6 +121,14 @@ impl Compiler<'_> {
         class: &FieldClass,
         is_lenient: bool,
     ) -> Result<Node> {
+        if let FieldClass::Typed(conversion) = class
+            && conversion.has_32_bit_floats()
+            && self.reads_own_types
+        {
+            // This conversion clamps a number beyond its range. If that were absent, it would widen a negated clause.
+            let clamped = Conversion::Adjusted(Box::new(conversion.clone()), Default::default());
+            return self.compile_counted(predicate, &FieldClass::Typed(clamped), is_lenient);
+        }
         let template = self.resolver.resolve_class_template(class)?;
         let resolved_predicate = super::predicate::resolve_template_bounds(predicate, template.as_ref());
         let result = match check_template_bounds(predicate, template.as_ref()) {
@@ -146,7 +149,6 @@ impl Compiler<'_> {
         if let Some(template) = template {
             node = super::predicate::apply_date_template(node, predicate, template);
         }
-        self.resolver.apply_overflow_mode(&mut node);
         // Several leaves of one clause test the different types of an undeclared field.
         let mut automaton_bytes = 0;
         node.visit_positive_leaves(&mut |leaf| {
@@ -163,19 +165,32 @@ impl Compiler<'_> {
         Ok(node)
     }
 
+    /// Whether this index's mapping, or the stored kinds of any searched index, have the field `name`.
+    fn has_field(&mut self, name: &str) -> bool {
+        let is_stored = |path: &str| {
+            self.resolver.schema.find_kind(path).is_some() || self.partial_fields.contains_key(path)
+        };
+        is_stored(name)
+            || name.strip_suffix(KEYWORD_SUFFIX).is_some_and(is_stored)
+            || !matches!(
+                self.resolver.resolve_name(name).as_deref(),
+                Ok([.., (_, FieldClass::Undeclared { .. })])
+            )
+    }
+
     fn compile_field_query(&mut self, query: &FieldQuery) -> Result<Node> {
-        if let Some((path, text)) = query.get_ambiguous_clause()
-            && self.absent_paths.contains(path)
-            && self.is_undeclared(path)
+        if let Some(text_query) = query.create_text_query()
+            && let name = &query.fields[0].pattern
+            && !self.has_field(name)
         {
-            let (value, fragment) = (Literal::from_text(text), Some(FragmentScope::TextAndKeywords));
-            let text_query = FieldQuery {
-                fields: vec![FieldPattern::new(DEFAULT_FIELDS_PATTERN, 1.0)],
-                predicate: Predicate::Phrase { value, slop: 0, is_prefix: false, fragment },
-                is_lenient: true,
-                ..*query
-            };
-            // `host.keyword` is no path, but still selects the path `host`.
+            if self.is_deletion {
+                return Err(format_error!(
+                    InvalidArgument,
+                    "no document has the field [{name}]; to delete by the text of its clause, put that in double quotes"
+                ));
+            }
+            self.resolver.hasher.update(name.as_bytes());
+            // A path past the limit of the stored kinds may still have values.
             return Ok(Node::create_union(vec![
                 self.compile_selectors(query)?,
                 self.compile_selectors(&text_query)?,
@@ -266,23 +281,24 @@ impl Compiler<'_> {
                     Source::Timestamp => resolve_epoch_units(predicate, self.resolver.get_mapping()),
                     _ => Cow::Borrowed(predicate),
                 };
-                let node = self.compile_counted(predicate, &class, is_lenient)?;
-                let node = match (&source, &class) {
-                    (Source::Columns(path), FieldClass::Undeclared { .. }) => {
-                        self.adapt_to_mixed_field(path, predicate, &class, node, is_lenient)?
+                let is_path = source.borrow_path() == Source::Columns(name);
+                let mut node = match self.resolver.schema.find_inferred_field(name).filter(|_| is_path) {
+                    Some(field) => {
+                        if field.inferred_type == InferredType::Date && !is_lenient {
+                            self.check_date_literals(predicate, field)?;
+                        }
+                        self.compile_inferred(predicate, (name, field), true, is_lenient)?
                     }
-                    (Source::IndexName, _) => self.add_index_patterns(predicate, &class, node)?,
-                    _ => node,
+                    None => self.compile_counted(predicate, &class, is_lenient)?,
                 };
+                if source == Source::IndexName {
+                    node = self.add_index_patterns(predicate, &class, node)?;
+                }
                 selected.push(select_one(name, source, node));
             }
         }
         if has_wildcard {
-            let mut fields = self.select_pattern(pattern, predicate)?;
-            if let SelectedFields::Pattern(fields) = &mut fields {
-                self.adapt_to_mixed_paths(fields, predicate)?;
-            }
-            selected.push(fields);
+            selected.push(self.select_pattern(pattern, predicate)?);
         } else if *predicate == Predicate::Exists && !field.is_literal {
             let mut children = self.select_pattern(&format!("{pattern}.*"), predicate)?;
             // The field's own `.keyword` and multi-fields would add values that the field ignores.

@@ -62,7 +62,7 @@ impl PatternFields {
             statistics.0.iter().filter(|(_, field)| !field.terms.is_empty()).map(|(name, _)| name.as_str());
         let paths = names.flat_map(|name| [name, name.strip_suffix(KEYWORD_SUFFIX).unwrap_or(name)]);
         let paths: BTreeSet<_> =
-            paths.chain(self.declared.keys().chain(self.mixed_nodes.keys()).map(String::as_str)).collect();
+            paths.chain(self.declared.keys().chain(self.inferred_nodes.keys()).map(String::as_str)).collect();
         let may_match = |path: &&str| self.list_max_scores(path, statistics).next().is_some();
         Some(paths.into_iter().filter(may_match).map(str::to_owned).collect())
     }

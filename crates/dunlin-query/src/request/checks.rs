@@ -62,7 +62,7 @@ impl SearchRequest {
             kind: RequestKind::Statistics,
             query: self.query.clone(),
             size: 0,
-            stringless_fields: self.stringless_fields.clone(),
+            partial_fields: self.partial_fields.clone(),
             aliased_indexes: self.aliased_indexes.clone(),
             ..Self::default()
         }
@@ -78,21 +78,8 @@ impl SearchRequest {
         });
     }
 
-    /// Visits the names and patterns of the fields that the request reads.
-    pub(crate) fn visit_field_names(&self, visit: &mut dyn FnMut(&str)) {
-        self.visit_queries(&mut |query| {
-            query.visit_field_queries(&mut |query| {
-                if query.get_ambiguous_clause().is_some() {
-                    visit(DEFAULT_FIELDS_PATTERN);
-                }
-                for field in &query.fields {
-                    visit(&field.pattern);
-                    if query.predicate == Predicate::Exists {
-                        visit(&format!("{}.*", field.pattern));
-                    }
-                }
-            })
-        });
+    /// Visits the names of the fields that the request sorts, collapses or aggregates.
+    pub(crate) fn visit_value_fields(&self, visit: &mut dyn FnMut(&str)) {
         let (mut names, mut sort_fields) = (Vec::from_iter(&self.collapse_field), Vec::from_iter(&self.sort));
         visit_aggregations(&self.aggregations, &mut |kind| match kind {
             AggregationKind::Terms(terms) => {

@@ -17,7 +17,7 @@ pub use clause_list::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{ScoringStatistics, TypeConflict, Value, ValueKinds};
+use crate::{ScoringStatistics, TypeConflict, Value};
 
 pub use dunlin_schema::TIMESTAMP_FIELD;
 
@@ -48,26 +48,8 @@ pub struct SearchRequest {
     pub aggregations: Vec<Aggregation>,
     /// The result of the statistics pass, if [`SearchRequest::needs_statistics`].
     pub statistics: Option<ScoringStatistics>,
-    /// The undeclared fields in which quoted numbers and booleans equal plain ones. See [`crate::FieldInspection`].
-    pub mixed_paths: Vec<String>,
-    /// Those of `mixed_paths` that have no words, ascending. A lenient query does not match their values in a longer text.
-    pub scalar_paths: Vec<String>,
-    /// The undeclared fields that have words, ascending. Their dates are text to a test of equality on keywords, and to a
-    /// `match` of a date among other words.
-    pub keyword_paths: Vec<String>,
-    /// By index name, those of `keyword_paths` that have values but no word in that index, ascending.
-    /// [`Self::group_indexes`] removes them from the index's `keyword_paths`.
-    pub wordless_paths: BTreeMap<String, Vec<String>>,
-    /// The undeclared fields that have dates and no plain or quoted number. A cursor or a `missing` that spells a number
-    /// is read in the `format` of their dynamic template.
-    pub date_paths: Vec<String>,
-    /// The undeclared names in [`FragmentScope::TextOrClause`] clauses that no live row in the time range has.
-    pub absent_paths: Vec<String>,
-    /// The paths that an inspection reads. See [`RequestKind`].
-    pub candidate_paths: Vec<String>,
-    /// Those of [`SearchRequest::list_possibly_stringless_fields`] in which no live row has a string.
-    /// A deletion also has the others: see [`crate::SearchResult::list_text_fields`].
-    pub stringless_fields: Vec<StringlessField>,
+    /// The named fields that some of the searched indexes have, and others lack. [`crate::BoundRequest`] fills it.
+    pub partial_fields: BTreeMap<String, PartialField>,
     /// For each of [`SearchRequest::list_index_clauses`], the indexes that it reaches only through an alias. `None` until
     /// the catalog has been asked.
     pub aliased_indexes: Option<AliasedIndexes>,
@@ -77,15 +59,10 @@ pub struct SearchRequest {
 
 pub type AliasedIndexes = Vec<(Vec<String>, Vec<String>)>;
 
-/// An undeclared field of one index in which no string has been found.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StringlessField {
-    pub(crate) index_name: String,
-    pub(crate) pattern: String,
-    /// The mapping reads its ISO 8601 strings as text.
-    pub(crate) has_text_dates: bool,
-    /// The numbers, booleans and dates that it holds.
-    pub(crate) kinds: ValueKinds,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartialField {
+    /// It is a number or a boolean in one of the indexes.
+    pub(crate) is_scalar: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,29 +72,8 @@ pub enum RequestKind {
     /// Fills only `SearchResult::statistics`. See [`SearchRequest::create_statistics_request`].
     Statistics,
     /// Fills only `SearchResult::fields`, from the segments that overlap the query's time range.
-    /// See `SearchResult::into_index_fields`. With `candidate_paths`, it lists the kinds that their live strings spell.
-    /// `has_strings` is then for a string that is no placeholder, number, boolean or date.
+    /// See `SearchResult::into_index_fields`.
     ListFields,
-    /// As `ListFields`, but only for `stringless_fields`, and from live rows.
-    InspectFields,
-    /// Fills only `SearchResult::inspected_paths`, from the footers of all segments in the query's time range.
-    InspectFooters,
-    /// As `InspectFooters`, but only for `candidate_paths`, and from the live rows in that range. `SearchResult::fields`
-    /// lists by index those whose dates depend on words, with `has_strings` for a word.
-    InspectRows,
-    /// Fills only `SearchResult::fields`, as `ListFields` does: those of `candidate_paths` that are undeclared and have a plain
-    /// number or boolean in a live row in the query's time range.
-    InspectScalars,
-    /// As `ListFields`, but from live rows, and only where the values decide the dynamic template of a path that matches one of
-    /// `candidate_paths`.
-    InspectTemplates,
-}
-
-impl RequestKind {
-    /// Whether the query only selects the paths and the time range, and is not run.
-    pub(crate) fn is_inspection(self) -> bool {
-        matches!(self, Self::InspectFooters | Self::InspectRows | Self::InspectScalars)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,14 +167,7 @@ impl Default for SearchRequest {
             track_scores: false,
             aggregations: Vec::new(),
             statistics: None,
-            mixed_paths: Vec::new(),
-            scalar_paths: Vec::new(),
-            keyword_paths: Vec::new(),
-            wordless_paths: BTreeMap::new(),
-            date_paths: Vec::new(),
-            absent_paths: Vec::new(),
-            candidate_paths: Vec::new(),
-            stringless_fields: Vec::new(),
+            partial_fields: BTreeMap::new(),
             aliased_indexes: None,
             is_deletion: false,
         }

@@ -139,6 +139,10 @@ impl FieldPattern {
         !self.is_literal && self.pattern.contains('*')
     }
 
+    pub(crate) fn selects_all_fields(&self) -> bool {
+        self.has_wildcard() && self.pattern.bytes().all(|byte| byte == b'*')
+    }
+
     pub(crate) fn selects_default_fields(&self) -> bool {
         !self.is_literal && self.pattern == DEFAULT_FIELDS_PATTERN
     }
@@ -180,7 +184,7 @@ pub enum FragmentScope {
     /// A keyword field still compares its whole value.
     Text,
     TextAndKeywords,
-    /// As `Text`, for the clause `name:value` with this text. If no searched segment has the field `name`, the whole
+    /// As `Text`, for the clause `name:value` with this text. If no searched index has the field `name`, the whole
     /// clause is a fragment in the default fields, as `localhost:8080` is.
     TextOrClause(String),
 }
@@ -264,14 +268,20 @@ impl MatchOptions {
 }
 
 impl FieldQuery {
-    /// The field name and the text of a [`FragmentScope::TextOrClause`].
-    pub(crate) fn get_ambiguous_clause(&self) -> Option<(&String, &str)> {
-        match (&self.fields[..], &self.predicate) {
-            ([field], Predicate::Phrase { fragment: Some(FragmentScope::TextOrClause(text)), .. }) => {
-                Some((&field.pattern, text))
-            }
-            _ => None,
-        }
+    /// For a [`FragmentScope::TextOrClause`], the query that reads the whole clause as text.
+    pub(crate) fn create_text_query(&self) -> Option<Self> {
+        let ([_], Predicate::Phrase { fragment: Some(FragmentScope::TextOrClause(text)), .. }) =
+            (&self.fields[..], &self.predicate)
+        else {
+            return None;
+        };
+        let (value, fragment) = (Literal::from_text(text), Some(FragmentScope::TextAndKeywords));
+        Some(Self {
+            fields: vec![FieldPattern::new(DEFAULT_FIELDS_PATTERN, 1.0)],
+            predicate: Predicate::Phrase { value, slop: 0, is_prefix: false, fragment },
+            is_lenient: true,
+            ..*self
+        })
     }
 }
 

@@ -31,6 +31,7 @@ impl SearchRequest {
             size: 0,
             track_total_hits: TrackTotalHits::Disabled,
             aggregations: aggregations.collect(),
+            partial_fields: self.partial_fields.clone(),
             ..Self::default()
         }
     }

@@ -164,28 +164,18 @@ pub enum Access<'a> {
     Optimized { cache: &'a mut HashMap<(SegmentId, u128), PartialResult>, max_round_count: usize },
 }
 
-/// The first pass, which the oracle describes. Only a root reads `inspected_paths`, to decide on further passes.
-pub fn run_search(
+pub fn run_search<'a>(
     request: &SearchRequest,
-    mapping: &Mapping,
-    segments: &[Segment],
-    access: &mut Access,
-) -> Result<SearchResult> {
-    Ok(SearchResult { inspected_paths: BTreeMap::new(), ..run_pass(request, mapping, segments, access)? })
-}
-
-pub fn run_pass(
-    request: &SearchRequest,
-    mapping: &Mapping,
+    schema: impl Into<BoundSchema<'a>> + Copy,
     segments: &[Segment],
     access: &mut Access,
 ) -> Result<SearchResult> {
     let mut request: SearchRequest = postcard::from_bytes(&postcard::to_stdvec(request).unwrap()).unwrap();
     if request.needs_statistics() {
         request.statistics =
-            Some(run_search(&request.create_statistics_request(), mapping, segments, access)?.statistics);
+            Some(run_search(&request.create_statistics_request(), schema, segments, access)?.statistics);
     }
-    let plan = SearchPlan::compile(&request, mapping)?;
+    let plan = SearchPlan::compile(&request, schema)?;
     let mut merged = PartialResult::default();
     // A searcher may cache the parts of a segment separately.
     let list_parts = |segment: &Segment| {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use dunlin_core::{HashMap, SegmentId};
 use dunlin_query::*;
-use dunlin_schema::Mapping;
+use dunlin_schema::{FieldKinds, Mapping, PathKind, ValueKind};
 use dunlin_segment::GroupLimits;
 use fastrand::Rng;
 use serde_json::Value as Json;
@@ -78,6 +78,7 @@ fn convert_to_literal(value: &Value) -> Option<Literal> {
 struct Fixture {
     seed: u64,
     mapping: Mapping,
+    kinds: Option<std::sync::Arc<FieldKinds>>,
     documents: Vec<Document>,
     /// Different splits of `documents` into segments.
     layouts: Vec<Vec<Segment>>,
@@ -107,7 +108,15 @@ impl Fixture {
         random.shuffle(&mut segments);
         let layouts = vec![merge_by_shard(&segments, &mapping, limits), segments];
         let percentile_tolerance = if document_count > 160 { 0.008 } else { 1e-9 };
-        Self { seed, mapping, documents, layouts, cache: HashMap::default(), percentile_tolerance }
+        Self {
+            seed,
+            mapping,
+            kinds: None,
+            documents,
+            layouts,
+            cache: HashMap::default(),
+            percentile_tolerance,
+        }
     }
 
     /// Returns the expected result without `from` and `size` applied to its hits.
@@ -174,14 +183,25 @@ impl Fixture {
                 [&mut Access::Plain, &mut Access::Optimized { cache: &mut self.cache, max_round_count }]
             {
                 results.push(
-                    run_search(request, &self.mapping, layout, access)
-                        .unwrap_or_else(|error| panic!("{}", describe_case(&error))),
+                    run_search(
+                        request,
+                        BoundSchema { mapping: &self.mapping, kinds: self.kinds.as_deref() },
+                        layout,
+                        access,
+                    )
+                    .unwrap_or_else(|error| panic!("{}", describe_case(&error))),
                 );
             }
         }
         if let level_count @ 2.. = request.count_terms_levels() {
             let search = |request: &_| {
-                run_search(request, &self.mapping, &self.layouts[0], &mut Access::Plain).unwrap()
+                run_search(
+                    request,
+                    BoundSchema { mapping: &self.mapping, kinds: self.kinds.as_deref() },
+                    &self.layouts[0],
+                    &mut Access::Plain,
+                )
+                .unwrap()
             };
             let mut restricted = request.clone();
             for level in 0..level_count - 1 {
@@ -302,7 +322,7 @@ fn large_segments_agree_with_the_oracle() {
 
 #[test]
 fn sorts_and_aggregations_of_quoted_values_agree_with_the_oracle_on_plain_ones() {
-    let paths = ["status", "took", "flag"];
+    let paths = ["flag", "status", "took"];
     let mut checked_count = 0;
     for seed in 0..get_seed_count(24) / 4 {
         let limits = GroupLimits { max_rows: 70, ..GroupLimits::default() };
@@ -319,18 +339,15 @@ fn sorts_and_aggregations_of_quoted_values_agree_with_the_oracle_on_plain_ones()
             }
             Document { source: source.to_string(), ..document.clone() }
         };
+        let kinds = [ValueKind::Boolean, ValueKind::Integer, ValueKind::Float].map(PathKind::from);
+        fixture.kinds = Some(FieldKinds::from_sorted(paths.into_iter().zip(kinds), false));
         let quoted: Vec<_> = documents.iter().map(quote_values).collect();
         fixture.layouts = vec![vec![Segment::build(0, &fixture.mapping, quoted.iter().collect(), limits)]];
         let mut generator =
             RequestGenerator { random, documents: &documents, is_large: false, has_ids: false };
         for _ in 0..200 {
-            let mixed_paths = paths.map(str::to_owned).into();
-            let request = SearchRequest {
-                query: Query::MatchAll,
-                post_filter: None,
-                mixed_paths,
-                ..generator.generate_request()
-            };
+            let request =
+                SearchRequest { query: Query::MatchAll, post_filter: None, ..generator.generate_request() };
             // A `.keyword` field and a query on text can tell the spellings apart.
             let text = serde_json::to_string(&request).unwrap();
             if paths.iter().any(|path| text.contains(path))

@@ -1,7 +1,8 @@
 //! Searches one index with several shards without sending segment lists. One replica of each shard
 //! takes that shard's view, so a root's work and its read leases do not grow with the index.
 //!
-//! Invariants: each shard's result and its fetched rows come from one view. This path returns only complete
+//! Invariants: each shard's result and its fetched rows come from one view, and the request is bound to the
+//! stored kinds of those views. This path returns only complete
 //! responses. After any failure the root takes all views itself, which handles partial results and stale indexes.
 
 use std::slice;
@@ -10,7 +11,6 @@ use std::time::Duration;
 
 use dunlin_core::{ErrorKind, HashSet, Result, format_error};
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::FieldInspection;
 use dunlin_scheduler::{InlineSlot, Phase, SearchClass, Ticket};
 use dunlin_views::{Resolved, SnapshotRequest};
 use futures::future::try_join_all;
@@ -26,6 +26,7 @@ use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::prefetch::prefetch_announced_segments;
 use crate::routing::{can_search_by_shard, compute_time_range};
+use crate::shard_kinds::{ShardKinds, hash_first_values};
 use crate::units::compute_shard_unit;
 
 /// A longer wait for a view is left to the root, so that it does not look like a slow replica.
@@ -37,8 +38,6 @@ impl RootSearch<'_> {
         let environment = &self.node.environment;
         let is_recent = self.time_range.start >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
         if self.ticket.get_class() != SearchClass::Ordinary
-            || !self.possibly_stringless_fields.is_empty()
-            || self.unbound_request.is_some()
             || !can_search_by_shard(self.indexes, self.request, self.options, is_recent)
         {
             return None;
@@ -56,7 +55,7 @@ impl RootSearch<'_> {
         let environment = &self.node.environment;
         let timeout = (self.deadline - environment.get_monotonic_time())
             / (1 + u32::from(self.options.allow_partial_results));
-        match environment.run_with_timeout(timeout, self.merge_shard_results(fan_out)).await {
+        match environment.run_with_timeout(timeout, self.bind_and_search(fan_out)).await {
             Some(Ok(Some(response))) => {
                 // Most shards of a search for hits are called again for the rows.
                 let call_count = (response.shard_count - 1) * (1 + u32::from(!response.rows.is_empty()));
@@ -72,11 +71,33 @@ impl RootSearch<'_> {
         }
     }
 
-    /// Returns `None` if the search needs a second pass over the same views.
-    async fn merge_shard_results(&self, fan_out: &FanOut) -> Result<Option<SearchResponse>> {
-        let RootSearch { node, ticket, indexes, request, options, deadline, .. } = *self;
+    /// Returns `None` if the stored kinds changed the request's meaning during both attempts.
+    async fn bind_and_search(&self, fan_out: &FanOut) -> Result<Option<SearchResponse>> {
+        let mut known = fan_out.shard_kinds.lock().clone();
+        for _ in 0..2 {
+            let bound = self.bind_request(slice::from_ref(&known.merged))?;
+            let is_current =
+                |known: &ShardKinds| Ok(self.bind_request(slice::from_ref(&known.merged))? == bound);
+            let search = self.with_binding(&bound);
+            if let Some(mut response) = search.merge_shard_results(fan_out, &mut known, is_current).await? {
+                search.set_field_kinds(&mut response, slice::from_ref(&known.merged));
+                return Ok(Some(response));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Updates `known`, from which the request was bound, to the kinds of the shards' views. Returns `None` if that makes
+    /// `is_current` false.
+    async fn merge_shard_results(
+        &self,
+        fan_out: &FanOut,
+        known: &mut Arc<ShardKinds>,
+        is_current: impl Fn(&ShardKinds) -> Result<bool>,
+    ) -> Result<Option<SearchResponse>> {
+        let RootSearch { node, ticket, indexes, kinds, request, options, deadline, .. } = *self;
         let (environment, shards) = (&node.environment, &indexes[0].shards);
-        let merged = Execution::new(node, ticket, deadline, request, indexes, &[], false)?;
+        let merged = Execution::new(node, ticket, deadline, request, (indexes, kinds), &[], false)?;
         let mut placement = node.create_placement(self.unit, indexes, self.time_range);
         let (header, preference) =
             (node.create_header(ticket, deadline), node.create_preference(merged.get_search_hash()));
@@ -94,6 +115,8 @@ impl RootSearch<'_> {
                 index: indexes[0].clone(),
                 shard,
                 minimum_sequence: options.session.get_sequence(shard),
+                kinds: kinds[0].clone(),
+                first_values_hash: known.get_hash(shard),
             };
             let response = if Some(unit) == self.unit && shard_index < established_count {
                 // Lets the other requests be sent before this one occupies the thread.
@@ -108,20 +131,27 @@ impl RootSearch<'_> {
                     .map_err(AttemptError::into_error)?
             };
             merged.merge_result(&response.result, response.cpu_time)?;
-            Result::<_>::Ok((shard, response.sequence, response.hit_segments))
+            Result::<_>::Ok((shard, response.sequence, response.hit_segments, response.first_values))
         };
         let searches = try_join_all((0..shards.len()).map(search_shard));
-        let mut session = options.session.clone();
-        for (shard, sequence, hit_segments) in ticket.measure_phase(Phase::Leaves, searches).await? {
+        let (mut session, mut changes) = (options.session.clone(), Vec::new());
+        for (shard, sequence, hit_segments, first_values) in
+            ticket.measure_phase(Phase::Leaves, searches).await?
+        {
             session.advance_shard(shard, sequence);
             placement.tasks.extend(hit_segments);
+            changes.extend(first_values.map(|values| (shard, values)));
+        }
+        if !changes.is_empty() {
+            *known = Arc::new(known.apply_changes(changes));
+            *fan_out.shard_kinds.lock() = known.clone();
+            if !is_current(known)? {
+                return Ok(None);
+            }
         }
         let mut slot = InlineSlot::new(ticket);
         slot.acquire().await;
-        let mut result = merged.finalize_result()?;
-        if !FieldInspection::new(request, &mut result).is_result_final() {
-            return Ok(None);
-        }
+        let result = merged.finalize_result()?;
         let (fetch, mut rows) =
             (node.fetch_hit_rows(slot, deadline, &placement, &result, &options.hit_content), Vec::new());
         for (_, fetched) in ticket.measure_phase(Phase::Fetch, fetch).await? {
@@ -160,9 +190,11 @@ impl SearcherNode {
     }
 
     async fn search_shard(&self, call: &ShardSearchRequest, ticket: &Ticket) -> Result<ShardSearchResponse> {
-        let ShardSearchRequest { header, request, index, shard, minimum_sequence } = call;
+        let ShardSearchRequest { header, request, index, shard, minimum_sequence, kinds, first_values_hash } =
+            call;
+        let kinds = slice::from_ref(kinds);
         let (indexes, mut session) = (slice::from_ref(index), dunlin_core::SessionToken::default());
-        let time_range = compute_time_range(request, indexes);
+        let time_range = compute_time_range(request, indexes, kinds);
         session.advance_shard(*shard, *minimum_sequence);
         let snapshot_request = SnapshotRequest {
             indexes: &[Arc::new(IndexMetadata { shards: vec![*shard], ..IndexMetadata::clone(index) })],
@@ -191,7 +223,7 @@ impl SearcherNode {
             let mut placement = self.create_placement(Some(unit), indexes, time_range);
             placement.add_snapshot(&snapshot, request, |_| false);
             let execution =
-                Execution::new(self, ticket, deadline, request, indexes, &placement.tasks, false)?;
+                Execution::new(self, ticket, deadline, request, (indexes, kinds), &placement.tasks, false)?;
             prefetch_announced_segments(&execution, &placement);
             let (local_tasks, groups) = self.group_tasks(&placement, execution.get_search_hash());
             tokio::select! {
@@ -206,6 +238,9 @@ impl SearcherNode {
             Ok(ShardSearchResponse {
                 result,
                 sequence: snapshot.sequences.get_sequence(*shard),
+                first_values: (snapshot.parts.first().map(|part| &part.first_values))
+                    .filter(|values| Some(hash_first_values(values)) != *first_values_hash)
+                    .cloned(),
                 hit_segments,
                 cpu_time: Duration::ZERO,
             })

@@ -154,7 +154,7 @@ async fn describes_quoted_numbers(client: Client) {
     create_index(&client, "quoted", json!({}), &sources).await;
     let response = client.fetch_json("GET /quoted/_mapping", "").await;
     let types = ["a", "b", "c", "d"].map(|name| &response["quoted"]["mappings"]["properties"][name]["type"]);
-    assert_eq!(types.map(Value::as_str), ["double", "text", "boolean", "text"].map(Some));
+    assert_eq!(types.map(Value::as_str), ["double", "boolean", "boolean", "long"].map(Some));
 }
 
 async fn applies_the_minimum_to_required_tokens(client: Client) {
@@ -190,7 +190,7 @@ async fn reads_padded_numbers(client: Client) {
 
 async fn unquotes_fields_only_in_their_mixed_index(client: Client) {
     let document = json!({"zip": "01234", "kind": "quoted"});
-    create_index(&client, "zips-a", json!({}), &[document.clone(), json!({"zip": 0})]).await;
+    create_index(&client, "zips-a", json!({}), &[json!({"zip": 0}), document.clone()]).await;
     create_index(&client, "zips-b", json!({}), &[document]).await;
     let search = json!({"query": {"term": {"kind": "quoted"}}, "fields": ["zip"], "sort": "_index"});
     let page = client.fetch_json("POST /zips-*/_search", search).await;

@@ -194,7 +194,14 @@ async fn check_seed(client: &Client, seed: u64) {
             client,
             &format!("seed-{seed}-{index}"),
             mappings,
-            ids.map(|id| generate_document(random, id)),
+            ids.map(|id| {
+                let mut source = generate_document(random, id);
+                if seed >= FIRST_KEYWORD_TEMPLATE_SEED && id == 0 {
+                    // A first value of another kind would make `f1` a keyword, which a date histogram refuses.
+                    source["f1"] = json!(["2026-01-01T03:04:00Z", source["f1"]]);
+                }
+                source
+            }),
         )
         .await;
     }

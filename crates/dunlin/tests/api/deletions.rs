@@ -130,9 +130,8 @@ async fn refuses_values_that_do_not_fit(client: Client) {
         ] {
             assert_eq!(delete_matches(&client, index, query.clone()).await, 0, "{index}: {query}");
         }
-        // A bound that is text is not compared with dates.
         let search = json!({"query": {"range": {"seen": {"lt": "undefined"}}}});
-        assert_eq!(client.fetch_json(&format!("POST /{index}/_count"), search).await["count"], 1);
+        client.assert_error(&format!("POST /{index}/_count"), search, 400, "[undefined]").await;
         assert_eq!(delete_matches(&client, index, json!({"range": {"seen": {"lt": "2027-01-01"}}})).await, 1);
         assert_eq!(delete_matches(&client, index, negate(json!({"term": {"absent": "abc"}}))).await, 1);
     }
@@ -151,9 +150,9 @@ async fn refuses_negated_words_on_mostly_numeric_fields(client: Client) {
             .await;
     }
     for (text, count) in [
-        ("NOT status:unknown", 2),
+        ("NOT status.keyword:unknown", 2),
         (r#"NOT bytes.keyword:"-""#, 2),
-        ("NOT status:5*", 2),
+        ("NOT status.keyword:5*", 2),
         ("NOT message:abc", 3),
         ("NOT abc", 3),
     ] {

@@ -1,4 +1,4 @@
-//! What a query on undeclared fields means depends only on the live documents.
+//! What a query on undeclared fields means depends only on their first values.
 
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ struct Document {
 }
 
 /// Each field has one usual kind of value, and about two documents of another, of which half are deleted later.
+/// The first documents of each field are kept, so that an index without the deleted ones has the same types.
 fn generate_documents(random: &mut Rng, now: i64) -> Vec<Document> {
     let kinds = [
         vec![Value::Null],
@@ -41,7 +42,16 @@ fn generate_documents(random: &mut Rng, now: i64) -> Vec<Document> {
         }
         Document { id, source, is_deleted }
     };
-    (0..BULK_COUNT * DOCUMENTS_PER_BULK).map(generate_document).collect()
+    let mut documents = Vec::from_iter((0..BULK_COUNT * DOCUMENTS_PER_BULK).map(generate_document));
+    for field in (0..FIELD_COUNT).map(|field| format!("f{field}")) {
+        for document in documents.iter_mut().filter(|document| !document.source[&field].is_null()) {
+            document.is_deleted = false;
+            if document.source[&field] != "" {
+                break;
+            }
+        }
+    }
+    documents
 }
 
 fn list_searches() -> Vec<Value> {
@@ -117,4 +127,38 @@ async fn check_seed(client: &Client, seed: u64) {
 async fn results_do_not_depend_on_merges_deletes_or_page_size() {
     let (_cluster, client) = start_cluster(&[]).await;
     futures::future::join_all((0..4).map(|seed| check_seed(&client, seed))).await;
+}
+
+/// A search of the last hour runs shard by shard, and any other on the root's own views.
+#[tokio::test]
+async fn the_first_value_on_any_shard_types_every_search() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    for (index, first, later, expected_key) in
+        [("numbers", json!(7), json!("1.10"), json!(1.1)), ("text", json!("7"), json!(1.1), json!("1.1"))]
+    {
+        client.fetch_json(&format!("PUT /{index}"), json!({"settings": {"number_of_shards": 4}})).await;
+        let old_line = json!({"@timestamp": "2020-01-01", "version": first});
+        client.fetch_json(&format!("PUT /{index}/_doc/first?refresh"), old_line).await;
+        let documents = Vec::from_iter((0..40).map(|id| Document {
+            id,
+            source: json!({"version": later}),
+            is_deleted: false,
+        }));
+        write_documents(&client, index, documents.iter()).await;
+        let point_in_time = client.fetch_json(&format!("POST /{index}/_pit?keep_alive=1m"), "").await;
+        for start in ["now-10m", "now-10m", "now-1d", "2019-01-01"] {
+            let mut search = json!({
+                "size": 0,
+                "query": {"range": {"@timestamp": {"gte": start}}},
+                "aggs": {"versions": {"terms": {"field": "version", "size": 1}}},
+            });
+            let current = client.fetch_json(&format!("POST /{index}/_search"), &search).await;
+            search["pit"] = json!({"id": point_in_time["id"]});
+            for response in [current, client.fetch_json("POST /_search", &search).await] {
+                assert_eq!(response["_shards"]["total"], 4);
+                let buckets = &response["aggregations"]["versions"]["buckets"];
+                assert_eq!(*buckets, json!([{"key": expected_key, "doc_count": 40}]), "{index} from {start}");
+            }
+        }
+    }
 }

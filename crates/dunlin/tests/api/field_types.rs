@@ -110,7 +110,7 @@ async fn compares_template_keywords_as_text(client: Client) {
     for (range, expected_ids) in [
         (json!({"quoted": {"gte": 50}}), &[0][..]),
         (json!({"plain": {"gte": 50}}), &[1]),
-        (json!({"mixed": {"gte": 50}}), &[1]),
+        (json!({"mixed": {"gte": 50}}), &[0]),
         (json!({"flag": {"lt": 50}}), &[]),
         (json!({"seen": {"lt": 1_800_000_000_000_u64}}), &[0]),
         (json!({"file": {"gte": "2026-12-04.log"}}), &[1]),

@@ -97,10 +97,13 @@ async fn refuses_searches_that_read_an_unsupported_option(client: Client) {
             &[json!({"level": "ERROR", "app": "cart"})],
         )
         .await;
-        for text in ["level:error", "error", "lev*:error"] {
-            client
-                .assert_error(&format!("POST /{index}/_search"), build_query(text), 400, "normalizer")
-                .await;
+        client
+            .assert_error(&format!("POST /{index}/_search"), build_query("level:error"), 400, "normalizer")
+            .await;
+        for text in ["error", "lev*:error"] {
+            let request_line = format!("POST /{index}/_delete_by_query");
+            client.assert_error(&request_line, build_query(text), 400, "normalizer").await;
+            assert_counts(&client, index, &[(text, 1)]).await;
         }
         assert_counts(&client, index, &[("app:cart", 1), ("app:*", 1)]).await;
     }

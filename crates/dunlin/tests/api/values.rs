@@ -141,7 +141,7 @@ async fn reads_quoted_values_as_plain_ones(client: Client) {
         assert_eq!(results[0], results[1], "{search}");
     }
     assert_eq!(
-        search_ids(&client, "quoted", json!({"query": {"prefix": {"took": "2"}}})).await,
+        search_ids(&client, "quoted", json!({"query": {"prefix": {"took.keyword": "2"}}})).await,
         json!(["0", "9"])
     );
     let search = json!({"aggs": {"outer": {"terms": {"field": "took", "include": "2."}}}});
