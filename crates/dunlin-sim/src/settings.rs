@@ -48,6 +48,7 @@ impl Settings {
             view_lease: LONG_VIEW_LEASE,
             maintenance_interval: Duration::from_secs(3),
             expunge_delay: Duration::from_secs(10),
+            path_review_delay: Duration::from_secs(5),
             sparse_bundle_delay: Duration::from_secs(5),
             bundle_purge_delay: Duration::from_secs(15),
             sweep_interval: Duration::from_secs(15),

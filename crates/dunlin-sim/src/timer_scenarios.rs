@@ -1,6 +1,8 @@
 //! Scripts that wait out production's long timers on an otherwise idle cluster. They have no background workload,
 //! since its commits would hide a step that an idle shard omits.
 
+mod field_types;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -56,6 +58,8 @@ pub enum TimerScenario {
     DeletedIdErasedUnderWrites,
     /// An id that an item error named leaves the bucket with its index.
     ConflictingIdErased,
+    /// A field's first value decides its reading in every time range, through overwrites, merges and takeovers.
+    FieldKeepsType,
 }
 
 /// Runs `scenario` on one indexer, with production's timers.
@@ -64,7 +68,11 @@ pub fn run_timer_scenario(seed: u64, scenario: TimerScenario) -> Report {
     let mut indexer = IndexerConfig::default();
     indexer.id_window_threshold /= ID_COUNT_DIVISOR;
     indexer.max_exact_create_cost /= ID_COUNT_DIVISOR;
-    let settings = Settings { indexer, searcher: SearcherConfig::default(), ..Settings::create_standard() };
+    let mut settings =
+        Settings { indexer, searcher: SearcherConfig::default(), ..Settings::create_standard() };
+    if scenario == TimerScenario::FieldKeepsType {
+        settings.coordinator.shards_per_indexer = 4;
+    }
     let (cluster, violations) = (Cluster::new(&executor, settings), Arc::new(Mutex::new(Vec::new())));
     let (client, script_violations) = (Client { cluster: cluster.clone() }, violations.clone());
     let summary = executor.run_to_completion(true, async move {
@@ -83,6 +91,7 @@ impl TimerScenario {
     fn get_promise(self) -> Promise {
         match self {
             Self::IdleIndexKeepsIds => Promise::NoDuplicate,
+            Self::FieldKeepsType => Promise::Correctness,
             Self::CrashDuringDeletionWait
             | Self::DeletedIdErased
             | Self::DeletedIdErasedUnderWrites
@@ -103,6 +112,7 @@ impl TimerScenario {
         }
         client.wait_until_ready().await?;
         match self {
+            Self::FieldKeepsType => client.check_field_types().await,
             Self::IdleIndexKeepsIds => {
                 let id_count = cluster.settings.indexer.id_window_threshold as usize * 41 / 40;
                 client.write_documents(AutoCreate::DataStream, ItemAction::Create, 0..id_count, 1).await?;
