@@ -1,0 +1,209 @@
+//! A document while a pipeline runs.
+//!
+//! Invariant: every access is charged to the budget, and every addition is checked against the limits of size and depth.
+
+use std::borrow::Cow;
+
+use bumpalo::Bump;
+use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_DEPTH};
+use dunlin_core::{Error, Result, format_error};
+use dunlin_dsl::json::JsonWriter;
+use dunlin_pattern::{Captures, WorkBudget};
+
+use crate::path::{Path, Root};
+use crate::value::{Value, create_depth_error, store_text};
+
+/// Of all texts and values that the processors of one document create, whether or not it keeps them.
+const MAX_ADDED_BYTES: usize = 8 * MAX_DOCUMENT_BYTES;
+
+/// The fields `_index` and `_id`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Metadata<'a> {
+    pub index: Cow<'a, str>,
+    pub id: Option<Cow<'a, str>>,
+}
+
+pub(crate) struct Document<'a> {
+    /// By `Root`. Each is an object.
+    pub roots: [Value<'a>; 3],
+    pub arena: &'a Bump,
+    pub budget: &'a mut WorkBudget,
+    pub captures: &'a mut Captures,
+    /// In UTC, at the time of ingestion.
+    pub current_year: i16,
+    /// See `DocumentKind::Partial`.
+    pub is_partial: bool,
+    pub is_source_changed: bool,
+    pub added_bytes: usize,
+}
+
+pub(crate) fn check_length(byte_count: usize) -> Result<()> {
+    match byte_count > MAX_DOCUMENT_BYTES {
+        true => {
+            Err(format_error!(LimitExceeded, "the document exceeds the limit of {MAX_DOCUMENT_BYTES} bytes"))
+        }
+        false => Ok(()),
+    }
+}
+
+pub(crate) fn create_field_error(path: Path, cause: impl std::fmt::Display) -> Error {
+    format_error!(InvalidArgument, "field [{}] {cause}", path.label)
+}
+
+/// The index of the member or the element `key`.
+#[inline]
+fn find_child_index(parent: &Value, key: &str, budget: &mut WorkBudget) -> Result<Option<usize>> {
+    Ok(match parent {
+        Value::Object(members) => {
+            budget.charge_steps(members.len() * (1 + key.len() / 32))?;
+            members.iter().position(|member| member.0 == key)
+        }
+        _ => key.parse().ok().filter(|&index| index < parent.count_children()),
+    })
+}
+
+fn get_child<'a, 'b>(parent: &'b mut Value<'a>, index: Option<usize>) -> Option<&'b mut Value<'a>> {
+    match parent {
+        Value::Object(members) => Some(&mut members.get_mut(index?)?.1),
+        Value::Array(elements) => elements.get_mut(index?),
+        _ => None,
+    }
+}
+
+fn find_descendant<'a, 'b>(
+    root: &'b mut Value<'a>,
+    path: Path,
+    budget: &mut WorkBudget,
+) -> Result<Option<&'b mut Value<'a>>> {
+    let mut value = root;
+    for key in path.list_keys() {
+        let index = find_child_index(value, key, budget)?;
+        let Some(child) = get_child(value, index) else { return Ok(None) };
+        value = child;
+    }
+    Ok(Some(value))
+}
+
+impl<'a> Document<'a> {
+    pub fn find_value(&mut self, path: Path) -> Result<Option<&Value<'a>>> {
+        Ok(find_descendant(&mut self.roots[path.root as usize], path, self.budget)?.map(|value| &*value))
+    }
+
+    pub fn copy_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
+        let byte_count = self.find_value(path)?.map_or(0, |value| value.measure_size().0);
+        self.budget.charge_steps(byte_count)?;
+        Ok(self.find_value(path)?.cloned())
+    }
+
+    pub fn record_addition(&mut self, byte_count: usize) -> Result<()> {
+        self.added_bytes += byte_count;
+        if self.added_bytes > MAX_ADDED_BYTES {
+            return Err(format_error!(
+                LimitExceeded,
+                "processing exceeds the limit of {MAX_ADDED_BYTES} added bytes for one document"
+            ));
+        }
+        self.budget.charge_steps(byte_count)
+    }
+
+    pub fn store_text(&mut self, text: impl Into<Cow<'a, str>>) -> Result<&'a str> {
+        let text = text.into();
+        self.record_addition(if let Cow::Owned(text) = &text { text.len() } else { 0 })?;
+        Ok(store_text(self.arena, text))
+    }
+
+    /// Creates the missing objects above `path`.
+    pub fn set_value(&mut self, path: Path<'a>, value: Value<'a>) -> Result<()> {
+        self.insert_value(path, value, |earlier, value| *earlier = value)
+    }
+
+    /// As [`Self::set_value`], but calls `combine` if the field exists.
+    pub fn insert_value(
+        &mut self,
+        path: Path<'a>,
+        value: Value<'a>,
+        combine: impl FnOnce(&mut Value<'a>, Value<'a>),
+    ) -> Result<()> {
+        let (byte_count, mut depth) = value.measure_size();
+        self.record_addition(byte_count + path.keys.len() + size_of::<Value>())?;
+        if path.keys.is_empty() {
+            return Err(create_field_error(path, "has an empty name"));
+        }
+        self.is_source_changed |= path.root == Root::Source;
+        let (mut target, mut is_new) = (&mut self.roots[path.root as usize], false);
+        for key in path.list_keys() {
+            depth += 1;
+            if depth > MAX_DOCUMENT_DEPTH {
+                return Err(create_depth_error());
+            }
+            let mut index = find_child_index(target, key, self.budget)?;
+            if let (None, Value::Object(members)) = (index, &mut *target) {
+                (index, is_new) = (Some(members.len()), true);
+                members.push((key, Value::Object(Vec::new())));
+            }
+            target = get_child(target, index).ok_or_else(|| {
+                create_field_error(path, "cannot be set, since its parent is not an object")
+            })?;
+        }
+        if is_new {
+            *target = value
+        } else {
+            combine(target, value)
+        }
+        Ok(())
+    }
+
+    pub fn remove_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
+        match path.keys.rsplit_once('.') {
+            Some((keys, key)) => self.remove_child(path.root, Some(Path { keys, ..path }), key),
+            None => self.remove_child(path.root, None, path.keys),
+        }
+    }
+
+    /// Removes `key`, which may have periods, from the value at `parent`, or else from `root`.
+    pub fn remove_child(&mut self, root: Root, parent: Option<Path>, key: &str) -> Result<Option<Value<'a>>> {
+        let root_value = &mut self.roots[root as usize];
+        let parent = match parent {
+            Some(path) => find_descendant(root_value, path, self.budget)?,
+            None => Some(root_value),
+        };
+        let Some(parent) = parent else { return Ok(None) };
+        self.budget.charge_steps(parent.count_children())?;
+        let value = match (find_child_index(parent, key, self.budget)?, parent) {
+            (Some(index), Value::Object(members)) => members.remove(index).1,
+            (Some(index), Value::Array(elements)) => elements.remove(index),
+            _ => return Ok(None),
+        };
+        self.is_source_changed |= root == Root::Source;
+        Ok(Some(value))
+    }
+
+    /// Sets the field, or with `None` removes it. Returns its earlier value.
+    pub fn replace_value(&mut self, path: Path<'a>, value: Option<Value<'a>>) -> Result<Option<Value<'a>>> {
+        let earlier = self.remove_value(path)?;
+        value.map_or(Ok(()), |value| self.set_value(path, value)).map(|()| earlier)
+    }
+
+    pub fn write_root(&self, root: Root, output: &mut Vec<u8>) {
+        self.roots[root as usize].write_json(&mut JsonWriter { output });
+    }
+
+    /// Copies the changes of `_index` and `_id` to `metadata`.
+    pub fn update_metadata(&mut self, metadata: &mut Metadata) -> Result<()> {
+        let mut find_text = |name| match self.find_value(Path::parse(name))? {
+            None | Some(Value::Null) => Ok(None),
+            Some(Value::String(text) | Value::Number(text)) => Ok(Some(*text)),
+            Some(_) => Err(create_field_error(Path::parse(name), "is not a string")),
+        };
+        let index =
+            find_text("_index")?.ok_or_else(|| create_field_error(Path::parse("_index"), "is missing"))?;
+        let id = find_text("_id")?;
+        if metadata.index != index {
+            metadata.index = index.to_owned().into();
+        }
+        if metadata.id.as_deref() != id {
+            metadata.id = id.map(|id| id.to_owned().into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! `grok` and `dissect`.
+
+use std::collections::BTreeMap;
+
+use dunlin_core::Result;
+use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_pattern::{CaptureType, Dissect, Grok};
+
+use super::convert::convert_text;
+use super::{Compiler, SourceField, Transform};
+use crate::document::{Document, create_field_error};
+use crate::path::Path;
+use crate::value::Value;
+
+const MATCH_INDEX_FIELD: &str = "_ingest._grok_match_index";
+
+pub(super) struct GrokProcessor {
+    source: SourceField,
+    grok: Grok,
+}
+
+impl Transform for GrokProcessor {
+    fn take_from(options: &mut ObjectReader, compiler: &mut Compiler) -> Result<Self> {
+        let (node, mut definitions) = (options.require_node("patterns")?, BTreeMap::new());
+        for (name, definition) in
+            options.take_value("pattern_definitions", Node::read_members)?.unwrap_or_default()
+        {
+            definitions.insert(name.to_owned(), definition.read_string()?);
+        }
+        let mut patterns = node.read_strings()?;
+        if options.take_flag("trace_match")? {
+            for (index, pattern) in patterns.iter_mut().enumerate() {
+                *pattern = format!("(?<{MATCH_INDEX_FIELD}{index}>{pattern})");
+            }
+        }
+        let grok = node.locate_error(Grok::compile(&patterns, &definitions))?;
+        compiler.record_pattern(grok.estimate_memory_bytes())?;
+        if options.take_choice("ecs_compatibility", &[("disabled", false), ("v1", true)])? == Some(true)
+            && let Some(field) = grok.list_fields().iter().find(|field| field.is_built_in)
+        {
+            return Err(node.create_unsupported_error(format_args!(
+                "[ecs_compatibility] with a built-in pattern that names the field [{}]",
+                field.name
+            )));
+        }
+        Ok(Self { source: SourceField::take_from(options)?, grok })
+    }
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
+        let Some((path, text)) = self.source.read_text(document)? else { return Ok(()) };
+        let texts = self.grok.extract_values(text, document.captures, document.budget)?;
+        let texts = Vec::from_iter(
+            texts.ok_or_else(|| create_field_error(path, "matches none of the grok patterns"))?,
+        );
+        for (field, text) in self.grok.list_fields().iter().zip(texts) {
+            let Some(text) = text else { continue };
+            let (path, text) = match field.name.strip_prefix(MATCH_INDEX_FIELD) {
+                Some(index) => (Path::parse(MATCH_INDEX_FIELD), index),
+                None => (Path::parse(&field.name), text),
+            };
+            let value = match convert_text(text, field.capture_type, document) {
+                None if field.capture_type == CaptureType::Boolean => Value::Boolean(false),
+                None => return Err(create_field_error(path, "cannot be converted to a number")),
+                Some(value) => value,
+            };
+            document.set_value(path, value)?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct DissectProcessor {
+    source: SourceField,
+    dissect: Dissect,
+}
+
+impl Transform for DissectProcessor {
+    fn take_from(options: &mut ObjectReader, compiler: &mut Compiler) -> Result<Self> {
+        let (node, separator) =
+            (options.require_node("pattern")?, options.take_value("append_separator", Node::read_text)?);
+        let dissect =
+            node.locate_error(Dissect::compile(node.read_text()?, separator.unwrap_or_default()))?;
+        compiler.record_pattern(dissect.estimate_memory_bytes())?;
+        Ok(Self { source: SourceField::take_from(options)?, dissect })
+    }
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
+        let Some((path, text)) = self.source.read_text(document)? else { return Ok(()) };
+        let fields = self.dissect.extract_fields(text, document.budget)?;
+        let fields = fields.ok_or_else(|| create_field_error(path, "does not match the dissect pattern"))?;
+        for ((name, text), fixed_name) in fields.zip(self.dissect.list_field_names()) {
+            let value = Value::String(document.store_text(text)?);
+            document.set_value(fixed_name.map_or(Path::from_extracted_name(name), Path::parse), value)?;
+        }
+        Ok(())
+    }
+}

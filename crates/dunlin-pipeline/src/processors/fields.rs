@@ -1,0 +1,262 @@
+//! `set`, `append`, `remove`, `rename`, `dot_expander` and `fail`.
+
+use dunlin_core::{Result, format_error};
+use dunlin_dsl::json::{Node, ObjectReader};
+
+use super::{Compiler, SourceField, Transform, take_enabled_flag, take_name};
+use crate::document::{Document, create_field_error};
+use crate::path::{FieldName, Path, Root};
+use crate::template::ValueTemplate;
+use crate::value::Value;
+
+/// The option `value` or `copy_from`.
+enum NewValue {
+    Template(ValueTemplate),
+    Copy(FieldName),
+}
+
+impl NewValue {
+    fn take_from(options: &mut ObjectReader) -> Result<Self> {
+        options.take_choice("media_type", &[("application/json", ())])?;
+        match options.take_value("copy_from", FieldName::read)? {
+            Some(name) => Ok(Self::Copy(name)),
+            None => ValueTemplate::read(options.require_node("value")?).map(Self::Template),
+        }
+    }
+
+    fn compute_value<'a>(
+        &'a self,
+        document: &mut Document<'a>,
+        ignores_missing: bool,
+    ) -> Result<Option<Value<'a>>> {
+        let path = match self {
+            Self::Template(template) => return template.render_value(document).map(Some),
+            Self::Copy(name) => name.resolve_path(document)?,
+        };
+        match document.copy_value(path)? {
+            None if !ignores_missing => Err(create_field_error(path, "is missing")),
+            value => Ok(value),
+        }
+    }
+}
+
+pub(super) struct Set {
+    field: FieldName,
+    value: NewValue,
+    overrides: bool,
+    ignores_empty_value: bool,
+}
+
+impl Transform for Set {
+    fn take_from(options: &mut ObjectReader, _: &mut Compiler) -> Result<Self> {
+        Ok(Self {
+            field: take_name(options, "field")?,
+            value: NewValue::take_from(options)?,
+            overrides: take_enabled_flag(options, "override")?,
+            ignores_empty_value: options.take_flag("ignore_empty_value")?,
+        })
+    }
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
+        let (path, is_partial) = (self.field.resolve_path(document)?, document.is_partial);
+        let is_skipped = match document.find_value(path)? {
+            None => is_partial && path.root == Root::Source,
+            Some(earlier) => !self.overrides && *earlier != Value::Null,
+        };
+        if is_skipped {
+            return Ok(());
+        }
+        match self.value.compute_value(document, self.ignores_empty_value)?.unwrap_or_default() {
+            Value::Null | Value::String("") if self.ignores_empty_value => Ok(()),
+            value => document.set_value(path, value),
+        }
+    }
+}
+
+pub(super) struct Append {
+    field: FieldName,
+    value: NewValue,
+    allows_duplicates: bool,
+}
+
+impl Transform for Append {
+    fn take_from(options: &mut ObjectReader, _: &mut Compiler) -> Result<Self> {
+        Ok(Self {
+            field: take_name(options, "field")?,
+            value: NewValue::take_from(options)?,
+            allows_duplicates: take_enabled_flag(options, "allow_duplicates")?,
+        })
+    }
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
+        let path = self.field.resolve_path(document)?;
+        if document.is_partial && document.find_value(path)?.is_none() {
+            return Ok(());
+        }
+        let mut additions = self.value.compute_value(document, false)?.unwrap_or_default().into_elements();
+        if !self.allows_duplicates {
+            let earlier = document.copy_value(path)?.unwrap_or(Value::Array(Vec::new()));
+            for addition in std::mem::take(&mut additions) {
+                let comparison_count = earlier.list_elements().len() + additions.len();
+                document.budget.charge_steps(comparison_count * (1 + addition.measure_size().0 / 16))?;
+                if !earlier.list_elements().contains(&addition) && !additions.contains(&addition) {
+                    additions.push(addition);
+                }
+            }
+            if additions.is_empty() {
+                return Ok(());
+            }
+        }
+        document.insert_value(path, Value::Array(additions), Value::append_values)
+    }
+}
+
+pub(super) struct Remove {
+    fields: Vec<FieldName>,
+    ignores_missing: bool,
+}
+
+impl Transform for Remove {
+    fn take_from(options: &mut ObjectReader, _: &mut Compiler) -> Result<Self> {
+        options.refuse_enabled(&["keep", "exclude_field"])?;
+        Ok(Self {
+            fields: options.require_node("field")?.read_list(FieldName::read)?,
+            ignores_missing: options.take_flag("ignore_missing")?,
+        })
+    }
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
+        self.fields.iter().try_for_each(|field| {
+            let path = field.resolve_path(document)?;
+            match document.remove_value(path)? {
+                None if !self.ignores_missing && !document.is_partial => {
+                    Err(create_field_error(path, "is missing"))
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+}
+
+pub(super) struct Rename {
+    source: SourceField,
+    target: FieldName,
+    overrides: bool,
+}
+
+impl Transform for Rename {
+    fn take_from(options: &mut ObjectReader, _: &mut Compiler) -> Result<Self> {
+        // The second is OpenSearch's name.
+        let overrides = options.take_flag("override")? | options.take_flag("override_target")?;
+        Ok(Self {
+            source: SourceField::take_from(options)?,
+            target: take_name(options, "target_field")?,
+            overrides,
+        })
+    }
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
+        let (path, target) = (self.source.name.resolve_path(document)?, self.target.resolve_path(document)?);
+        let value = match document.copy_value(path)? {
+            None if self.source.ignores_missing || document.is_partial => return Ok(()),
+            None => return Err(create_field_error(path, "is missing")),
+            Some(_) if !self.overrides && document.find_value(target)?.is_some() => {
+                return Err(create_field_error(target, "already exists"));
+            }
+            Some(value) => value,
+        };
+        // The target may be below the source, so the source is removed first, and restored after a failure.
+        let removed_value = document.remove_value(path)?.unwrap_or_default();
+        document
+            .set_value(target, value)
+            .or_else(|error| document.set_value(path, removed_value).and(Err(error)))
+    }
+}
+
+pub(super) struct DotExpander {
+    /// `*` is every key with a period.
+    key: String,
+    parent: Option<String>,
+    overrides: bool,
+}
+
+impl Transform for DotExpander {
+    fn take_from(options: &mut ObjectReader, _: &mut Compiler) -> Result<Self> {
+        let node = options.require_node("field")?;
+        let key = node.read_string()?;
+        if key != "*" && !is_dotted(&key) {
+            return Err(
+                node.create_invalid_error("expected [*] or several keys that are separated by periods")
+            );
+        }
+        Ok(Self {
+            key,
+            parent: options.take_value("path", Node::read_string)?,
+            overrides: options.take_flag("override")?,
+        })
+    }
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
+        let (parent, is_partial) = (self.parent.as_deref().map(Path::parse), document.is_partial);
+        let members = match parent {
+            None if let Value::Object(members) = &document.roots[Root::Source as usize] => members,
+            None => return Ok(()),
+            Some(path) => match document.find_value(path)? {
+                Some(Value::Object(members)) => members,
+                None if is_partial => return Ok(()),
+                _ => return Err(create_field_error(path, "is not an object")),
+            },
+        };
+        let keys = members.iter().map(|member| member.0);
+        let (member_count, keys) = (
+            members.len(),
+            Vec::from_iter(keys.filter(|key| *key == self.key || self.key == "*" && is_dotted(key))),
+        );
+        document.budget.charge_steps(member_count)?;
+        let root = parent.map_or(Root::Source, |path| path.root);
+        for key in keys {
+            let keys = match parent {
+                Some(parent) => document.store_text(format!("{}.{key}", parent.keys))?,
+                None => key,
+            };
+            let path = Path { root, keys, label: &self.key };
+            // Checked first, so that a failure loses no value.
+            for (length, _) in keys.match_indices('.').filter(|(length, _)| *length > keys.len() - key.len())
+            {
+                match document.find_value(Path { keys: &keys[..length], ..path })? {
+                    Some(Value::Object(_)) => {}
+                    Some(_) => {
+                        return Err(create_field_error(
+                            path,
+                            "cannot be expanded, since a parent is not an object",
+                        ));
+                    }
+                    None => break,
+                }
+            }
+            let value = document.remove_child(root, parent, key)?.unwrap_or_default();
+            match self.overrides {
+                true => document.set_value(path, value)?,
+                false => document.insert_value(path, value, Value::append_values)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_dotted(key: &str) -> bool {
+    key.contains('.') && !key.split('.').any(str::is_empty)
+}
+
+/// Its message is not rendered as a template, which could quote the document.
+pub(super) struct Fail(String);
+
+impl Transform for Fail {
+    fn take_from(options: &mut ObjectReader, _: &mut Compiler) -> Result<Self> {
+        options.require_node("message")?.read_string().map(Self)
+    }
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
+        if document.is_partial { Ok(()) } else { Err(format_error!(InvalidArgument, "{:.1000}", self.0)) }
+    }
+}

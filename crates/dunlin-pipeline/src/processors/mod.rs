@@ -1,0 +1,181 @@
+//! The processors that only change a document, and the options that they share.
+
+mod convert;
+mod date;
+mod extract;
+mod fields;
+mod structured;
+mod text;
+mod uri;
+mod user_agent;
+
+use dunlin_core::{Result, format_error};
+use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_pattern::Regex;
+
+use crate::document::{Document, create_field_error};
+use crate::path::{FieldName, Path};
+use crate::value::Value;
+
+const MAX_COMPILED_BYTES: usize = 32 << 20;
+
+pub(crate) trait Transform: Send + Sync {
+    fn take_from(options: &mut ObjectReader, compiler: &mut Compiler) -> Result<Self>
+    where
+        Self: Sized;
+
+    fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()>;
+}
+
+pub(crate) fn compile_transform(
+    type_name: &str,
+    options: &mut ObjectReader,
+    compiler: &mut Compiler,
+) -> Result<Box<dyn Transform>> {
+    fn take<T: Transform + 'static>(
+        options: &mut ObjectReader,
+        compiler: &mut Compiler,
+    ) -> Result<Box<dyn Transform>> {
+        Ok(Box::new(T::take_from(options, compiler)?))
+    }
+    let take_transform = match type_name {
+        "append" => take::<fields::Append>,
+        "convert" => take::<convert::Convert>,
+        "csv" => take::<structured::Csv>,
+        "date" => take::<date::Date>,
+        "dissect" => take::<extract::DissectProcessor>,
+        "dot_expander" => take::<fields::DotExpander>,
+        "fail" => take::<fields::Fail>,
+        "grok" => take::<extract::GrokProcessor>,
+        "gsub" => take::<text::Substitute>,
+        "json" => take::<structured::JsonProcessor>,
+        "kv" => take::<structured::KeyValue>,
+        "lowercase" => take::<text::Lowercase>,
+        "remove" => take::<fields::Remove>,
+        "rename" => take::<fields::Rename>,
+        "set" => take::<fields::Set>,
+        "split" => take::<text::Split>,
+        "trim" => take::<text::Trim>,
+        "uppercase" => take::<text::Uppercase>,
+        "uri_parts" => take::<uri::UriParts>,
+        "user_agent" => take::<user_agent::UserAgent>,
+        _ => {
+            return Err(options
+                .node
+                .create_unsupported_error(format_args!("the processor [{type_name:.100}]")));
+        }
+    };
+    take_transform(options, compiler)
+}
+
+/// What the processors of one pipeline share while it is compiled.
+pub(crate) struct Compiler {
+    pub pipeline_name: std::sync::Arc<str>,
+    pub pattern_bytes: usize,
+}
+
+impl Compiler {
+    pub fn record_pattern(&mut self, byte_count: usize) -> Result<()> {
+        self.pattern_bytes += byte_count;
+        if self.pattern_bytes > MAX_COMPILED_BYTES {
+            return Err(format_error!(
+                LimitExceeded,
+                "the compiled patterns of the pipeline exceed the limit of {MAX_COMPILED_BYTES} bytes"
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn compile_regex(&mut self, pattern: &str) -> Result<Regex> {
+        let regex = Regex::compile(pattern)?;
+        self.record_pattern(regex.estimate_memory_bytes()).map(|()| regex)
+    }
+
+    fn read_regex(&mut self, node: Node) -> Result<Regex> {
+        node.locate_error(self.compile_regex(node.read_text()?))
+    }
+}
+
+/// The options `field` and `ignore_missing`.
+pub(crate) struct SourceField {
+    name: FieldName,
+    ignores_missing: bool,
+}
+
+impl SourceField {
+    pub fn take_from(options: &mut ObjectReader) -> Result<Self> {
+        Ok(Self { name: take_name(options, "field")?, ignores_missing: options.take_flag("ignore_missing")? })
+    }
+
+    /// `None` if the processor skips the field, which is missing or null.
+    pub fn copy_value<'a>(&'a self, document: &mut Document<'a>) -> Result<Option<(Path<'a>, Value<'a>)>> {
+        let path = self.name.resolve_path(document)?;
+        match document.copy_value(path)? {
+            None | Some(Value::Null) if self.ignores_missing || document.is_partial => Ok(None),
+            None => Err(create_field_error(path, "is missing")),
+            Some(Value::Null) => Err(create_field_error(path, "is null")),
+            Some(value) => Ok(Some((path, value))),
+        }
+    }
+
+    fn read_text<'a>(&'a self, document: &mut Document<'a>) -> Result<Option<(Path<'a>, &'a str)>> {
+        self.copy_value(document)?.map(|(path, value)| Ok((path, require_text(path, &value)?))).transpose()
+    }
+}
+
+fn require_text<'a>(path: Path, value: &Value<'a>) -> Result<&'a str> {
+    if let Value::String(text) = value { Ok(text) } else { Err(create_field_error(path, "is not a string")) }
+}
+
+fn take_name(options: &mut ObjectReader, key: &str) -> Result<FieldName> {
+    FieldName::read(options.require_node(key)?)
+}
+
+fn take_target(options: &mut ObjectReader, default: &FieldName) -> Result<FieldName> {
+    Ok(options.take_value("target_field", FieldName::read)?.unwrap_or_else(|| default.clone()))
+}
+
+fn take_enabled_flag(options: &mut ObjectReader, key: &str) -> Result<bool> {
+    Ok(options.take_value(key, Node::read_boolean)?.unwrap_or(true))
+}
+
+/// A `SourceField` and the option `target_field`, which is the source by default.
+struct FieldPair {
+    source: SourceField,
+    target: FieldName,
+}
+
+impl FieldPair {
+    fn take_from(options: &mut ObjectReader) -> Result<Self> {
+        let source = SourceField::take_from(options)?;
+        Ok(Self { target: take_target(options, &source.name)?, source })
+    }
+
+    fn take_with_default_target(options: &mut ObjectReader, target: &str) -> Result<Self> {
+        Ok(Self {
+            source: SourceField::take_from(options)?,
+            target: take_target(options, &FieldName::from_literal(target))?,
+        })
+    }
+
+    fn set_target<'a>(&'a self, document: &mut Document<'a>, value: Value<'a>) -> Result<()> {
+        let path = self.target.resolve_path(document)?;
+        document.set_value(path, value)
+    }
+
+    /// Converts the source's value, or each element if it is an array.
+    fn convert_elements<'a>(
+        &'a self,
+        document: &mut Document<'a>,
+        convert: impl Fn(&mut Document<'a>, Path, &Value<'a>) -> Result<Value<'a>>,
+    ) -> Result<()> {
+        let value = match self.source.copy_value(document)? {
+            None => return Ok(()),
+            Some((path, Value::Array(elements))) => Value::Array(
+                elements.iter().map(|element| convert(document, path, element)).collect::<Result<_>>()?,
+            ),
+            Some((path, value)) => convert(document, path, &value)?,
+        };
+        self.set_target(document, value)
+    }
+}

@@ -1,0 +1,380 @@
+//! Runs processors in order, with their conditions and failure handlers.
+
+use bumpalo::Bump;
+use dunlin_core::{Error, ErrorKind, Result, Timestamp, convert_to_nanoseconds, format_error};
+use dunlin_dsl::json::JsonWriter;
+use dunlin_pattern::{Captures, WorkBudget};
+
+use crate::document::{Document, Metadata, check_length, create_field_error};
+use crate::path::{Path, Root};
+use crate::pipeline::{Operation, Pipeline, PipelineSet, Processor};
+use crate::processors::SourceField;
+use crate::value::Value;
+
+/// Of `pipeline`, `foreach` and `on_failure` together.
+const MAX_NESTING_DEPTH: usize = 64;
+const STEPS_PER_PROCESSOR: usize = 16;
+const STEPS_PER_FAILURE: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DocumentKind {
+    Whole,
+    /// The `doc` of an update. A processor skips a field that it lacks, so that it changes no other stored field.
+    Partial,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunOutcome {
+    Unchanged,
+    /// The new source was appended to the output.
+    Changed,
+    Dropped,
+}
+
+/// What one processor did.
+#[derive(Debug)]
+pub struct TraceEntry {
+    pub type_name: String,
+    pub tag: Option<String>,
+    pub description: Option<String>,
+    pub condition: Option<String>,
+    pub status: TraceStatus,
+    /// As [`PipelineRunner::simulate_pipeline`] returns it, after the processor.
+    pub document: Vec<u8>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum TraceStatus {
+    Success,
+    Skipped,
+    Dropped,
+    Failed(Error),
+    FailureIgnored(Error),
+}
+
+/// Holds the buffers that the documents of one request share.
+pub struct PipelineRunner<'a> {
+    pipelines: &'a PipelineSet,
+    /// `_ingest.timestamp`.
+    timestamp: String,
+    current_year: i16,
+    arena: Bump,
+    captures: Captures,
+    step_count: usize,
+}
+
+/// Why the remaining processors do not run.
+enum Interruption<'a> {
+    Drop,
+    Failure(Error, Option<&'a Processor>),
+}
+
+impl From<Error> for Interruption<'_> {
+    fn from(error: Error) -> Self {
+        Self::Failure(error, None)
+    }
+}
+
+struct Execution<'a> {
+    document: Document<'a>,
+    pipelines: &'a PipelineSet,
+    /// The pipelines that `pipeline` processors have entered.
+    active_names: Vec<&'a str>,
+    depth: usize,
+    trace: Option<&'a mut Vec<TraceEntry>>,
+}
+
+impl<'a> PipelineRunner<'a> {
+    /// `pipelines` are those that the `pipeline` processor can call.
+    pub fn new(pipelines: &'a PipelineSet, now: Timestamp) -> Self {
+        let now = jiff::Timestamp::from_nanosecond(convert_to_nanoseconds(now)).unwrap_or_default();
+        let current_year = jiff::tz::Offset::UTC.to_datetime(now).year();
+        Self {
+            pipelines,
+            timestamp: now.to_string(),
+            current_year,
+            arena: Bump::new(),
+            captures: Captures::default(),
+            step_count: 0,
+        }
+    }
+
+    /// The steps of all runs so far. See [`WorkBudget`].
+    pub fn get_step_count(&self) -> usize {
+        self.step_count
+    }
+
+    /// Applies changes of `_index` and `_id` to `metadata`. Appends to `output` only with `RunOutcome::Changed`.
+    pub fn run_pipeline(
+        &mut self,
+        pipeline: &Pipeline,
+        source: &[u8],
+        kind: DocumentKind,
+        metadata: &mut Metadata,
+        output: &mut Vec<u8>,
+    ) -> Result<RunOutcome> {
+        let outcome = self.execute(pipeline, (source, kind), metadata, None, |document| {
+            if !document.is_source_changed {
+                return Ok(RunOutcome::Unchanged);
+            }
+            let start = output.len();
+            document.write_root(Root::Source, output);
+            check_length(output.len() - start)
+                .inspect_err(|_| output.truncate(start))
+                .map(|()| RunOutcome::Changed)
+        });
+        Ok(outcome?.unwrap_or(RunOutcome::Dropped))
+    }
+
+    /// Returns a JSON object with `_index`, `_id`, `_source` and `_ingest`, or `None` if the document was dropped.
+    pub fn simulate_pipeline(
+        &mut self,
+        pipeline: &Pipeline,
+        source: &[u8],
+        mut metadata: Metadata,
+        trace: Option<&mut Vec<TraceEntry>>,
+    ) -> Result<Option<Vec<u8>>> {
+        self.execute(pipeline, (source, DocumentKind::Whole), &mut metadata, trace, |document| {
+            Ok(describe_document(document))
+        })
+    }
+
+    fn execute<T>(
+        &mut self,
+        pipeline: &Pipeline,
+        (source, kind): (&[u8], DocumentKind),
+        metadata: &mut Metadata,
+        trace: Option<&mut Vec<TraceEntry>>,
+        read_result: impl FnOnce(&Document) -> Result<T>,
+    ) -> Result<Option<T>> {
+        check_length(source.len())?;
+        self.arena.reset();
+        self.step_count += source.len();
+        let (arena, mut budget) = (&self.arena, WorkBudget::from_input_length(source.len()));
+        let source @ Value::Object(_) = Value::parse(source, arena)? else {
+            return Err(format_error!(InvalidDocument, "the document is not a JSON object"));
+        };
+        let texts = [("_index", Some(&metadata.index)), ("_id", metadata.id.as_ref())];
+        let members =
+            texts.into_iter().filter_map(|(key, text)| Some((key, Value::String(arena.alloc_str(text?)))));
+        let document = Document {
+            roots: [
+                source,
+                Value::Object(members.collect()),
+                Value::Object(vec![("timestamp", Value::String(&self.timestamp))]),
+            ],
+            arena,
+            budget: &mut budget,
+            captures: &mut self.captures,
+            current_year: self.current_year,
+            is_partial: kind == DocumentKind::Partial,
+            is_source_changed: false,
+            added_bytes: 0,
+        };
+        let mut execution =
+            Execution { document, pipelines: self.pipelines, active_names: Vec::new(), depth: 0, trace };
+        let result = match execution.run_pipeline(pipeline) {
+            Ok(()) => execution
+                .document
+                .update_metadata(metadata)
+                .and_then(|()| read_result(&execution.document))
+                .map(Some),
+            Err(Interruption::Drop) => Ok(None),
+            Err(Interruption::Failure(error, None)) => Err(error),
+            Err(Interruption::Failure(error, Some(Processor { type_name, tag, .. }))) => {
+                let tag = tag.as_ref().map(|tag| format!(" with tag [{tag}]")).unwrap_or_default();
+                Err(error.add_context(format_args!("processor [{type_name}]{tag}")))
+            }
+        };
+        self.step_count += budget.get_step_count();
+        result
+    }
+}
+
+fn describe_document(document: &Document) -> Vec<u8> {
+    let mut output = Vec::new();
+    document.write_root(Root::Metadata, &mut output);
+    output.pop();
+    for (key, root) in [("_source", Root::Source), ("_ingest", Root::Ingest)] {
+        JsonWriter { output: &mut output }.write_key(key);
+        document.write_root(root, &mut output);
+    }
+    output.push(b'}');
+    output
+}
+
+fn is_catchable(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::InvalidArgument | ErrorKind::InvalidDocument)
+}
+
+impl<'a> Execution<'a> {
+    fn run_pipeline(&mut self, pipeline: &'a Pipeline) -> Result<(), Interruption<'a>> {
+        let result = self.run_processors(&pipeline.processors);
+        self.handle_failure(result, &pipeline.on_failure)
+    }
+
+    fn run_processors(&mut self, processors: &'a [Processor]) -> Result<(), Interruption<'a>> {
+        if self.depth == MAX_NESTING_DEPTH {
+            return Err(format_error!(
+                LimitExceeded,
+                "processors are nested more than {MAX_NESTING_DEPTH} deep"
+            )
+            .into());
+        }
+        self.depth += 1;
+        let result = processors.iter().try_for_each(|processor| match self.run_processor(processor) {
+            Err(Interruption::Failure(error, origin)) => {
+                let is_ignored = processor.ignores_failure && is_catchable(&error);
+                if origin.is_none() {
+                    let create_status =
+                        if is_ignored { TraceStatus::FailureIgnored } else { TraceStatus::Failed };
+                    self.record_status(processor, create_status(error.clone()))?;
+                }
+                match is_ignored {
+                    true => Ok(self.document.budget.charge_steps(STEPS_PER_FAILURE)?),
+                    false => self.handle_failure(
+                        Err(Interruption::Failure(error, origin.or(Some(processor)))),
+                        &processor.on_failure,
+                    ),
+                }
+            }
+            result => result,
+        });
+        self.depth -= 1;
+        result
+    }
+
+    fn handle_failure(
+        &mut self,
+        result: Result<(), Interruption<'a>>,
+        handlers: &'a [Processor],
+    ) -> Result<(), Interruption<'a>> {
+        match result {
+            Err(Interruption::Failure(error, Some(origin)))
+                if is_catchable(&error) && !handlers.is_empty() =>
+            {
+                let fields = [
+                    ("_ingest.on_failure_message", Some(self.document.store_text(error.message)?)),
+                    ("_ingest.on_failure_processor_type", Some(&origin.type_name)),
+                    ("_ingest.on_failure_processor_tag", origin.tag.as_deref()),
+                    ("_ingest.on_failure_pipeline", Some(&origin.pipeline_name)),
+                ];
+                let fields = fields.map(|(name, text)| (name, text.map_or(Value::Null, Value::String)));
+                self.run_with_fields(handlers, fields).map(drop)
+            }
+            result => result,
+        }
+    }
+
+    /// Sets `fields` while `processors` run, and returns their final values.
+    fn run_with_fields<const COUNT: usize>(
+        &mut self,
+        processors: &'a [Processor],
+        fields: [(&'a str, Value<'a>); COUNT],
+    ) -> Result<[Option<Value<'a>>; COUNT], Interruption<'a>> {
+        let mut fields = fields.map(|(name, value)| (Path::parse(name), Some(value)));
+        let mut swap_values = |document: &mut Document<'a>| {
+            fields.iter_mut().try_for_each(|(path, value)| {
+                document.replace_value(*path, value.take()).map(|earlier| *value = earlier)
+            })
+        };
+        swap_values(&mut self.document)?;
+        let result = self.run_processors(processors);
+        swap_values(&mut self.document)?;
+        result.map(|()| fields.map(|(_, value)| value))
+    }
+
+    fn run_processor(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
+        let document = &mut self.document;
+        document.budget.charge_steps(STEPS_PER_PROCESSOR)?;
+        let is_applicable = match (&processor.operation, &processor.condition) {
+            (Operation::Drop, _) if document.is_partial => false,
+            (_, Some(condition)) => condition.is_satisfied(document)?,
+            (_, None) => true,
+        };
+        if !is_applicable {
+            return Ok(self.record_status(processor, TraceStatus::Skipped)?);
+        }
+        match &processor.operation {
+            Operation::Transform(transform) => transform.transform_document(document)?,
+            Operation::Drop => {
+                self.record_status(processor, TraceStatus::Dropped)?;
+                return Err(Interruption::Drop);
+            }
+            Operation::ForEach { source, processor: inner } => {
+                let trace = self.trace.take();
+                let result = self.run_for_each(source, std::slice::from_ref(inner));
+                self.trace = trace;
+                result.map_err(|interruption| match interruption {
+                    Interruption::Failure(error, _) => error.into(),
+                    Interruption::Drop => Interruption::Drop,
+                })?;
+            }
+            Operation::Pipeline { name: template, ignores_missing } => {
+                match template.render_text(document)? {
+                    name if self.active_names.contains(&name) => {
+                        return Err(format_error!(InvalidArgument, "pipeline [{name}] calls itself").into());
+                    }
+                    name if self.pipelines.has_pipeline(name) => {
+                        let pipeline = self.pipelines.get_pipeline(name)?;
+                        self.record_status(processor, TraceStatus::Success)?;
+                        self.active_names.push(name);
+                        let result = self.run_pipeline(pipeline);
+                        self.active_names.pop();
+                        return result;
+                    }
+                    _ if *ignores_missing => {}
+                    _ => return Err(PipelineSet::create_missing_error(template.get_source()).into()),
+                }
+            }
+        }
+        Ok(self.record_status(processor, TraceStatus::Success)?)
+    }
+
+    fn run_for_each(
+        &mut self,
+        source: &'a SourceField,
+        processors: &'a [Processor],
+    ) -> Result<(), Interruption<'a>> {
+        let Some((path, mut collection)) = source.copy_value(&mut self.document)? else { return Ok(()) };
+        match &mut collection {
+            Value::Array(elements) => {
+                for element in elements {
+                    let [value] =
+                        self.run_with_fields(processors, [("_ingest._value", std::mem::take(element))])?;
+                    *element = value.unwrap_or_default();
+                }
+            }
+            Value::Object(members) => {
+                for (key, value) in std::mem::take(members) {
+                    let fields = [("_ingest._key", Value::String(key)), ("_ingest._value", value)];
+                    if let [Some(Value::String(key)), value] = self.run_with_fields(processors, fields)?
+                        && !key.is_empty()
+                    {
+                        self.document.budget.charge_steps(members.len())?;
+                        members.retain(|member| member.0 != key);
+                        members.push((key, value.unwrap_or_default()));
+                    }
+                }
+            }
+            _ => return Err(create_field_error(path, "is neither an array nor an object").into()),
+        }
+        Ok(self.document.set_value(path, collection)?)
+    }
+
+    #[inline]
+    fn record_status(&mut self, processor: &Processor, status: TraceStatus) -> Result<()> {
+        let Some(trace) = &mut self.trace else { return Ok(()) };
+        let document = describe_document(&self.document);
+        self.document.budget.charge_steps(document.len())?;
+        trace.push(TraceEntry {
+            type_name: processor.type_name.clone(),
+            tag: processor.tag.clone(),
+            description: processor.description.clone(),
+            condition: processor.condition.as_ref().map(|condition| condition.source.clone()),
+            status,
+            document,
+        });
+        Ok(())
+    }
+}
