@@ -3,6 +3,7 @@
 use http::Method;
 
 use crate::admin::{aliases, dangling, data_streams, indexes, lifecycle, settings, templates};
+use crate::pipelines::{definitions, simulate};
 use crate::read::{analyze, fields, get, point_in_time, scroll, search, surrounding, tasks};
 use crate::security::Access::{self, Authenticated, ClusterAdmin, Monitor, Public};
 use crate::security::{Privileges, keys};
@@ -86,7 +87,7 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     POST|PUT "/{index}?/_bulk", CREATE_DOC, BODY, [WRITING, SOURCE, PINNING] => bulk::serve_bulk;
     GET|POST "/{index}?/_msearch", READ, BODY, [DSL, SEARCH, RESOLVE, &["max_concurrent_searches"]] => search::serve_multi_search;
     GET|POST "/{index}?/_count", READ, BODY, [DSL, SEARCH, RESOLVE] => search::serve_count;
-    POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [&["refresh"]] => otlp::serve_logs;
+    POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [&["refresh", "pipeline"]] => otlp::serve_logs;
     GET "/_ready", Public, NO_BODY, [] => cluster::serve_readiness;
     GET "/metrics", Public, NO_BODY, [] => metrics::serve_metrics;
     GET "/_ui/{name}?", Public, NO_BODY, [] => web_page::serve_asset;
@@ -155,6 +156,10 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET "/_ilm/policy/{name}?", ClusterAdmin, NO_BODY, [] => lifecycle::serve_listing;
     PUT "/_ilm/policy/{name}", ClusterAdmin, BODY, [] => lifecycle::serve_creation;
     DELETE "/_ilm/policy/{name}", ClusterAdmin, NO_BODY, [] => lifecycle::serve_deletion;
+    GET|POST "/_ingest/pipeline/{name}?/_simulate", ClusterAdmin, BODY, [&["verbose"]] => simulate::serve_simulation;
+    GET "/_ingest/pipeline/{name}?", ClusterAdmin, NO_BODY, [] => definitions::serve_listing;
+    PUT "/_ingest/pipeline/{name}", ClusterAdmin, BODY, [] => definitions::serve_creation;
+    DELETE "/_ingest/pipeline/{name}", ClusterAdmin, NO_BODY, [] => definitions::serve_deletion;
 
     GET "/_cat/indices/{index}?", READ, NO_BODY, [TABLE, RESOLVE, &["health", "pri"]] => cat::serve_indexes;
     GET "/_cat/shards/{index}?", READ, NO_BODY, [TABLE, RESOLVE] => cat::serve_shards;

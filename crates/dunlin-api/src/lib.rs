@@ -14,6 +14,7 @@ mod endpoints;
 pub mod fuzzing;
 mod index_names;
 pub mod json_members;
+mod pipelines;
 mod read;
 mod security;
 mod status;

@@ -59,6 +59,8 @@ pub enum ErrorKind {
     QuotaExceeded,
     /// Work is too large for the thread that runs it, and is repeated at a lower priority. No client sees it.
     Preempted,
+    /// A pipeline has dropped the document. Clients see a success without effect.
+    DocumentDropped,
 }
 
 impl ErrorKind {

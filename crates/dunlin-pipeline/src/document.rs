@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use bumpalo::Bump;
 use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_DEPTH};
 use dunlin_core::{Error, Result, format_error};
-use dunlin_dsl::json::JsonWriter;
+use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
 use crate::path::{Path, Root};

@@ -1,7 +1,7 @@
 //! Dotted field names. As in Elasticsearch, a period always separates two keys, and a number selects an array's element.
 
 use dunlin_core::Result;
-use dunlin_dsl::json::Node;
+use dunlin_json::Node;
 
 use crate::document::Document;
 use crate::template::Template;

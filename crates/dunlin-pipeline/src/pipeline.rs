@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use dunlin_core::{Result, format_error};
-use dunlin_dsl::json::{Json, Node, ObjectReader};
+use dunlin_json::{Json, Node, ObjectReader};
 
 use crate::condition::Condition;
 use crate::processors::{Compiler, SourceField, Transform, compile_transform};

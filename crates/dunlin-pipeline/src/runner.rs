@@ -2,7 +2,7 @@
 
 use bumpalo::Bump;
 use dunlin_core::{Error, ErrorKind, Result, Timestamp, convert_to_nanoseconds, format_error};
-use dunlin_dsl::json::JsonWriter;
+use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
 use crate::document::{Document, Metadata, check_length, create_field_error};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use dunlin_core::Result;
-use dunlin_dsl::json::{JsonWriter, Node};
+use dunlin_json::{JsonWriter, Node};
 
 use crate::document::Document;
 use crate::path::Path;
@@ -93,7 +93,7 @@ pub(crate) enum ValueTemplate {
 
 impl ValueTemplate {
     pub fn read(node: Node) -> Result<Self> {
-        use dunlin_dsl::json::Json;
+        use dunlin_json::Json;
         let read_member =
             |(key, value)| Ok((Template::read(Node::from_root(&Json::from_text(key)))?, Self::read(value)?));
         Ok(match node.value {

@@ -5,7 +5,7 @@ use std::fmt;
 use bumpalo::Bump;
 use dunlin_core::limits::MAX_DOCUMENT_DEPTH;
 use dunlin_core::{Error, HashMap, Result, check_step, format_error};
-use dunlin_dsl::json::{DocumentCursor, JsonWriter};
+use dunlin_json::{DocumentCursor, JsonWriter};
 
 /// A wider object gets a hash table while it is parsed.
 const MAX_SCANNED_MEMBER_COUNT: usize = 32;

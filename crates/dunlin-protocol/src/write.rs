@@ -62,12 +62,15 @@ pub struct BatchIndex {
     pub timestamp_format: Option<String>,
     /// `Mapping::hash_strict_fields`.
     pub strict_fields_hash: Option<u64>,
+    /// `Mapping::hash_pipelines`.
+    pub pipelines_hash: u64,
 }
 
 impl BatchIndex {
     /// Whether the sender's validation holds under `mapping`. It must compare all that validation reads of a mapping.
     pub fn is_valid_for(&self, mapping: &Mapping) -> bool {
         self.timestamp_format.as_deref() == mapping.get_timestamp_format()
+            && self.pipelines_hash == mapping.hash_pipelines()
             && mapping.hash_strict_fields().is_none_or(|hash| self.strict_fields_hash == Some(hash))
     }
 }

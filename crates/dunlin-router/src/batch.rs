@@ -55,14 +55,6 @@ pub(crate) struct PlannedItem {
     pub timestamp: Timestamp,
 }
 
-fn count_item_bytes(item: &WriteItem) -> usize {
-    let upsert_bytes = match &item.action {
-        ItemAction::Update { upsert: Some(upsert), .. } => upsert.len(),
-        _ => 0,
-    };
-    item.source.len() + item.id.as_ref().map_or(0, String::len) + upsert_bytes
-}
-
 /// The items of a plan that form one batch.
 struct BatchExtent {
     item_range: Range<usize>,
@@ -103,7 +95,7 @@ impl BatchPlan {
     fn list_extents(&self, items: &[WriteItem]) -> Vec<BatchExtent> {
         let (mut extents, mut start, mut byte_count) = (Vec::with_capacity(1), 0, 0);
         for (end, planned) in (1..).zip(&self.items) {
-            byte_count += count_item_bytes(&items[planned.item_index]);
+            byte_count += items[planned.item_index].count_bytes();
             if end == self.items.len()
                 || end - start == MAX_BATCH_OPERATION_COUNT
                 || byte_count >= MAX_BATCH_BYTES
@@ -170,6 +162,7 @@ impl Router {
         let describe_index = |index: &Arc<IndexMetadata>| BatchIndex {
             timestamp_format: index.mapping.get_timestamp_format().map(str::to_owned),
             strict_fields_hash: index.mapping.hash_strict_fields(),
+            pipelines_hash: index.mapping.hash_pipelines(),
             uuid: index.uuid,
             version: index.version,
             metadata: None,

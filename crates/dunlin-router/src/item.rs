@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_catalog::{AutoCreate, IndexQuota};
 use dunlin_core::limits::MAX_DOCUMENT_ID_BYTES;
-use dunlin_core::{DocumentId, Result, SessionToken, Timestamp, format_error};
+use dunlin_core::{DocumentId, Error, ErrorKind, Result, SessionToken, Timestamp, format_error};
 use dunlin_date::DateFormat;
 use dunlin_protocol::{IndexMetadata, WriteCondition, WriteReceipt};
 use dunlin_segment::validate_document_with_format;
@@ -27,6 +27,16 @@ pub struct BulkWrite {
     pub accepts_id_window: bool,
     /// Replaces `WRITE_TIMEOUT` if it is longer.
     pub min_timeout: std::time::Duration,
+    /// By target, `Mapping::hash_pipelines` of the pipelines that its items have passed. A target past its end has passed none.
+    pub applied_pipelines: Vec<u64>,
+}
+
+impl BulkWrite {
+    /// Another write of the same request.
+    pub fn copy_options(&self, targets: Vec<TargetName>, items: Vec<WriteItem>) -> Self {
+        let (key_id, index_quota) = (self.key_id.clone(), self.index_quota.clone());
+        Self { targets, items, key_id, index_quota, applied_pipelines: Vec::new(), ..*self }
+    }
 }
 
 /// An index, alias or data stream. Several targets of a write may have one name.
@@ -61,7 +71,7 @@ pub struct BulkOutcome {
     /// The index of each target; `None` if it could not be resolved or had no valid item. After them come the
     /// indexes that a target resolved to earlier in the write.
     pub indexes: Vec<Option<Arc<IndexMetadata>>>,
-    /// In the order of the items. No error is transient.
+    /// In the order of the items. The only transient error is that of [`Self::create_unprocessed`].
     pub items: Vec<Result<WrittenDocument>>,
     pub session: SessionToken,
 }
@@ -74,7 +84,31 @@ pub struct WrittenDocument {
     pub receipt: WriteReceipt,
 }
 
+/// The outcome of an item that was not sent, since an index of the write has other pipelines than the applied ones.
+pub(crate) const UNPROCESSED: Result<WrittenDocument> =
+    Err(Error { kind: ErrorKind::StaleCatalog, message: String::new() });
+
+impl BulkOutcome {
+    /// Every item still has to pass the pipelines of its index.
+    pub fn create_unprocessed(item_count: usize) -> Self {
+        Self { indexes: Vec::new(), items: vec![UNPROCESSED; item_count], session: SessionToken::default() }
+    }
+
+    pub fn list_unprocessed_items(&self) -> Vec<usize> {
+        let is_unprocessed = |&index: &usize| matches!(&self.items[index], Err(error) if error.kind == ErrorKind::StaleCatalog);
+        (0..self.items.len()).filter(is_unprocessed).collect()
+    }
+}
+
 impl WriteItem {
+    pub fn count_bytes(&self) -> usize {
+        let upsert_bytes = match &self.action {
+            ItemAction::Update { upsert: Some(upsert), .. } => upsert.len(),
+            _ => 0,
+        };
+        self.source.len() + self.id.as_ref().map_or(0, String::len) + upsert_bytes
+    }
+
     /// Returns the row's timestamp.
     pub(crate) fn validate_item(
         &self,

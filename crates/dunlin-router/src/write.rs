@@ -17,6 +17,7 @@ use futures::future::{join_all, try_join_all};
 use crate::admission::has_many_deletes;
 use crate::batch::{BatchPlan, MAX_BATCH_OPERATION_COUNT, PlanOutcome, PlannedItem};
 use crate::delivery::Delivery;
+use crate::item::UNPROCESSED;
 use crate::linked_targets::LinkedTargets;
 use crate::shard_choice::choose_shard;
 use crate::strict_fields::StrictFields;
@@ -93,6 +94,34 @@ impl WriteProgress<'_> {
                 || (has_linked_target && linked_targets.contains(target))
         });
         lookups
+    }
+
+    /// If an unsent item has not passed the pipelines of its index, gives all unsent items the outcome `UNPROCESSED`,
+    /// which keeps their order. Returns whether it did.
+    fn return_unprocessed_items(&mut self) -> Result<bool> {
+        let is_unprocessed = |target: usize| {
+            let applied_hash = self.write.applied_pipelines.get(target).copied().unwrap_or(0);
+            self.indexes[target].as_ref().is_some_and(|index| index.mapping.hash_pipelines() != applied_hash)
+        };
+        if !(0..self.write.targets.len()).any(is_unprocessed) {
+            return Ok(false);
+        }
+        // A pipeline may repair an item that validation has refused.
+        let is_unsent = |&item_index: &usize| !self.may_have_written || self.outcomes[item_index].is_none();
+        let unsent_items = Vec::from_iter((0..self.outcomes.len()).filter(is_unsent));
+        let mut items = unsent_items.iter().map(|&item_index| &self.write.items[item_index]);
+        if !items.any(|item| !matches!(item.action, crate::ItemAction::Delete) && is_unprocessed(item.target))
+        {
+            return Ok(false);
+        }
+        self.check_order()?;
+        unsent_items.into_iter().for_each(|item_index| self.outcomes[item_index] = Some(UNPROCESSED));
+        Ok(true)
+    }
+
+    fn check_order(&self) -> Result<()> {
+        let get_index = |target: usize| self.indexes[target].as_ref().map(|index| index.uuid);
+        self.linked_targets.check_order(self.write, self.list_unrouted_items(), get_index)
     }
 
     /// Gives all targets of one index the newest of their entries, so that their items are validated and placed alike.
@@ -283,6 +312,9 @@ impl Router {
                 _ => targets.clone(),
             };
             self.fetch_targets(progress, &outdated_targets, &targets, round > 0).await?;
+            if progress.return_unprocessed_items()? {
+                return Ok(());
+            }
             if round == 0 && !self.has_ample_headroom(progress) {
                 Box::pin(self.admit_write(progress, gate_deadline)).await?;
                 is_admitted = true;
@@ -290,14 +322,12 @@ impl Router {
             let refused_items = self.validate_items(progress).await?;
             if round == 0 && !refused_items.is_empty() {
                 Box::pin(self.confirm_refusals(progress, refused_items)).await?;
+                if progress.return_unprocessed_items()? {
+                    return Ok(());
+                }
             }
             let plans = self.environment.run_blocking(progress.is_large(), || -> Result<_> {
-                let get_index = |target: usize| progress.indexes[target].as_ref().map(|index| index.uuid);
-                progress.linked_targets.check_order(
-                    progress.write,
-                    progress.list_unrouted_items(),
-                    get_index,
-                )?;
+                progress.check_order()?;
                 let mut plans = self.plan_batches(progress, round > 0);
                 if needs_grouping {
                     plans.values_mut().for_each(|plan| plan.group_by_document(&progress.write.items));

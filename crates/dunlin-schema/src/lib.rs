@@ -10,6 +10,7 @@ mod mapping_memory;
 mod migration;
 mod parse;
 mod path_rules;
+mod pipelines;
 mod resolve;
 mod schema;
 pub mod shared_mapping;
@@ -25,6 +26,7 @@ pub use parse::{
     strip_dynamic_templates, unwrap_mapping_type,
 };
 pub use path_rules::{FieldTemplate, PathRule, RuleEffect, ValueOptions};
+pub use pipelines::{IndexPipelines, PIPELINE_SETTINGS};
 pub use resolve::{FieldResolution, IndexSchema, KEYWORD_SUFFIX, TypeOrigin, TypedField};
 pub use schema::{Schema, SchemaLayer};
 pub use value_kind::{JsonTypes, ValueKind, is_placeholder};

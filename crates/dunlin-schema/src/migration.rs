@@ -29,7 +29,13 @@ pub(crate) fn reparse_mapping(layer: &SchemaLayer) -> Mapping {
 pub fn reparse_schema(schema: &Schema) -> Option<Schema> {
     let mapping = &Mapping::default();
     let layers = schema.mapping_sources.iter().map(|source| {
-        let layer = SchemaLayer { mapping, source, default_fields: None, resets_strict_default: false };
+        let layer = SchemaLayer {
+            mapping,
+            source,
+            default_fields: None,
+            pipelines: [None; 2],
+            resets_strict_default: false,
+        };
         parse_stored_mapping(source).is_ok().then_some(layer)
     });
     let layers: Vec<_> = layers.collect::<Option<_>>()?;
@@ -38,6 +44,7 @@ pub fn reparse_schema(schema: &Schema) -> Option<Schema> {
     mapping.fields.extend(parsed.fields);
     refresh_aliases(&mut mapping, &schema.mapping_sources);
     mapping.copy_strict_rule(stored);
+    mapping.set_path_list(crate::RuleEffect::Pipelines, stored.list_pipeline_names().to_vec());
     mapping.set_default_fields(stored.get_default_fields().unwrap_or_default().to_vec());
     // A source that is put again moves to the end, while its rules keep their positions.
     PathRule::sort_by_rule_order(&mut mapping.rules, &stored.rules, |rule| &rule.name);

@@ -51,6 +51,8 @@ pub enum RuleEffect {
     StrictFields,
     /// `paths` and `excluded_paths` are `_source.includes` and `_source.excludes`, which only release 0.1.0 accepted.
     SourceFilter,
+    /// `paths` are the values of [`crate::PIPELINE_SETTINGS`].
+    Pipelines,
     /// The root's `numeric_detection`.
     NumericDetection(bool),
 }
@@ -391,7 +393,7 @@ impl Mapping {
     }
 
     /// Replaces the only rule with `effect`, or removes it if `paths` is empty.
-    fn set_path_list(&mut self, effect: RuleEffect, paths: Vec<String>) {
+    pub(crate) fn set_path_list(&mut self, effect: RuleEffect, paths: Vec<String>) {
         self.rules.retain(|rule| rule.effect != effect);
         if !paths.is_empty() {
             self.rules.push(PathRule { paths, effect, ..PathRule::default() });

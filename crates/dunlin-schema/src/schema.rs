@@ -26,6 +26,8 @@ pub struct SchemaLayer<'a> {
     pub source: &'a Bytes,
     /// `index.query.default_field`.
     pub default_fields: Option<Vec<String>>,
+    /// See [`Mapping::update_pipelines`].
+    pub pipelines: [Option<&'a str>; 2],
     /// `index.mapping.ignore_malformed` is true or reset.
     pub resets_strict_default: bool,
 }
@@ -73,6 +75,7 @@ impl Schema {
             if let Some(fields) = layer.default_fields {
                 mapping.set_default_fields(fields);
             }
+            mapping.update_pipelines(layer.pipelines);
             // Only `layer.mapping` enables the default, since an earlier release stored the setting without effect.
             if layer.resets_strict_default {
                 mapping.set_strict_default(false);

@@ -8,6 +8,7 @@ use dunlin_core::limits::DELETED_VERSION_LIFETIME;
 use dunlin_core::{ErrorKind, Result};
 use dunlin_date::NANOSECONDS_PER_MILLISECOND;
 use dunlin_dsl::json::{Json, Node};
+use dunlin_schema::PIPELINE_SETTINGS;
 use dunlin_schema::write_options::IGNORE_MALFORMED_SETTING;
 use serde_json::{Map, Value, json};
 
@@ -17,8 +18,8 @@ use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
 
 /// The first components of the names that are stored without effect.
-const INERT_SETTINGS: &str = "analysis analyze auto_expand_replicas blocks codec compound_format default_pipeline \
-    final_pipeline gc_deletes highlight indexing load_fixed_bitset_filters_eagerly look_ahead_time \
+const INERT_SETTINGS: &str = "analysis analyze auto_expand_replicas blocks codec compound_format \
+    gc_deletes highlight indexing load_fixed_bitset_filters_eagerly look_ahead_time \
     look_back_time mapping merge mode number_of_replicas number_of_routing_shards opendistro plugins priority \
     queries query refresh_interval replication requests routing routing_partition_size search shard similarity \
     soft_deletes sort store translog unassigned write";
@@ -97,7 +98,10 @@ fn read_reset(name: &str, node: Node, settings: &mut IndexSettings) -> Result<()
     if prefix.contains('*') || ["retention", "id_window"].iter().any(|name| name.starts_with(&prefix)) {
         return Err(node.create_unsupported_error(format_args!("resetting the pattern [index.{name}]")));
     }
-    for name in ["hidden", "lifecycle.name", "query.default_field", IGNORE_MALFORMED_SETTING] {
+    for name in ["hidden", "lifecycle.name", "query.default_field", IGNORE_MALFORMED_SETTING]
+        .into_iter()
+        .chain(PIPELINE_SETTINGS)
+    {
         if name.starts_with(&prefix) {
             read_setting(name, node, settings)?;
         }
@@ -115,7 +119,6 @@ fn read_setting(name: &str, node: Node, settings: &mut IndexSettings) -> Result<
     let group = name.split('.').next().unwrap_or_default();
     let changes_results = match (group, text.as_str()) {
         (_, "") => false,
-        ("default_pipeline" | "final_pipeline", value) => value != "_none",
         ("gc_deletes", value) => {
             value != "-1" && node.locate_error(dunlin_dsl::parse_duration(value))? > DELETED_VERSION_LIFETIME
         }
@@ -146,6 +149,7 @@ fn read_setting(name: &str, node: Node, settings: &mut IndexSettings) -> Result<
         "lifecycle.prefer_ilm" | "lifecycle.skip" | IGNORE_MALFORMED_SETTING if !node.is_null() => {
             settings.other.insert(name.to_owned(), node.read_boolean()?.to_string());
         }
+        _ if PIPELINE_SETTINGS.contains(&name) => drop(settings.other.insert(name.to_owned(), text)),
         // A copy of another index's settings has these.
         "uuid" | "creation_date" | "provided_name" | "version.created" => {}
         _ if changes_results => {

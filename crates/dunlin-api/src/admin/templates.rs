@@ -1,13 +1,27 @@
 //! Index templates, component templates and legacy templates.
 
 use dunlin_catalog::{IndexDefinition, Retention, Template, TemplateKind};
-use dunlin_core::{HashSet, Result, check_job_cancellation, format_error};
-use dunlin_dsl::json::{JsonWriter, Node, ObjectReader};
+use dunlin_core::{ErrorKind, HashSet, Result, check_job_cancellation, format_error};
+use dunlin_dsl::json::{Json, JsonWriter, Node, ObjectReader};
 use serde_json::{Value, json};
 
 use super::indexes::take_definition;
 use super::{STORED_JSON_WEIGHT, aliases, parse_stored_json, settings};
 use crate::transport::{Reply, Request};
+
+/// Each is stored when an index template first names it, and is then like any other component.
+const BUILT_IN_COMPONENTS: [(&str, &str); 3] = [
+    ("logs@settings", r#"{"template": {"settings": {"index.mapping.ignore_malformed": true}}}"#),
+    ("logs@mappings", r#"{"template": {"mappings": {"properties": {"@timestamp": {"type": "date"}}}}}"#),
+    (
+        "ecs@mappings",
+        r#"{"template": {"mappings": {"dynamic_templates": [
+            {"ecs_texts": {"match": "message", "match_mapping_type": "string", "mapping": {"type": "match_only_text"}}},
+            {"ecs_addresses": {"match": ["ip", "*_ip"], "match_mapping_type": "string", "mapping": {"type": "ip"}}},
+            {"ecs_keywords": {"match_mapping_type": "string", "mapping": {"type": "keyword", "ignore_above": 1024}}}
+        ]}}}"#,
+    ),
+];
 
 fn get_kind(request: &Request) -> TemplateKind {
     let segment = request.head.uri.path().split('/').find(|segment| !segment.is_empty()).unwrap_or_default();
@@ -54,19 +68,21 @@ fn read_hidden_flag(data_stream: Node) -> Result<bool> {
     })
 }
 
-pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
-    let (kind, source) = (get_kind(request), request.require_body()?);
+/// Also returns the components that must exist.
+fn parse_template(
+    kind: TemplateKind,
+    name: &str,
+    default_priority: i64,
+    source: &[u8],
+) -> Result<(Template, Vec<String>)> {
     let mut optional_components = Vec::new();
-    let template = request.read_body_with(|body| {
+    let template = Node::from_root(&Json::parse(source)?).read_object_with(|body| {
         body.ignore_keys(&["version", "_meta", "deprecated"]);
         let mut template = Template {
             kind,
-            name: request.get_name().to_owned(),
+            name: name.to_owned(),
             patterns: Vec::new(),
-            priority: request
-                .find_parameter("order")
-                .map_or(Ok(0), str::parse)
-                .map_err(|error| format_error!(InvalidArgument, "[order]: {error}"))?,
+            priority: default_priority,
             composed_of: Vec::new(),
             is_data_stream: false,
             definition: match kind {
@@ -97,14 +113,37 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
         }
         Ok(template)
     })?;
-    parse_stored_json(&source)?;
+    parse_stored_json(source)?;
     let optional_components = HashSet::from_iter(optional_components);
     let mut required_components = template.composed_of.clone();
     required_components.retain(|name| !optional_components.contains(name));
-    request
-        .get_catalog()?
-        .put_composed_template(template, required_components, request.read_flag("create")?)
-        .await?;
+    Ok((template, required_components))
+}
+
+fn find_built_in_component(name: &str) -> Result<Option<Template>> {
+    let component = BUILT_IN_COMPONENTS.iter().find(|component| component.0 == name);
+    component
+        .map(|(_, source)| Ok(parse_template(TemplateKind::Component, name, 0, source.as_bytes())?.0))
+        .transpose()
+}
+
+pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
+    request.admit_inline_parsing()?;
+    let order = request.find_parameter("order").map_or(Ok(0), str::parse);
+    let order = order.map_err(|error| format_error!(InvalidArgument, "[order]: {error}"))?;
+    let (template, required_components) =
+        parse_template(get_kind(request), request.get_name(), order, &request.require_body()?)?;
+    let catalog = request.get_catalog()?;
+    for name in HashSet::from_iter(&template.composed_of) {
+        if let Some(component) = find_built_in_component(name)? {
+            match catalog.put_template(component, true).await {
+                // It exists.
+                Err(error) if error.kind == ErrorKind::InvalidArgument => {}
+                result => result?,
+            }
+        }
+    }
+    catalog.put_composed_template(template, required_components, request.read_flag("create")?).await?;
     Ok(Reply::create_acknowledgement())
 }
 
@@ -133,7 +172,10 @@ fn describe_template(template: &Template, is_flat: bool) -> Result<Value> {
 
 pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
     let (kind, is_flat) = (get_kind(request), request.read_flag("flat_settings")?);
-    let templates = request.get_catalog()?.list_templates(kind, request.get_name()).await?;
+    let mut templates = request.get_catalog()?.list_templates(kind, request.get_name()).await?;
+    if kind == TemplateKind::Component && templates.is_empty() {
+        templates.extend(find_built_in_component(request.get_name())?);
+    }
     let is_found = request.name.is_none() || !templates.is_empty();
     let noun = match kind {
         TemplateKind::Legacy => None,

@@ -198,8 +198,9 @@ impl Request<'_> {
         })
     }
 
-    pub async fn admit_write(&self) -> Result<()> {
-        let Principal { key_id, limits, usage, name, .. } = self.principal;
+    /// The lowest limit that applies now, and its name.
+    fn find_write_rate(&self) -> Option<(u64, &'static str)> {
+        let Principal { key_id, limits, .. } = self.principal;
         let is_shared =
             key_id.as_ref().is_some_and(|id| self.api.recent_writers.record_write(id, Instant::now()));
         let shared_rate = if is_shared { limits.shared_write_bytes_per_second } else { 0 };
@@ -207,7 +208,19 @@ impl Request<'_> {
             (limits.write_bytes_per_second, "write_bytes_per_second"),
             (shared_rate, "shared_write_bytes_per_second"),
         ];
-        let Some((rate, limit_name)) = rates.into_iter().filter(|&(rate, _)| rate > 0).min() else {
+        rates.into_iter().filter(|&(rate, _)| rate > 0).min()
+    }
+
+    /// For work that is done already. It delays the key's later writes.
+    pub fn charge_write_bytes(&self, byte_count: u64) {
+        if let Some((rate, _)) = self.find_write_rate() {
+            self.principal.usage.write_bytes.reserve(byte_count, rate, Duration::MAX, Instant::now());
+        }
+    }
+
+    pub async fn admit_write(&self) -> Result<()> {
+        let Principal { usage, name, .. } = self.principal;
+        let Some((rate, limit_name)) = self.find_write_rate() else {
             return Ok(());
         };
         match usage.write_bytes.reserve(self.body.len() as u64, rate, MAX_WRITE_DELAY, Instant::now()) {

@@ -27,6 +27,7 @@ use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
 use super::streaming::ResponseBody;
 use super::tls::TlsIdentity;
+use crate::pipelines::PipelineCache;
 use crate::read::context_sweep::run_context_sweeps;
 use crate::read::contexts::PendingOpenings;
 use crate::read::fields::MappingCache;
@@ -81,6 +82,7 @@ pub(crate) struct Api {
     pub metrics: ApiMetrics,
     pub authenticator: Authenticator,
     pub mapping_cache: MappingCache,
+    pub pipeline_cache: PipelineCache,
     pub recent_writers: RecentWriters,
     pub token_signer: TokenSigner,
     pub pending_openings: PendingOpenings,
@@ -133,6 +135,7 @@ impl ApiServer {
                 node.get_clients().map(|clients| (environment, &clients.catalog)),
             ),
             mapping_cache: MappingCache::default(),
+            pipeline_cache: PipelineCache::default(),
             recent_writers: RecentWriters::default(),
             token_signer: TokenSigner::new(secret),
             pending_openings: PendingOpenings::default(),

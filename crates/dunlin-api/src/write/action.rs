@@ -15,6 +15,7 @@ use jiter::{Jiter, Peek};
 use serde_json::value::RawValue;
 
 use super::non_finite::quote_non_finite_numbers;
+use super::pipeline_step::PipelineStep;
 use crate::transport::Request;
 
 use crate::transport::response::create_validation_error;
@@ -70,6 +71,7 @@ pub(crate) struct Action<'a> {
     pub id: Option<String>,
     pub condition: WriteCondition,
     pub has_routing: bool,
+    pub pipeline: PipelineStep,
     pub requires_alias: bool,
     pub requires_data_stream: bool,
     /// For an update: what to return of the resulting document.
@@ -208,10 +210,8 @@ impl<'a> Action<'a> {
             }
             _ => {}
         }
-        if let Some(name) =
-            object.take_value("pipeline", Node::read_text)?.filter(|name| !matches!(*name, "" | "_none"))
-        {
-            return Err(format_error!(Unsupported, "pipeline with id [{name}] does not exist"));
+        if let Some(name) = object.take_value("pipeline", Node::read_text)? {
+            self.pipeline = PipelineStep::from_name(name);
         }
         object.refuse_enabled(&["dynamic_templates"])?;
         self.requires_alias =

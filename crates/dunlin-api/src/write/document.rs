@@ -2,11 +2,12 @@
 
 use dunlin_core::{ErrorKind, Result, format_error};
 use dunlin_dsl::json::{JsonWriter, trim_body};
+use http::StatusCode;
 
 use super::action::{Action, ActionKind};
 use super::invalid_lines::repair_body;
-use super::plan::WritePlan;
-use super::receipt::ReceiptFormat;
+use super::plan::{WritePlan, is_failure};
+use super::receipt::{ReceiptFormat, write_failure};
 use crate::transport::{Reply, Request};
 
 pub(crate) async fn serve_index(request: &Request<'_>) -> Result<Reply> {
@@ -61,10 +62,16 @@ async fn serve_write(request: &Request<'_>, kind: ActionKind) -> Result<Reply> {
     let completed = plan.execute(request).await?;
     let (_, result) =
         completed.list_items().next().ok_or_else(|| format_error!(Internal, "the write has no outcome"))?;
-    let item = result.map_err(|failure| failure.error.clone())?;
     let mut body = b"{".to_vec();
-    let status =
-        ReceiptFormat::new(request, &[]).write_receipt(&mut JsonWriter { output: &mut body }, &item)?;
+    let json = &mut JsonWriter { output: &mut body };
+    let status = match result {
+        Ok(item) => ReceiptFormat::new(request, &[]).write_receipt(json, &item)?,
+        Err(item) if is_failure(item.error) => return Err(item.error.clone()),
+        Err(item) => {
+            write_failure(json, &item);
+            StatusCode::OK
+        }
+    };
     body.push(b'}');
     Ok(Reply::from_json_bytes(body).with_status(status))
 }

@@ -1,6 +1,7 @@
 //! Stores the invalid lines of shippers that never read an item's error, and would lose them unnoticed.
 //!
-//! Invariant: a repaired line is only added. It replaces no document of an index that its sender did not name.
+//! Invariant: a repaired line is only added. It replaces no document of an index that its sender did not name. The text of a
+//! line that a pipeline could not process is never stored, since it may hold what the pipeline removes.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -11,11 +12,13 @@ use dunlin_catalog::{repair_index_name, validate_alias_name};
 use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_ID_BYTES, MAX_WRITE_DURATION};
 use dunlin_core::{Error, ErrorKind, HashSet, Result, Timestamp};
 use dunlin_protocol::{GetOptions, WriteCondition};
-use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem};
+use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, WriteItem};
 use serde_json::json;
 
 use super::action::{Action, ActionKind};
-use super::plan::MAX_NAME_BYTES;
+use super::pipeline_step::PipelineStep;
+use super::plan::{MAX_NAME_BYTES, is_failure};
+use super::processing::{PipelinedWrite, merge_outcome};
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
@@ -63,11 +66,11 @@ pub(super) fn find_authorized_repair(request: &Request, name: &str) -> Option<St
 /// format of `@timestamp`. `is_renamed` has the result of `repair_action` for each item.
 pub(super) async fn store_invalid_lines(
     request: &Request<'_>,
-    write: &BulkWrite,
+    pipelined: &mut PipelinedWrite,
     mut is_renamed: Vec<bool>,
     outcome: &mut BulkOutcome,
 ) -> Result<()> {
-    let mut targets = write.targets.clone();
+    let mut targets = pipelined.write.targets.clone();
     let mut is_target_renamed = vec![false; targets.len()];
     let rename_target = |item_index: usize, item: &WriteItem, error: &Error| {
         if error.kind != ErrorKind::InvalidIndexName {
@@ -80,12 +83,14 @@ pub(super) async fn store_invalid_lines(
         is_renamed[item_index] = true;
         Some(WriteItem { action: ItemAction::Create, ..item.clone() })
     };
-    let renamed_items = repair_failed_items(write, outcome, rename_target);
-    write_repaired_items(request, write, &targets, renamed_items, outcome).await?;
+    let renamed_items = repair_failed_items(&pipelined.write, outcome, rename_target);
+    Arc::make_mut(&mut pipelined.write).targets = targets;
+    write_repaired_items(request, pipelined, renamed_items, outcome).await?;
 
+    let write = &pipelined.write;
     let create_get = |item_index: usize, item: &WriteItem, error: &Error| {
         (is_renamed[item_index] && error.kind == ErrorKind::VersionConflict).then_some(())?;
-        Some(GetItem { target: targets[item.target].name.clone(), id: item.id.clone()? })
+        Some(GetItem { target: write.targets[item.target].name.clone(), id: item.id.clone()? })
     };
     let colliding_items =
         find_id_collisions(request, write, repair_failed_items(write, outcome, create_get)).await?;
@@ -93,6 +98,10 @@ pub(super) async fn store_invalid_lines(
     let create_item_without_id = |item_index: usize, item: &WriteItem, error: &Error| {
         if colliding_items.contains(&item_index) {
             return Some(WriteItem { id: None, ..item.clone() });
+        }
+        if pipelined.get_step(item_index) == PipelineStep::Stopped {
+            let source = is_failure(error).then(|| json!({"error": {"message": error.message}}))?;
+            return Some(WriteItem { id: None, source: source.to_string().into(), ..item.clone() });
         }
         let is_invalid = matches!(error.kind, ErrorKind::InvalidDocument | ErrorKind::LimitExceeded);
         (is_invalid && !item.source.is_empty()).then(|| {
@@ -102,7 +111,7 @@ pub(super) async fn store_invalid_lines(
         })
     };
     let items = repair_failed_items(write, outcome, create_item_without_id);
-    write_repaired_items(request, write, &targets, items, outcome).await
+    write_repaired_items(request, pipelined, items, outcome).await
 }
 
 /// Returns those of `item_indexes` whose id belongs to another document. The others are repeats of stored lines.
@@ -148,25 +157,24 @@ fn repair_failed_items<T>(
 
 async fn write_repaired_items(
     request: &Request<'_>,
-    write: &BulkWrite,
-    targets: &[TargetName],
+    pipelined: &mut PipelinedWrite,
     (item_indexes, items): (Vec<usize>, Vec<WriteItem>),
     outcome: &mut BulkOutcome,
 ) -> Result<()> {
     if items.is_empty() {
         return Ok(());
     }
-    let repaired_write = Arc::new(BulkWrite {
-        key_id: request.principal.key_id.clone(),
-        items,
-        targets: targets.to_vec(),
-        index_quota: write.index_quota.clone(),
-        ..*write
+    let steps = item_indexes.iter().map(|&item_index| match pipelined.get_step(item_index) {
+        PipelineStep::Stopped => PipelineStep::Finished,
+        step => step,
     });
+    let mut repaired = PipelinedWrite::new(
+        pipelined.write.copy_options(pipelined.write.targets.clone(), items),
+        steps.collect(),
+    );
     // A refusal would claim that the valid lines were not stored either. So the quota is not checked again.
-    let router = &request.api.get_clients()?.router;
     let repaired_outcome = loop {
-        match router.write_documents(repaired_write.clone()).await {
+        match repaired.write_documents(request).await {
             Err(error)
                 if error.kind == ErrorKind::Overloaded
                     && request.start_time.elapsed() < MAX_WRITE_DURATION =>
@@ -176,13 +184,11 @@ async fn write_repaired_items(
             result => break result.map_err(|error| Error { kind: ErrorKind::OutcomeUnknown, ..error })?,
         }
     };
-    request.session.record_write(&repaired_outcome.session);
-    for (item_index, mut result) in item_indexes.into_iter().zip(repaired_outcome.items) {
-        if let Ok(document) = &mut result {
-            document.index += outcome.indexes.len();
-        }
-        outcome.items[item_index] = result;
-    }
-    outcome.indexes.extend(repaired_outcome.indexes);
+    merge_outcome(outcome, &item_indexes, repaired_outcome);
+    let items = item_indexes.into_iter().zip(&repaired.write.items).enumerate();
+    let items =
+        items.map(|(position, (item_index, item))| (item_index, item.clone(), repaired.get_step(position)));
+    pipelined.replace_items(repaired.write.targets.clone(), items);
+    pipelined.memory.append(&mut repaired.memory);
     Ok(())
 }

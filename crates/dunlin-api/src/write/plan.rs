@@ -16,6 +16,8 @@ use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, W
 use super::action::{Action, ActionKind};
 use super::invalid_lines::{find_authorized_repair, is_repairable, repair_action, store_invalid_lines};
 use super::metering::run_metered_write;
+use super::pipeline_step::PipelineStep;
+use super::processing::PipelinedWrite;
 use super::updated_sources::{SourceRequest, fetch_updated_sources};
 use super::write_index::{PIN_PARAMETER, apply_pin};
 use crate::index_names::evaluate_name;
@@ -27,7 +29,7 @@ use crate::transport::response::create_validation_error;
 const ACTION_BYTES: usize = 512;
 const MAX_ACTION_COUNT: usize = 1_000_000;
 const MAX_INLINE_ACTION_COUNT: usize = 32_768;
-const MAX_TARGET_COUNT: usize = 100_000;
+pub(super) const MAX_TARGET_COUNT: usize = 100_000;
 /// A parsed pattern takes ten times the bytes of its JSON.
 const MAX_SOURCE_PATTERN_COUNT: usize = 4_000_000;
 /// Before date math is evaluated. Every item may repeat the name.
@@ -57,6 +59,8 @@ pub(crate) struct WritePlan {
     target_positions: [foldhash::HashMap<String, usize>; 4],
     last_source_filter: Option<Arc<SourceFilter>>,
     source_pattern_count: usize,
+    /// By action. Those past its end have `PipelineStep::Default`.
+    pipeline_steps: Vec<PipelineStep>,
 }
 
 struct PlannedAction {
@@ -80,7 +84,7 @@ pub(super) struct CompletedWrite {
     /// One for each successful action that has a source filter.
     updated_documents: Vec<Result<StoredDocument>>,
     source_memory: MemoryReservation,
-    _memory: MemoryReservation,
+    _memory: Vec<MemoryReservation>,
 }
 
 pub(super) struct WrittenItem<'a> {
@@ -128,6 +132,10 @@ impl WritePlan {
         let source_filter =
             action.source_filter.filter(|filter| action.kind == ActionKind::Update && filter.is_enabled());
         let source_filter = source_filter.map(|filter| self.share_source_filter(filter)).transpose()?;
+        if action.pipeline != PipelineStep::Default {
+            self.pipeline_steps.resize(self.actions.len(), PipelineStep::Default);
+            self.pipeline_steps.push(action.pipeline);
+        }
         self.actions.push(PlannedAction { kind: action.kind, is_renamed, refusal, source_filter });
         Ok(())
     }
@@ -200,19 +208,12 @@ impl WritePlan {
         if let Some(&position) = positions.get(name) {
             return Ok(position);
         }
-        if name.len() > MAX_NAME_BYTES {
-            return Err(format_error!(
-                InvalidIndexName,
-                "the index name exceeds the limit of {MAX_INDEX_NAME_BYTES} bytes"
-            ));
-        }
-        self.write
-            .targets
-            .push(TargetName { name: evaluate_name(name, self.now)?.into_owned(), auto_create });
+        self.write.targets.push(create_target(name, auto_create, self.now)?);
         positions.insert(name.to_owned(), self.write.targets.len() - 1);
         Ok(self.write.targets.len() - 1)
     }
 
+    /// The documents of every protocol enter the write path here.
     pub(super) async fn execute(mut self, request: &Request<'_>) -> Result<CompletedWrite> {
         let environment = &request.api.environment;
         // Freed now, its keys are still in the CPU cache when the next request allocates its own.
@@ -241,14 +242,16 @@ impl WritePlan {
             request.write_policy.get_retry_timeout().saturating_sub(request.start_time.elapsed());
         self.write.accepts_id_window =
             request.head.headers.get(ID_WINDOW_HEADER).is_some_and(|value| value == "true");
-        let write = Arc::new(self.write);
+        let steps = self.pipeline_steps.into_iter().zip(&self.actions);
+        let steps = steps.filter_map(|(step, action)| action.refusal.is_none().then_some(step));
+        let mut pipelined = PipelinedWrite::new(self.write, steps.collect());
         let write_items = async {
-            let mut outcome = run_metered_write(request, &write).await?;
+            let mut outcome = run_metered_write(request, &mut pipelined).await?;
             check_damaged_items(&outcome, request.write_policy.repairs_invalid_lines)?;
             if request.write_policy.repairs_invalid_lines {
                 let actions = self.actions.iter().filter(|action| action.refusal.is_none());
                 let is_renamed = actions.map(|action| action.is_renamed).collect();
-                Box::pin(store_invalid_lines(request, &write, is_renamed, &mut outcome)).await?;
+                Box::pin(store_invalid_lines(request, &mut pipelined, is_renamed, &mut outcome)).await?;
                 check_damaged_items(&outcome, true)?;
             }
             Ok::<_, Error>(outcome)
@@ -258,14 +261,14 @@ impl WritePlan {
             result = write_items => result?,
             error = wait_for_key_invalidation(request) => return Err(error.add_context("some items may have been written")),
         };
-        request.session.record_write(&outcome.session);
+        pipelined.memory.push(memory);
         let mut completed = CompletedWrite {
             actions: self.actions,
-            write,
+            write: pipelined.write,
             outcome,
             updated_documents: Vec::new(),
             source_memory: environment.get_memory_budget().create_reservation(request.get_tenant()),
-            _memory: memory,
+            _memory: pipelined.memory,
         };
         if completed.actions.iter().any(|action| action.source_filter.is_some()) {
             completed.updated_documents = Box::pin(fetch_updated_sources(
@@ -330,6 +333,16 @@ impl WritePlan {
     }
 }
 
+pub(super) fn create_target(name: &str, auto_create: AutoCreate, now: Timestamp) -> Result<TargetName> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(format_error!(
+            InvalidIndexName,
+            "the index name exceeds the limit of {MAX_INDEX_NAME_BYTES} bytes"
+        ));
+    }
+    Ok(TargetName { name: evaluate_name(name, now)?.into_owned(), auto_create })
+}
+
 /// Ends a write that outlasts `WRITE_TIMEOUT`. An unreachable catalog does not, since the client's retry would duplicate lines.
 async fn wait_for_key_invalidation(request: &Request<'_>) -> Error {
     request.api.environment.sleep(WRITE_TIMEOUT).await;
@@ -353,6 +366,11 @@ pub(super) fn is_append(item: &WriteItem) -> bool {
         && item.condition == WriteCondition::None
 }
 
+/// A document that a pipeline has dropped is not stored, but its action has succeeded.
+pub(super) fn is_failure(error: &Error) -> bool {
+    error.kind != ErrorKind::DocumentDropped
+}
+
 impl CompletedWrite {
     fn list_source_requests(&self) -> Vec<SourceRequest> {
         let create_request = |(action, (_, result)): (&PlannedAction, (_, Result<WrittenItem, _>))| {
@@ -368,7 +386,15 @@ impl CompletedWrite {
     }
 
     pub fn has_errors(&self) -> bool {
-        self.actions.len() > self.write.items.len() || self.outcome.items.iter().any(Result::is_err)
+        self.actions.len() > self.write.items.len()
+            || self.outcome.items.iter().any(|result| result.as_ref().is_err_and(is_failure))
+    }
+
+    /// One per failed action, in order.
+    pub fn list_errors(&self) -> impl Iterator<Item = &Error> {
+        self.list_items()
+            .filter_map(|(_, result)| Some(result.err()?.error))
+            .filter(|error| is_failure(error))
     }
 
     /// One per action, in order.

@@ -5,7 +5,7 @@ use dunlin_dsl::json::JsonWriter;
 use dunlin_protocol::WriteEffect;
 use http::StatusCode;
 
-use super::plan::{FailedItem, WrittenItem};
+use super::plan::{FailedItem, WrittenItem, is_failure};
 use crate::transport::Request;
 use crate::transport::response::{get_error_status, write_error_cause};
 
@@ -101,6 +101,13 @@ pub(super) fn write_failure(json: &mut JsonWriter, item: &FailedItem) {
             Some(value) => json.write_key(key).write_string(value),
             None => json.write_key(key).write_raw("null"),
         };
+    }
+    if !is_failure(item.error) {
+        // Elasticsearch reports the version -3.
+        json.write_raw(
+            r#","_version":-3,"result":"noop","_shards":{"total":0,"successful":0,"failed":0},"status":200"#,
+        );
+        return;
     }
     json.write_key("status").write_integer(get_error_status(item.error).as_u16());
     write_error_cause(json.write_key("error").write_raw("{"), item.error);

@@ -38,8 +38,14 @@ impl IndexSettings {
         self.other.get(dunlin_schema::write_options::IGNORE_MALFORMED_SETTING).map(|text| text == "false")
     }
 
+    pub(super) fn get_pipelines(&self) -> [Option<&str>; 2] {
+        dunlin_schema::PIPELINE_SETTINGS.map(|name| self.other.get(name).map(String::as_str))
+    }
+
     pub(super) fn changes_mapping(&self) -> bool {
-        self.get_default_fields().is_some() || self.get_strict_default().is_some()
+        self.get_default_fields().is_some()
+            || self.get_strict_default().is_some()
+            || self.get_pipelines() != [None; 2]
     }
 
     pub(super) fn merge_settings(&mut self, overrides: &Self) {
@@ -79,6 +85,7 @@ pub(super) fn compose_schema<'a>(definitions: impl Iterator<Item = &'a IndexDefi
         mapping: &definition.mapping,
         source: &definition.mapping_source,
         default_fields: definition.settings.get_default_fields(),
+        pipelines: definition.settings.get_pipelines(),
         resets_strict_default: definition.settings.get_strict_default() == Some(false),
     }))
 }

@@ -240,6 +240,7 @@ impl Transaction<'_> {
             let mut schema = schema.clone();
             let mapping = Arc::make_mut(&mut schema.mapping);
             fields.iter().for_each(|fields| mapping.set_default_fields(fields.clone()));
+            mapping.update_pipelines(settings.get_pipelines());
             is_strict.into_iter().for_each(|is_strict| mapping.set_strict_default(is_strict));
             Ok(schema)
         })

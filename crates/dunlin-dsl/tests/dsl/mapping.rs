@@ -179,6 +179,7 @@ fn batch_stays_valid_until_the_strict_fields_change() {
         metadata: None,
         timestamp_format: None,
         strict_fields_hash: mapping.hash_strict_fields(),
+        pipelines_hash: mapping.hash_pipelines(),
     };
     for is_ignored in [true, false] {
         let addition = create_mapping("size", is_ignored);

@@ -58,6 +58,7 @@ pub fn create_batch_index(index: u64) -> BatchIndex {
         metadata: Some(Arc::new(metadata)),
         timestamp_format: None,
         strict_fields_hash: None,
+        pipelines_hash: 0,
     }
 }
 

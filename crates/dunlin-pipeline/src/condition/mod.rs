@@ -4,7 +4,7 @@ mod evaluate;
 mod parse;
 
 use dunlin_core::Result;
-use dunlin_dsl::json::Node;
+use dunlin_json::Node;
 use dunlin_pattern::Regex;
 
 use crate::document::Document;

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use dunlin_core::Result;
-use dunlin_dsl::json::ObjectReader;
+use dunlin_json::ObjectReader;
 use dunlin_pattern::CaptureType;
 
 use super::{Compiler, FieldPair, Transform};

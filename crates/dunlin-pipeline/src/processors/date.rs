@@ -2,7 +2,7 @@
 
 use dunlin_core::{Result, format_error};
 use dunlin_date::{DateFormat, LogDateFormat, TimeZone, parse_time_zone};
-use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_json::{Node, ObjectReader};
 
 use super::{Compiler, FieldPair, Transform};
 use crate::document::{Document, create_field_error};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use dunlin_core::Result;
-use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_json::{Node, ObjectReader};
 use dunlin_pattern::{CaptureType, Dissect, Grok};
 
 use super::convert::convert_text;

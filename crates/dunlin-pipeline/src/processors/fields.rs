@@ -1,7 +1,7 @@
 //! `set`, `append`, `remove`, `rename`, `dot_expander` and `fail`.
 
 use dunlin_core::{Result, format_error};
-use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_json::{Node, ObjectReader};
 
 use super::{Compiler, SourceField, Transform, take_enabled_flag, take_name};
 use crate::document::{Document, create_field_error};

@@ -10,7 +10,7 @@ mod uri;
 mod user_agent;
 
 use dunlin_core::{Result, format_error};
-use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_json::{Node, ObjectReader};
 use dunlin_pattern::Regex;
 
 use crate::document::{Document, create_field_error};

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use dunlin_core::{ErrorKind, HashMap, HashSet, Result};
-use dunlin_dsl::json::{Node, ObjectReader};
+use dunlin_json::{Node, ObjectReader};
 use dunlin_pattern::Regex;
 
 use super::text::{remove_trailing_empty_parts, split_text};

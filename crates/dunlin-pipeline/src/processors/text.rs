@@ -1,7 +1,7 @@
 //! `lowercase`, `uppercase`, `trim`, `split` and `gsub`.
 
 use dunlin_core::Result;
-use dunlin_dsl::json::ObjectReader;
+use dunlin_json::ObjectReader;
 use dunlin_pattern::Regex;
 
 use super::{Compiler, FieldPair, Transform, require_text};

@@ -1,7 +1,7 @@
 //! `uri_parts`.
 
 use dunlin_core::Result;
-use dunlin_dsl::json::ObjectReader;
+use dunlin_json::ObjectReader;
 use dunlin_pattern::{CaptureType, Regex};
 use percent_encoding::percent_decode_str;
 

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use dunlin_core::Result;
-use dunlin_dsl::json::ObjectReader;
+use dunlin_json::ObjectReader;
 use dunlin_pattern::Regex;
 
 use super::{Compiler, FieldPair, Transform};

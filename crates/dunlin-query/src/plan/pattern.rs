@@ -188,7 +188,8 @@ impl Compiler<'_> {
         let is_relevant = |index: &usize| {
             let rule = &mapping.rules[*index];
             matches!(rule.effect, RuleEffect::Dates(_))
-                || rule.effect != RuleEffect::DefaultFields && may_overlap(pattern, rule)
+                || !matches!(rule.effect, RuleEffect::DefaultFields | RuleEffect::Pipelines)
+                    && may_overlap(pattern, rule)
         };
         let rule_indexes = Vec::from_iter((0..mapping.rules.len()).filter(is_relevant));
         let rules = Vec::from_iter(rule_indexes.iter().map(|&index| mapping.rules[index].clone()));

@@ -48,7 +48,7 @@ async fn changes_retention_and_refuses_unknown_settings(client: Client) {
     for (name, value) in [
         ("retenton", "7d"),
         ("retention", "0s"),
-        ("default_pipeline", "geo"),
+        ("default_pipeline.name", "geo"),
         ("blocks.write", "true"),
         ("number_of_shards", "4"),
     ] {

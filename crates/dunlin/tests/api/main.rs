@@ -20,6 +20,7 @@ mod field_types;
 mod index_clauses;
 mod mappings;
 mod paging;
+mod pipelines;
 mod query_strings;
 mod replay;
 mod security;

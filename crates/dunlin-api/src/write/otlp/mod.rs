@@ -78,7 +78,7 @@ async fn store_logs(request: &Request<'_>, is_json: bool, prefix: String) -> Res
     // Decoding costs about eight times as much per byte as splitting a bulk.
     let plan = request.run_sized_job(body.len() * 8, move || plan_logs(body, is_json, &prefix, now)).await?;
     let completed = plan.execute(request).await?;
-    let errors: Vec<_> = completed.list_items().filter_map(|(_, result)| Some(result.err()?.error)).collect();
+    let errors: Vec<_> = completed.list_errors().collect();
     match errors.first() {
         // Many exporters do not log a partial success.
         Some(&error)

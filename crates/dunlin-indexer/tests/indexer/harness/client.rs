@@ -114,6 +114,7 @@ impl Cluster {
             indexes: vec![BatchIndex {
                 timestamp_format: None,
                 strict_fields_hash: None,
+                pipelines_hash: 0,
                 uuid: index.uuid,
                 version: index.version,
                 metadata: Some(index.clone()),
