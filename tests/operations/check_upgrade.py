@@ -26,6 +26,7 @@ from secured_cluster import Client, Cluster, format_bulk
 Json = dict[str, Any]
 ROLES = ("coordinator", "indexer", "indexer", "searcher", "searcher")
 DOCUMENT_COUNT, SEARCH_COUNT, WRITER_COUNT, BULK_LINE_COUNT = 150_000, 1_500, 3, 200
+LOAD_BULK_SIZE = 5_000
 WORDS = ["blk", "Block", "java", "io", "IOException", "größe", "İz", "api", "example", "com", "v2", "日志"]
 COLOUR_CODE = "\x1b[31m"
 SEPARATORS = [*"  __..::,;'-/=", COLOUR_CODE, "·", "__"]
@@ -59,7 +60,8 @@ def create_document(number: int, start_ms: int) -> Json:
         "ratio": random.randrange(30) / 10,
         "tags": random.sample(WORDS, random.randrange(4)),
         "is_cached": random.random() < 0.3,
-        "code": random.choice(MIXED_VALUES),
+        # The first value gives a new index's field its type.
+        "code": random.choice(MIXED_VALUES) if number >= LOAD_BULK_SIZE else 7,
     }
     document = {"@timestamp": start_ms + number // 3, "number": number, "trace": trace}
     document["message"] = f"{random.choice(WORDS)} request {create_token()} ended at {create_token()}"
@@ -115,8 +117,10 @@ def create_search(documents: list[Json], compound_traces: list[str]) -> Json:
 def load_documents(client: Client, index: str, documents: list[Json]) -> None:
     mappings = {"properties": {name: {"type": field_type} for name, field_type in DECLARED_TYPES.items()}}
     client.fetch_json(f"PUT /{index}", {"settings": {"number_of_shards": 4}, "mappings": mappings})
-    for start in range(0, len(documents), 5_000):
-        body = "".join(format_bulk({"index": {}}, document) for document in documents[start : start + 5_000])
+    for start in range(0, len(documents), LOAD_BULK_SIZE):
+        body = "".join(
+            format_bulk({"index": {}}, document) for document in documents[start : start + LOAD_BULK_SIZE]
+        )
         assert not client.fetch_json(f"POST /{index}/_bulk?refresh=true", body)["errors"]
 
 

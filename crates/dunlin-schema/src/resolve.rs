@@ -69,23 +69,6 @@ pub struct IndexSchema {
 }
 
 impl IndexSchema {
-    /// The field `name`: a path, or else a multi-field. If documents have both `a` and `a.keyword`, the latter name has
-    /// the values of [`Self::resolve_path`] and those of [`Self::resolve_multi_field`].
-    pub fn resolve_field(&self, name: &str) -> FieldResolution {
-        match self.resolve_path(name) {
-            unknown @ (FieldResolution::Absent | FieldResolution::Untyped) => {
-                self.resolve_multi_field(name).map_or(unknown, FieldResolution::Typed)
-            }
-            // A template that types every value selects the names of multi-fields too.
-            FieldResolution::Typed(field)
-                if field.template_index.is_some() && self.kinds.find_kind(name).is_none() =>
-            {
-                FieldResolution::Typed(self.resolve_multi_field(name).unwrap_or(field))
-            }
-            resolution => resolution,
-        }
-    }
-
     /// The declared field `path`, or else the values that documents have at `path`.
     pub fn resolve_path(&self, path: &str) -> FieldResolution {
         let mapping = &self.mapping;
@@ -106,29 +89,6 @@ impl IndexSchema {
             None if self.kinds.is_truncated() => FieldResolution::Untyped,
             None => FieldResolution::Absent,
         }
-    }
-
-    /// The undeclared `name` as a multi-field of its parent: one of the parent's dynamic template, or `.keyword`.
-    pub fn resolve_multi_field(&self, name: &str) -> Option<TypedField> {
-        let (path, suffix) =
-            name.split_at(name.rfind('.').filter(|_| !self.mapping.fields.contains_key(name))?);
-        let parent = match self.resolve_path(path) {
-            FieldResolution::Typed(parent) => parent,
-            FieldResolution::Excluded(_) => return None,
-            FieldResolution::Absent | FieldResolution::Untyped => {
-                self.mapping.infer_field(path, ValueKind::Text.into())
-            }
-        };
-        let template = parent.template_index.and_then(|index| self.mapping.rules[index].get_template());
-        let mut field = match template.and_then(|template| template.multi_fields.get(suffix)) {
-            Some(field) => TypedField { mapping: field.clone(), has_exact_numbers: false, ..parent },
-            None if suffix == KEYWORD_SUFFIX => {
-                TypedField::from_declaration(FieldMapping::new(FieldType::Keyword), None)
-            }
-            None => return None,
-        };
-        field.mapping.source_path = Some(path.to_owned());
-        Some(field)
     }
 }
 
