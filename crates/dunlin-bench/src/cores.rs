@@ -45,9 +45,18 @@ impl CoreList {
         set
     }
 
-    /// Pins every thread of this process. Threads created later inherit the affinity.
     pub fn pin_current_process(&self) -> Result<()> {
-        for entry in std::fs::read_dir("/proc/self/task")? {
+        self.pin_process(std::process::id())
+    }
+
+    /// Pins every thread of a process. Threads created later inherit the affinity.
+    pub fn pin_process(&self, process_id: u32) -> Result<()> {
+        // The second pass finds a thread that an unpinned one created during the first.
+        (0..2).try_for_each(|_| self.pin_threads(process_id))
+    }
+
+    fn pin_threads(&self, process_id: u32) -> Result<()> {
+        for entry in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
             let thread_id = Pid::from_raw(entry?.file_name().to_string_lossy().parse()?);
             match sched_setaffinity(thread_id, &self.to_cpu_set()) {
                 Ok(()) | Err(rustix::io::Errno::SRCH) => {}

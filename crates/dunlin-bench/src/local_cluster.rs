@@ -27,6 +27,9 @@ pub struct LocalOptions {
     /// temporary directory].
     #[arg(long)]
     pub data_dir: Option<PathBuf>,
+    /// The same for the blob service's objects [default: /dev/shm for surge, otherwise --data-dir].
+    #[arg(long)]
+    pub blob_dir: Option<PathBuf>,
     /// The CPUs to use, such as 0-15,24-31 [default: all].
     #[arg(long)]
     pub cores: Option<CoreList>,
@@ -44,10 +47,13 @@ impl LocalOptions {
     }
 
     pub fn create_data_directory(&self) -> Result<TempDir> {
-        let parent = self.data_dir.clone().unwrap_or_else(std::env::temp_dir);
-        std::fs::create_dir_all(&parent)?;
-        Ok(TempDir::with_prefix_in("dunlin-bench-", std::path::absolute(parent)?)?)
+        create_run_directory(&self.data_dir.clone().unwrap_or_else(std::env::temp_dir))
     }
+}
+
+fn create_run_directory(parent: &Path) -> Result<TempDir> {
+    std::fs::create_dir_all(parent)?;
+    Ok(TempDir::with_prefix_in("dunlin-bench-", std::path::absolute(parent)?)?)
 }
 
 /// Holds a free port without listening on it. Only a socket with SO_REUSEADDR, as a server's, can bind it too.
@@ -110,6 +116,7 @@ pub struct LocalCluster {
     node_secret: Option<String>,
     log_directory: PathBuf,
     data_directory: TempDir,
+    blob_directory: Option<TempDir>,
 }
 
 impl LocalCluster {
@@ -124,6 +131,7 @@ impl LocalCluster {
             node_secret: options.node_secret.clone(),
             log_directory,
             data_directory: options.create_data_directory()?,
+            blob_directory: options.blob_dir.as_deref().map(create_run_directory).transpose()?,
         })
     }
 
@@ -135,7 +143,9 @@ impl LocalCluster {
             .args(["blob-server", "--listen", &address])
             .args(arguments)
             .env_remove("DUNLIN_CLUSTER_SECRET");
-        command.arg("--data-dir").arg(self.data_directory.path().join("blob"));
+        command
+            .arg("--data-dir")
+            .arg(self.blob_directory.as_ref().unwrap_or(&self.data_directory).path().join("blob"));
         let process = ChildProcess::spawn_pinned(&mut command, cores, &self.log_directory.join("blob.log"))?;
         self.processes.insert(address.clone(), process);
         self.wait_until_ready(&address, "/_admin/stats").await

@@ -12,7 +12,8 @@ use super::cluster::{ScaleCluster, send_bulk};
 use crate::clock::{get_time_ms, sleep_until};
 use crate::latency::LatencyHistogram;
 use crate::surge::dataset::{DAY_MS, Service};
-use crate::surge::lines::{SHAPES, append_client_id, append_source};
+use crate::surge::lines::{append_client_id, append_source};
+use crate::surge::shapes::SPARSE_SHAPES;
 
 pub const BULK_LINE_COUNT: u64 = 1_000;
 const MAX_BULKS_IN_FLIGHT: usize = 1_024;
@@ -109,7 +110,7 @@ impl ZipfLoad {
         let bulk_count = (self.line_rate * self.seconds) as u64 / BULK_LINE_COUNT;
         let (start_ms, duration_ms) = (get_time_ms(), self.seconds * 1e3);
         let time_range_ms = start_ms as i64..(start_ms + duration_ms) as i64;
-        let service = Service::new_steady(&SHAPES[1], time_range_ms, bulk_count * BULK_LINE_COUNT);
+        let service = Service::new_steady(&SPARSE_SHAPES[1], time_range_ms, bulk_count * BULK_LINE_COUNT);
         let (mut rng, mut line_counts) = (fastrand::Rng::with_seed(1), vec![0; self.index_count]);
         let shared = Arc::new((self, service));
         let spawn_bulk = |bulk_index: u64| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::results::{ClusterSample, Results};
-use super::timeline::{SURGE_FACTOR, Timeline};
+use super::timeline::SURGE_FACTOR;
 use crate::metrics::TierSample;
 use crate::table::{format_optional_number, format_table};
 
@@ -32,7 +32,7 @@ impl Tier {
             series.map(|(_, value)| *value).reduce(|sum, value| sum + value)
         };
         sum_series(results.samples.last()?)?;
-        let timeline = Timeline::new(results.settings.time_scale);
+        let timeline = results.settings.get_timeline();
         let plateau = (timeline.plateau_start_ms, timeline.scale_in_start_ms);
         results.compute_rate(plateau, |sample| sum_series(sample).or(Some(0.0)))
     }

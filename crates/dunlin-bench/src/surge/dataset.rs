@@ -5,16 +5,19 @@
 
 use std::ops::Range;
 
-use super::lines::{KUBERNETES_SHAPE_INDEX, Line, SHAPES, Shape, hash_pair};
+use super::fields::Distributions;
+use super::lines::{Line, hash_pair};
 use super::options::Settings;
+use super::shapes::{DIVERSE_SHAPES, KUBERNETES_SHAPE_INDEX, SPARSE_SHAPES, Shape};
 use super::timeline::Timeline;
+use super::traces::{TracePlan, TraceShare};
 
 pub const MINUTE_MS: i64 = 60_000;
 pub const HOUR_MS: i64 = 60 * MINUTE_MS;
 pub const DAY_MS: i64 = 24 * HOUR_MS;
 pub const HISTORY_MS: i64 = 30 * DAY_MS;
 /// The most services behind one index wildcard, and behind one shared shipper.
-const GROUP_SIZE: usize = 50;
+pub const GROUP_SIZE: usize = 50;
 const HOT_RANKS: [usize; 5] = [3, 10, 30, 100, 300];
 pub const HOT_LINE_FACTOR: f64 = 5.0;
 /// Line rates are constant within each of this many steps of the timeline.
@@ -23,6 +26,7 @@ const IDLE_SERVICE_LINE_COUNT: f64 = 10.0;
 const DEDICATED_BULK_LINE_COUNT: f64 = 500.0;
 
 /// A span of time over which a service emits at a constant rate.
+#[derive(Clone)]
 struct RateStep {
     lines: Range<u64>,
     start_ms: i64,
@@ -37,6 +41,10 @@ pub struct Service {
     pub has_client_ids: bool,
     pub shipper_index: usize,
     pub seed: u64,
+    /// The sparse data does not use them.
+    pub distributions: Distributions,
+    /// `None` if the service's traces are its own.
+    pub trace_share: Option<TraceShare>,
     steps: Vec<RateStep>,
 }
 
@@ -51,6 +59,8 @@ impl Service {
             has_client_ids: false,
             shipper_index: 0,
             seed: 1,
+            distributions: Distributions::for_rank(1, hash_pair(1, 1)),
+            trace_share: None,
             steps,
         };
         service.append_step(time_range_ms, line_count as f64);
@@ -69,11 +79,21 @@ impl Service {
         self.steps.last().map_or(0, |step| step.lines.end)
     }
 
-    /// `line.number` must be below `get_line_count`.
-    fn get_emission_time_ms(&self, line: Line) -> i64 {
+    /// The start of the line's step, and the time since then. `line.number` must be below `get_line_count`.
+    #[inline]
+    fn locate_line(&self, line: Line) -> (i64, f64) {
         let step = &self.steps[self.steps.partition_point(|step| step.lines.end <= line.number)];
-        let position = (line.number - step.lines.start) as f64 + line.get_jitter();
-        step.start_ms + (position * step.ms_per_line) as i64
+        (step.start_ms, ((line.number - step.lines.start) as f64 + line.get_jitter()) * step.ms_per_line)
+    }
+
+    fn get_emission_time_ms(&self, line: Line) -> i64 {
+        let (start_ms, offset_ms) = self.locate_line(line);
+        start_ms + offset_ms as i64
+    }
+
+    pub fn get_exact_emission_time_ms(&self, line: Line) -> f64 {
+        let (start_ms, offset_ms) = self.locate_line(line);
+        start_ms as f64 + offset_ms
     }
 
     pub fn get_timestamp_ms(&self, line: Line) -> i64 {
@@ -81,10 +101,15 @@ impl Service {
     }
 
     pub fn count_lines_before(&self, time_ms: i64) -> u64 {
+        self.count_leading_lines(|line| self.get_emission_time_ms(line) < time_ms)
+    }
+
+    /// `is_leading` must hold for the lines before some number, and for no other.
+    pub fn count_leading_lines(&self, is_leading: impl Fn(Line) -> bool) -> u64 {
         let (mut low, mut high) = (0, self.get_line_count());
         while low < high {
             let middle = low.midpoint(high);
-            if self.get_emission_time_ms(self.get_line(middle)) < time_ms {
+            if is_leading(self.get_line(middle)) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -107,6 +132,17 @@ impl Service {
             self.steps.push(RateStep { lines, start_ms: time_range_ms.start, ms_per_line });
         }
     }
+
+    /// Extends the service by `line_rate` lines per second. A later end of `time_range_ms` only adds lines.
+    fn append_steady_step(&mut self, time_range_ms: Range<i64>, line_rate: f64) {
+        let (first, ms_per_line) = (self.get_line_count(), 1e3 / line_rate);
+        let max_count = ((time_range_ms.end - time_range_ms.start) as f64 / ms_per_line) as u64 + 1;
+        let step = RateStep { lines: first..first + max_count, start_ms: time_range_ms.start, ms_per_line };
+        self.steps.push(step.clone());
+        let lines = first..self.count_lines_before(time_range_ms.end);
+        self.steps.pop();
+        self.steps.push(RateStep { lines, ..step });
+    }
 }
 
 /// Sends, every `interval_ms`, one bulk with all that its services have emitted since the last.
@@ -124,6 +160,7 @@ pub struct Dataset {
     pub hot_sets: [[usize; 5]; 2],
     /// The cumulative Zipf distribution over the active services.
     cumulative_shares: Vec<f64>,
+    /// The end of the preloaded hour. Until `start_ms`, the sparse data has no line, and the diverse data continues.
     pub preload_end_ms: i64,
     pub start_ms: i64,
 }
@@ -141,7 +178,7 @@ impl Dataset {
         let first_hot_set = std::array::from_fn(|i| HOT_RANKS[i].min(active_count - 1 - 10 * (4 - i)) - 1);
         let mut dataset = Self {
             settings: settings.clone(),
-            timeline: Timeline::new(settings.time_scale),
+            timeline: settings.get_timeline(),
             services: Vec::new(),
             shippers: plan_shippers(settings, &shares),
             hot_sets: [first_hot_set, first_hot_set.map(|service_index| service_index + 1)],
@@ -174,7 +211,7 @@ impl Dataset {
             |index| Shipper { service_indexes: vec![index], interval_ms: 1e3 / bulk_rate.max(1.0) };
         let mut dataset = Self {
             settings: settings.clone(),
-            timeline: Timeline::new(settings.time_scale),
+            timeline: settings.get_timeline(),
             services: Vec::new(),
             shippers: indexes.clone().map(build_shipper).collect(),
             hot_sets: Default::default(),
@@ -185,9 +222,10 @@ impl Dataset {
         let shares = vec![share; indexes.len()];
         let build_deployment = |index| Service {
             index_name: format!("{}-000-00", settings.index_prefix),
-            shape: &SHAPES[KUBERNETES_SHAPE_INDEX],
+            shape: &get_shapes(settings)[KUBERNETES_SHAPE_INDEX],
             has_client_ids: false,
             shipper_index: index,
+            distributions: Distributions::for_deployment(settings.service_count, hash_pair(settings.seed, 0)),
             ..dataset.build_service(index, &shares)
         };
         dataset.services = indexes.map(build_deployment).collect();
@@ -199,25 +237,45 @@ impl Dataset {
         let group_count = settings.service_count.div_ceil(GROUP_SIZE);
         let (group, member) = (index % group_count, index / group_count);
         let name = format!("{}-{group:03}-{member:02}", settings.index_prefix);
+        let seed = hash_pair(settings.seed, index as u64);
         let mut service = Service {
             index_name: name.clone(),
             name,
-            shape: &SHAPES[(index + index / 10) % SHAPES.len()],
+            shape: &get_shapes(settings)[(index + index / 10) % SPARSE_SHAPES.len()],
             has_client_ids: index.is_multiple_of(3),
             shipper_index: 0,
-            seed: hash_pair(settings.seed, index as u64),
+            seed,
+            distributions: Distributions::for_rank(index + 1, seed),
+            trace_share: None,
             steps: Vec::new(),
         };
         let last_hour_ms = self.preload_end_ms - HOUR_MS..self.preload_end_ms;
-        let history_ms = self.preload_end_ms - HISTORY_MS..last_hour_ms.start;
+        let history_ms = self.preload_end_ms - settings.history_ms..last_hour_ms.start;
         let Some(&share) = shares.get(index) else {
             service.append_step(history_ms, IDLE_SERVICE_LINE_COUNT);
             return service;
         };
         // Every service has at least one old line, so the preload creates every index.
-        let mut cumulative_count = (settings.preload_line_count as f64 * share).max(2.5);
-        service.append_step(history_ms, 0.4 * cumulative_count);
-        service.append_step(last_hour_ms, cumulative_count);
+        let mut cumulative_count = if settings.is_sparse {
+            let line_count = (settings.get_preload_line_count() as f64 * share).max(2.5);
+            service.append_step(history_ms, 0.4 * line_count);
+            service.append_step(last_hour_ms, line_count);
+            line_count
+        } else {
+            let line_rates = [
+                1e3 * settings.older_line_count.max(1) as f64 / (settings.history_ms - HOUR_MS) as f64,
+                1e3 * settings.last_hour_line_count as f64 / HOUR_MS as f64,
+            ];
+            service.append_step(history_ms, (settings.older_line_count as f64 * share).max(1.0));
+            service.append_steady_step(last_hour_ms.start..self.start_ms, line_rates[1] * share);
+            let (seed, min_share) = (hash_pair(settings.seed, u64::MAX), shares[shares.len() - 1]);
+            let first_share = index.checked_sub(1).map_or(0.0, |previous| self.cumulative_shares[previous]);
+            service.trace_share = (shares.len() > 1).then(|| TraceShare {
+                plan: TracePlan::new(seed, last_hour_ms.start, line_rates, min_share),
+                cumulative_share: first_share..self.cumulative_shares[index],
+            });
+            service.get_line_count() as f64
+        };
         let step_ms = self.timeline.end_ms / RATE_STEP_COUNT as f64;
         for step_index in 0..RATE_STEP_COUNT {
             let middle_ms = (step_index as f64 + 0.5) * step_ms;
@@ -250,6 +308,10 @@ impl Dataset {
     pub fn is_bystander(&self, service_index: usize) -> bool {
         !self.settings.has_one_index() && !self.hot_sets.as_flattened().contains(&service_index)
     }
+}
+
+fn get_shapes(settings: &Settings) -> &'static [Shape; 4] {
+    if settings.is_sparse { &SPARSE_SHAPES } else { &DIVERSE_SHAPES }
 }
 
 /// The 20 busiest services and every 50th have a shipper of their own. The others share shippers,

@@ -3,14 +3,14 @@
 //! Each shipper belongs to one generator. Every generator searches every service, but only the one
 //! that writes a service knows what was acknowledged, so only it checks that service's answers.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use parking_lot::Mutex;
 
 use super::balancer::Balancer;
-use super::dataset::Dataset;
+use super::dataset::{Dataset, Service};
 use super::ledger::ShipperLedger;
 use super::oracle::{Oracle, Verified};
 use super::query::Search;
@@ -85,34 +85,36 @@ impl Generator {
     pub fn verify_exchange(&self, exchange: &Exchange) -> Option<Verified> {
         let body = exchange.response.as_ref().ok()?.get_body();
         let search = &exchange.search;
-        let ledger = &self.ledgers[self.dataset.services[search.service_index].shipper_index];
-        let spans = ledger.list_visible_spans(exchange.sent_ms, exchange.received_ms);
+        let mut spans = HashMap::new();
+        for service_index in search.list_services(&self.dataset) {
+            let shipper_index = self.dataset.services[service_index].shipper_index;
+            if self.owns_shipper(shipper_index) {
+                spans.entry(shipper_index).or_insert_with(|| {
+                    self.ledgers[shipper_index].list_visible_spans(exchange.sent_ms, exchange.received_ms)
+                });
+            }
+        }
+        let get_spans = |service: &Service| spans.get(&service.shipper_index).map(Vec::as_slice);
         let verdict =
-            Oracle::new(&self.dataset, search, &spans, self.percentile_tolerance).check_answer(&body);
+            Oracle::new(&self.dataset, search, get_spans, self.percentile_tolerance).check_answer(&body);
         let mut results = self.results.lock();
         results.add_count(Counter::CheckedAnswers, 1);
-        match &verdict {
-            Ok(Verified { bounds, .. }) => {
-                results
-                    .add_count(Counter::ExactlyCheckedAnswers, (bounds.required == bounds.possible).into());
-            }
-            Err(error) => {
-                let request = search.build_request(&self.dataset);
-                results.record_violation(format!(
-                    "at {:.1} s via {}: {error:#}; POST {} {}",
-                    (exchange.sent_ms - self.dataset.start_ms as f64) / 1e3,
-                    self.searchers.backends[exchange.backend_index].address,
-                    request.path,
-                    String::from_utf8_lossy(&request.body)
-                ));
-            }
+        if let Err(error) = &verdict {
+            let request = search.build_request(&self.dataset);
+            results.record_violation(format!(
+                "at {:.1} s via {}: {error:#}; POST {} {}",
+                (exchange.sent_ms - self.dataset.start_ms as f64) / 1e3,
+                self.searchers.backends[exchange.backend_index].address,
+                request.path,
+                String::from_utf8_lossy(&request.body)
+            ));
         }
         verdict.ok()
     }
 }
 
 /// Reads only the start of the body, where Elasticsearch's format has `timed_out` and `_shards`.
-fn require_complete_answer(response: Response) -> Result<Response> {
+pub fn require_complete_answer(response: Response) -> Result<Response> {
     let prefix = response.get_body_prefix();
     let is_complete = prefix.contains(r#""failed":0"#) && !prefix.contains(r#""timed_out":true"#);
     anyhow::ensure!(response.status == 200 && is_complete, response.describe_failure());

@@ -4,6 +4,8 @@
 //! order, and every attempt is recorded before it is sent. So one entry per bulk bounds the number of
 //! copies of every line of every service in it.
 
+use std::ops::Range;
+
 use parking_lot::Mutex;
 
 /// A search must include every write that was acknowledged this long before it was sent.
@@ -44,17 +46,22 @@ impl ShipperLedger {
         bulks.len() - 1
     }
 
-    pub fn record_attempt(&self, bulk_index: usize) {
-        self.bulks.lock()[bulk_index].attempt_count += 1;
+    pub fn record_attempt(&self, bulk_indexes: Range<usize>) {
+        self.bulks.lock()[bulk_indexes].iter_mut().for_each(|bulk| bulk.attempt_count += 1);
     }
 
     /// Withdraws an attempt that got status 429, which promises that nothing was written.
-    pub fn record_refusal(&self, bulk_index: usize) {
-        self.bulks.lock()[bulk_index].attempt_count -= 1;
+    pub fn record_refusal(&self, bulk_indexes: Range<usize>) {
+        self.bulks.lock()[bulk_indexes].iter_mut().for_each(|bulk| bulk.attempt_count -= 1);
     }
 
-    pub fn record_acknowledgement(&self, bulk_index: usize, now_ms: f64) {
-        self.bulks.lock()[bulk_index].acknowledged_ms = now_ms;
+    /// A preloaded bulk may be sent in parts with disjoint lines, all of which are acknowledged before any search.
+    /// One attempt of each part then counts as one attempt of the bulk.
+    pub fn record_acknowledgement(&self, bulk_indexes: Range<usize>, now_ms: f64) {
+        for bulk in &mut self.bulks.lock()[bulk_indexes] {
+            bulk.attempt_count -= u32::from(bulk.acknowledged_ms.is_finite());
+            bulk.acknowledged_ms = now_ms;
+        }
     }
 
     /// The bounds for a search that was sent at `sent_ms` and answered at `received_ms`. Lines after the

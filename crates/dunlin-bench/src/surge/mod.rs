@@ -3,35 +3,47 @@
 //! `dataset`, `lines` and `searches` are pure functions of the seed. `ledger` records what was sent and
 //! acknowledged, and `oracle` checks answers against those two alone. The rest applies load and reports.
 
-mod balancer;
+mod aggregation_checks;
+pub(crate) mod balancer;
+pub(crate) mod conditions;
 mod costs;
 pub(crate) mod dataset;
 mod disturbance;
-mod generator;
-mod ledger;
+pub(crate) mod fields;
+pub(crate) mod filters;
+pub(crate) mod generator;
+pub(crate) mod investigations;
+pub(crate) mod ledger;
 pub(crate) mod lines;
 mod monitor;
-mod options;
-mod oracle;
+pub(crate) mod options;
+pub(crate) mod oracle;
+mod oracle_queue;
 #[cfg(test)]
 mod oracle_tests;
 mod orchestration;
 mod plot;
-mod query;
+pub(crate) mod preload;
+pub(crate) mod query;
 mod readers;
+#[cfg(test)]
+mod reference_engine;
 mod report;
-mod results;
+pub(crate) mod results;
 mod run;
-mod searches;
+pub(crate) mod searches;
 mod security;
+pub(crate) mod shapes;
 mod store_faults;
 mod targets;
 #[cfg(test)]
 mod targets_tests;
 mod timeline;
+pub(crate) mod traces;
+pub(crate) mod vocabulary;
 #[cfg(test)]
 mod workload_tests;
-mod writers;
+pub(crate) mod writers;
 
 pub use options::SurgeOptions;
 pub use report::{ReportOptions, merge_reports};

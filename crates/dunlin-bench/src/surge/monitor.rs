@@ -61,9 +61,14 @@ pub async fn print_preload_progress(generator: &Generator) -> ! {
             (results.get_count(Counter::AcknowledgedLines), (get_time_ms() - start_ms) / 1e3);
         let failure =
             results.failures.keys().next().map_or(String::new(), |cause| format!("; retried after {cause}"));
+        let settings = &generator.dataset.settings;
+        let share =
+            (line_count * settings.generator_count as u64) as f64 / settings.get_preload_line_count() as f64;
         eprintln!(
-            "{seconds:4.0} s preload   {line_count} lines, {:.0}/s{failure}",
-            line_count as f64 / seconds
+            "{seconds:4.0} s preload   {line_count} lines ({:.0}%), {:.0}/s, about {:.0} s left{failure}",
+            100.0 * share,
+            line_count as f64 / seconds,
+            (seconds / share - seconds).max(0.0)
         );
     }
 }

@@ -9,6 +9,7 @@ use clap::ValueEnum;
 use hyper::header::HeaderValue;
 use serde::{Deserialize, Serialize};
 
+use super::dataset::HISTORY_MS;
 use super::disturbance::Disturbance;
 use super::timeline::Timeline;
 use crate::local_cluster::LocalOptions;
@@ -40,6 +41,9 @@ pub struct SurgeOptions {
     /// Searches per second before the surge, over all generators [default: the profile's minimum].
     #[arg(long)]
     pub search_rate: Option<f64>,
+    /// The workload of 0.4.0: a small preload, uniform data and no investigations.
+    #[arg(long)]
+    pub sparse: bool,
     /// Applies the same load but adds no searcher.
     #[arg(long)]
     pub control: bool,
@@ -49,9 +53,18 @@ pub struct SurgeOptions {
     /// Multiplies the duration of every phase.
     #[arg(long, default_value_t = 1.0)]
     pub time_scale: f64,
-    /// Overrides the profile's number of preloaded lines.
+    /// Overrides the profile's number of preloaded lines. The last hour keeps its share of them.
     #[arg(long)]
     pub preload_lines: Option<u64>,
+    /// The least time from the start of the preload to that of the timeline. If the preload takes longer, the data
+    /// continues meanwhile, and so has more than an hour at the full rate [default: from the lines and the cores].
+    #[arg(long, conflicts_with_all = ["sparse", "start_at"])]
+    pub preload_seconds: Option<u32>,
+    /// The cores on which an indexer starts, which decide its number of threads. It may use every core during the
+    /// preload, and 2 afterwards. With 2 it is exactly the profile's node, but the preload is slower
+    /// (journal/preload.md) [default: its share of all cores].
+    #[arg(long, conflicts_with_all = ["sparse", "indexers"])]
+    pub indexer_start_cores: Option<std::num::NonZeroUsize>,
     /// Overrides the profile's lines per second.
     #[arg(long)]
     pub line_rate: Option<f64>,
@@ -79,8 +92,8 @@ pub struct SurgeOptions {
     /// Index names start with this. No such index may exist yet.
     #[arg(long, default_value = "svc")]
     pub index_prefix: String,
-    /// Converts the cache limits from lines to bytes.
-    #[arg(long, default_value_t = 85.0)]
+    /// Converts the cache limits from lines to bytes [default with --sparse: 85].
+    #[arg(long, default_value_t = 85.0, default_value_if("sparse", "true", "85"))]
     pub stored_bytes_per_line: f64,
     /// The allowed relative error of a percentile.
     #[arg(long, default_value_t = 0.02)]
@@ -143,7 +156,11 @@ pub struct Settings {
     pub surge_searcher_count: usize,
     pub line_rate: f64,
     pub search_rate: f64,
-    pub preload_line_count: u64,
+    pub is_sparse: bool,
+    /// The preloaded lines of the last hour, and the older ones, which reach back `history_ms`.
+    pub last_hour_line_count: u64,
+    pub older_line_count: u64,
+    pub history_ms: i64,
     pub time_scale: f64,
     pub indexer_fault: Option<Fault>,
     pub searcher_fault: Option<Fault>,
@@ -154,14 +171,20 @@ pub struct Settings {
 
 impl Settings {
     pub fn for_profile(profile: Profile) -> Self {
-        let (service_count, indexer_count, line_rate, searcher_counts, search_rate, preload_line_count) =
-            match profile {
-                Profile::Smoke => (100, 2, 2_000.0, (2, 6), 10.0, 200_000),
-                Profile::Local => (1_400, 2, 66_000.0, (3, 22), 60.0, 30_000_000),
-                Profile::Tenth => (4_000, 6, 200_000.0, (20, 150), 400.0, 100_000_000),
-                Profile::HotIndex => (24, 10, 306_000.0, (40, 300), 574.0, 15_300_000),
-                Profile::Curlew => (40_000, 60, 2_000_000.0, (200, 1_500), 4_000.0, 500_000_000),
-            };
+        let (service_count, indexer_count, line_rate, searcher_counts, search_rate) = match profile {
+            Profile::Smoke => (100, 2, 2_000.0, (2, 6), 10.0),
+            Profile::Local => (1_400, 2, 66_000.0, (3, 22), 60.0),
+            Profile::Tenth => (4_000, 6, 200_000.0, (20, 150), 400.0),
+            Profile::HotIndex => (24, 10, 306_000.0, (40, 300), 574.0),
+            Profile::Curlew => (40_000, 60, 2_000_000.0, (200, 1_500), 4_000.0),
+        };
+        let (last_hour_line_count, older_line_count) = match profile {
+            Profile::Smoke => (120_000, 80_000),
+            Profile::Local => (237_600_000, 12_000_000),
+            Profile::Tenth => (720_000_000, 40_000_000),
+            Profile::HotIndex => (220_320_000, 6_120_000),
+            Profile::Curlew => (7_200_000_000, 200_000_000),
+        };
         Self {
             profile,
             seed: 1,
@@ -172,7 +195,10 @@ impl Settings {
             surge_searcher_count: searcher_counts.1 - searcher_counts.0,
             line_rate,
             search_rate,
-            preload_line_count,
+            is_sparse: false,
+            history_ms: HISTORY_MS,
+            last_hour_line_count,
+            older_line_count,
             time_scale: 1.0,
             indexer_fault: None,
             searcher_fault: None,
@@ -180,6 +206,47 @@ impl Settings {
             accepts_gzip: false,
             generator_count: 1,
         }
+    }
+
+    pub fn for_sparse_profile(profile: Profile) -> Self {
+        let line_count = match profile {
+            Profile::Smoke => 200_000,
+            Profile::Local => 30_000_000,
+            Profile::Tenth => 100_000_000,
+            Profile::HotIndex => 15_300_000,
+            Profile::Curlew => 500_000_000,
+        };
+        let (last_hour_line_count, older_line_count) = (line_count / 5 * 3, line_count / 5 * 2);
+        Self { is_sparse: true, last_hour_line_count, older_line_count, ..Self::for_profile(profile) }
+    }
+
+    fn for_workload(profile: Profile, is_sparse: bool) -> Self {
+        if is_sparse { Self::for_sparse_profile(profile) } else { Self::for_profile(profile) }
+    }
+
+    pub fn get_preload_line_count(&self) -> u64 {
+        self.last_hour_line_count + self.older_line_count
+    }
+
+    /// The last hour keeps its share of the lines.
+    pub fn set_preload_line_count(&mut self, line_count: u64) {
+        let older_share = self.older_line_count as f64 / self.get_preload_line_count() as f64;
+        self.older_line_count = (line_count as f64 * older_share).round() as u64;
+        self.last_hour_line_count = line_count - self.older_line_count;
+    }
+
+    pub fn get_timeline(&self) -> Timeline {
+        Timeline::new(self.time_scale)
+    }
+
+    /// A cluster with empty caches may miss the latency targets for this long.
+    pub fn get_cold_start_settling_ms(&self) -> f64 {
+        if self.is_sparse { 15_000.0 } else { 60_000.0 }
+    }
+
+    /// The same for a new searcher.
+    pub fn get_new_searcher_settling_ms(&self) -> f64 {
+        if self.is_sparse { 15_000.0 } else { 30_000.0 }
     }
 
     /// Whether the services are equal deployments of one hot service, which write to one index.
@@ -190,7 +257,7 @@ impl Settings {
 
     /// The latency targets do not apply to requests that are scheduled in this period.
     pub fn get_exempt_period_ms(&self) -> Range<f64> {
-        let timeline = Timeline::new(self.time_scale);
+        let timeline = self.get_timeline();
         self.disturbance.map_or(0.0..0.0, |disturbance| disturbance.get_exempt_period_ms(&timeline))
     }
 
@@ -204,14 +271,14 @@ impl Settings {
 
     /// Describes every way in which these settings are not the profile's.
     pub fn list_deviations(&self) -> Vec<String> {
-        let standard = Self::for_profile(self.profile);
+        let standard = Self::for_workload(self.profile, self.is_sparse);
         let list_values = |settings: &Self| {
             [
                 ("indexers", settings.indexer_count as f64),
                 ("normal searchers", settings.normal_searcher_count as f64),
                 ("surge searchers", settings.surge_searcher_count as f64),
                 ("lines per second", settings.line_rate),
-                ("preloaded lines", settings.preload_line_count as f64),
+                ("preloaded lines", settings.get_preload_line_count() as f64),
                 ("time scale", settings.time_scale),
                 ("searches per second", settings.search_rate.min(standard.search_rate)),
             ]
@@ -232,12 +299,15 @@ impl SurgeOptions {
 
     pub fn resolve_settings(&self) -> Result<Settings> {
         let external = &self.external;
-        let mut settings = Settings::for_profile(self.profile);
+        let mut settings = Settings::for_workload(self.profile, self.sparse);
         settings.seed = self.seed;
         settings.index_prefix = self.index_prefix.clone();
         settings.search_rate = self.search_rate.unwrap_or(settings.search_rate);
         settings.line_rate = self.line_rate.unwrap_or(settings.line_rate);
-        settings.preload_line_count = self.preload_lines.unwrap_or(settings.preload_line_count);
+        if let Some(line_count) = self.preload_lines {
+            ensure!(self.sparse || line_count > 0, "--preload-lines must be at least 1");
+            settings.set_preload_line_count(line_count);
+        }
         settings.indexer_count = self.indexer_count.map_or(settings.indexer_count, usize::from);
         settings.time_scale = self.time_scale;
         settings.indexer_fault = self.indexer_fault;

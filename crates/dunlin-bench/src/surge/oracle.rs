@@ -3,6 +3,8 @@
 //! An answer is right if it lies between the required lines (acknowledged 5 s before the search) and
 //! the possible lines (sent before the answer), and is consistent with itself. Where no write is in
 //! doubt the two bounds coincide and the check is exact.
+//!
+//! Of a service that another generator writes, no line is required and any number of copies is possible.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -12,10 +14,11 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use super::aggregation_checks::AggregationCheck;
 use super::dataset::{Dataset, Service};
 use super::ledger::VisibleSpan;
-use super::lines::{LINES_PER_TRACE, Line, MAX_DELAY_MS, append_client_id, append_source};
-use super::query::{Condition, PERCENTS, Search, SearchClass};
+use super::lines::{Line, MAX_DELAY_MS, append_client_id, append_source};
+use super::query::{Search, SearchClass};
 
 #[derive(Deserialize)]
 struct Answer<'a> {
@@ -63,18 +66,12 @@ pub struct Bounds {
 }
 
 impl Bounds {
-    fn add_bounds(&mut self, other: Self) {
+    pub fn add_bounds(&mut self, other: Self) {
         self.required += other.required;
         self.possible += other.possible;
     }
 
-    fn sum_bounds(cells: &[Self]) -> Self {
-        let mut sum = Self::default();
-        cells.iter().for_each(|&cell| sum.add_bounds(cell));
-        sum
-    }
-
-    fn check_count(self, count: u64) -> Result<()> {
+    pub fn check_count(self, count: u64) -> Result<()> {
         let Self { required, possible } = self;
         ensure!(
             count >= required,
@@ -85,73 +82,81 @@ impl Bounds {
     }
 }
 
-/// A reported percentile, and how many lines lie outside its tolerance on each side.
-struct PercentileCheck {
-    percent: f64,
-    /// In hundredths of a millisecond.
-    tolerated: Range<f64>,
-    below: Bounds,
-    above: Bounds,
-}
-
-impl PercentileCheck {
-    /// Allows one rank of slack, since definitions of a percentile differ in how they interpolate.
-    fn check_rank(&self, cell: Bounds) -> Result<()> {
-        let quantile = self.percent / 100.0;
-        for (outside, share) in [(self.below, quantile), (self.above, 1.0 - quantile)] {
-            // The most favourable case includes only those doubtful lines that are not on this side.
-            let line_count = cell.possible - (outside.possible - outside.required);
-            let max_count = ((share * line_count as f64) as u64 + 1).min(line_count.saturating_sub(1));
-            ensure!(
-                line_count > 0 && outside.required <= max_count,
-                "percentile {} is near {:.2}, but {} of {line_count} values are beyond it on one side",
-                self.percent,
-                self.tolerated.start.midpoint(self.tolerated.end) / 100.0,
-                outside.required
-            );
-        }
-        Ok(())
-    }
-}
-
 /// A check that passed.
 pub struct Verified {
     pub total: u64,
+    /// Of the services whose writes are known.
     pub bounds: Bounds,
 }
 
-pub struct Oracle<'a> {
-    search: &'a Search,
+/// A service whose writes are known.
+struct KnownService<'a> {
     service: &'a Service,
-    /// Consecutive ranges of line numbers, with the bounds on each line's number of copies.
-    line_spans: Vec<(Range<u64>, Bounds)>,
-    percentile_tolerance: f64,
-    first_bucket_ms: i64,
-    interval_ms: i64,
-    bucket_count: usize,
+    /// Disjoint ranges of the lines that may match, with the bounds on each line's number of copies.
+    candidates: Vec<(Range<u64>, Bounds)>,
+}
+
+/// A line that the search matches.
+#[derive(Clone, Copy)]
+pub struct Match<'a> {
+    pub service: &'a Service,
+    pub line: Line,
+    pub timestamp_ms: i64,
+    pub copies: Bounds,
+}
+
+pub struct Oracle<'a> {
+    pub search: &'a Search,
+    pub percentile_tolerance: f64,
+    /// By index name, with the visible spans if they are known.
+    services: HashMap<&'a str, (&'a Service, Option<&'a [VisibleSpan]>)>,
+    known_services: Vec<KnownService<'a>>,
+    /// Whether a service of another generator may have a matching line.
+    has_unknown_lines: bool,
+}
+
+/// Consecutive ranges of line numbers, with the bounds on each line's number of copies.
+fn list_line_spans(service: &Service, spans: &[VisibleSpan]) -> impl Iterator<Item = (Range<u64>, Bounds)> {
+    let mut first_line = 0;
+    spans.iter().map(move |span| {
+        let lines = first_line..service.count_lines_before(span.end_ms);
+        first_line = lines.end;
+        let max_copies = if service.has_client_ids { span.max_copies.min(1) } else { span.max_copies };
+        (lines, Bounds { required: span.is_required.into(), possible: max_copies.into() })
+    })
 }
 
 impl<'a> Oracle<'a> {
+    /// `get_spans` returns the visible spans of a service, or `None` if another generator writes it.
     pub fn new(
         dataset: &'a Dataset,
         search: &'a Search,
-        spans: &[VisibleSpan],
+        get_spans: impl Fn(&Service) -> Option<&'a [VisibleSpan]>,
         percentile_tolerance: f64,
     ) -> Self {
-        let service = &dataset.services[search.service_index];
-        let mut first_line = 0;
-        let line_spans = spans.iter().map(|span| {
-            let lines = first_line..service.count_lines_before(span.end_ms);
-            first_line = lines.end;
-            let max_copies = if service.has_client_ids { span.max_copies.min(1) } else { span.max_copies };
-            (lines, Bounds { required: span.is_required.into(), possible: max_copies.into() })
-        });
-        // A search without a histogram has one bucket that covers all time.
-        let interval_ms = search.histogram_interval_ms.unwrap_or(i64::MAX);
-        let first_bucket_ms = search.time_range_ms.start / interval_ms * interval_ms;
-        let bucket_count = ((search.time_range_ms.end - 1 - first_bucket_ms) / interval_ms + 1) as usize;
-        let line_spans = line_spans.collect();
-        Self { search, service, line_spans, percentile_tolerance, first_bucket_ms, interval_ms, bucket_count }
+        let (mut services, mut known_services, mut has_unknown_lines) = (HashMap::new(), Vec::new(), false);
+        let emission_range_ms = search.time_range_ms.start..search.time_range_ms.end + MAX_DELAY_MS;
+        for service in search.list_services(dataset).into_iter().map(|index| &dataset.services[index]) {
+            let spans = get_spans(service);
+            services.insert(service.index_name.as_str(), (service, spans));
+            let ranges =
+                search.conditions.iter().find_map(|condition| condition.list_candidate_lines(service));
+            let ranges = ranges.unwrap_or_else(|| vec![service.get_line_range(&emission_range_ms)]);
+            if ranges.iter().all(Range::is_empty) {
+                continue;
+            }
+            let Some(spans) = spans else {
+                has_unknown_lines = true;
+                continue;
+            };
+            let candidates = list_line_spans(service, spans).flat_map(|(lines, copies)| {
+                ranges
+                    .iter()
+                    .map(move |range| (lines.start.max(range.start)..lines.end.min(range.end), copies))
+            });
+            known_services.push(KnownService { service, candidates: candidates.collect() });
+        }
+        Self { search, percentile_tolerance, services, known_services, has_unknown_lines }
     }
 
     /// The error describes the first way in which `body` is wrong.
@@ -174,193 +179,103 @@ impl<'a> Oracle<'a> {
             Some(last_hit) if total > hits.len() as u64 => last_hit.sort[0],
             _ => i64::MIN,
         };
-        let mut percentile_checks = self.parse_percentiles(&answer.aggregations)?;
-        let keys = search.terms.map_or(vec![Value::Null], |(field, _)| field.list_keys());
-        let mut cells = vec![Bounds::default(); keys.len() * self.bucket_count];
-        let mut missing_line = None;
-        self.scan_matches(|line, timestamp_ms, copies| {
-            let key_index = search.terms.map_or(0, |(field, _)| field.get_key_index(line));
-            let bucket_index = ((timestamp_ms - self.first_bucket_ms) / self.interval_ms) as usize;
-            cells[key_index * self.bucket_count + bucket_index].add_bounds(copies);
-            if timestamp_ms > cutoff_ms && copies.required > 0 && !hit_copies.contains_key(&line.number) {
-                missing_line = Some(line.number);
-            }
-            for check in percentile_checks.get_mut(bucket_index).into_iter().flatten() {
-                let duration = line.get_duration_hundredths() as f64;
-                if duration < check.tolerated.start {
-                    check.below.add_bounds(copies);
-                } else if duration > check.tolerated.end {
-                    check.above.add_bounds(copies);
-                }
+        let mut aggregations = AggregationCheck::new(self, &answer.aggregations, total)?;
+        let (mut bounds, mut missing_line) = (Bounds::default(), None);
+        self.scan_matches(|matched| {
+            bounds.add_bounds(matched.copies);
+            aggregations.add_match(matched);
+            let name = (matched.service.index_name.as_str(), matched.line.number);
+            if matched.timestamp_ms > cutoff_ms
+                && matched.copies.required > 0
+                && !hit_copies.contains_key(&name)
+            {
+                missing_line = Some(name);
             }
         });
-        let bounds = Bounds::sum_bounds(&cells);
-        bounds.check_count(total).context("total")?;
-        if let Some(number) = missing_line {
-            anyhow::bail!("acknowledged line {number} is missing from the hits (stale or lost)");
+        let possible = if self.has_unknown_lines { u64::MAX } else { bounds.possible };
+        Bounds { possible, ..bounds }.check_count(total).context("total")?;
+        if let Some((index_name, number)) = missing_line {
+            anyhow::bail!(
+                "acknowledged line {number} of {index_name} is missing from the hits (stale or lost)"
+            );
         }
-        if let Some((_, size)) = search.terms {
-            self.check_terms(&answer.aggregations["terms"], size, &keys, &cells, total).context("terms")?;
-        } else {
-            self.check_histogram(&answer.aggregations, &cells, total)?;
-        }
-        for (bucket_index, checks) in percentile_checks.iter().enumerate() {
-            checks.iter().try_for_each(|check| check.check_rank(cells[bucket_index]))?;
-        }
+        aggregations.check_buckets()?;
         Ok(Verified { total, bounds })
+    }
+
+    /// Whether `index_name` is a searched index that another generator writes.
+    pub fn is_unknown_index(&self, index_name: &str) -> bool {
+        self.services.get(index_name).is_some_and(|(_, spans)| spans.is_none())
     }
 
     /// Returns the line's timestamp if the search matches it.
     #[inline]
-    fn match_line(&self, line: Line) -> Option<i64> {
-        if !self.search.conditions.iter().all(|condition| condition.matches_line(line)) {
+    fn match_line(&self, service: &Service, line: Line) -> Option<i64> {
+        if !self.search.conditions.iter().all(|condition| condition.matches_line(service, line)) {
             return None;
         }
-        Some(self.service.get_timestamp_ms(line))
-            .filter(|time_ms| self.search.time_range_ms.contains(time_ms))
+        Some(service.get_timestamp_ms(line)).filter(|time_ms| self.search.time_range_ms.contains(time_ms))
     }
 
-    fn scan_matches(&self, mut visit_match: impl FnMut(Line, i64, Bounds)) {
-        let time_range_ms = &self.search.time_range_ms;
-        let candidates = match self.search.conditions.first() {
-            Some(&Condition::Trace(trace)) => trace * LINES_PER_TRACE..(trace + 1) * LINES_PER_TRACE,
-            Some(&Condition::Sequence(number)) => number..number + 1,
-            _ => self.service.get_line_range(&(time_range_ms.start..time_range_ms.end + MAX_DELAY_MS)),
-        };
-        for (lines, copies) in &self.line_spans {
-            for number in lines.start.max(candidates.start)..lines.end.min(candidates.end) {
-                let line = self.service.get_line(number);
-                if let Some(timestamp_ms) = self.match_line(line) {
-                    visit_match(line, timestamp_ms, *copies);
+    pub fn scan_matches(&self, mut visit_match: impl FnMut(Match<'a>)) {
+        for &KnownService { service, ref candidates } in &self.known_services {
+            for (lines, copies) in candidates {
+                for line in lines.clone().map(|number| service.get_line(number)) {
+                    if let Some(timestamp_ms) = self.match_line(service, line) {
+                        visit_match(Match { service, line, timestamp_ms, copies: *copies });
+                    }
                 }
             }
         }
     }
 
-    /// Checks each hit by itself and the order. Returns the number of hits per line number.
-    fn check_hits(&self, hits: &[Hit]) -> Result<HashMap<u64, u64>> {
+    /// Checks each hit by itself and the order. Returns the number of hits per index name and line number.
+    fn check_hits(&self, hits: &[Hit]) -> Result<HashMap<(&'a str, u64), u64>> {
         ensure!(hits.is_sorted_by(|left, right| left.sort >= right.sort), "hits are not sorted newest first");
         let mut hit_copies = HashMap::new();
+        let mut line_spans_by_index = HashMap::new();
         let mut ids = HashSet::new();
         let mut expected = String::new();
         for hit in hits {
             let source = hit.source.get();
             let number = serde_json::from_str::<Source>(source).context("hit source")?.sequence;
-            ensure!(hit.index == self.service.index_name, "hit {number} is from index {}", hit.index);
-            let span = self.line_spans.iter().find(|(lines, _)| lines.contains(&number));
-            let max_copies = span.map_or(0, |(_, copies)| copies.possible);
-            let copy_count = hit_copies.entry(number).or_default();
+            let searched = self.services.get(hit.index.as_str());
+            let &(service, spans) =
+                searched.with_context(|| format!("hit {number} is from index {}", hit.index))?;
+            let max_copies = match spans {
+                Some(spans) => {
+                    let line_spans: &Vec<_> = line_spans_by_index
+                        .entry(&hit.index)
+                        .or_insert_with(|| list_line_spans(service, spans).collect());
+                    line_spans
+                        .iter()
+                        .find(|(lines, _)| lines.contains(&number))
+                        .map_or(0, |(_, copies)| copies.possible)
+                }
+                None if number < service.get_line_count() => u64::MAX,
+                None => 0,
+            };
+            let copy_count = hit_copies.entry((service.index_name.as_str(), number)).or_default();
             *copy_count += 1;
             ensure!(*copy_count <= max_copies, "line {number}: {copy_count} hits, sent {max_copies} times");
-            ensure!(ids.insert(&hit.id), "two hits have the id {}", hit.id);
-            let line = self.service.get_line(number);
+            ensure!(ids.insert((&hit.index, &hit.id)), "two hits have the id {}", hit.id);
+            let line = service.get_line(number);
             let timestamp_ms =
-                self.match_line(line).with_context(|| format!("hit {number} does not match"))?;
+                self.match_line(service, line).with_context(|| format!("hit {number} does not match"))?;
             ensure!(
                 hit.sort[0] == timestamp_ms,
                 "hit {number} has sort value {}, not {timestamp_ms}",
                 hit.sort[0]
             );
             expected.clear();
-            append_source(&mut expected, self.service, line);
+            append_source(&mut expected, service, line);
             ensure!(source == expected, "source is {source}, expected {expected}");
-            if self.service.has_client_ids {
+            if service.has_client_ids {
                 expected.clear();
-                append_client_id(&mut expected, self.service, number);
+                append_client_id(&mut expected, service, number);
                 ensure!(hit.id == expected, "hit {number} has id {}, expected {expected}", hit.id);
             }
         }
         Ok(hit_copies)
     }
-
-    /// Returns the checks of each histogram bucket, or none if the search has no percentiles.
-    fn parse_percentiles(&self, aggregations: &Value) -> Result<Vec<Vec<PercentileCheck>>> {
-        if !self.search.has_percentiles {
-            return Ok(Vec::new());
-        }
-        let parse_bucket = |bucket: &Value| {
-            let mut checks = Vec::new();
-            for percent in PERCENTS {
-                let value = bucket["percentiles"]["values"][format!("{percent:.1}")].as_f64();
-                let is_empty = get_document_count(bucket)? == 0;
-                ensure!(
-                    value.is_none() == is_empty,
-                    "percentile {percent} has the wrong presence in {bucket}"
-                );
-                let tolerance = self.percentile_tolerance;
-                checks.extend(value.map(|value| PercentileCheck {
-                    percent,
-                    tolerated: value * 100.0 / (1.0 + tolerance)..value * 100.0 / (1.0 - tolerance),
-                    below: Bounds::default(),
-                    above: Bounds::default(),
-                }));
-            }
-            Ok(checks)
-        };
-        get_buckets(&aggregations["histogram"])?.iter().map(parse_bucket).collect()
-    }
-
-    fn check_histogram(&self, parent: &Value, cells: &[Bounds], parent_count: u64) -> Result<()> {
-        if self.search.histogram_interval_ms.is_none() {
-            return Ok(());
-        }
-        let buckets = get_buckets(&parent["histogram"]).context("histogram")?;
-        ensure!(buckets.len() == cells.len(), "histogram has {} buckets, not {}", buckets.len(), cells.len());
-        let mut sum = 0;
-        for (bucket_index, (bucket, cell)) in buckets.iter().zip(cells).enumerate() {
-            let key = self.first_bucket_ms + bucket_index as i64 * self.interval_ms;
-            ensure!(bucket["key"] == key, "histogram key is {}, expected {key}", bucket["key"]);
-            let count = get_document_count(bucket)?;
-            cell.check_count(count).with_context(|| format!("histogram bucket {key}"))?;
-            sum += count;
-        }
-        ensure!(sum == parent_count, "histogram buckets sum to {sum}, expected {parent_count}");
-        Ok(())
-    }
-
-    fn check_terms(
-        &self,
-        terms: &Value,
-        size: usize,
-        keys: &[Value],
-        cells: &[Bounds],
-        total: u64,
-    ) -> Result<()> {
-        let buckets = get_buckets(terms)?;
-        ensure!(buckets.len() <= size, "{} buckets, above the size of {size}", buckets.len());
-        let mut omitted: Vec<(&Value, &[Bounds])> =
-            keys.iter().zip(cells.chunks(self.bucket_count)).collect();
-        // Buckets are in order of descending count, then ascending key.
-        let get_rank = |count: u64, key: &Value| (std::cmp::Reverse(count), key.to_string());
-        let mut last_rank = None;
-        let mut sum = terms["sum_other_doc_count"].as_u64().context("no sum_other_doc_count")?;
-        for bucket in buckets {
-            let (key, count) = (&bucket["key"], get_document_count(bucket)?);
-            let position = omitted.iter().position(|(other_key, _)| *other_key == key);
-            let (_, key_cells) =
-                omitted.remove(position.with_context(|| format!("unknown or repeated key {key}"))?);
-            ensure!(count > 0, "bucket {key} is empty");
-            Bounds::sum_bounds(key_cells).check_count(count).with_context(|| format!("bucket {key}"))?;
-            self.check_histogram(bucket, key_cells, count).with_context(|| format!("bucket {key}"))?;
-            let rank = Some(get_rank(count, key));
-            ensure!(last_rank < rank, "bucket {key} is out of order");
-            last_rank = rank;
-            sum += count;
-        }
-        ensure!(sum == total, "buckets and sum_other_doc_count sum to {sum}, expected {total}");
-        for (key, key_cells) in omitted {
-            let required = Bounds::sum_bounds(key_cells).required;
-            let is_outranked = buckets.len() == size && last_rank < Some(get_rank(required, key));
-            ensure!(required == 0 || is_outranked, "bucket {key} with {required} lines is missing");
-        }
-        Ok(())
-    }
-}
-
-fn get_buckets(aggregation: &Value) -> Result<&Vec<Value>> {
-    aggregation["buckets"].as_array().context("aggregation has no buckets")
-}
-
-fn get_document_count(bucket: &Value) -> Result<u64> {
-    bucket["doc_count"].as_u64().context("bucket has no doc_count")
 }

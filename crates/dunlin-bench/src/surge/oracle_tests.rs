@@ -1,18 +1,19 @@
-//! The oracle must accept the answers of a brute-force evaluator that reads only the rendered JSON
-//! lines, and must reject each kind of wrong answer.
+//! The oracle must accept the answers of `reference_engine`, and must reject each kind of wrong answer.
 
-use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use serde_json::{Value, json};
 
-use super::dataset::{DAY_MS, Dataset, HOUR_MS, MINUTE_MS};
+use super::conditions::Condition;
+use super::dataset::{DAY_MS, Dataset, HOUR_MS, MINUTE_MS, Service};
+use super::fields::{Field, Measure};
+use super::investigations::{DrillDown, StepKind};
 use super::ledger::{ShipperLedger, VisibleSpan};
-use super::lines::{HOST_NAMES, LEVELS, append_client_id, append_source, append_trace_id};
 use super::options::{Profile, Settings};
 use super::oracle::Oracle;
-use super::query::{Condition, PERCENTS, Search, SearchClass, TermsField};
-use super::searches::build_search;
+use super::query::{Metric, Search, SearchClass};
+use super::reference_engine::{self, Document, format_response};
+use super::searches::{FIRST_DRILL_DOWN_SLOT, FIRST_WIDE_SLOT, build_search};
 
 const START_MS: i64 = 20_000 * DAY_MS + 12_345;
 const NOW_MS: i64 = START_MS + 60_000;
@@ -20,127 +21,40 @@ const NOW_MS: i64 = START_MS + 60_000;
 const SERVICE_COUNT: usize = 4;
 
 static DATASET: LazyLock<Dataset> = LazyLock::new(|| {
-    let settings =
-        Settings { preload_line_count: 20_000, line_rate: 200.0, ..Settings::for_profile(Profile::Smoke) };
+    let settings = Settings {
+        last_hour_line_count: 12_000,
+        older_line_count: 8_000,
+        line_rate: 200.0,
+        ..Settings::for_sparse_profile(Profile::Smoke)
+    };
     Dataset::new(&settings, START_MS - 10_000, START_MS)
 });
 
-#[derive(Clone)]
-struct Document {
-    id: String,
-    source: String,
-    fields: Value,
-    timestamp_ms: i64,
-}
-
-impl Document {
-    fn get_field(&self, path: &str) -> &Value {
-        path.split('.').fold(&self.fields, |value, key| &value[key])
-    }
-}
+static DIVERSE_DATASET: LazyLock<Dataset> = LazyLock::new(|| {
+    let settings = Settings { is_sparse: false, last_hour_line_count: 30_000, ..DATASET.settings.clone() };
+    Dataset::new(&settings, START_MS - 10_000, START_MS)
+});
+static DIVERSE_DOCUMENTS: LazyLock<Vec<Document>> = LazyLock::new(|| {
+    DIVERSE_DATASET.services.iter().flat_map(|service| Document::list_emitted(service, NOW_MS)).collect()
+});
 
 fn list_documents(service_index: usize, end_ms: i64) -> Vec<Document> {
-    let service = &DATASET.services[service_index];
-    let build_document = |number: u64| {
-        let (mut id, mut source) = (String::new(), String::new());
-        append_client_id(&mut id, service, number);
-        append_source(&mut source, service, service.get_line(number));
-        let fields: Value = serde_json::from_str(&source).unwrap();
-        let timestamp: jiff::Timestamp = fields["@timestamp"].as_str().unwrap().parse().unwrap();
-        Document { id, source, fields, timestamp_ms: timestamp.as_millisecond() }
-    };
-    (0..service.count_lines_before(end_ms)).map(build_document).collect()
+    Document::list_emitted(&DATASET.services[service_index], end_ms)
 }
 
-fn evaluate_condition(search: &Search, condition: Condition, document: &Document) -> bool {
-    let service = &DATASET.services[search.service_index];
-    let shape = service.shape;
-    match condition {
-        Condition::Level(index) => document.get_field(shape.level) == LEVELS[index],
-        Condition::Text(text, _) => {
-            let message = document.get_field(shape.message).as_str().unwrap();
-            let tokens: Vec<&str> = message.split(|character: char| !character.is_alphanumeric()).collect();
-            format!(" {} ", tokens.join(" ")).contains(&format!(" {text} "))
-        }
-        Condition::Host(index) => *document.get_field(shape.host) == HOST_NAMES[index],
-        Condition::StatusAtLeast(status) => document.get_field(shape.status).as_u64().unwrap() >= status,
-        Condition::DurationAbove(bound) => {
-            document.get_field(shape.duration).as_f64().unwrap() * 100.0 > bound as f64 + 0.5
-        }
-        Condition::UserIsNot(user_id) => document.get_field(shape.user).as_u64().unwrap() != user_id,
-        Condition::Trace(trace_number) => {
-            let mut trace_id = String::new();
-            append_trace_id(&mut trace_id, service, trace_number);
-            *document.get_field(shape.trace) == trace_id
-        }
-        Condition::Sequence(number) => *document.get_field("sequence") == number,
-    }
-}
-
-fn aggregate_histogram(search: &Search, documents: &[&Document]) -> Value {
-    let Some(interval_ms) = search.histogram_interval_ms else { return Value::Null };
-    let duration_path = DATASET.services[search.service_index].shape.duration;
-    let build_bucket = |bucket: i64| {
-        let members = documents.iter().filter(|document| document.timestamp_ms / interval_ms == bucket);
-        let mut durations: Vec<f64> =
-            members.map(|member| member.get_field(duration_path).as_f64().unwrap()).collect();
-        durations.sort_by(f64::total_cmp);
-        let get_percentile =
-            |percent: f64| durations.get((percent / 100.0 * (durations.len() as f64 - 1.0)) as usize);
-        let values =
-            BTreeMap::from(PERCENTS.map(|percent| (format!("{percent:.1}"), get_percentile(percent))));
-        json!({"key": bucket * interval_ms, "doc_count": durations.len(), "percentiles": {"values": values}})
-    };
-    let buckets = search.time_range_ms.start / interval_ms..=(search.time_range_ms.end - 1) / interval_ms;
-    json!({"buckets": buckets.map(build_bucket).collect::<Vec<_>>()})
-}
-
-/// Sources are strings here, so that `check_response` can splice them in byte for byte.
 fn evaluate_search(search: &Search, documents: &[Document]) -> Value {
-    let service = &DATASET.services[search.service_index];
-    let mut matches: Vec<&Document> = documents
-        .iter()
-        .filter(|document| search.time_range_ms.contains(&document.timestamp_ms))
-        .filter(|document| search.conditions.iter().all(|&item| evaluate_condition(search, item, document)))
-        .collect();
-    matches.sort_by_key(|document| -document.timestamp_ms);
-    let build_hit = |hit: &&Document| json!({"_index": service.index_name, "_id": hit.id, "_source": hit.source, "sort": [hit.timestamp_ms]});
-    let mut aggregations = json!({"histogram": aggregate_histogram(search, &matches)});
-    if let Some((field, size)) = search.terms {
-        let path = match field {
-            TermsField::Host => service.shape.host,
-            TermsField::Level => service.shape.level,
-            TermsField::Status => service.shape.status,
-        };
-        let mut groups: BTreeMap<String, Vec<&Document>> = BTreeMap::new();
-        matches.iter().for_each(|hit| groups.entry(hit.get_field(path).to_string()).or_default().push(hit));
-        let mut groups: Vec<_> = groups.into_values().collect();
-        groups.sort_by_key(|group| std::cmp::Reverse(group.len()));
-        let build_bucket = |group: &Vec<&Document>| json!({"key": group[0].get_field(path), "doc_count": group.len(), "histogram": aggregate_histogram(search, group)});
-        aggregations = json!({"terms": {
-            "sum_other_doc_count": groups.iter().skip(size).map(Vec::len).sum::<usize>(),
-            "buckets": groups.iter().take(size).map(build_bucket).collect::<Vec<_>>(),
-        }});
-    }
-    let hits: Vec<Value> = matches.iter().take(search.hit_count).map(build_hit).collect();
-    let total = json!({"value": matches.len(), "relation": "eq"});
-    json!({"count": matches.len(), "hits": {"total": total, "hits": hits}, "aggregations": aggregations})
+    let request = search.build_request(&DATASET);
+    reference_engine::build_response(&request, reference_engine::list_matches(&request, documents))
 }
 
 /// Returns "accepted", or the oracle's reason for rejecting the response.
-fn check_response(search: &Search, spans: &[VisibleSpan], mut response: Value) -> String {
-    let hits = std::mem::replace(&mut response["hits"]["hits"], json!("HITS"));
-    let format_hit = |hit: &Value| {
-        let source = hit["_source"].as_str().unwrap();
-        format!(
-            r#"{{"_index":{},"_id":{},"sort":{},"_source":{source}}}"#,
-            hit["_index"], hit["_id"], hit["sort"]
-        )
-    };
-    let hits: Vec<String> = hits.as_array().unwrap().iter().map(format_hit).collect();
-    let body = response.to_string().replace(r#""HITS""#, &format!("[{}]", hits.join(",")));
-    let verdict = Oracle::new(&DATASET, search, spans, 0.02).check_answer(body.as_bytes());
+fn get_verdict(oracle: &Oracle, response: Value) -> String {
+    let verdict = oracle.check_answer(format_response(response).as_bytes());
     verdict.map_or_else(|error| format!("{error:#}"), |_| "accepted".to_owned())
+}
+
+fn check_response(search: &Search, spans: &[VisibleSpan], response: Value) -> String {
+    get_verdict(&Oracle::new(&DATASET, search, |_| Some(spans), 0.02), response)
 }
 
 fn create_span(end_ms: i64, is_required: bool, max_copies: u32) -> VisibleSpan {
@@ -150,7 +64,7 @@ fn create_span(end_ms: i64, is_required: bool, max_copies: u32) -> VisibleSpan {
 fn create_newest_search(service_index: usize) -> Search {
     let search = Search::new(SearchClass::Newest, service_index, NOW_MS - HOUR_MS..NOW_MS);
     Search {
-        conditions: vec![Condition::Level(1)],
+        conditions: vec![Condition::Equals(Field::Level, 1)],
         hit_count: 100,
         histogram_interval_ms: Some(MINUTE_MS),
         ..search
@@ -167,11 +81,10 @@ fn accepts_every_state_between_the_bounds() {
     let doubtful_spans = [create_span(NOW_MS - 6_000, true, 1), create_span(NOW_MS, false, 1)];
     for service_index in 0..SERVICE_COUNT {
         let documents = list_documents(service_index, NOW_MS);
-        for slot in 0..60 {
-            let search = Search {
-                service_index,
-                ..build_search(&DATASET, 60 * service_index as u64 + slot, 60_000.0)
-            };
+        let searches = (0..).map(|slot| build_search(&DATASET, slot, 60_000.0));
+        for (slot, search) in
+            searches.filter(|search| search.service_index == service_index).take(60).enumerate()
+        {
             let exact_response = evaluate_search(&search, &documents);
             assert_eq!(
                 check_response(&search, &[create_span(NOW_MS, true, 1)], exact_response),
@@ -199,7 +112,7 @@ fn rejects_lost_stale_unsent_and_duplicated_lines() {
 
     let is_old_match = |document: &Document| {
         (NOW_MS - HOUR_MS..NOW_MS - HOUR_MS / 2).contains(&document.timestamp_ms)
-            && evaluate_condition(&search, search.conditions[0], document)
+            && document.source.contains("INFO")
     };
     let old_index = documents.iter().position(is_old_match).unwrap();
     let with_loss = [&documents[..old_index], &documents[old_index + 1..]].concat();
@@ -256,8 +169,10 @@ fn rejects_wrong_hits_totals_and_histograms() {
     let search = create_newest_search(0);
     let documents = list_documents(0, NOW_MS);
     let longer = evaluate_search(&Search { hit_count: 110, ..search.clone() }, &documents);
-    let errors =
-        evaluate_search(&Search { conditions: vec![Condition::Level(3)], ..search.clone() }, &documents);
+    let errors = evaluate_search(
+        &Search { conditions: vec![Condition::Equals(Field::Level, 3)], ..search.clone() },
+        &documents,
+    );
     let (hits, buckets) = ("/hits/hits", "/aggregations/histogram/buckets");
     assert_mutations_rejected(
         &search,
@@ -299,7 +214,7 @@ fn rejects_wrong_terms_and_percentiles() {
     let panel = Search { class: SearchClass::Panel, hit_count: 0, ..create_newest_search(1) };
     let buckets = "/aggregations/terms/buckets";
     assert_mutations_rejected(
-        &Search { terms: Some((TermsField::Host, 5)), ..panel.clone() },
+        &Search { terms: Some((Field::Host, 5)), ..panel.clone() },
         &[
             ("out of order", &|response| get_array(response, buckets).swap(0, 4)),
             ("lines sent", &|response| change_number(response, &format!("{buckets}/0/doc_count"), 1)),
@@ -322,7 +237,7 @@ fn rejects_wrong_terms_and_percentiles() {
         *median = json!(factor.map(|factor| median.as_f64().unwrap() * factor));
     };
     assert_mutations_rejected(
-        &Search { has_percentiles: true, conditions: Vec::new(), ..panel },
+        &Search { metric: Some(Metric::Percentiles(Measure::Duration)), conditions: Vec::new(), ..panel },
         &[
             ("accepted", &|response| scale_median(response, Some(1.015))),
             ("percentile 50", &|response| scale_median(response, Some(1.1))),
@@ -344,9 +259,111 @@ fn ledger_requires_a_write_5_seconds_after_its_acknowledgement() {
         (5, 7_000.0, 1, 7_100.0),
     ] {
         let index = ledger.append_bulk(end_ms, created_ms);
-        (0..attempt_count).for_each(|_| ledger.record_attempt(index));
-        ledger.record_acknowledgement(index, acknowledged_ms);
+        (0..attempt_count).for_each(|_| ledger.record_attempt(index..index + 1));
+        ledger.record_acknowledgement(index..index + 1, acknowledged_ms);
     }
     let expected = [create_span(2, true, 1), create_span(3, true, 2), create_span(4, false, 1)];
     assert_eq!(ledger.list_visible_spans(6_000.0, 6_500.0), expected);
+}
+
+#[test]
+fn accepts_every_class_on_diverse_data_with_doubtful_lines_or_another_generator() {
+    let dataset = &*DIVERSE_DATASET;
+    let exact_spans = [create_span(NOW_MS, true, 1)];
+    let doubtful_spans = [create_span(NOW_MS - 6_000, true, 1), create_span(NOW_MS + 3_000, false, 2)];
+    let slots = [(0, 200), (FIRST_DRILL_DOWN_SLOT, 400), (FIRST_WIDE_SLOT, 30)];
+    for slot in slots.into_iter().flat_map(|(first, slot_count)| first..first + slot_count) {
+        let search = build_search(dataset, slot, 62_000.0);
+        let request = search.build_request(dataset);
+        let response = reference_engine::build_response(
+            &request,
+            reference_engine::list_matches(&request, &DIVERSE_DOCUMENTS),
+        );
+        let shipper_index = dataset.services[search.service_index].shipper_index;
+        for (spans, generator_count) in [(&exact_spans[..], 1), (&doubtful_spans, 1), (&exact_spans, 3)] {
+            let get_spans = |service: &Service| {
+                (service.shipper_index % generator_count == shipper_index % generator_count).then_some(spans)
+            };
+            let oracle = Oracle::new(dataset, &search, get_spans, 0.02);
+            assert_eq!(get_verdict(&oracle, response.clone()), "accepted", "{search:?}");
+        }
+    }
+}
+
+/// Returns whether the search has a match that could be dropped, duplicated and altered.
+fn assert_damaged_line_rejected(search: &Search) -> bool {
+    let (spans, request) = ([create_span(NOW_MS, true, 1)], search.build_request(&DIVERSE_DATASET));
+    let oracle = Oracle::new(&DIVERSE_DATASET, search, |_| Some(&spans[..]), 0.02);
+    let matches = reference_engine::list_matches(&request, &DIVERSE_DOCUMENTS);
+    let correct = reference_engine::build_response(&request, matches.clone());
+    assert_eq!(get_verdict(&oracle, correct.clone()), "accepted", "{search:?}");
+    // The line is one that the answer shows: a hit, or a member of a returned bucket.
+    let shape = DIVERSE_DATASET.services[search.service_index].shape;
+    let terms_path = search.terms.map(|(field, _)| shape.get_field_path(field));
+    let top_key = &correct["aggregations"]["terms"]["buckets"][0]["key"];
+    let is_shown = |document: &&Document| terms_path.is_none_or(|path| document.get_field(path) == top_key);
+    let Some(index) = matches.iter().position(is_shown) else { return false };
+    let original = matches[index];
+    let duplicate = Document { id: original.id.clone() + "x", ..original.clone() };
+    let mut altered = original.clone();
+    match (terms_path, search.histogram_interval_ms) {
+        (Some(path), _) => altered.set_field(path, json!("altered")),
+        (None, Some(interval_ms)) if search.hit_count == 0 => altered.timestamp_ms -= interval_ms,
+        _ => altered.source = altered.source.replace("eu-west-1", "eu-west-2"),
+    }
+    // A count shows an alteration only if the line stops matching, which equals a drop.
+    let damage_count = if search.class == SearchClass::Alert { 2 } else { 3 };
+    for (damage, replacement) in
+        [("dropped", vec![]), ("duplicated", vec![original, &duplicate]), ("altered", vec![&altered])]
+            .into_iter()
+            .take(damage_count)
+    {
+        let mut damaged = matches.clone();
+        damaged.splice(index..=index, replacement);
+        let verdict = get_verdict(&oracle, reference_engine::build_response(&request, damaged));
+        assert_ne!(verdict, "accepted", "a line was {damage} in {search:?}");
+    }
+    true
+}
+
+#[test]
+fn rejects_a_dropped_duplicated_or_altered_line_in_every_class_and_kind_of_step() {
+    for kind in StepKind::ALL {
+        let build_step = |seed: u64| {
+            let mut drill_down = DrillDown::new(&DIVERSE_DATASET, seed as usize % SERVICE_COUNT, seed);
+            drill_down.draw_step(NOW_MS);
+            drill_down.apply_step(kind, NOW_MS)
+        };
+        let damaged_count = (0..16).map(build_step).filter(assert_damaged_line_rejected).count();
+        assert!(damaged_count >= 8, "only {damaged_count} steps of kind {kind:?} have a match");
+    }
+    for class in SearchClass::list_classes(false) {
+        let slots =
+            (0..).flat_map(|offset| [0, FIRST_DRILL_DOWN_SLOT, FIRST_WIDE_SLOT].map(|first| first + offset));
+        let searches = slots.map(|slot| build_search(&DIVERSE_DATASET, slot, 60_000.0));
+        let searches = searches.filter(|search| search.class == class).take(16);
+        let damaged_count = searches.filter(assert_damaged_line_rejected).count();
+        assert!(damaged_count >= 4, "only {damaged_count} searches of class {class:?} have a match");
+    }
+}
+
+#[test]
+fn rejects_wrong_metrics_inside_terms() {
+    let spans = [create_span(NOW_MS, true, 1)];
+    for (metric, pointer, increment, expected) in [
+        (Metric::DistinctCount(Field::Pod), "distinct/value", 1, "distinct count"),
+        (Metric::DistinctCount(Field::User), "distinct/value", -1, "distinct count"),
+        (Metric::Percentiles(Measure::ResponseBytes), "percentiles/values/50.0", 600, "percentile 50"),
+    ] {
+        let search = Search::new(SearchClass::DrillDown, 0, NOW_MS - HOUR_MS..NOW_MS);
+        let search = Search { terms: Some((Field::Route, 5)), metric: Some(metric), ..search };
+        let request = search.build_request(&DIVERSE_DATASET);
+        let mut response = reference_engine::build_response(
+            &request,
+            reference_engine::list_matches(&request, &DIVERSE_DOCUMENTS),
+        );
+        change_number(&mut response, &format!("/aggregations/terms/buckets/1/{pointer}"), increment);
+        let oracle = Oracle::new(&DIVERSE_DATASET, &search, |_| Some(&spans[..]), 0.02);
+        assert_verdict(&get_verdict(&oracle, response), expected);
+    }
 }

@@ -6,19 +6,25 @@ use anyhow::{Context, Result};
 use rustix::process::Signal;
 use serde::Serialize;
 
-use super::dataset::HOT_LINE_FACTOR;
+use super::dataset::{HOT_LINE_FACTOR, HOUR_MS};
 use super::disturbance::{Disturbance, select_slow_nodes};
 use super::generator::Generator;
 use super::monitor::Topology;
 use super::options::{Fault, Profile, Settings, SurgeOptions};
-use super::timeline::Timeline;
 use crate::clock::{get_time_ms, sleep_until};
-use crate::cores::CorePlan;
+use crate::cores::{CoreList, CorePlan};
 use crate::http::{HttpClient, Request};
 use crate::local_cluster::{LocalCluster, NodeSpec, allocate_addresses};
 
-/// A searcher's default.
-const MAX_MEMORY_CACHE_MB: u64 = 1_024;
+/// A searcher's default, and the most for any node with `--sparse`.
+const DEFAULT_MEMORY_CACHE_MB: u64 = 1_024;
+/// An indexer's default, with which it needs 2 GB.
+const INDEXER_MEMORY_CACHE_MB: u64 = 256;
+const SEARCHER_MEMORY_MB: u64 = 4_096;
+const LOCAL_SURGE_SEARCHER_MEMORY_MB: u64 = 2_048;
+/// The default of `--id-memory-mb`, and the bytes of it that an id takes.
+const DEFAULT_ID_MEMORY_MB: u64 = 512;
+const BYTES_PER_ID: u64 = 11;
 /// A one-core searcher's budget is this and a quarter more than its memory cache (docs/configuration.md).
 const SEARCHER_WORKING_MEMORY_MB: u64 = 512;
 
@@ -43,7 +49,7 @@ pub struct Event {
 
 /// Lists what happens to which node, in order of time.
 pub fn list_events(settings: &Settings, topology: &Topology, start_ms: i64) -> Vec<Event> {
-    let timeline = Timeline::new(settings.time_scale);
+    let timeline = settings.get_timeline();
     let mut events = Vec::new();
     let mut add_event = |elapsed_ms: f64, action, address: &String| {
         events.push(Event {
@@ -87,26 +93,40 @@ pub fn list_events(settings: &Settings, topology: &Topology, start_ms: i64) -> V
 }
 
 /// A node's memory and disk cache, which together hold `total_bytes`.
-fn split_cache_mb(total_bytes: f64, memory_divisor: u64) -> (u64, u64) {
+fn split_cache_mb(total_bytes: f64, memory_divisor: u64, max_memory_mb: u64) -> (u64, u64) {
     let total_mb = ((total_bytes / f64::from(1 << 20)) as u64).max(2);
-    let memory_mb = (total_mb / memory_divisor).clamp(1, MAX_MEMORY_CACHE_MB);
+    let memory_mb = (total_mb / memory_divisor).clamp(1, max_memory_mb);
     // The disk tier repeats what the memory tier holds, so a smaller one would add nothing.
     (memory_mb, Some(total_mb - memory_mb).filter(|disk_mb| *disk_mb > memory_mb).unwrap_or(0))
 }
 
-/// The cache sizes of an indexer and of a searcher. The last hour is taken at the end of the plateau.
-pub fn compute_cache_sizes_mb(settings: &Settings, bytes_per_line: f64) -> [(u64, u64); 2] {
-    let timeline = Timeline::new(settings.time_scale);
+/// The cache sizes of an indexer, a normal searcher and a surge searcher. The last hour is taken at the end of
+/// the plateau.
+pub fn compute_cache_sizes_mb(settings: &Settings, bytes_per_line: f64) -> [(u64, u64); 3] {
+    let timeline = settings.get_timeline();
     // A linear ramp emits as many lines as a step in its middle.
     let step_ms = timeline.ramp_start_ms.midpoint(timeline.plateau_start_ms);
     let normal_ms = if settings.has_one_index() { step_ms / HOT_LINE_FACTOR } else { step_ms };
     let live_line_count = settings.line_rate * (normal_ms + timeline.scale_in_start_ms - step_ms) / 1e3;
-    let last_hour_bytes = (0.6 * settings.preload_line_count as f64 + live_line_count) * bytes_per_line;
-    let older_bytes = 0.4 * settings.preload_line_count as f64 * bytes_per_line;
+    let retained_share =
+        if settings.is_sparse { 1.0 } else { (1.0 - timeline.scale_in_start_ms / HOUR_MS as f64).max(0.0) };
+    let last_hour_bytes =
+        (retained_share * settings.last_hour_line_count as f64 + live_line_count) * bytes_per_line;
+    let older_bytes = settings.older_line_count as f64 * bytes_per_line;
+    let searcher_bytes = (last_hour_bytes + older_bytes / 10.0) / settings.normal_searcher_count as f64;
+    let compute_cache_mb = |memory_mb| (memory_mb - SEARCHER_WORKING_MEMORY_MB) * 4 / 5;
+    let surge_memory_mb =
+        if settings.profile == Profile::Local { LOCAL_SURGE_SEARCHER_MEMORY_MB } else { SEARCHER_MEMORY_MB };
+    let max_memory_mb = if settings.is_sparse {
+        [DEFAULT_MEMORY_CACHE_MB; 3]
+    } else {
+        [INDEXER_MEMORY_CACHE_MB, compute_cache_mb(SEARCHER_MEMORY_MB), compute_cache_mb(surge_memory_mb)]
+    };
     [
         // An indexer serves searchers from its disk cache, and uses the memory cache only for look-ups by id.
-        split_cache_mb(last_hour_bytes / settings.indexer_count as f64, 16),
-        split_cache_mb((last_hour_bytes + older_bytes / 10.0) / settings.normal_searcher_count as f64, 1),
+        split_cache_mb(last_hour_bytes / settings.indexer_count as f64, 16, max_memory_mb[0]),
+        split_cache_mb(searcher_bytes, 1, max_memory_mb[1]),
+        split_cache_mb(searcher_bytes, 1, max_memory_mb[2]),
     ]
 }
 
@@ -119,12 +139,21 @@ pub struct ManagedCluster {
     nodes: Vec<NodeSpec>,
     /// Nodes that were told to exit.
     stopped_addresses: HashSet<String>,
+    support_cores: CoreList,
     pub topology: Topology,
+    /// How the nodes differ from the profile's.
+    pub notes: Vec<String>,
 }
 
 impl ManagedCluster {
-    /// Starts the blob service and the nodes of the normal phase, and waits until they are ready.
-    pub async fn start(options: &SurgeOptions, settings: &Settings, cores: &CorePlan) -> Result<Self> {
+    /// Starts the blob service and the nodes of the normal phase, and waits until they are ready. An indexer
+    /// starts on `indexer_start_cores`, if that is set.
+    pub async fn start(
+        options: &SurgeOptions,
+        settings: &Settings,
+        cores: &CorePlan,
+        indexer_start_cores: Option<&CoreList>,
+    ) -> Result<Self> {
         let coordinator_count = if settings.profile == Profile::Smoke { 1 } else { 3 };
         let node_count = coordinator_count + cores.indexers.len() + cores.searchers.len();
         let mut addresses = allocate_addresses(node_count + 1)?;
@@ -139,24 +168,56 @@ impl ManagedCluster {
         cluster.start_blob_service(&cores.support, &blob_arguments).await?;
 
         let cache_sizes_mb = compute_cache_sizes_mb(settings, options.stored_bytes_per_line);
-        let [indexer_arguments, searcher_arguments] = cache_sizes_mb.map(|(memory_mb, disk_mb)| {
-            vec![format!("--memory-cache-mb={memory_mb}"), format!("--disk-cache-mb={disk_mb}")]
-        });
+        let [mut indexer_arguments, normal_arguments, surge_arguments] =
+            cache_sizes_mb.map(|(memory_mb, disk_mb)| {
+                vec![format!("--memory-cache-mb={memory_mb}"), format!("--disk-cache-mb={disk_mb}")]
+            });
+        let mut notes = Vec::from_iter(cores.sharing_note.clone());
+        // Every preloaded id arrives within the id window, which live ingest would fill with a quarter of them.
+        let id_memory_mb =
+            (settings.get_preload_line_count() * BYTES_PER_ID / settings.indexer_count as u64) >> 20;
+        if !settings.is_sparse && id_memory_mb > DEFAULT_ID_MEMORY_MB {
+            indexer_arguments.push(format!("--id-memory-mb={id_memory_mb}"));
+            notes.push(format!(
+                "Indexers had --id-memory-mb={id_memory_mb}, and their memory includes the preload's ids."
+            ));
+        }
+        let searcher_arguments = std::iter::repeat_n(normal_arguments, settings.normal_searcher_count)
+            .chain(std::iter::repeat(surge_arguments));
         let nodes: Vec<NodeSpec> =
             std::iter::repeat_n(("coordinator", &cores.support, Vec::new()), coordinator_count)
                 .chain(cores.indexers.iter().map(|cores| ("indexer", cores, indexer_arguments.clone())))
-                .chain(cores.searchers.iter().map(|cores| ("searcher", cores, searcher_arguments.clone())))
+                .chain(
+                    cores
+                        .searchers
+                        .iter()
+                        .zip(searcher_arguments)
+                        .map(|(cores, arguments)| ("searcher", cores, arguments)),
+                )
                 .zip(addresses.clone())
                 .map(|((role, cores, arguments), address)| NodeSpec::new(role, &address, cores, arguments))
                 .collect();
         let surge_searchers = addresses.split_off(node_count - settings.surge_searcher_count);
-        cluster.start_nodes(&nodes[..addresses.len()]).await?;
+        let mut first_nodes = nodes[..addresses.len()].to_vec();
+        if let Some(start_cores) = indexer_start_cores {
+            first_nodes
+                .iter_mut()
+                .filter(|node| node.role == "indexer")
+                .for_each(|node| node.cores = start_cores.clone());
+            notes.push(format!(
+                "Indexers ran on 2 cores, but with the threads and limits of {}.",
+                start_cores.0.len()
+            ));
+        }
+        cluster.start_nodes(&first_nodes).await?;
         let normal_searchers = addresses.split_off(addresses.len() - settings.normal_searcher_count);
         let indexers = addresses.split_off(coordinator_count);
         Ok(Self {
             cluster,
             nodes,
             stopped_addresses: HashSet::new(),
+            support_cores: cores.support.clone(),
+            notes,
             topology: Topology {
                 indexers,
                 normal_searchers,
@@ -164,6 +225,18 @@ impl ManagedCluster {
                 blob_services: vec![blob_address],
             },
         })
+    }
+
+    /// Pins the indexers, the blob service and this process to `shared_cores`, or each to its own cores.
+    pub fn pin_writing_processes(&mut self, shared_cores: Option<&CoreList>) -> Result<()> {
+        let blob_address = self.cluster.blob_address.clone();
+        let indexers = self.nodes.iter().filter(|node| node.role == "indexer");
+        for (address, cores) in
+            indexers.map(|node| (&node.address, &node.cores)).chain([(&blob_address, &self.support_cores)])
+        {
+            shared_cores.unwrap_or(cores).pin_process(self.cluster.get_process(address)?.get_id())?;
+        }
+        shared_cores.unwrap_or(&self.support_cores).pin_current_process()
     }
 
     /// Applies the events at their times. Returns when each surge searcher was started.

@@ -116,7 +116,7 @@ fn render_panel(panel: &Panel, top: f64, timeline: &Timeline) -> String {
 }
 
 pub fn render_plot(results: &Results, title: &str) -> String {
-    let timeline = Timeline::new(results.settings.time_scale);
+    let timeline = results.settings.get_timeline();
     let panels = list_panels(results);
     let height = 40.0 + PANEL_PITCH * panels.len() as f64;
     let mut svg = format!(

@@ -7,9 +7,9 @@ use serde_json::json;
 
 use super::costs::format_rpc_table;
 use super::plot::render_plot;
+use super::query::SearchClass;
 use super::results::{Counter, Results};
 use super::targets::{is_generator_saturated, list_context_figures, list_target_figures};
-use super::timeline::Timeline;
 use crate::table::{format_figures, format_optional_number, format_table};
 
 const WINDOW_SECONDS: usize = 10;
@@ -58,7 +58,7 @@ pub fn print_report(results: &Results, output_directory: &Path) -> Result<bool> 
 
 /// Searches of up to 1 h and bulks, by the time of their scheduled send.
 fn format_window_table(results: &Results) -> String {
-    let timeline = Timeline::new(results.settings.time_scale);
+    let timeline = results.settings.get_timeline();
     let header =
         ["Second", "Phase", "Searches", "p50 ms", "p99 ms", "Failed", "Bulks", "p50 ms", "p99 ms", "Failed"];
     let mut rows = vec![header.map(String::from).to_vec()];
@@ -77,6 +77,26 @@ fn format_window_table(results: &Results) -> String {
     format_table(&rows)
 }
 
+/// The latencies are those of the surge. The checks include the normal phase and the audit.
+fn format_class_table(results: &Results) -> String {
+    let header = ["Class", "Searches", "p50 ms", "p90 ms", "p99 ms", "Failed", "Checked", "Checked exactly"];
+    let mut rows = vec![header.map(String::from).to_vec()];
+    for class in SearchClass::list_classes(results.settings.is_sparse) {
+        let histogram = results.merge_series(&[class.get_series()]);
+        let checks = results.checks.get(&class).copied().unwrap_or_default();
+        let mut row = vec![class.get_name().to_owned(), histogram.get_count().to_string()];
+        row.extend(
+            [0.5, 0.9, 0.99].map(|quantile| format_optional_number(histogram.get_quantile_ms(quantile))),
+        );
+        row.extend(
+            [histogram.failure_count, checks.checked_count, checks.exact_count]
+                .map(|count| count.to_string()),
+        );
+        rows.push(row);
+    }
+    format_table(&rows)
+}
+
 /// Writes the report to `output_directory`, and returns its text.
 pub fn write_report(results: &Results, output_directory: &Path) -> Result<String> {
     let settings = &results.settings;
@@ -84,17 +104,20 @@ pub fn write_report(results: &Results, output_directory: &Path) -> Result<String
     let is_correct = results.get_count(Counter::Violations) == 0;
     let is_saturated = is_generator_saturated(results);
     let title = format!(
-        "Surge, {:?} profile: {} searches/s before the surge, {} to {} searchers, {} lines/s",
+        "Surge, {:?} profile{}: {} searches/s before the surge, {} to {} searchers, {} lines/s",
         settings.profile,
+        if settings.is_sparse { ", sparse" } else { "" },
         settings.search_rate,
         settings.normal_searcher_count,
         settings.normal_searcher_count + settings.surge_searcher_count,
         settings.line_rate
     );
     let mut text = format!("# {title}\n\n{}\n{}\n", format_figures(&targets), format_figures(&context));
-    text += &format!("{}\n{}\n", format_rpc_table(results), format_window_table(results));
+    text.extend(
+        [format_class_table, format_rpc_table, format_window_table].map(|format| format(results) + "\n"),
+    );
     if let Some(disturbance) = settings.disturbance {
-        let period_ms = disturbance.get_period_ms(&Timeline::new(settings.time_scale));
+        let period_ms = disturbance.get_period_ms(&settings.get_timeline());
         let periods = [
             (format!("Disturbance {disturbance:?}"), period_ms),
             ("Exempt from the latency targets".to_owned(), settings.get_exempt_period_ms()),
@@ -120,6 +143,12 @@ pub fn write_report(results: &Results, output_directory: &Path) -> Result<String
     }
     if !results.is_audited {
         text += "The figures do not count: the audit did not finish.\n";
+    }
+    let is_complete = results.is_audited && results.generator_indexes.len() == settings.generator_count;
+    for class in SearchClass::list_classes(settings.is_sparse).filter(|_| is_complete) {
+        if results.checks.get(&class).is_none_or(|checks| checks.exact_count == 0) {
+            text += &format!("The figures do not count: no exact check of {}.\n", class.get_name());
+        }
     }
     if let Some(error) = &results.disturbance_error {
         text += &format!("The figures do not count: the disturbance could not be applied: {error}\n");

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disturbance::Disturbance;
 use super::options::Settings;
+use super::query::SearchClass;
 use crate::latency::LatencyHistogram;
 use crate::metrics::{StoreSample, TierSample};
 
@@ -22,6 +23,9 @@ pub enum Series {
     Alert,
     Lookup,
     MultiDay,
+    DrillDown,
+    WideTrace,
+    WideErrors,
     Bystander,
     NewSearcher,
     OneServiceBulk,
@@ -45,8 +49,8 @@ pub enum Counter {
     DisturbedScheduledLines,
     DisturbedAcknowledgedLines,
     ResponseBytes,
+    /// With the freshness probes and the audit's counts.
     CheckedAnswers,
-    ExactlyCheckedAnswers,
     /// Wrong or stale answers, and acknowledged lines that the final audit did not find.
     Violations,
     AuditedServices,
@@ -60,6 +64,14 @@ pub enum Counter {
     /// Requests that were dropped because the generator had too many in flight.
     UnsentRequests,
     UnexpectedExits,
+}
+
+/// The answers of one class that the oracle accepted.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct CheckCounts {
+    pub checked_count: u64,
+    /// Those with a matching line and no write in doubt.
+    pub exact_count: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -88,10 +100,13 @@ pub struct Results {
     pub notes: Vec<String>,
     pub is_audited: bool,
     pub counters: BTreeMap<Counter, u64>,
+    pub checks: BTreeMap<SearchClass, CheckCounts>,
     pub violations: Vec<String>,
     /// Causes of failed requests, with their counts.
     pub failures: BTreeMap<String, u64>,
     pub preload_seconds: f64,
+    /// The lines of all generators before the timeline.
+    pub preloaded_line_count: u64,
     pub generator_cpu_seconds: f64,
     pub series: BTreeMap<Series, LatencyHistogram>,
     /// By the second of the scheduled send.
@@ -99,7 +114,8 @@ pub struct Results {
     // Only generator 0 observes the cluster and fills in the fields below.
     pub samples: Vec<ClusterSample>,
     pub idle_searcher_bytes: Option<f64>,
-    pub searcher_memory_budget_bytes: Option<f64>,
+    /// Of a normal and of a surge searcher.
+    pub searcher_memory_budget_bytes: Option<[f64; 2]>,
     pub searcher_startup: LatencyHistogram,
     /// The fraction of the earlier writes for which a limit on the store has capacity.
     pub allowed_write_fraction: Option<f64>,
@@ -116,9 +132,11 @@ impl Results {
             notes: settings.list_deviations(),
             is_audited: false,
             counters: BTreeMap::new(),
+            checks: BTreeMap::new(),
             violations: Vec::new(),
             failures: BTreeMap::new(),
             preload_seconds: 0.0,
+            preloaded_line_count: 0,
             generator_cpu_seconds: 0.0,
             series: BTreeMap::new(),
             seconds: Vec::new(),
@@ -133,6 +151,12 @@ impl Results {
 
     pub fn add_count(&mut self, counter: Counter, count: u64) {
         *self.counters.entry(counter).or_default() += count;
+    }
+
+    pub fn add_checks(&mut self, class: SearchClass, counts: CheckCounts) {
+        let totals = self.checks.entry(class).or_default();
+        totals.checked_count += counts.checked_count;
+        totals.exact_count += counts.exact_count;
     }
 
     pub fn get_count(&self, counter: Counter) -> u64 {
@@ -209,6 +233,7 @@ impl Results {
             }
         }
         other.counters.into_iter().for_each(|(counter, count)| self.add_count(counter, count));
+        other.checks.into_iter().for_each(|(class, counts)| self.add_checks(class, counts));
         self.violations.extend(other.violations);
         other.failures.into_iter().for_each(|(cause, count)| self.record_failure(&cause, count));
         self.preload_seconds = self.preload_seconds.max(other.preload_seconds);

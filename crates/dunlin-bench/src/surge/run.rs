@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
 use super::balancer::{Balancer, BalancerOptions};
-use super::dataset::Dataset;
+use super::dataset::{DAY_MS, Dataset};
 use super::disturbance::Disturbance;
 use super::generator::Generator;
 use super::monitor::{Topology, print_preload_progress, print_progress, sample_cluster};
@@ -16,32 +16,43 @@ use super::options::{Settings, SurgeOptions};
 use super::orchestration::{
     ManagedCluster, compute_cache_sizes_mb, compute_searcher_budget_bytes, find_faulted_services, list_events,
 };
+use super::preload::{BULKS_PER_INDEXER_CORE, Preload};
 use super::readers::{audit_services, send_searches};
 use super::report::{print_report, write_report};
 use super::results::{Counter, Results};
 use super::security;
 use super::store_faults::disturb_store;
-use super::writers::{send_live_bulks, send_preload};
+use super::writers::send_live_bulks;
 use crate::clock::{get_time_ms, sleep_until};
 use crate::cores::{CoreList, CorePlan};
 use crate::http::HttpClient;
 use crate::metrics::TierMonitor;
 use crate::process::start_runtime;
 
+/// Somewhat more than a core has been measured to preload, so that the timeline rarely waits for its planned start.
+const PRELOAD_LINES_PER_CORE_SECOND: f64 = 50_000.0;
+/// After the preload, lines arrive at their normal rate for this share of its duration, so that its merges end.
+const SETTLING_SHARE: f64 = 0.06;
+
 /// Returns whether every answer was right and every promise kept.
 pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     let _certificate_directory = options.tls.then(|| security::enable_tls(&mut options)).transpose()?;
+    options.local.blob_dir.get_or_insert_with(|| "/dev/shm".into());
     let settings = options.resolve_settings()?;
     let external = &options.external;
     std::fs::create_dir_all(&options.output_dir)?;
     let mut results = Results::new(&settings, external.generator_index);
-    let mut generator_cores = CoreList::resolve_option(options.local.cores.as_ref())?;
-    let [indexer_cache_mb, searcher_cache_mb] =
+    let all_cores = CoreList::resolve_option(options.local.cores.as_ref())?;
+    let mut generator_cores = all_cores.clone();
+    let [indexer_cache_mb, normal_cache_mb, surge_cache_mb] =
         compute_cache_sizes_mb(&settings, options.stored_bytes_per_line);
     eprintln!(
-        "Cache limits (memory MB, disk MB): indexer {indexer_cache_mb:?}, searcher {searcher_cache_mb:?}"
+        "Cache limits (memory MB, disk MB): indexer {indexer_cache_mb:?}, searcher {normal_cache_mb:?}, \
+         surge searcher {surge_cache_mb:?}"
     );
-    results.searcher_memory_budget_bytes = Some(compute_searcher_budget_bytes(searcher_cache_mb.0));
+    results.searcher_memory_budget_bytes =
+        Some([normal_cache_mb.0, surge_cache_mb.0].map(compute_searcher_budget_bytes));
+    let mut indexer_core_count = 2;
     let mut cluster = None;
     let topology = if options.has_external_nodes() {
         results
@@ -59,8 +70,16 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         let searcher_count = standard.normal_searcher_count + standard.surge_searcher_count;
         let mut plan = CorePlan::new(&generator_cores, settings.indexer_count, searcher_count);
         plan.searchers.truncate(settings.normal_searcher_count + settings.surge_searcher_count);
-        results.notes.extend(plan.sharing_note.clone());
-        let cluster = cluster.insert(ManagedCluster::start(&options, &settings, &plan).await?);
+        if !settings.is_sparse {
+            let default_count = all_cores.0.len() / settings.indexer_count;
+            indexer_core_count =
+                options.indexer_start_cores.map_or(default_count, usize::from).min(all_cores.0.len()).max(2);
+        }
+        let start_cores =
+            (indexer_core_count > 2).then(|| CoreList(all_cores.0[..indexer_core_count].to_vec()));
+        let cluster =
+            cluster.insert(ManagedCluster::start(&options, &settings, &plan, start_cores.as_ref()).await?);
+        results.notes.append(&mut cluster.notes);
         generator_cores = plan.support;
         cluster.topology.clone()
     };
@@ -91,8 +110,13 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     let idle_sample = TierMonitor::new(&topology.normal_searchers).sample_tier(&client).await;
     results.idle_searcher_bytes = idle_sample.max_resident_bytes;
 
-    let preload_end_ms = get_time_ms() as i64;
-    let dataset = Dataset::new(&settings, preload_end_ms, preload_end_ms);
+    let preload_start_ms = get_time_ms() as i64;
+    let expected_seconds =
+        settings.get_preload_line_count() as f64 / PRELOAD_LINES_PER_CORE_SECOND / all_cores.0.len() as f64;
+    let planned_ms = 1_000 * options.preload_seconds.map_or(expected_seconds as i64, i64::from).max(1);
+    let planned_start_ms = fixed_start_ms.unwrap_or(preload_start_ms + planned_ms);
+    let preload_end_ms = if settings.is_sparse { preload_start_ms } else { planned_start_ms };
+    let dataset = Dataset::new(&settings, preload_end_ms, fixed_start_ms.unwrap_or(preload_end_ms + DAY_MS));
     let mut generator = Generator {
         index: external.generator_index,
         ledgers: Arc::new(dataset.shippers.iter().map(|_| Default::default()).collect()),
@@ -104,27 +128,44 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         percentile_tolerance: options.percentile_tolerance,
     };
     let core_count = generator_cores.0.len();
+    if let Some(cluster) = cluster.as_mut().filter(|_| !settings.is_sparse) {
+        cluster.pin_writing_processes(Some(&all_cores))?;
+    }
+    let preload = Preload {
+        generator: generator.clone(),
+        concurrency: (BULKS_PER_INDEXER_CORE * indexer_core_count * settings.indexer_count)
+            .div_ceil(settings.generator_count),
+        expected_seconds: (planned_start_ms - preload_start_ms) as f64 / 1e3,
+    };
+    let sent_until_ms = tokio::select! {
+        outcome = start_runtime("preload", all_cores.0.len())?.spawn(preload.send_lines()) => outcome??,
+        never = print_preload_progress(&generator) => never,
+    };
+    if let Some(cluster) = &mut cluster {
+        cluster.pin_writing_processes(None)?;
+    }
     let write_runtime = start_runtime("bulks", core_count)?;
     let search_runtime = start_runtime("searches", core_count)?;
-    tokio::select! {
-        outcome = write_runtime.spawn(send_preload(generator.clone())) => outcome??,
-        never = print_preload_progress(&generator) => never,
-    }
 
     let now_ms = get_time_ms() as i64;
-    let start_ms = fixed_start_ms.unwrap_or(now_ms + 1_000);
+    let settling_ms =
+        if settings.is_sparse { 0 } else { ((now_ms - preload_start_ms) as f64 * SETTLING_SHARE) as i64 };
+    let start_ms = fixed_start_ms.unwrap_or(preload_end_ms.max(now_ms + 1_000 + settling_ms));
     ensure!(start_ms > now_ms, "the preload ended {} s after --start-at", (now_ms - start_ms) / 1_000);
     generator.dataset = Arc::new(Dataset::new(&settings, preload_end_ms, start_ms));
     generator.results.lock().start_ms = start_ms;
+    generator.results.lock().preloaded_line_count =
+        generator.dataset.services.iter().map(|service| service.count_lines_before(start_ms)).sum();
     generator.results.lock().preload_seconds = (now_ms - preload_end_ms) as f64 / 1e3;
     write_schedule(&settings, &topology, start_ms, &options.output_dir)?;
+    let first_live_ms = if settings.is_sparse { start_ms } else { sent_until_ms };
+    let bulks = write_runtime.spawn(send_live_bulks(generator.clone(), first_live_ms));
     let search_generator = generator.clone();
     let searches = tokio::task::spawn_blocking(move || {
         send_searches(&search_generator, &search_runtime, (core_count / 4).max(1));
     });
     sleep_until(start_ms as f64).await;
     let start_cpu_seconds = get_own_cpu_seconds();
-    let bulks = write_runtime.spawn(send_live_bulks(generator.clone()));
     if generator.index == 0 {
         tokio::spawn(sample_cluster(
             generator.clone(),

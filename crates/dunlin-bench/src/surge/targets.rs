@@ -1,13 +1,14 @@
 //! Derives the figures of a run and sets each beside its target.
 
 use super::costs::{FILL_COUNTERS, SENT_BYTE_COUNTERS, Tier};
-use super::disturbance::{Disturbance, SETTLING_MS};
+use super::disturbance::Disturbance;
 use super::options::{Profile, Settings};
 use super::query::SearchClass;
+use super::readers::NEW_SEARCHER_WINDOW_MS;
 use super::results::{ClusterSample, Counter, Results, Series};
-use super::timeline::{SURGE_FACTOR, Timeline};
+use super::timeline::SURGE_FACTOR;
 use crate::latency::LatencyHistogram;
-use crate::metrics::StoreSample;
+use crate::metrics::{StoreSample, TierSample};
 use crate::table::Figure;
 use crate::table::Target::{self, AtLeast, AtMost};
 
@@ -59,7 +60,7 @@ impl Limits {
             throttled_percent: build_target_unless(Disturbance::OneLimit, 0.1),
             acknowledgement_p99: build_target_unless(Disturbance::Stalls, 400.0),
             added_acknowledgement_percent: build_target_unless(Disturbance::Stalls, 10.0),
-            fill_bytes_per_line: build_target(fill_bytes),
+            fill_bytes_per_line: build_target(fill_bytes.filter(|_| settings.is_sparse)),
             view_checks_per_search: build_target(view_checks),
         }
     }
@@ -72,7 +73,7 @@ fn overlaps_exempt_period(results: &Results, start: usize, end: usize) -> bool {
 }
 
 fn find_worst_window_ms(results: &Results) -> Option<f64> {
-    let first_second = (Timeline::new(results.settings.time_scale).ramp_start_ms / 1e3) as usize;
+    let first_second = (results.settings.get_timeline().ramp_start_ms / 1e3) as usize;
     (first_second..=results.seconds.len().saturating_sub(WINDOW_SECONDS).max(first_second))
         .filter(|&start| !overlaps_exempt_period(results, start, start + WINDOW_SECONDS))
         .filter_map(|start| {
@@ -102,7 +103,7 @@ fn compute_ratio(numerator: Option<f64>, denominator: Option<f64>) -> Option<f64
 
 pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     let settings = &results.settings;
-    let timeline = Timeline::new(settings.time_scale);
+    let timeline = settings.get_timeline();
     let surge = (timeline.ramp_start_ms, timeline.end_ms);
     let plateau = (timeline.plateau_start_ms, timeline.scale_in_start_ms);
     let get_count = |counter| Some(results.get_count(counter) as f64);
@@ -114,7 +115,12 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
         results.merge_seconds((start_ms / 1e3) as usize, (end_ms / 1e3) as usize)
     };
     let recent = SearchClass::RECENT.map(SearchClass::get_series);
-    let settled_ms = merge_period((SETTLING_MS, timeline.ramp_start_ms)).searches.get_quantile_ms(0.99);
+    // If the settling time is the whole normal phase, the target applies to its last window.
+    let last_window_ms = (timeline.ramp_start_ms - WINDOW_SECONDS as f64 * 1e3).max(0.0);
+    let settling_ms = settings.get_cold_start_settling_ms();
+    let settling_ms = if settings.is_sparse { settling_ms } else { settling_ms.min(last_window_ms) };
+    let settled_ms = merge_period((settling_ms, timeline.ramp_start_ms)).searches.get_quantile_ms(0.99);
+    let new_searcher_seconds = settings.get_new_searcher_settling_ms() / 1e3;
     let mut figures = vec![
         build_latency("Surge, searches up to 1 h: p99", &recent, 0.99, limits.search_p99),
         build_latency("Surge, searches up to 1 h: p50", &recent, 0.5, limits.search_p50),
@@ -137,11 +143,26 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
             "",
             AtMost(0.0),
         ),
-        Figure::new("Cold start: p99 from 15 s to the surge", settled_ms, "ms", limits.search_p99),
+        Figure::new(
+            format!("Cold start: p99 from {} s to the surge", settling_ms / 1e3),
+            settled_ms,
+            "ms",
+            limits.search_p99,
+        ),
     ];
-    for class in SearchClass::RECENT {
-        let name = format!("Class {}: p99", class.get_name());
-        figures.push(build_latency(&name, &[class.get_series()], 0.99, limits.class_p99));
+    for class in SearchClass::list_classes(settings.is_sparse) {
+        let target = match class {
+            SearchClass::WideTrace => AtMost(250.0),
+            SearchClass::WideErrors => AtMost(1_000.0),
+            SearchClass::MultiDay => continue,
+            _ => limits.class_p99,
+        };
+        figures.push(build_latency(
+            &format!("Class {}: p99", class.get_name()),
+            &[class.get_series()],
+            0.99,
+            target,
+        ));
     }
 
     let normal_cpu = results.compute_rate(plateau, |sample| sample.normal_searchers.cpu_seconds);
@@ -179,7 +200,10 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
         build_latency("Multi-day: p99", &[Series::MultiDay], 0.99, AtMost(2_000.0)),
         Figure::new("New searcher: slowest start", startup_ms, "ms", AtMost(1_500.0)),
         build_latency(
-            "New searcher: p99, 15 to 30 s after start",
+            &format!(
+                "New searcher: p99, {new_searcher_seconds} to {} s after start",
+                new_searcher_seconds + NEW_SEARCHER_WINDOW_MS / 1e3
+            ),
             &[Series::NewSearcher],
             0.99,
             limits.search_p99,
@@ -218,15 +242,16 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     let fault_second = (timeline.get_searcher_fault_ms() / 1e3) as usize;
     let fault_window = results.merge_seconds(fault_second, fault_second + WINDOW_SECONDS).searches;
     let fault_window_ms = settings.searcher_fault.and(fault_window.get_quantile_ms(0.99));
-    let find_peak_mb = |get_bytes: fn(&ClusterSample) -> [Option<f64>; 2]| {
-        results.samples.iter().flat_map(get_bytes).flatten().reduce(f64::max).map(|bytes| bytes / MEGABYTE)
+    let find_peak_mb = |get_tier: fn(&ClusterSample) -> &TierSample| {
+        let sizes = results.samples.iter().filter_map(|sample| get_tier(sample).max_resident_bytes);
+        sizes.reduce(f64::max).map(|bytes| bytes / MEGABYTE)
     };
-    let indexer_mb = find_peak_mb(|sample| [sample.indexers.max_resident_bytes, None]);
-    let searcher_mb = find_peak_mb(|sample| {
-        [sample.normal_searchers.max_resident_bytes, sample.surge_searchers.max_resident_bytes]
-    });
-    let searcher_budget =
-        results.searcher_memory_budget_bytes.map_or(Target::None, |bytes| AtMost(bytes / MEGABYTE));
+    let indexer_mb = find_peak_mb(|sample| &sample.indexers);
+    let normal_searcher_mb = find_peak_mb(|sample| &sample.normal_searchers);
+    let surge_searcher_mb = find_peak_mb(|sample| &sample.surge_searchers);
+    let budgets = results.searcher_memory_budget_bytes;
+    let [normal_budget, surge_budget] =
+        budgets.map_or([Target::None; 2], |budgets| budgets.map(|bytes| AtMost(bytes / MEGABYTE)));
     let acknowledged_fraction = compute_ratio(
         get_count(Counter::DisturbedAcknowledgedLines),
         get_count(Counter::DisturbedScheduledLines),
@@ -243,7 +268,8 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
         Figure::new("View checks per search", view_check_count, "", limits.view_checks_per_search),
         Figure::new("Bytes sent by indexers per line", sent_bytes, "B", AtMost(1_000.0)),
         Figure::new("Indexer: peak resident memory", indexer_mb, "MB", AtMost(2_048.0)),
-        Figure::new("Searcher: peak resident memory", searcher_mb, "MB", searcher_budget),
+        Figure::new("Searcher: peak resident memory", normal_searcher_mb, "MB", normal_budget),
+        Figure::new("New searcher: peak resident memory", surge_searcher_mb, "MB", surge_budget),
         Figure::new(
             "Idle searcher: resident memory",
             results.idle_searcher_bytes.map(|b| b / MEGABYTE),
@@ -263,7 +289,7 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
 
 /// The scale of the run and the state of the generator.
 pub fn list_context_figures(results: &Results) -> Vec<Figure> {
-    let timeline = Timeline::new(results.settings.time_scale);
+    let timeline = results.settings.get_timeline();
     let plateau = (timeline.plateau_start_ms, timeline.scale_in_start_ms);
     let get_count = |counter| Some(results.get_count(counter) as f64);
     let get_p99_ms = |series| results.merge_series(&[series]).get_quantile_ms(0.99);
@@ -287,11 +313,11 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
             "B",
         ),
         ("Answers checked, with probes and audit", get_count(Counter::CheckedAnswers), ""),
-        ("Answers checked with no write in doubt", get_count(Counter::ExactlyCheckedAnswers), ""),
         ("Services whose audit count was right", get_count(Counter::AuditedServices), ""),
         ("Acknowledged lines", line_count, ""),
         ("Mean line size", compute_ratio(get_count(Counter::AcknowledgedBytes), line_count), "B"),
         ("Stored bytes per line, with garbage", compute_ratio(stored_bytes, line_count), "B"),
+        ("Lines before the timeline", Some(results.preloaded_line_count as f64), ""),
         ("Preload duration", Some(results.preload_seconds), "s"),
         ("Requests refused with 429 under a store limit", get_count(Counter::AllowedRefusals), ""),
         ("Searches retried by the balancer", get_count(Counter::RetriedSearches), ""),

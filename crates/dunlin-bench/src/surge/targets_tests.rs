@@ -7,7 +7,7 @@ use super::targets::list_target_figures;
 use crate::table::Figure;
 
 fn create_results(profile: Profile, disturbance: Option<Disturbance>) -> Results {
-    Results::new(&Settings { disturbance, ..Settings::for_profile(profile) }, 0)
+    Results::new(&Settings { disturbance, ..Settings::for_sparse_profile(profile) }, 0)
 }
 
 fn find_figure(results: &Results, name: &str) -> Figure {
