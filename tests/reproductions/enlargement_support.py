@@ -69,6 +69,10 @@ BODIES: dict[str, list[Any]] = {
     ],
     "search::serve_multi_search": [[{"index": ["acme-*"]}, {"query": TERM}]],
     "search::serve_count": [{"query": TERM}],
+    "surrounding::serve_surrounding_lines": [
+        {"index": "acme-1", "id": "acme-name", "size": 10},
+        {"index": "acme-1", "id": "acme-name", "fields": ["host"], "docvalue_fields": ["@timestamp"]},
+    ],
     "otlp::serve_logs": [
         {"resourceLogs": [{"resource": SERVICE, "scopeLogs": [{"logRecords": [{"attributes": ATTRIBUTES}]}]}]}
     ],
