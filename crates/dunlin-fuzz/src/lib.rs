@@ -4,6 +4,7 @@
 //! and the test below runs them all. `run_fuzzer.sh` mutates them under libFuzzer.
 
 pub mod json_mutation;
+mod pipeline;
 mod search;
 mod segment;
 mod small_parsers;
@@ -32,6 +33,9 @@ pub const TARGETS: &[Target] = define_targets! {
     "log" => small_parsers::check_log_object,
     "mapping" => search::check_mapping,
     "otlp" => small_parsers::check_otlp,
+    "pattern" => pipeline::check_pattern,
+    "pipeline" => pipeline::check_pipeline,
+    "processor_text" => pipeline::check_processor_text,
     "query_string" => search::check_query_string,
     "rpc" => small_parsers::check_rpc_frames,
     "search" => search::check_search,

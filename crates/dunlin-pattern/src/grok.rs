@@ -8,6 +8,13 @@ use crate::regex::{Dialect, MAX_PATTERN_BYTES};
 use crate::{Captures, Regex, WorkBudget};
 
 const MAX_REFERENCE_DEPTH: usize = 32;
+/// Where Elasticsearch's patterns differ from the `grok` crate's: a pattern, the crate's field and Elasticsearch's.
+const RENAMED_FIELDS: [(&str, &str, &str); 3] = [
+    ("HTTPD20_ERRORLOG", "message", "errormsg"),
+    ("HTTPD24_ERRORLOG", "clientip", "client"),
+    ("HTTPD24_ERRORLOG", "proxy_message", "proxy_errormessage"),
+];
+const ADDED_PATTERNS: &[(&str, &str)] = &[("ISO8601_HOUR", "[01][0-9]|2[0-3]")];
 
 /// The conversion that a capture asks for. The caller applies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,8 +33,21 @@ pub struct GrokField {
     pub capture_type: CaptureType,
     /// A built-in pattern names the field, as `COMMONAPACHELOG` names `clientip`.
     pub is_built_in: bool,
-    /// The first that took part in a match gives the value.
-    groups: Vec<usize>,
+    /// The groups of each distinct reference, such as `%{INT:size}`, that captures the field.
+    groups: Vec<Vec<usize>>,
+}
+
+impl GrokField {
+    /// After a match of `text`, the first value of each distinct reference that took part in it.
+    pub fn list_values<'text>(
+        &self,
+        text: &'text str,
+        captures: &Captures,
+    ) -> impl Iterator<Item = &'text str> {
+        self.groups
+            .iter()
+            .filter_map(|groups| text.get(groups.iter().find_map(|&group| captures.get_range(group))?))
+    }
 }
 
 #[derive(Debug)]
@@ -42,8 +62,8 @@ struct Expansion<'a> {
     fields: Vec<GrokField>,
     /// By name and type, as written.
     field_indexes: HashMap<&'a str, usize>,
-    /// The index in `fields` of each capture. Capture N is the group `gN`.
-    capture_fields: Vec<usize>,
+    /// The index in `fields` and the pattern name of each capture. Capture N is the group `gN`.
+    capture_fields: Vec<(usize, &'a str)>,
     keeps_unnamed_groups: bool,
 }
 
@@ -67,18 +87,20 @@ impl Grok {
         };
         for (index, pattern) in patterns.iter().enumerate() {
             expansion.output += if index == 0 { "(?:" } else { "|(?:" };
-            expansion.expand_pattern(pattern.as_ref(), false, 0)?;
+            expansion.expand_pattern(pattern.as_ref(), None, 0)?;
             expansion.output += ")";
         }
         let (regex, mut fields) =
             (Regex::compile_dialect(&expansion.output, Dialect::Grok)?, expansion.fields);
-        for (name, group) in regex.list_named_groups() {
-            let capture = name.strip_prefix('g').and_then(|number| number.parse::<usize>().ok());
-            if let Some(&field_index) = capture.and_then(|capture| expansion.capture_fields.get(capture)) {
-                fields[field_index].groups.push(*group);
-            }
+        let mut reference_indexes = HashMap::default();
+        for (capture, reference) in expansion.capture_fields.into_iter().enumerate() {
+            let groups = &mut fields[reference.0].groups;
+            let index = *reference_indexes.entry(reference).or_insert_with(|| {
+                groups.push(Vec::new());
+                groups.len() - 1
+            });
+            groups[index].extend(regex.find_group_number(&format!("g{capture}")));
         }
-        fields.iter_mut().for_each(|field| field.groups.sort_unstable());
         Ok(Self { regex, fields })
     }
 
@@ -91,7 +113,7 @@ impl Grok {
         self.regex.estimate_memory_bytes()
     }
 
-    /// If `text` matches, returns the value of each of [`Self::list_fields`], or `None` for one outside the match.
+    /// If `text` matches, returns the first value of each of [`Self::list_fields`], or `None` for one outside the match.
     pub fn extract_values<'text, 'a>(
         &'a self,
         text: &'text str,
@@ -99,14 +121,14 @@ impl Grok {
         budget: &mut WorkBudget,
     ) -> Result<Option<impl Iterator<Item = Option<&'text str>> + use<'text, 'a>>> {
         let range = self.regex.find_match(text, 0, captures, budget)?;
-        let get_value =
-            |field: &GrokField| text.get(field.groups.iter().find_map(|&group| captures.get_range(group))?);
+        let get_value = |field: &GrokField| field.list_values(text, captures).next();
         Ok(range.map(|_| self.fields.iter().map(get_value)))
     }
 }
 
 impl<'a> Expansion<'a> {
-    fn expand_pattern(&mut self, mut rest: &'a str, is_built_in: bool, depth: usize) -> Result<()> {
+    /// `built_in` names the built-in pattern whose definition is `rest`.
+    fn expand_pattern(&mut self, mut rest: &'a str, built_in: Option<&str>, depth: usize) -> Result<()> {
         if depth > MAX_REFERENCE_DEPTH || self.output.len() > MAX_PATTERN_BYTES {
             return Err(format_error!(
                 LimitExceeded,
@@ -118,14 +140,15 @@ impl<'a> Expansion<'a> {
             let copied_length = match rest.as_bytes() {
                 [b'%', b'{', next, ..] if next.is_ascii_alphabetic() || *next == b'_' => {
                     let (reference, after) = split_name(&rest[2..], '}')?;
-                    self.expand_reference(reference, is_built_in, depth)?;
+                    self.expand_reference(reference, built_in, depth)?;
                     rest = after;
                     0
                 }
                 [b'\\', b'k', b'<', ..] => {
                     let (name, after) = split_name(&rest[3..], '>')?;
                     let field_index = self.field_indexes.get(name);
-                    let capture = self.capture_fields.iter().rposition(|index| Some(index) == field_index);
+                    let capture =
+                        self.capture_fields.iter().rposition(|(index, _)| Some(index) == field_index);
                     let capture = capture
                         .ok_or_else(|| format_error!(InvalidArgument, "no capture is named [{name:.100}]"))?;
                     self.output += &format!(r"\k<g{capture}>");
@@ -142,7 +165,7 @@ impl<'a> Expansion<'a> {
                         .map_or(1, |start| start.len())
                 }
                 [b'(', ..] if class_depth == 0 => {
-                    rest = self.open_group(&rest[1..], is_built_in)?;
+                    rest = self.open_group(&rest[1..], built_in)?;
                     0
                 }
                 _ => 1,
@@ -155,12 +178,12 @@ impl<'a> Expansion<'a> {
     }
 
     /// `rest` follows an opening parenthesis. Returns the part that is not yet translated.
-    fn open_group(&mut self, rest: &'a str, is_built_in: bool) -> Result<&'a str> {
+    fn open_group(&mut self, rest: &'a str, built_in: Option<&str>) -> Result<&'a str> {
         match rest.strip_prefix('?') {
-            None => self.output += if self.keeps_unnamed_groups && !is_built_in { "(" } else { "(?:" },
+            None => self.output += if self.keeps_unnamed_groups && built_in.is_none() { "(" } else { "(?:" },
             Some(group) if group.starts_with('<') && !group[1..].starts_with(['=', '!']) => {
                 let (name, after) = split_name(&group[1..], '>')?;
-                self.open_capture(name, is_built_in)?;
+                self.open_capture("", name, built_in)?;
                 return Ok(after);
             }
             // The flag `m` lets a period match a newline.
@@ -174,29 +197,42 @@ impl<'a> Expansion<'a> {
     }
 
     /// `reference` is `PATTERN`, `PATTERN:field` or `PATTERN:field:type`.
-    fn expand_reference(&mut self, reference: &'a str, is_built_in: bool, depth: usize) -> Result<()> {
+    fn expand_reference(&mut self, reference: &'a str, built_in: Option<&str>, depth: usize) -> Result<()> {
         let (name, capture) =
             reference.split_once(':').map_or((reference, None), |(name, capture)| (name, Some(capture)));
-        let find_built_in =
-            || grok::patterns().iter().find(|pattern| pattern.0 == name).map(|pattern| pattern.1);
+        let find_built_in = || {
+            grok::patterns()
+                .iter()
+                .chain(ADDED_PATTERNS)
+                .find(|pattern| pattern.0 == name)
+                .map(|pattern| pattern.1)
+        };
         let custom = self.definitions.get(name).map(String::as_str);
         let definition = custom
             .or_else(find_built_in)
             .ok_or_else(|| format_error!(InvalidArgument, "the grok pattern [{name:.100}] is not defined"))?;
         match capture {
-            Some(capture) => self.open_capture(capture, is_built_in)?,
+            Some(capture) => self.open_capture(name, capture, built_in)?,
             None => self.output += "(?:",
         }
         // `IP` would otherwise try its eight alternatives on every IPv4 address.
         if custom.is_none() && name == "IPV6" {
             self.output += "(?=[0-9A-Fa-f]{0,4}:)";
         }
-        self.expand_pattern(definition, custom.is_none(), depth + 1)?;
+        self.expand_pattern(definition, custom.is_none().then_some(name), depth + 1)?;
         self.output += ")";
         Ok(())
     }
 
-    fn open_capture(&mut self, capture: &'a str, is_built_in: bool) -> Result<()> {
+    fn open_capture(
+        &mut self,
+        pattern_name: &'a str,
+        capture: &'a str,
+        built_in: Option<&str>,
+    ) -> Result<()> {
+        let renaming =
+            RENAMED_FIELDS.iter().find(|renaming| (Some(renaming.0), renaming.1) == (built_in, capture));
+        let capture = renaming.map_or(capture, |renaming| renaming.2);
         let (name, type_name) = capture.split_once(':').unwrap_or((capture, "string"));
         let capture_type = match type_name {
             "int" => CaptureType::Integer,
@@ -214,13 +250,13 @@ impl<'a> Expansion<'a> {
             self.fields.push(GrokField {
                 name: name.to_owned(),
                 capture_type,
-                is_built_in,
+                is_built_in: built_in.is_some(),
                 groups: Vec::new(),
             });
             self.fields.len() - 1
         });
         self.output += &format!("(?<g{}>", self.capture_fields.len());
-        self.capture_fields.push(field_index);
+        self.capture_fields.push((field_index, pattern_name));
         Ok(())
     }
 }

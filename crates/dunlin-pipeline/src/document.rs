@@ -89,6 +89,16 @@ impl<'a> Document<'a> {
         Ok(find_descendant(&mut self.roots[path.root as usize], path, self.budget)?.map(|value| &*value))
     }
 
+    /// In a template, `name` may also be one key with periods.
+    pub fn find_variable(&mut self, name: &str) -> Result<Option<&Value<'a>>> {
+        match find_child_index(&self.roots[Root::Source as usize], name, self.budget)? {
+            index @ Some(_) if !name.starts_with('_') => {
+                Ok(get_child(&mut self.roots[Root::Source as usize], index).map(|value| &*value))
+            }
+            _ => self.find_value(Path::parse(name)),
+        }
+    }
+
     pub fn copy_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
         let byte_count = self.find_value(path)?.map_or(0, |value| value.measure_size().0);
         self.budget.charge_steps(byte_count)?;

@@ -6,7 +6,6 @@ use dunlin_core::Result;
 use dunlin_json::{JsonWriter, Node};
 
 use crate::document::Document;
-use crate::path::Path;
 use crate::value::Value;
 
 #[derive(Clone, Debug)]
@@ -58,7 +57,7 @@ impl Template {
         let (mut output, mut position) = (String::new(), 0);
         for Variable { range, name, is_escaped } in &self.variables {
             output += &self.source[std::mem::replace(&mut position, range.end)..range.start];
-            let text = match document.find_value(Path::parse(name))? {
+            let text = match document.find_variable(name)? {
                 None | Some(Value::Null) => continue,
                 Some(Value::Array(elements)) => {
                     let entries =

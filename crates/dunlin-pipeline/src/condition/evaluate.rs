@@ -172,6 +172,9 @@ impl<'a, 'b> Evaluator<'a, 'b> {
 
     fn find_child<'c>(&mut self, parent: &'c Value<'a>, key: &Value) -> Result<Cow<'c, Value<'a>>> {
         let child = match (parent, key) {
+            (_, Value::String("empty")) => {
+                Some(Cow::Owned(self.call_method(Method::IsEmpty, parent, key)?))
+            }
             (Value::Object(members), _) => {
                 Some(self.find_member(members, key)?.map(Cow::Borrowed).unwrap_or_default())
             }
@@ -183,9 +186,6 @@ impl<'a, 'b> Evaluator<'a, 'b> {
             }
             (Value::Array(_), Value::String("length")) => {
                 Some(Cow::Owned(self.call_method(Method::Size, parent, key)?))
-            }
-            (_, Value::String("empty")) => {
-                Some(Cow::Owned(self.call_method(Method::IsEmpty, parent, key)?))
             }
             _ => None,
         };

@@ -48,21 +48,25 @@ impl Transform for GrokProcessor {
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let Some((path, text)) = self.source.read_text(document)? else { return Ok(()) };
-        let texts = self.grok.extract_values(text, document.captures, document.budget)?;
-        let texts = Vec::from_iter(
-            texts.ok_or_else(|| create_field_error(path, "matches none of the grok patterns"))?,
-        );
-        for (field, text) in self.grok.list_fields().iter().zip(texts) {
-            let Some(text) = text else { continue };
-            let (path, text) = match field.name.strip_prefix(MATCH_INDEX_FIELD) {
-                Some(index) => (Path::parse(MATCH_INDEX_FIELD), index),
-                None => (Path::parse(&field.name), text),
-            };
-            let value = match convert_text(text, field.capture_type, document) {
-                None if field.capture_type == CaptureType::Boolean => Value::Boolean(false),
-                None => return Err(create_field_error(path, "cannot be converted to a number")),
-                Some(value) => value,
-            };
+        if self.grok.extract_values(text, document.captures, document.budget)?.is_none() {
+            return Err(create_field_error(path, "matches none of the grok patterns"));
+        }
+        for field in self.grok.list_fields() {
+            let pattern_index = field.name.strip_prefix(MATCH_INDEX_FIELD);
+            let path = Path::parse(pattern_index.map_or(&field.name, |_| MATCH_INDEX_FIELD));
+            let mut values: Option<Value> = None;
+            for text in field.list_values(text, document.captures) {
+                let value = match convert_text(pattern_index.unwrap_or(text), field.capture_type, document) {
+                    None if field.capture_type == CaptureType::Boolean => Value::Boolean(false),
+                    None => return Err(create_field_error(path, "cannot be converted to a number")),
+                    Some(value) => value,
+                };
+                match &mut values {
+                    Some(earlier) => earlier.append_values(value),
+                    None => values = Some(value),
+                }
+            }
+            let Some(value) = values else { continue };
             document.set_value(path, value)?;
         }
         Ok(())

@@ -94,8 +94,9 @@ impl Transform for Append {
             return Ok(());
         }
         let mut additions = self.value.compute_value(document, false)?.unwrap_or_default().into_elements();
-        if !self.allows_duplicates {
-            let earlier = document.copy_value(path)?.unwrap_or(Value::Array(Vec::new()));
+        if !self.allows_duplicates
+            && let Some(earlier) = document.copy_value(path)?
+        {
             for addition in std::mem::take(&mut additions) {
                 let comparison_count = earlier.list_elements().len() + additions.len();
                 document.budget.charge_steps(comparison_count * (1 + addition.measure_size().0 / 16))?;

@@ -224,7 +224,7 @@ impl Transform for Csv {
         let Some((path, text)) = self.source.read_text(document)? else { return Ok(()) };
         let mut rest = Some(text);
         for target in &self.targets {
-            let Some(text) = rest else { break };
+            let Some(text) = rest.filter(|text| !text.is_empty()) else { break };
             let cell;
             (cell, rest) = self
                 .read_cell(text)

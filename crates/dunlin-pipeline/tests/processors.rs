@@ -1,0 +1,113 @@
+//! What `tests/compat/pipelines` cannot compare with OpenSearch: Elasticsearch's own options, and deliberate differences.
+
+use dunlin_core::Result;
+use dunlin_pipeline::{DocumentKind, Metadata, Pipeline, PipelineRunner, PipelineSet};
+use serde_json::{Value, json};
+
+/// Empty if the source is unchanged.
+fn run_processor(processor: &Value, source: &str) -> Result<String> {
+    let pipeline =
+        Pipeline::compile("test", json!({"processors": [processor]}).to_string().as_bytes()).unwrap();
+    let (pipelines, mut output) = (PipelineSet::default(), Vec::new());
+    PipelineRunner::new(&pipelines, 0).run_pipeline(
+        &pipeline,
+        source.as_bytes(),
+        DocumentKind::Whole,
+        &mut Metadata::default(),
+        &mut output,
+    )?;
+    Ok(String::from_utf8(output).unwrap())
+}
+
+#[test]
+fn processors_give_the_expected_documents() {
+    let lowercase_key = json!({"lowercase": {"field": "_ingest._key"}});
+    let record_failure = json!([{"set": {"field": "e", "value": "{{_ingest.on_failure_pipeline}}: {{_ingest.on_failure_message}}"}}]);
+    for (processor, source, expected) in [
+        (
+            json!({"set": {"field": "b", "copy_from": "a"}}),
+            r#"{"a":{"c":1e400}}"#,
+            r#"{"a":{"c":1e400},"b":{"c":1e400}}"#,
+        ),
+        (json!({"set": {"field": "b", "copy_from": "a", "ignore_empty_value": true}}), "{}", ""),
+        (
+            json!({"set": {"field": "t", "value": "{{_ingest.timestamp}}"}}),
+            "{}",
+            r#"{"t":"1970-01-01T00:00:00Z"}"#,
+        ),
+        (json!({"append": {"field": "b", "copy_from": "a"}}), r#"{"a":[1],"b":0}"#, r#"{"a":[1],"b":[0,1]}"#),
+        (
+            json!({"rename": {"field": "a", "target_field": "b", "override": true}}),
+            r#"{"a":1,"b":2}"#,
+            r#"{"b":1}"#,
+        ),
+        (json!({"pipeline": {"name": "absent", "ignore_missing_pipeline": true}}), "{}", ""),
+        (json!({"json": {"field": "a", "ignore_missing": true}}), "{}", ""),
+        (
+            json!({"json": {"field": "j", "add_to_root": true, "add_to_root_conflict_strategy": "merge"}}),
+            r#"{"a":{"b":1},"j":"{\"a\":{\"c\":2},\"j\":3}"}"#,
+            r#"{"a":{"b":1,"c":2},"j":3}"#,
+        ),
+        (
+            json!({"dot_expander": {"field": "*", "override": true}}),
+            r#"{"a":{"b":1},"a.b":2,"c.d":3}"#,
+            r#"{"a":{"b":2},"c":{"d":3}}"#,
+        ),
+        (
+            json!({"foreach": {"field": "a", "processor": lowercase_key}}),
+            r#"{"a":{"B":1,"b":2,"C":3}}"#,
+            r#"{"a":{"b":2,"c":3}}"#,
+        ),
+        (
+            json!({"trim": {"field": "a", "on_failure": record_failure}}),
+            "{}",
+            r#"{"e":"test: field [a] is missing"}"#,
+        ),
+        (
+            json!({"csv": {"field": "a", "target_fields": ["a"], "trim": true}}),
+            r#"{"a":" b "}"#,
+            r#"{"a":"b"}"#,
+        ),
+        (
+            json!({"date": {"field": "a", "target_field": "a", "formats": ["yyyy HH Z"], "timezone": "+01:00"}}),
+            r#"{"a":"2026 03 -0700"}"#,
+            r#"{"a":"2026-01-01T11:00:00.000+01:00"}"#,
+        ),
+        (
+            json!({"remove": {"field": "a.b"}}),
+            r#"{"a":{"b":1,"c":"\ud800"},"\u0061":{"b":2,"c":3}}"#,
+            "{\"a\":{\"c\":[\"\u{fffd}\",3]}}",
+        ),
+        (
+            json!({"kv": {"field": "a", "field_split": " ", "value_split": "="}}),
+            r#"{"a":"_index=b"}"#,
+            r#"{"a":"_index=b","_index":"b"}"#,
+        ),
+    ] {
+        assert_eq!(run_processor(&processor, source).as_deref(), Ok(expected), "{processor}");
+    }
+}
+
+#[test]
+fn uri_parts_splits_absolute_and_relative_references() {
+    let processor =
+        json!({"uri_parts": {"field": "a", "keep_original": false, "remove_if_successful": true}});
+    let split_uri = |uri| {
+        Some(
+            serde_json::from_str::<Value>(&run_processor(&processor, &json!({"a": uri}).to_string()).ok()?)
+                .unwrap(),
+        )
+    };
+    let all_parts = json!({
+        "scheme": "https", "user_info": "ann:pw", "username": "ann", "password": "pw", "domain": "example.com", "port": 8443,
+        "path": "/a b/c.tar.gz", "extension": "gz", "query": "d=e.f", "fragment": "g",
+    });
+    for (uri, parts) in [
+        ("https://ann:pw@example.com:8443/a%20b/c.tar.gz?d=e.f#g", all_parts),
+        ("/v1.2/../etc/passwd?", json!({"path": "/v1.2/../etc/passwd", "query": ""})),
+        ("http://[::1]", json!({"scheme": "http", "domain": "[::1]", "path": ""})),
+    ] {
+        assert_eq!(split_uri(uri), Some(json!({"url": parts})));
+    }
+    assert_eq!([split_uri("not a uri"), split_uri("http://a:b/")], [None, None]);
+}
