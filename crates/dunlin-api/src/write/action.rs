@@ -26,14 +26,13 @@ const MAX_UPDATE_MEMBER_COUNT: usize = 1_024;
 const MAX_UPDATE_OPTION_BYTES: usize = 256 << 10;
 
 /// These URL parameters mean the same as the members of an action line.
-const MEMBER_PARAMETERS: [&str; 9] = [
+const MEMBER_PARAMETERS: [&str; 8] = [
     "routing",
     "if_seq_no",
     "if_primary_term",
     "version",
     "version_type",
     "op_type",
-    "pipeline",
     "require_alias",
     "require_data_stream",
 ];

@@ -242,6 +242,11 @@ impl WritePlan {
             request.write_policy.get_retry_timeout().saturating_sub(request.start_time.elapsed());
         self.write.accepts_id_window =
             request.head.headers.get(ID_WINDOW_HEADER).is_some_and(|value| value == "true");
+        if let Some(url_step) = request.find_parameter("pipeline").map(PipelineStep::from_name) {
+            self.pipeline_steps.resize(self.actions.len(), PipelineStep::Default);
+            let default_steps = self.pipeline_steps.iter_mut().filter(|step| **step == PipelineStep::Default);
+            default_steps.for_each(|step| *step = url_step.clone());
+        }
         let steps = self.pipeline_steps.into_iter().zip(&self.actions);
         let steps = steps.filter_map(|(step, action)| action.refusal.is_none().then_some(step));
         let mut pipelined = PipelinedWrite::new(self.write, steps.collect());

@@ -7,7 +7,7 @@ mod search;
 
 use std::ops::Range;
 
-use dunlin_core::{Result, format_error};
+use dunlin_core::{HashMap, Result, format_error};
 use fancy_regex::Expr;
 
 use self::compile::{Program, compile_program};
@@ -27,7 +27,7 @@ pub(crate) enum Dialect {
 #[derive(Debug)]
 pub struct Regex {
     program: Program,
-    group_numbers: Vec<(String, usize)>,
+    group_numbers: HashMap<String, usize>,
 }
 
 impl Regex {
@@ -60,11 +60,7 @@ impl Regex {
     }
 
     pub fn find_group_number(&self, name: &str) -> Option<usize> {
-        self.group_numbers.iter().find(|group| group.0 == name).map(|group| group.1)
-    }
-
-    pub(crate) fn list_named_groups(&self) -> &[(String, usize)] {
-        &self.group_numbers
+        self.group_numbers.get(name).copied()
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {

@@ -111,7 +111,12 @@ async fn applies_settings_on_every_node_at_once(client: Client) {
     client.fetch_json("PUT /switched/_settings", json!({"final_pipeline": "dropping"})).await;
     client.fetch_json("PUT /switched/_mapping", json!({"properties": {"a": {"type": "long"}}})).await;
     assert_eq!(client.fetch_json("POST /switched/_doc", "{}").await["result"], "noop");
-    assert_eq!(client.count_documents("switched").await, 8);
+    let exporter = client
+        .with_header("content-type", "application/json")
+        .with_header("x-dunlin-index-prefix", "switched-");
+    let logs = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [{}]}]}]});
+    assert_eq!(exporter.fetch_json("POST /v1/logs?pipeline=dropping", logs).await, json!({}));
+    assert_eq!(client.count_documents("switched*").await, 8);
     assert_eq!(
         client.fetch_json("POST /switched/_delete_by_query", json!({"query": {"match_all": {}}})).await["deleted"],
         8
