@@ -34,6 +34,7 @@ mod run;
 pub(crate) mod searches;
 mod security;
 pub(crate) mod shapes;
+mod slow_log;
 mod store_faults;
 mod targets;
 #[cfg(test)]

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, Result};
+
 use super::generator::Generator;
 use super::results::{ClusterSample, Counter};
 use crate::clock::{get_time_ms, sleep_ms};
-use crate::http::HttpClient;
+use crate::http::{HttpClient, Request};
 use crate::metrics::{TierMonitor, sample_store};
 use crate::table::format_optional_number;
 
@@ -52,6 +54,20 @@ pub async fn sample_cluster(
     }
 }
 
+/// The size and the number of shards of the indexes whose names start with `index_prefix`.
+pub async fn describe_layout(client: &HttpClient, address: &str, index_prefix: &str) -> Result<String> {
+    let request = Request::new_get(format!("/_cat/shards/{index_prefix}-*?format=json&bytes=b&h=docs,store"));
+    let rows = client.fetch_json(address, &request).await?;
+    let rows = rows.as_array().context("_cat/shards did not return an array")?;
+    let [line_count, byte_count] = ["docs", "store"]
+        .map(|column| rows.iter().filter_map(|row| row[column].as_str()?.parse::<f64>().ok()).sum::<f64>());
+    Ok(format!(
+        "The indexes ended with {} shards in all, and {:.1} bytes per line.",
+        rows.len(),
+        byte_count / line_count
+    ))
+}
+
 pub async fn print_preload_progress(generator: &Generator) -> ! {
     let start_ms = get_time_ms();
     loop {
@@ -59,8 +75,11 @@ pub async fn print_preload_progress(generator: &Generator) -> ! {
         let results = generator.results.lock();
         let (line_count, seconds) =
             (results.get_count(Counter::AcknowledgedLines), (get_time_ms() - start_ms) / 1e3);
-        let failure =
-            results.failures.keys().next().map_or(String::new(), |cause| format!("; retried after {cause}"));
+        let failure = results
+            .failures
+            .iter()
+            .next()
+            .map_or(String::new(), |(cause, count)| format!("; {count} times {cause:.140}"));
         let settings = &generator.dataset.settings;
         let share =
             (line_count * settings.generator_count as u64) as f64 / settings.get_preload_line_count() as f64;

@@ -93,7 +93,7 @@ pub struct SurgeOptions {
     #[arg(long, default_value = "svc")]
     pub index_prefix: String,
     /// Converts the cache limits from lines to bytes [default with --sparse: 85].
-    #[arg(long, default_value_t = 85.0, default_value_if("sparse", "true", "85"))]
+    #[arg(long, default_value_t = 80.0, default_value_if("sparse", "true", "85"))]
     pub stored_bytes_per_line: f64,
     /// The allowed relative error of a percentile.
     #[arg(long, default_value_t = 0.02)]

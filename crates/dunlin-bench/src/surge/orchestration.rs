@@ -134,6 +134,15 @@ pub fn compute_searcher_budget_bytes(memory_cache_mb: u64) -> f64 {
     ((memory_cache_mb * 5 / 4 + SEARCHER_WORKING_MEMORY_MB) << 20) as f64
 }
 
+fn list_cloud_arguments(settings: &Settings) -> Vec<String> {
+    let (read_limit, write_limit) = settings.get_prefix_limits();
+    vec![
+        "--profile=cloud".to_owned(),
+        format!("--read-limit={read_limit}"),
+        format!("--write-limit={write_limit}"),
+    ]
+}
+
 pub struct ManagedCluster {
     cluster: LocalCluster,
     nodes: Vec<NodeSpec>,
@@ -159,12 +168,11 @@ impl ManagedCluster {
         let mut addresses = allocate_addresses(node_count + 1)?;
         let blob_address = addresses.remove(0);
         let mut cluster = LocalCluster::new(&options.local, blob_address.clone(), &options.output_dir)?;
-        let (read_limit, write_limit) = settings.get_prefix_limits();
-        let blob_arguments = [
-            "--profile=cloud".to_owned(),
-            format!("--read-limit={read_limit}"),
-            format!("--write-limit={write_limit}"),
-        ];
+        let blob_arguments = if settings.is_sparse {
+            list_cloud_arguments(settings)
+        } else {
+            vec!["--profile=none".to_owned()]
+        };
         cluster.start_blob_service(&cores.support, &blob_arguments).await?;
 
         let cache_sizes_mb = compute_cache_sizes_mb(settings, options.stored_bytes_per_line);
@@ -227,8 +235,20 @@ impl ManagedCluster {
         })
     }
 
+    /// Lets the preload of the diverse data use `all_cores`. Its store has had no latency since `start`.
+    pub fn begin_preload(&mut self, all_cores: &CoreList) -> Result<()> {
+        self.pin_writing_processes(Some(all_cores))
+    }
+
+    /// Gives the cluster the profile's cores and store. No node restarts, since it would lose its cache.
+    pub async fn end_preload(&mut self, settings: &Settings) -> Result<()> {
+        self.cluster.processes.remove(&self.cluster.blob_address);
+        self.cluster.start_blob_service(&self.support_cores, &list_cloud_arguments(settings)).await?;
+        self.pin_writing_processes(None)
+    }
+
     /// Pins the indexers, the blob service and this process to `shared_cores`, or each to its own cores.
-    pub fn pin_writing_processes(&mut self, shared_cores: Option<&CoreList>) -> Result<()> {
+    fn pin_writing_processes(&mut self, shared_cores: Option<&CoreList>) -> Result<()> {
         let blob_address = self.cluster.blob_address.clone();
         let indexers = self.nodes.iter().filter(|node| node.role == "indexer");
         for (address, cores) in

@@ -18,7 +18,9 @@ use crate::clock::{get_time_ms, sleep_ms};
 use crate::http::{Method, Request};
 
 const BULK_LINE_COUNT: u64 = 4_000;
+/// The bulks in flight, with and without the store's latency.
 pub const BULKS_PER_INDEXER_CORE: usize = 8;
+pub const BULKS_PER_CORE_WITHOUT_LATENCY: usize = 2;
 const BULK_TIMEOUT_MS: f64 = 120_000.0;
 const CLIENT_IDS_PER_SHARD_SECOND: f64 = 12_000.0;
 const CONCURRENT_CREATION_COUNT: usize = 256;

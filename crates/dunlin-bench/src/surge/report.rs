@@ -116,6 +116,7 @@ pub fn write_report(results: &Results, output_directory: &Path) -> Result<String
     text.extend(
         [format_class_table, format_rpc_table, format_window_table].map(|format| format(results) + "\n"),
     );
+    text += &format!("{}\n", results.slow_search_table);
     if let Some(disturbance) = settings.disturbance {
         let period_ms = disturbance.get_period_ms(&settings.get_timeline());
         let periods = [

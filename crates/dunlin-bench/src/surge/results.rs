@@ -113,6 +113,8 @@ pub struct Results {
     pub seconds: Vec<SecondLatencies>,
     // Only generator 0 observes the cluster and fills in the fields below.
     pub samples: Vec<ClusterSample>,
+    /// Empty for external nodes.
+    pub slow_search_table: String,
     pub idle_searcher_bytes: Option<f64>,
     /// Of a normal and of a surge searcher.
     pub searcher_memory_budget_bytes: Option<[f64; 2]>,
@@ -141,6 +143,7 @@ impl Results {
             series: BTreeMap::new(),
             seconds: Vec::new(),
             samples: Vec::new(),
+            slow_search_table: String::new(),
             idle_searcher_bytes: None,
             searcher_memory_budget_bytes: None,
             searcher_startup: LatencyHistogram::default(),

@@ -11,16 +11,17 @@ use super::balancer::{Balancer, BalancerOptions};
 use super::dataset::{DAY_MS, Dataset};
 use super::disturbance::Disturbance;
 use super::generator::Generator;
-use super::monitor::{Topology, print_preload_progress, print_progress, sample_cluster};
+use super::monitor::{Topology, describe_layout, print_preload_progress, print_progress, sample_cluster};
 use super::options::{Settings, SurgeOptions};
 use super::orchestration::{
     ManagedCluster, compute_cache_sizes_mb, compute_searcher_budget_bytes, find_faulted_services, list_events,
 };
-use super::preload::{BULKS_PER_INDEXER_CORE, Preload};
+use super::preload::{BULKS_PER_CORE_WITHOUT_LATENCY, BULKS_PER_INDEXER_CORE, Preload};
 use super::readers::{audit_services, send_searches};
 use super::report::{print_report, write_report};
 use super::results::{Counter, Results};
 use super::security;
+use super::slow_log::format_slow_search_table;
 use super::store_faults::disturb_store;
 use super::writers::send_live_bulks;
 use crate::clock::{get_time_ms, sleep_until};
@@ -128,12 +129,14 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         percentile_tolerance: options.percentile_tolerance,
     };
     let core_count = generator_cores.0.len();
+    let mut bulks_per_core = BULKS_PER_INDEXER_CORE;
     if let Some(cluster) = cluster.as_mut().filter(|_| !settings.is_sparse) {
-        cluster.pin_writing_processes(Some(&all_cores))?;
+        cluster.begin_preload(&all_cores)?;
+        bulks_per_core = BULKS_PER_CORE_WITHOUT_LATENCY;
     }
     let preload = Preload {
         generator: generator.clone(),
-        concurrency: (BULKS_PER_INDEXER_CORE * indexer_core_count * settings.indexer_count)
+        concurrency: (bulks_per_core * indexer_core_count * settings.indexer_count)
             .div_ceil(settings.generator_count),
         expected_seconds: (planned_start_ms - preload_start_ms) as f64 / 1e3,
     };
@@ -141,8 +144,8 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         outcome = start_runtime("preload", all_cores.0.len())?.spawn(preload.send_lines()) => outcome??,
         never = print_preload_progress(&generator) => never,
     };
-    if let Some(cluster) = &mut cluster {
-        cluster.pin_writing_processes(None)?;
+    if let Some(cluster) = cluster.as_mut().filter(|_| !settings.is_sparse) {
+        cluster.end_preload(&settings).await?;
     }
     let write_runtime = start_runtime("bulks", core_count)?;
     let search_runtime = start_runtime("searches", core_count)?;
@@ -156,7 +159,7 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     generator.results.lock().start_ms = start_ms;
     generator.results.lock().preloaded_line_count =
         generator.dataset.services.iter().map(|service| service.count_lines_before(start_ms)).sum();
-    generator.results.lock().preload_seconds = (now_ms - preload_end_ms) as f64 / 1e3;
+    generator.results.lock().preload_seconds = (now_ms - preload_start_ms) as f64 / 1e3;
     write_schedule(&settings, &topology, start_ms, &options.output_dir)?;
     let first_live_ms = if settings.is_sparse { start_ms } else { sent_until_ms };
     let bulks = write_runtime.spawn(send_live_bulks(generator.clone(), first_live_ms));
@@ -218,13 +221,19 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
                 .searcher_startup
                 .record_latency(backend.first_ready_ms.get().map_or(f64::INFINITY, |ms| ms - started_ms));
         }
+        if cluster.is_some() {
+            results.slow_search_table =
+                format_slow_search_table(&generator.dataset, &options.output_dir.join("logs"))?;
+        }
         // A run whose audit does not finish still has these figures.
         write_report(&results, &options.output_dir)?;
     }
     eprintln!("Auditing every service");
     write_runtime.spawn(audit_services(generator.clone())).await??;
 
+    let layout = describe_layout(&client, &topology.indexers[0], &settings.index_prefix).await;
     let mut results = generator.results.lock().clone();
+    results.notes.push(layout.unwrap_or_else(|error| format!("The indexes' layout is unknown: {error:#}")));
     results.is_audited = true;
     for exit in cluster.iter_mut().flat_map(ManagedCluster::list_unexpected_exits) {
         results.add_count(Counter::UnexpectedExits, 1);
