@@ -15,6 +15,11 @@ RICH_MAPPING = {
 TERM = {"term": {"host": "host-1"}}
 SETTINGS = {"index": {"query": {"default_field": ["message"]}}}
 DEFINITION = {"settings": SETTINGS, "mappings": MAPPING, "aliases": {"acme-alias": {"filter": TERM}}}
+PROCESSORS: list[Any] = [
+    {"grok": {"field": "a", "patterns": ["%{A:b}"], "pattern_definitions": {"A": "%{DATA}"}}},
+    {"dissect": {"field": "a", "pattern": "%{b} "}},
+    {"set": {"field": "a", "value": {"b": "{{c}}"}, "if": "ctx.a == 1", "on_failure": [{"drop": {}}]}},
+]
 ROLES = {"role": {"indices": [{"names": ["acme-*"], "privileges": ["read"]}]}}
 ATTRIBUTES = [{"key": "a", "value": {"arrayValue": {"values": [{"stringValue": "a"}]}}}]
 SERVICE = {"attributes": [{"key": "service.name", "value": {"stringValue": "acme"}}]}
@@ -101,6 +106,10 @@ BODIES: dict[str, list[Any]] = {
     "templates::serve_creation _template": [{"index_patterns": ["acme-1*"], "settings": SETTINGS}],
     "lifecycle::serve_creation": [
         {"policy": {"phases": {"delete": {"min_age": "7d", "actions": {"delete": {}}}}, "_meta": {"a": [{}]}}}
+    ],
+    "definitions::serve_creation": [{"processors": [processor]} for processor in PROCESSORS],
+    "simulate::serve_simulation": [
+        {"pipeline": {"processors": PROCESSORS[:1]}, "docs": [{"_source": {"a": "a", "b": [{}]}}]}
     ],
     "keys::serve_creation": [{"name": "child", "role_descriptors": ROLES, "metadata": {"a": ["a"]}}],
     "keys::serve_update": [{"role_descriptors": ROLES}],

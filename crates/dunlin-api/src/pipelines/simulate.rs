@@ -15,7 +15,10 @@ pub(crate) async fn serve_simulation(request: &Request<'_>) -> Result<Reply> {
     let simulate = move || {
         Node::from_root(&Json::parse(&body)?).read_object_with(|body| {
             let pipeline = match &name {
-                Some(name) => pipelines.get_pipeline(name)?,
+                Some(name) => {
+                    body.ignore_keys(&["pipeline"]);
+                    pipelines.get_pipeline(name)?
+                }
                 None => {
                     &Pipeline::compile("_simulate_pipeline", &serialize_node(body.require_node("pipeline")?))?
                 }

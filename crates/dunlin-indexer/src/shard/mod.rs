@@ -10,6 +10,7 @@ mod first_values;
 mod get;
 pub(crate) mod history;
 pub(crate) mod id_hashes;
+mod log_payload;
 mod maintenance;
 mod merge;
 mod phase;

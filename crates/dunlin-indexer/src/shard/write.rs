@@ -24,6 +24,7 @@ use dunlin_segment::hash_client_id;
 use tokio::sync::SemaphorePermit;
 
 use super::Shard;
+use super::log_payload::create_log_payload;
 use super::progress::BatchDeadline;
 use crate::accounting::Reservation;
 use crate::admission::{MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes};
@@ -299,10 +300,7 @@ impl Shard {
                     max_id_count,
                 )? {
                     Resolution::Record(record, outcome) => {
-                        let payload = match batch.payload.get_compressed_bytes() {
-                            Some(compressed) => LogPayload::from_compressed(compressed.clone()),
-                            None => LogPayload::from_uncompressed(Bytes::clone(&batch.payload)),
-                        };
+                        let payload = create_log_payload(&state, batch);
                         let reservation = reservation.split_off(usize::MAX);
                         let overdue_bytes = self.commits.overdue_bytes.load(Ordering::Relaxed);
                         let position = self.append_record(

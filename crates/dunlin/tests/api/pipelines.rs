@@ -257,6 +257,8 @@ async fn write_by_every_protocol(client: &Client, text: &str, id: &str) {
     let mut bulk = create_bulk(&[document.to_string().as_str(); 200]);
     bulk += &create_bulk(&[&format!(r#"{{"message":"{text}","message":"{text}"}}"#)]);
     bulk.extend(updates.iter().map(|update| format!("{}\n{update}\n", json!({"update": {"_id": id}}))));
+    // Every shard accepts some lines of the batch in which it refuses those with an outdated entry.
+    bulk.extend((0..60).map(|id| format!("{}\n{{}}\n", json!({"index": {"_index": "other", "_id": id}}))));
     let response = client.fetch_json("POST /logs-app/_bulk", bulk).await;
     assert_eq!(response["errors"], false, "{response}");
     client.fetch_json("POST /app-alias/_doc", &document).await;
@@ -289,8 +291,11 @@ async fn write_by_every_protocol(client: &Client, text: &str, id: &str) {
 #[tokio::test]
 async fn redacted_values_reach_no_file() {
     const CHANGE_COUNT: usize = 8;
+    /// It writes once after each change, so its cached entry is outdated then.
+    const IDLE_NODE: usize = 2;
     const LINES_PER_CALL: usize = 208;
     let (cluster, client) = start_cluster(&[]).await;
+    client.fetch_json("PUT /other", json!({"settings": {"number_of_shards": 8}})).await;
     client
         .fetch_json(
             "PUT /logs-app",
@@ -298,18 +303,18 @@ async fn redacted_values_reach_no_file() {
         )
         .await;
     let (change_count, call_count, mut files) = (AtomicUsize::new(0), AtomicUsize::new(0), BTreeSet::new());
-    let write_lines = async |node: usize| {
+    let write_tokens = async |node: usize, last_number: usize| {
+        let text: String =
+            (0..=last_number).map(|number| format!("key{number}={} ", create_token(number))).collect();
+        let id = call_count.fetch_add(1, Ordering::SeqCst).to_string();
+        write_by_every_protocol(&client.with_node(node), &text, &id).await;
+    };
+    let write_lines = async |writer: usize| {
         while let number @ ..=CHANGE_COUNT = change_count.load(Ordering::SeqCst) {
-            let text: String =
-                (0..=number).map(|number| format!("key{number}={} ", create_token(number))).collect();
-            write_by_every_protocol(
-                &client.with_node(node),
-                &text,
-                &call_count.fetch_add(1, Ordering::SeqCst).to_string(),
-            )
-            .await;
+            write_tokens(writer % IDLE_NODE, number).await;
         }
     };
+    write_tokens(IDLE_NODE, 0).await;
     let change_pipelines = async {
         for number in 1..=CHANGE_COUNT + 1 {
             let min_call_count = call_count.load(Ordering::SeqCst) + 8;
@@ -323,14 +328,15 @@ async fn redacted_values_reach_no_file() {
             let name = format!("redact-{}", number.div_ceil(2));
             let redact_field = |field| json!({"gsub": {"field": field, "pattern": format!(r"(?<=key[1-{number}]=)\w+"), "replacement": "-", "ignore_missing": true}});
             let processors = json!([redact_field("message"), redact_field("body.text"), {"set": {"field": "runs", "value": "{{runs}}x"}}]);
-            put_pipeline(&client.with_node(number), &name, processors).await;
+            put_pipeline(&client.with_node(number % IDLE_NODE), &name, processors).await;
             if number % 2 == 1 {
                 client
-                    .with_node(number)
+                    .with_node(number % IDLE_NODE)
                     .fetch_json("PUT /logs-app/_settings", json!({"final_pipeline": name}))
                     .await;
             }
             change_count.store(number, Ordering::SeqCst);
+            write_tokens(IDLE_NODE, number).await;
         }
     };
     futures::join!(futures::future::join_all((0..6).map(&write_lines)), change_pipelines);

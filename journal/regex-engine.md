@@ -1,0 +1,33 @@
+# The regular expression engine of grok
+
+Eight standard grok patterns, among them `IPV4` and `NUMBER`, use lookaround or atomic groups. Tenants supply the text, and in queries also the pattern.
+So the engine needs those features, speed on lines that match and that do not, and a bound on the work for one line.
+
+Microseconds per line on one core of a busy 32-core Xeon. The first two columns are the best of three passes over 20,000 and 2,000 access lines of about 230 bytes with
+`%{COMBINEDAPACHELOG}`. The others are one run on 50,000 letters. An earlier run of the libraries was up to 1.6 times as slow in the first two columns.
+
+| Engine | Match | Mismatch | `%{NOTSPACE} %{NUMBER};` | `(?>[a-z]+)[0-9]` | `[a-z](?=[a-z]*[0-9])` |
+|---|--:|--:|--:|--:|--:|
+| `regex` 1.13, with the lookaround and atomicity removed | 36.9 | 0.8 | 141 | 109 | Refused |
+| `fancy-regex` 0.22 | 3.98 | 327 | 29,000, at its limit | 2,560,000 | 117 |
+| Oniguruma (`onig` 6.5) | 2.00 | 71 | 6,790,000 | 7,870,000 | 7,230,000 |
+| PCRE2, with a match limit of a million | 2.53 | 139 | 1,790,000 | 2,310,000 | 1,480,000 |
+| PCRE2 with its JIT, and that limit | 0.63 | 14.6 | 116 | 750,000 | 426,000 |
+| `dunlin-pattern` | 1.05 | 15.5 | 787 | 17,500, at its limit | 10,100, at its limit |
+
+The expectation was PCRE2's JIT with a match limit. But no library's limit stopped `(?>[a-z]+)[0-9]`: a scan that never backtracks is not counted, and is repeated from
+every start. That is quadratic, so a 16 MiB line would take about a day (extrapolated). A timer cannot interrupt these libraries. PCRE2's callouts could count, but
+its Rust bindings lack them, and they were not measured. `regex` is linear and lacks the features. It was also the slowest on matching lines, which was a surprise.
+
+So `fancy-regex` parses, `regex-syntax` resolves classes, and about 1,000 lines of safe Rust match while counting every instruction and byte. Three things keep that fast:
+
+- Each instruction has the set of bytes at which it can match. An alternative that cannot match is never pushed, and a repetition gives nothing back if the next set is disjoint.
+- A repetition of one class is one instruction with one stack frame.
+- Such a repetition remembers the positions that have failed after it. Otherwise the usual redaction `\S+@\S+` is quadratic in a long token, and ordinary lines would reach the limit.
+
+They were written together, and not measured singly. The last does not make every pattern linear: `(\w+ ?)+!` on many short words was expected to be, and still reaches the limit.
+
+The cost is 0.4 µs per line against the JIT, and an engine to maintain. A test compares 90,000 random matches, with all groups, against `fancy-regex`,
+and a fuzz target compares matches with and without the memoization.
+
+A step limit, unlike a timeout, gives a line the same outcome on every node and under any load. That matters because an item's error must be permanent.
