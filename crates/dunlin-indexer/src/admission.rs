@@ -21,7 +21,7 @@ pub(crate) const OPERATION_BYTES: usize = 96;
 /// The same for a buffered record's writes to one index.
 pub(crate) const INDEX_WRITES_BYTES: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// With no successful probe for this long, a logged write would most likely end with an unknown outcome.
+/// If no probe has succeeded for this long, however slowly, a logged write would most likely end with an unknown outcome.
 pub(crate) const STORE_OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
 /// Below this pressure, routers send batches without asking first.
 const AMPLE_HEADROOM_PRESSURE: f64 = 0.5;
@@ -95,8 +95,9 @@ fn compute_large_batch_threshold(shard: &Shard, byte_count: usize) -> f64 {
     (HEAVIEST_WRITER_PRESSURE - weight * byte_count as f64 / budget).max(min_threshold)
 }
 
-fn is_store_unreachable(shard: &Shard) -> bool {
-    !shard.log.is_ownership_confirmed(shard.node.get_time() - STORE_OUTAGE_THRESHOLD)
+pub(crate) fn is_store_unreachable(shard: &Shard) -> bool {
+    shard.log.is_fenced()
+        || shard.log.get_last_response_time() <= shard.node.get_time() - STORE_OUTAGE_THRESHOLD
 }
 
 fn has_late_probes(shard: &Shard) -> bool {

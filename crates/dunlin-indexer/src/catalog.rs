@@ -35,7 +35,7 @@ impl CatalogShard for Shard {
     }
 
     async fn confirm_lease(&self) -> Result<()> {
-        self.check_lease(self.node.get_time())
+        self.confirm_lease_at(self.node.get_time()).await
     }
 
     async fn confirm_ownership(&self) -> Result<()> {

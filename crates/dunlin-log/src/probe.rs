@@ -13,7 +13,10 @@ use crate::writer::Stream;
 
 /// Bounds the requests that a stream of gets causes.
 const ON_DEMAND_INTERVAL: Duration = Duration::from_millis(25);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A later answer would reach no search.
+const PROBE_TIMEOUT: Duration = dunlin_core::limits::VIEW_TIMEOUT;
+/// Only one probe of a whole store runs at a time.
+const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A probe takes about ten turns of the runtime, so at this scheduling delay it takes a second on any store.
 const MAX_START_DELAY: Duration = Duration::from_millis(100);
 
@@ -57,7 +60,7 @@ pub(crate) async fn run_probes(stream: &Stream) {
                     find_avoidable_store(&stream.store, layout::get_log_prefix_index(stream.id, stripe));
                 if let Some(index) = store_index.filter(|_| store_probes.is_empty()) {
                     store_probes.push(
-                        environment.run_with_timeout(PROBE_TIMEOUT, probe_store(stream, stripe, index)),
+                        environment.run_with_timeout(STORE_PROBE_TIMEOUT, probe_store(stream, stripe, index)),
                     );
                 }
             }

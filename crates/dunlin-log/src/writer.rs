@@ -60,6 +60,8 @@ pub(crate) struct Stream {
     failed_store_indexes: Vec<usize>,
     /// The start of the latest probe that found no seal marker, in nanoseconds.
     confirmation_nanos: AtomicU64,
+    /// When that probe ended, in nanoseconds.
+    response_nanos: AtomicU64,
     /// Written only while `state` is locked.
     is_fenced: AtomicBool,
     fenced_signal: Notify,
@@ -97,7 +99,11 @@ impl Stream {
             state.upload_health = Default::default();
             self.upload_signal.notify_one();
         }
-        self.confirmation_nanos.fetch_max(probe_start_time.0.as_nanos() as u64, Ordering::AcqRel);
+        if probe_start_time > self.get_last_confirmation_time() {
+            self.response_nanos
+                .store(self.environment.get_monotonic_time().0.as_nanos() as u64, Ordering::Release);
+            self.confirmation_nanos.store(probe_start_time.0.as_nanos() as u64, Ordering::Release);
+        }
         state.ownership_waiters.wake_below(probe_start_time);
     }
 
@@ -222,6 +228,7 @@ impl LogWriter {
             metrics,
             failed_store_indexes,
             confirmation_nanos: AtomicU64::new(0),
+            response_nanos: AtomicU64::new(0),
             is_fenced: AtomicBool::new(false),
             fenced_signal: Notify::new(),
             upload_signal: Notify::new(),
@@ -364,6 +371,11 @@ impl LogWriter {
     /// The start of the latest probe that found no seal marker.
     pub fn get_last_confirmation_time(&self) -> MonotonicTime {
         self.stream.get_last_confirmation_time()
+    }
+
+    /// When that probe ended. It stays recent on a slow store, and says nothing about the ownership.
+    pub fn get_last_response_time(&self) -> MonotonicTime {
+        MonotonicTime(Duration::from_nanos(self.stream.response_nanos.load(Ordering::Acquire)))
     }
 
     /// Whether a probe has been overdue after `since`. Missing confirmations then say nothing about the store.

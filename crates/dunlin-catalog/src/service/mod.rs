@@ -52,7 +52,7 @@ pub trait CatalogShard: Send + Sync + 'static {
     /// distinct and at most 512 bytes; values are binary. Calls never overlap, and a failed call is repeated.
     async fn write_entries(&self, entries: Vec<(String, Option<Bytes>)>) -> Result<()>;
 
-    /// Succeeds only while the ownership lease holds, as for a view: normally at once, without a request.
+    /// Succeeds only if the ownership lease held at this call, as for a view: at once, unless the store is slow.
     async fn confirm_lease(&self) -> Result<()>;
 
     /// Succeeds only if a store request that started after this call found the ownership intact.

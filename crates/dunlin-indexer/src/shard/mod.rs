@@ -48,7 +48,7 @@ use self::progress::RunningBatches;
 use self::read_leases::ReadLeases;
 use self::refresh::RefreshSignals;
 use self::release::ReleaseState;
-use crate::admission::{AdmissionQueues, STORE_OUTAGE_THRESHOLD};
+use crate::admission::{AdmissionQueues, STORE_OUTAGE_THRESHOLD, is_store_unreachable};
 use crate::head_copy::confirm_claim;
 use crate::node::{Node, create_not_owner_error};
 use crate::state::ShardState;
@@ -239,11 +239,14 @@ impl Shard {
     }
 
     /// [`Self::check_lease`], after waiting for a probe if a slow store has let the lease lapse.
-    async fn confirm_lease_at(&self, time: MonotonicTime) -> Result<()> {
+    pub(crate) async fn confirm_lease_at(&self, time: MonotonicTime) -> Result<()> {
         let start_time = self.compute_lease_start(time);
-        if self.is_serving() && !self.log.is_ownership_confirmed(start_time) {
+        while self.is_serving() && !self.log.is_ownership_confirmed(start_time) {
             let confirmation = self.log.confirm_ownership(start_time);
             Box::pin(self.node.environment.run_with_timeout(STORE_OUTAGE_THRESHOLD, confirmation)).await;
+            if is_store_unreachable(self) {
+                break;
+            }
         }
         self.check_lease(time)
     }

@@ -56,8 +56,9 @@ impl Shard {
 
     /// Tokens hold only durable sequence numbers. So either a successor or another cluster issued this one.
     async fn explain_token(&self, sequence: SequenceNumber) -> dunlin_core::Error {
-        let confirmation = self.log.confirm_ownership(self.node.get_time()).await;
-        confirmation.and_then(|()| self.check_lease(self.node.get_time())).err().unwrap_or_else(|| {
+        let now = self.node.get_time();
+        let confirmation = self.log.confirm_ownership(now).await;
+        confirmation.and_then(|()| self.check_lease(now)).err().unwrap_or_else(|| {
             format_error!(
                 InvalidArgument,
                 "{}: shard {} has not reached sequence number {sequence}",
@@ -135,7 +136,7 @@ impl Shard {
     pub(crate) async fn renew_leases(&self, objects: Vec<ObjectId>) -> Result<()> {
         let history = self.wait_for_history().await?;
         let now = self.node.get_time();
-        self.check_lease(now)?;
+        self.confirm_lease_at(now).await?;
         // One expired object must not keep the others from being renewed.
         let renewals: Vec<_> = {
             let mut table = history.objects.lock();

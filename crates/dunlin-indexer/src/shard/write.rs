@@ -157,7 +157,7 @@ impl Shard {
         request: &BatchOutcomesRequest,
     ) -> Result<Option<Vec<BatchOutcome>>> {
         let BatchOutcomesRequest { sender, ref numbers, .. } = *request;
-        self.check_lease(self.node.get_time())?;
+        self.confirm_lease_at(self.node.get_time()).await?;
         if numbers
             .first()
             .is_some_and(|&number| self.running_batches.contains_batch(BatchId { sender, number }))
@@ -456,7 +456,7 @@ impl Shard {
     ) -> Result<SequenceNumber> {
         let deadline = self.node.get_time() + WRITE_TIMEOUT;
         // These records bypass admission, so an outage must not let retries pile up.
-        self.check_lease(self.node.get_time())?;
+        self.confirm_lease_at(self.node.get_time()).await?;
         let (sequence, position) = {
             let mut state = self.lock_writable_state()?;
             let mut record = state.create_record();
