@@ -37,6 +37,8 @@ pub struct WriteBatch {
     pub is_admitted: bool,
     /// A large index that sets no id window may compare a `create` with the default one.
     pub accepts_id_window: bool,
+    /// The owner only looks up the ids, logs nothing, and answers with an empty outcome or `Corrupt`. No source is read.
+    pub is_dry_run: bool,
     /// Shortens the owner's wait for admission and look-ups, so that a refusal arrives before the sender's deadline.
     pub admission_timeout: Option<std::time::Duration>,
     /// A hash of the API key's id.

@@ -45,8 +45,11 @@ const MAX_BATCH_BYTES: usize = 8 << 20;
 pub(crate) struct BatchPlan {
     pub indexes: Vec<Arc<IndexMetadata>>,
     pub items: Vec<PlannedItem>,
+    /// See [`WriteBatch::is_dry_run`].
+    pub is_dry_run: bool,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct PlannedItem {
     /// An index into the write's items.
     pub item_index: usize,
@@ -92,6 +95,11 @@ impl BatchPlan {
         });
     }
 
+    /// Whether the owner may log some of the items before it has looked up the others.
+    pub(crate) fn has_continuations(&self, items: &[WriteItem]) -> bool {
+        self.list_extents(items).len() > 1
+    }
+
     fn list_extents(&self, items: &[WriteItem]) -> Vec<BatchExtent> {
         let (mut extents, mut start, mut byte_count) = (Vec::with_capacity(1), 0, 0);
         for (end, planned) in (1..).zip(&self.items) {
@@ -108,7 +116,7 @@ impl BatchPlan {
     }
 
     fn encode_operations(&self, items: &[WriteItem], extent: &BatchExtent) -> (Vec<Operation>, Vec<u8>) {
-        let mut payload = Vec::with_capacity(extent.byte_count);
+        let mut payload = Vec::with_capacity(if self.is_dry_run { 0 } else { extent.byte_count });
         let mut append_bytes = |bytes: &[u8]| -> Range<u32> {
             payload.extend_from_slice(bytes);
             (payload.len() - bytes.len()) as u32..payload.len() as u32
@@ -120,7 +128,7 @@ impl BatchPlan {
                 ItemAction::Create => Action::Create,
                 ItemAction::Delete => Action::Delete,
                 ItemAction::Update { upsert, detect_noop } => Action::Update {
-                    upsert: upsert.as_deref().map(&mut append_bytes),
+                    upsert: upsert.as_deref().filter(|_| !self.is_dry_run).map(&mut append_bytes),
                     detect_noop: *detect_noop,
                 },
             };
@@ -128,7 +136,11 @@ impl BatchPlan {
                 index: planned.batch_index,
                 condition: item.condition,
                 id: append_bytes(item.id.as_deref().unwrap_or_default().as_bytes()),
-                source: append_bytes(if action == Action::Delete { &[] } else { &item.source }),
+                source: append_bytes(if action == Action::Delete || self.is_dry_run {
+                    &[]
+                } else {
+                    &item.source
+                }),
                 action,
                 timestamp: planned.timestamp,
             }
@@ -174,6 +186,7 @@ impl Router {
             wait_until_visible: write.wait_until_visible,
             is_admitted,
             accepts_id_window: write.accepts_id_window,
+            is_dry_run: plan.is_dry_run,
             tenant: write.tenant,
             indexes: plan.indexes.iter().map(describe_index).collect(),
             operations,
@@ -221,7 +234,7 @@ impl Router {
             .await;
         meter.is_cancelled = false;
         let now = self.environment.get_monotonic_time();
-        if !write.wait_until_visible {
+        if !write.wait_until_visible && !plan.is_dry_run {
             self.slow_shards.record_batch(shard, result.is_ok().then(|| now - start_time), now);
         }
         if let Err(error @ Error { kind: ErrorKind::OutcomeUnknown, .. }) = &result {
@@ -239,6 +252,9 @@ impl Router {
                 }
                 false => error,
             })?;
+        if plan.is_dry_run {
+            return Ok(Vec::new());
+        }
         for index in plan.indexes.iter().filter(|index| outcome.hot_indexes.contains(&index.uuid)) {
             self.catalog.request_growth(index, shard);
         }
@@ -292,7 +308,7 @@ impl Router {
             if batch.admission_timeout.is_none_or(|previous| previous.abs_diff(timeout) > TIMEOUT_PRECISION) {
                 batch.to_mut().admission_timeout = Some(timeout);
             }
-            let was_in_doubt = is_in_doubt.swap(true, Ordering::Relaxed);
+            let was_in_doubt = is_in_doubt.swap(!plan.is_dry_run, Ordering::Relaxed);
             let result = self
                 .membership
                 .get_rpc_client()
@@ -304,7 +320,7 @@ impl Router {
                 )
                 .await;
             let is_unanswered = result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown);
-            is_in_doubt.store(was_in_doubt || is_unanswered, Ordering::Relaxed);
+            is_in_doubt.store(was_in_doubt || is_unanswered && !plan.is_dry_run, Ordering::Relaxed);
             if let Err(error) = &result {
                 self.record_failure(batch.shard, error);
             }

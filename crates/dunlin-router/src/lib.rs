@@ -8,6 +8,7 @@
 mod admission;
 mod batch;
 mod delivery;
+mod dry_run;
 mod gate;
 mod get;
 mod item;

@@ -159,7 +159,7 @@ impl WriteProgress<'_> {
 
 impl Router {
     /// Returns once every valid item is durable. Fails after `limits::WRITE_TIMEOUT` without progress: with `OutcomeUnknown`
-    /// if any item may have been written, and otherwise with `Overloaded`.
+    /// if any item may have been written, and otherwise with `Overloaded`. After `Corrupt`, too, nothing was written.
     pub async fn write_documents(&self, write: Arc<BulkWrite>) -> Result<BulkOutcome> {
         let arrival_time = self.environment.get_wall_time();
         let mut progress = WriteProgress {
@@ -340,6 +340,14 @@ impl Router {
             // Consecutive batches for one owner share a system call and its packets.
             let (mut plans, cluster) = (Vec::from_iter(plans), self.membership.get_state());
             plans.sort_by_cached_key(|(shard, _)| cluster.get_shard_owner(*shard).map(|owner| owner.id));
+            if !progress.may_have_written && progress.write.items.iter().any(|item| item.id.is_some()) {
+                Box::pin(self.look_up_ids(&plans, progress.write, progress.deadline)).await?;
+                let now = self.environment.get_monotonic_time();
+                if now > gate_deadline {
+                    // The look-ups were progress.
+                    progress.deadline = now + WRITE_TIMEOUT;
+                }
+            }
             let results = self.send_plans(progress, &plans, is_admitted).await;
             // The wait for the log has evicted them from the CPU cache, and the response names each.
             progress.indexes.iter().flatten().for_each(|index| index.prefetch());
@@ -349,7 +357,7 @@ impl Router {
                         self.record_outcomes(progress, shard, plan, outcome)
                     }),
                     // A retry of the write would fail here again, and repeat the items of the other shards.
-                    Err(error) if progress.may_have_written && !error.kind.is_transient() => {
+                    Err(error) if progress.may_have_written && !may_succeed_later(&error) => {
                         for planned in &plan.items {
                             progress.outcomes[planned.item_index] = Some(Err(error.clone()));
                         }
@@ -481,7 +489,7 @@ impl Router {
         let indexes = results.into_iter().map(|result| result.map(|target| target.metadata));
         let resolutions: Vec<_> = lookups.into_keys().zip(indexes).collect();
         let mut errors = resolutions.iter().filter_map(|(_, resolution)| resolution.as_ref().err());
-        match errors.find(|error| error.kind.is_transient()).cloned() {
+        match errors.find(|error| may_succeed_later(error)).cloned() {
             Some(error) if error.kind == ErrorKind::Overloaded => return Err(error),
             // An index may have been created, but no item was written.
             Some(error) => return Err(Error { kind: ErrorKind::Unavailable, ..error }),
@@ -580,6 +588,11 @@ impl Router {
             }));
         }
     }
+}
+
+/// Such an error is never that of an item. Restoring an object ends a `Corrupt` one.
+fn may_succeed_later(error: &Error) -> bool {
+    error.kind.is_transient() || error.kind == ErrorKind::Corrupt
 }
 
 /// `None` if `id` is a generated id whose shard is not in this, possibly stale, placement.

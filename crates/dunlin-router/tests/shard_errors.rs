@@ -1,6 +1,7 @@
 //! What a write reports when one of its shards fails.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -45,6 +46,16 @@ impl CatalogShard for EmptyCatalogShard {
 /// Writes one line to each of several indexes while `FAILING_SHARD` answers with `kind` for `fault_seconds`.
 /// Returns for each item whether its index is on that shard, and its error.
 async fn write_lines(kind: ErrorKind, fault_seconds: u64) -> Result<Vec<(bool, Option<ErrorKind>)>> {
+    write_items(kind, fault_seconds, None, Arc::default()).await
+}
+
+/// As `write_lines`, with `id` on every item.
+async fn write_items(
+    kind: ErrorKind,
+    fault_seconds: u64,
+    id: Option<&str>,
+    logged_count: Arc<AtomicUsize>,
+) -> Result<Vec<(bool, Option<ErrorKind>)>> {
     let environment = Environment::create_seeded(1);
     let server = MemoryNetwork::new().start_server(&environment, "node:1").await?;
     let membership = Membership::create_static(&environment, server.get_client(), NodeId(0));
@@ -63,6 +74,9 @@ async fn write_lines(kind: ErrorKind, fault_seconds: u64) -> Result<Vec<(bool, O
         if batch.shard == FAILING_SHARD && clock.get_monotonic_time() < end_time {
             return std::future::ready(Err(Error { kind, message: "the batch is refused".into() }));
         }
+        if !batch.is_dry_run {
+            logged_count.fetch_add(batch.operations.len(), Ordering::Relaxed);
+        }
         let outcome = BatchOutcome {
             epoch: Epoch(1),
             first_sequence: SequenceNumber(1),
@@ -79,7 +93,7 @@ async fn write_lines(kind: ErrorKind, fault_seconds: u64) -> Result<Vec<(bool, O
         target,
         action: ItemAction::Create,
         condition: WriteCondition::None,
-        id: None,
+        id: id.map(Into::into),
         source: Bytes::from_static(b"{}"),
     };
     let write = BulkWrite {
@@ -97,18 +111,17 @@ async fn write_lines(kind: ErrorKind, fault_seconds: u64) -> Result<Vec<(bool, O
 
 #[tokio::test(start_paused = true)]
 async fn permanent_error_of_a_shard_fails_only_its_items() {
-    for kind in [ErrorKind::LimitExceeded, ErrorKind::Corrupt] {
-        let mut items = write_lines(kind, 3_600).await.unwrap();
-        assert_eq!(items.len(), INDEX_COUNT);
-        items.sort_by_key(|item| item.0);
-        items.dedup();
-        assert_eq!(items, [(false, None), (true, Some(kind))]);
-    }
+    let mut items = write_lines(ErrorKind::LimitExceeded, 3_600).await.unwrap();
+    assert_eq!(items.len(), INDEX_COUNT);
+    items.sort_by_key(|item| item.0);
+    items.dedup();
+    assert_eq!(items, [(false, None), (true, Some(ErrorKind::LimitExceeded))]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn transient_error_of_a_shard_fails_the_write() {
-    for kind in [ErrorKind::Overloaded, ErrorKind::Unavailable, ErrorKind::OutcomeUnknown] {
+    for kind in [ErrorKind::Overloaded, ErrorKind::Unavailable, ErrorKind::OutcomeUnknown, ErrorKind::Corrupt]
+    {
         assert_eq!(write_lines(kind, 3_600).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
     }
 }
@@ -118,4 +131,13 @@ async fn partly_applied_write_outlasts_overload_but_not_an_outage() {
     let items = write_lines(ErrorKind::Overloaded, 70).await.unwrap();
     assert!(items.len() == INDEX_COUNT && items.iter().all(|(_, error)| error.is_none()));
     assert_eq!(write_lines(ErrorKind::Unavailable, 9).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_needs_a_damaged_segment_stores_nothing_on_any_shard() {
+    for (fault_seconds, expected) in [(3_600, (Some(ErrorKind::Corrupt), 0)), (0, (None, INDEX_COUNT))] {
+        let logged_count = Arc::<AtomicUsize>::default();
+        let result = write_items(ErrorKind::Corrupt, fault_seconds, Some("a"), logged_count.clone()).await;
+        assert_eq!((result.err().map(|error| error.kind), logged_count.load(Ordering::Relaxed)), expected);
+    }
 }

@@ -37,16 +37,6 @@ pub(super) const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
 const ID_WINDOW_HEADER: &str = "x-dunlin-id-window";
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Restoring an object ends a `Corrupt` error, and clients retry only a failed request. So that error fails the
-/// request if a retry repeats no stored item, or if the sender `ignores_item_errors`.
-fn check_damaged_items(outcome: &BulkOutcome, ignores_item_errors: bool) -> Result<()> {
-    let mut errors = outcome.items.iter().filter_map(|item| item.as_ref().err());
-    match errors.find(|error| error.kind == ErrorKind::Corrupt) {
-        Some(error) if ignores_item_errors || outcome.items.iter().all(Result::is_err) => Err(error.clone()),
-        _ => Ok(()),
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct WritePlan {
     now: Timestamp,
@@ -252,12 +242,10 @@ impl WritePlan {
         let mut pipelined = PipelinedWrite::new(self.write, steps.collect());
         let write_items = async {
             let mut outcome = run_metered_write(request, &mut pipelined).await?;
-            check_damaged_items(&outcome, request.write_policy.repairs_invalid_lines)?;
             if request.write_policy.repairs_invalid_lines {
                 let actions = self.actions.iter().filter(|action| action.refusal.is_none());
                 let is_renamed = actions.map(|action| action.is_renamed).collect();
                 Box::pin(store_invalid_lines(request, &mut pipelined, is_renamed, &mut outcome)).await?;
-                check_damaged_items(&outcome, true)?;
             }
             Ok::<_, Error>(outcome)
         };

@@ -34,6 +34,7 @@ pub fn create_batch(shard: ShardId, number: u64) -> WriteBatch {
         is_admitted: false,
         tenant: None,
         continuations: Vec::new(),
+        is_dry_run: false,
         admission_timeout: None,
         accepts_id_window: false,
         payload: dunlin_protocol::BatchPayload::compress(Vec::new()).unwrap(),

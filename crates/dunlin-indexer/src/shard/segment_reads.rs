@@ -51,7 +51,7 @@ impl Shard {
             let result = self
                 .find_segment_rows(&read, ids, needs_sources, updated_hashes, memory.as_deref(), source_bytes)
                 .await;
-            self.isolate_damage(result, deadline.is_some())
+            self.check_damage(result)
                 .await
                 .inspect(|_| deadline.into_iter().for_each(|deadline| deadline.record_progress()))
                 .map(|rows| (read.segment.entry.summary.id, rows))
@@ -77,24 +77,24 @@ impl Shard {
                 let previous = lookups.scans.get(&uuid).cloned();
                 scans.push(async move {
                     let result = self.scan_index(uuid, hashes, window, previous, deadline.cloned()).await;
-                    self.isolate_damage(result, deadline.is_some()).await.map(|scan| (uuid, scan))
+                    match self.check_damage(result).await {
+                        Err(error) if error.kind == ErrorKind::Corrupt && deadline.is_some() => {
+                            Ok((uuid, None))
+                        }
+                        result => result.map(|scan| (uuid, Some(scan))),
+                    }
                 });
             }
         }
         let reads: Vec<_> = reads.into_iter().map(read_segment).collect();
         let reads = stream::iter(reads).buffer_unordered(CONCURRENT_SEGMENT_COUNT).try_collect::<Vec<_>>();
         let (results, scans) = try_join(reads, try_join_all(scans)).await?;
-        for (segment, result) in results {
-            match result {
-                Ok(rows) => lookups.results.extend([(segment, rows)]),
-                Err(error) => lookups.record_damage(segment, error),
-            }
-        }
+        lookups.results.extend(results);
         for (uuid, result) in scans {
             match result {
-                Ok(scan) => lookups.scans.extend([(uuid, scan)]),
+                Some(scan) => lookups.scans.extend([(uuid, scan)]),
                 // The segments' own filters show which ids need the damaged one.
-                Err(_) => lookups.unscanned_indexes.extend([uuid]),
+                None => lookups.unscanned_indexes.extend([uuid]),
             }
         }
         Ok(())
@@ -102,40 +102,25 @@ impl Shard {
 
     /// Returns the rows of `Lookups::missing_sources`.
     pub(super) async fn read_missing_sources(&self, lookups: &mut Lookups) -> Result<Vec<FetchedRow>> {
-        let reads = std::mem::take(&mut lookups.missing_sources).into_iter().map(
-            |(id, (segment, rows))| async move {
-                let read = async {
-                    let (mut segment, rows) =
-                        (self.node.segments.open_segment(&segment.entry).await?, Vec::from_iter(rows));
-                    segment.run_read(|reader, source| self.decode_rows(reader, source, &rows)).await
-                };
-                self.isolate_damage(read.await, true).await.map(|result| (id, result))
-            },
-        );
+        let reads =
+            std::mem::take(&mut lookups.missing_sources).into_values().map(|(segment, rows)| async move {
+                let (mut segment, rows) =
+                    (self.node.segments.open_segment(&segment.entry).await?, Vec::from_iter(rows));
+                segment.run_read(|reader, source| self.decode_rows(reader, source, &rows)).await
+            });
         let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(CONCURRENT_SEGMENT_COUNT);
-        let mut fetched_rows = Vec::new();
-        for (segment, result) in reads.try_collect::<Vec<_>>().await? {
-            match result {
-                Ok(rows) => fetched_rows.extend(rows),
-                Err(error) => lookups.record_damage(segment, error),
-            }
-        }
-        Ok(fetched_rows)
+        self.check_damage(reads.try_concat().await).await
     }
 
-    /// If `is_write`, a `Corrupt` error is the inner one, which fails only the operations that need the segment.
     /// A successor may have deleted the object while this node was paused. The caller must then be told `NotOwner`.
-    async fn isolate_damage<T>(&self, result: Result<T>, is_write: bool) -> Result<Result<T>> {
+    async fn check_damage<T>(&self, result: Result<T>) -> Result<T> {
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
             self.log
                 .confirm_ownership(self.node.get_time())
                 .await
                 .map_err(|_| create_not_owner_error(self.id))?;
-            if is_write {
-                return Ok(result);
-            }
         }
-        result.map(Ok)
+        result
     }
 
     fn decode_rows(

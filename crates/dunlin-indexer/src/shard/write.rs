@@ -27,7 +27,7 @@ use super::Shard;
 use super::log_payload::create_log_payload;
 use super::progress::BatchDeadline;
 use crate::accounting::Reservation;
-use crate::admission::{MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes};
+use crate::admission::{MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes, get_headroom};
 use crate::format::entry::IndexSettings;
 use crate::format::record::Record;
 use crate::node::{LOOKUP_IDS_PER_CORE, MAX_DECODED_CONTINUATION_COUNT, Node};
@@ -45,6 +45,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(400);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 /// A slow upload shares that rate among at most this many attempts.
 const MAX_CONCURRENT_UPLOAD_COUNT: u32 = 6;
+
+type LookupPermit<'a> = Result<SemaphorePermit<'a>, tokio::sync::AcquireError>;
 
 enum LoggedBatch {
     Applied(Arc<BatchOutcome>, LogPosition),
@@ -93,6 +95,14 @@ fn count_tombstone_bytes(batch: &WriteBatch, continuations: &[WriteBatch]) -> us
     deletes.map(|operation| estimate_tombstone_bytes(operation.id.len())).sum()
 }
 
+/// The index and id of each operation that has an id.
+fn list_documents(batch: &WriteBatch) -> Vec<(IndexUuid, &str)> {
+    let operations = batch.operations.iter().filter(|operation| !operation.id.is_empty());
+    operations
+        .map(|operation| (batch.indexes[operation.index as usize].uuid, get_operation_id(batch, operation)))
+        .collect()
+}
+
 impl Shard {
     pub(crate) async fn write_batch(
         self: &Arc<Self>,
@@ -104,6 +114,18 @@ impl Shard {
         let deadline = &running_batch.deadline;
         validate_batch(&batch)?;
         let (continuations, permit) = decode_continuations(&self.node, &mut batch).await?;
+        if batch.is_dry_run {
+            let look_up_all = async {
+                for batch in [&batch].into_iter().chain(&continuations) {
+                    self.look_up_ids(batch, deadline).await?;
+                    deadline.record_progress();
+                    tokio::task::yield_now().await;
+                }
+                Ok(BatchResponse::Applied(BatchOutcome::default(), get_headroom(self), Vec::new()))
+            };
+            let result = Box::pin(deadline.run_logging(look_up_all)).await;
+            return result.unwrap_or_else(|| Err(self.create_logging_timeout_error()));
+        }
         let mut request = RequestProgress::default();
         let (mut headroom, mut later_outcomes) = (Headroom::Low, Vec::new());
         let log_all = async {
@@ -261,6 +283,62 @@ impl Shard {
         })
     }
 
+    /// Also returns the index of the batch's first update.
+    async fn prepare_lookups(&self, batch: &WriteBatch) -> Result<(Lookups, Option<IndexUuid>)> {
+        if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
+            self.wait_for_history().await?;
+        }
+        let mut updates = batch
+            .operations
+            .iter()
+            .filter(|operation| matches!(operation.action, Action::Update { .. }))
+            .peekable();
+        let updated_index = updates.peek().map(|operation| batch.indexes[operation.index as usize].uuid);
+        let mut lookups = Lookups::new(updated_index.is_some());
+        lookups.updated_hashes =
+            updates.map(|operation| hash_client_id(get_operation_id(batch, operation))).collect();
+        lookups.windows = self.list_id_windows(batch);
+        Ok((lookups, updated_index))
+    }
+
+    async fn read_for_batch<'a>(
+        self: &'a Arc<Self>,
+        documents: &[(IndexUuid, &str)],
+        lookups: &mut Lookups,
+        permit: &mut Option<LookupPermit<'a>>,
+        deadline: &Arc<BatchDeadline>,
+    ) -> Result<()> {
+        if let Some(uuid) = lookups.find_unread_index().filter(|_| permit.is_none()) {
+            let permits = &self.node.lookup_permits[uuid.0 as usize % self.node.lookup_permits.len()];
+            let id_count = documents.iter().filter(|document| document.0 == uuid).count();
+            let acquisition = permits.acquire_many(id_count.min(LOOKUP_IDS_PER_CORE / 2) as u32);
+            *permit = Some(self.wait_in_queue(deadline, acquisition).await?);
+        }
+        self.read_missing_segments(lookups, documents, Some(deadline)).await
+    }
+
+    /// Reads the segments that logging `batch` would read.
+    async fn look_up_ids(self: &Arc<Self>, batch: &WriteBatch, deadline: &Arc<BatchDeadline>) -> Result<()> {
+        let (mut lookups, _) = self.prepare_lookups(batch).await?;
+        let (documents, mut permit) = (list_documents(batch), None);
+        loop {
+            {
+                let state = self.lock_writable_state()?;
+                for &(uuid, id) in &documents {
+                    if let Some(index) = state.indexes.get(&uuid)
+                        && state.tombstones.get_version(uuid, id).is_none()
+                    {
+                        lookups.find_document(index, id, state.pre_upgrade_epoch)?;
+                    }
+                }
+            }
+            if lookups.is_attempt_complete() {
+                return Ok(());
+            }
+            self.read_for_batch(&documents, &mut lookups, &mut permit, deadline).await?;
+        }
+    }
+
     async fn log_records(
         self: &Arc<Self>,
         batch: &WriteBatch,
@@ -268,17 +346,7 @@ impl Shard {
         request: &mut RequestProgress,
         deadline: &Arc<BatchDeadline>,
     ) -> Result<LoggedBatch> {
-        if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
-            self.wait_for_history().await?;
-        }
-        let updates =
-            batch.operations.iter().filter(|operation| matches!(operation.action, Action::Update { .. }));
-        let updated_index =
-            updates.clone().next().map(|operation| batch.indexes[operation.index as usize].uuid);
-        let mut lookups = Lookups::new(updated_index.is_some());
-        lookups.updated_hashes =
-            updates.map(|operation| hash_client_id(get_operation_id(batch, operation))).collect();
-        lookups.windows = self.list_id_windows(batch);
+        let (mut lookups, updated_index) = self.prepare_lookups(batch).await?;
         let (mut merger, mut update_guard, mut update_memory) = (UpdateMerger::default(), None, None);
         let (node, tenant, mut previous_position) = (&self.node, batch.tenant.unwrap_or_default(), None);
         let mut lookup_permit = None;
@@ -356,19 +424,8 @@ impl Shard {
                     deadline.record_progress();
                 }
                 NextStep::ReadSegments => {
-                    let operations = batch.operations.iter().filter(|operation| !operation.id.is_empty());
-                    let documents: Vec<_> = operations
-                        .map(|operation| {
-                            (batch.indexes[operation.index as usize].uuid, get_operation_id(batch, operation))
-                        })
-                        .collect();
-                    if let Some(uuid) = lookups.find_unread_index().filter(|_| lookup_permit.is_none()) {
-                        let permits = &node.lookup_permits[uuid.0 as usize % node.lookup_permits.len()];
-                        let id_count = documents.iter().filter(|document| document.0 == uuid).count();
-                        let permit = permits.acquire_many(id_count.min(LOOKUP_IDS_PER_CORE / 2) as u32);
-                        lookup_permit = Some(self.wait_in_queue(deadline, permit).await?);
-                    }
-                    self.read_missing_segments(&mut lookups, &documents, Some(deadline)).await?;
+                    self.read_for_batch(&list_documents(batch), &mut lookups, &mut lookup_permit, deadline)
+                        .await?;
                     for mut row in Box::pin(self.read_missing_sources(&mut lookups)).await? {
                         merger.intern_source(row.metadata.sequence, &mut row.source);
                     }

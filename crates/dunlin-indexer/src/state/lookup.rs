@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::{
-    Epoch, Error, GeneratedId, HashMap, HashSet, IndexUuid, Result, SegmentId, SegmentSummary,
-    SequenceNumber, Timestamp,
+    Epoch, GeneratedId, HashMap, HashSet, IndexUuid, Result, SegmentId, SegmentSummary, SequenceNumber,
+    Timestamp,
 };
 use dunlin_segment::hash_client_id;
 use roaring::RoaringBitmap;
@@ -103,8 +103,6 @@ pub(crate) struct Lookups {
     /// `None` for a write.
     pub memory: Option<Arc<GetMemory>>,
     pub results: HashMap<SegmentId, SegmentRows>,
-    /// For a write, the error of each look-up that needs one of these segments. They are not in `results`.
-    damaged_segments: HashMap<SegmentId, Error>,
     /// The merged scans of each index, for all of the request's ids.
     pub scans: HashMap<IndexUuid, Arc<IdScan>>,
     /// The indexes in which ids are looked up through each segment's own filter.
@@ -147,11 +145,6 @@ impl Lookups {
                 .1
                 .insert(row_number);
         }
-    }
-
-    pub(crate) fn record_damage(&mut self, segment: SegmentId, error: Error) {
-        self.results.remove(&segment);
-        self.damaged_segments.insert(segment, error);
     }
 
     /// The shard's lock has been released since the last attempt, so segments and their deletes may have changed.
@@ -277,9 +270,6 @@ impl Lookups {
 
     fn find_live_rows(&mut self, index: &Index, live: &LiveSegment, id: &str) -> Result<Vec<FoundRow>> {
         let segment_id = live.segment.get_id();
-        if let Some(error) = self.damaged_segments.get(&segment_id) {
-            return Err(error.clone());
-        }
         let Some(segment_rows) = self.results.get(&segment_id) else {
             let id_check = self.get_id_check(index, live);
             self.missing_reads.entry(segment_id).or_insert_with(|| SegmentRead {

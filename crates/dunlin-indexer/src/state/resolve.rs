@@ -115,7 +115,8 @@ pub(crate) fn create_deleted_index_error(uuid: IndexUuid) -> Error {
 /// Checks every range and index of `batch`, which the other functions then use unchecked.
 pub(crate) fn validate_batch(batch: &WriteBatch) -> Result<()> {
     let get_bytes = |range: &Range<u32>| batch.payload.get(convert_range(range));
-    let is_document = |range: &Range<u32>| get_bytes(range).is_some_and(|source| !source.is_empty());
+    let is_document =
+        |range: &Range<u32>| get_bytes(range).is_some_and(|source| batch.is_dry_run || !source.is_empty());
     let is_valid = |operation: &&Operation| {
         let has_id = !operation.id.is_empty();
         (operation.index as usize) < batch.indexes.len()
@@ -328,13 +329,7 @@ impl<'a> Resolver<'a> {
                 ))
             } else {
                 let id = get_operation_id(self.batch, operation);
-                let document = match self.find_document(operation.index, uuid, id) {
-                    Err(error) if error.kind == ErrorKind::Corrupt => {
-                        exceptions.push((operation_index - first_operation, Err(error)));
-                        continue;
-                    }
-                    result => result?,
-                };
+                let document = self.find_document(operation.index, uuid, id)?;
                 if operation_index > first_operation
                     && self.needs_next_record(operation, &document)
                     && !self.extend_record(operation_index)?
@@ -376,11 +371,7 @@ impl<'a> Resolver<'a> {
         for operation in operations.filter(|operation| matches!(operation.action, Action::Update { .. })) {
             let uuid = self.batch.indexes[operation.index as usize].uuid;
             let id = get_operation_id(self.batch, operation);
-            let row = match self.find_document(operation.index, uuid, id) {
-                Ok(Document::Live(row)) => row,
-                Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
-                _ => continue,
-            };
+            let Document::Live(row) = self.find_document(operation.index, uuid, id)? else { continue };
             let sequence = row.address.sequence;
             let source_bytes =
                 if row.source.is_empty() { row.estimated_source_bytes } else { row.source.len() };

@@ -137,9 +137,13 @@ async fn damaged_segment_fails_only_the_writes_that_need_it() {
         let update = create_update("a", r#"{"n":1}"#);
         let writes =
             [create_put("", "{}"), create_put("a", "{}"), update, create_delete("a"), create_put("", "{}")];
-        let outcomes = cluster.write_documents(&index, &writes).await;
-        let [Ok(_), Err(error), Err(_), Err(_), Ok(_)] = &outcomes[..] else { panic!("{outcomes:?}") };
-        assert!(error.kind == ErrorKind::Corrupt && error.message.contains(&key), "{error:?}");
+        for is_dry_run in [true, false] {
+            let batch = dunlin_protocol::WriteBatch { is_dry_run, ..cluster.create_batch(&index, &writes) };
+            let error = cluster.call_owner(batch.shard, &batch).await.unwrap_err();
+            assert!(error.kind == ErrorKind::Corrupt && error.message.contains(&key), "{error:?}");
+        }
+        let outcomes = cluster.write_documents(&index, &[create_put("", "{}"), create_put("", "{}")]).await;
+        assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
         cluster.store.put_object(&key, vec![original]).await.unwrap();
         assert_eq!(cluster.write_document(&index, create_put("a", "{}")).await.unwrap().version, 2);
         cluster.restart_all_nodes().await;

@@ -123,6 +123,7 @@ impl Cluster {
             is_admitted: false,
             tenant: None,
             continuations: Vec::new(),
+            is_dry_run: false,
             admission_timeout: None,
             accepts_id_window: false,
             payload: dunlin_protocol::BatchPayload::compress(payload).unwrap(),
