@@ -147,18 +147,17 @@ impl Transaction<'_> {
         };
         let template_name = templates.last().map(|template| template.name.as_str().into());
         let alias_names: Vec<_> = aliases.keys().cloned().collect();
-        self.put_record_within_limits(
-            IndexRecord {
-                identity,
-                current,
-                pending: None,
-                is_deleting: false,
-                template_name,
-                settings,
-                aliases,
-            },
-            quota,
-        )?;
+        let mut record = IndexRecord {
+            identity,
+            current,
+            pending: None,
+            is_deleting: false,
+            template_name,
+            settings,
+            aliases,
+        };
+        record.mark_own_retention();
+        self.put_record_within_limits(record, quota)?;
         alias_names.iter().try_for_each(|alias| self.validate_alias(alias))
     }
 
@@ -293,6 +292,9 @@ impl Transaction<'_> {
         record.settings.merge_settings(settings);
         if had_retention && record.settings.retention.is_none() {
             self.get_state().restore_data_retention(&mut record);
+            record.check_retention_reset(self.get_state().compute_retention_seconds(&record.settings))?;
+        } else if !had_retention {
+            record.mark_own_retention();
         }
         encode_definition("index's settings", &record.settings)?;
         let retention_seconds = self.get_state().compute_retention_seconds(&record.settings);

@@ -3,6 +3,8 @@
 //! Invariant: the default applies only to an index that has never named a policy. Elasticsearch deletes nothing
 //! under a policy that is missing, skipped, removed or without a delete phase.
 
+use dunlin_core::{Result, format_error};
+
 use super::state::CatalogState;
 use crate::records::IndexRecord;
 use crate::types::*;
@@ -13,8 +15,11 @@ pub(super) const DATA_RETENTION_KEY: &str = "data_retention";
 pub(super) const MIN_RETENTION_KEY: &str = "min_retention";
 /// The key of `IndexRecord::get_max_replaced_retention`, while a version is pending.
 pub(super) const REPLACED_RETENTION_KEY: &str = "replaced_retention";
+/// Present if a stream's `index.retention` is known not to be the `data_retention` of a release up to 0.3.0.
+const OWN_RETENTION_KEY: &str = "has_own_retention";
 /// The keys in `IndexSettings::other` that clients can neither read nor reset.
-pub const INTERNAL_SETTING_KEYS: [&str; 3] = [DATA_RETENTION_KEY, MIN_RETENTION_KEY, REPLACED_RETENTION_KEY];
+pub const INTERNAL_SETTING_KEYS: [&str; 4] =
+    [DATA_RETENTION_KEY, OWN_RETENTION_KEY, MIN_RETENTION_KEY, REPLACED_RETENTION_KEY];
 
 /// Orders retentions, of which `None` is the longest.
 pub(super) fn get_length(retention_seconds: Option<u64>) -> u64 {
@@ -26,6 +31,38 @@ fn select_longer_retention(left: Option<u64>, right: Option<u64>) -> Option<u64>
 }
 
 impl IndexRecord {
+    /// Call it after `index.retention` may have been set on an index that had none.
+    pub(super) fn mark_own_retention(&mut self) {
+        if self.identity.is_data_stream && self.settings.retention.is_some() {
+            self.settings.other.insert(OWN_RETENTION_KEY.to_owned(), "true".to_owned());
+        }
+    }
+
+    /// Fails if the reset of `index.retention`, which leaves `new_seconds`, may discard a longer `data_retention`.
+    pub(super) fn check_retention_reset(&self, new_seconds: Option<u64>) -> Result<()> {
+        let is_known =
+            [OWN_RETENTION_KEY, DATA_RETENTION_KEY].iter().any(|key| self.settings.other.contains_key(*key));
+        let may_be_upgraded = self.identity.is_data_stream && self.template_name.is_some() && !is_known;
+        match new_seconds {
+            Some(seconds)
+                if may_be_upgraded && seconds < get_length(self.get_latest_version().retention_seconds) =>
+            {
+                let name = &self.identity.name;
+                let value = if seconds % 86_400 == 0 {
+                    format!("{}d", seconds / 86_400)
+                } else {
+                    format!("{seconds}s")
+                };
+                Err(format_error!(
+                    InvalidArgument,
+                    "resetting index.retention would shorten the retention of data stream [{name}] to {value}, and an earlier release \
+                     may have stored its data_retention only in that setting; to shorten it, send PUT /{name}/_settings {{\"index.retention\": \"{value}\"}}"
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The longest retention that a shard may shorten to that of the latest version. `None` is no limit.
     /// A longer one is from a change that the catalog has lost, and only a request that names the retention replaces it.
     pub(super) fn get_max_replaced_retention(&self) -> Option<u64> {
