@@ -141,6 +141,7 @@ impl Node {
             }
         };
         let router = Router::new(environment, membership.clone(), catalog.clone());
+        router.serve_peers(&server);
         let usage = UsageService::start(environment, store.clone(), membership.clone(), &server);
         let _usage_collector =
             (role == Role::Indexer).then(|| usage.start_collector(catalog.clone(), &server));

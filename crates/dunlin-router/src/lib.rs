@@ -21,6 +21,7 @@ mod strict_fields;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::Membership;
@@ -48,6 +49,7 @@ pub struct Router {
     /// Keeps large writes from queueing on the CPU pool, where the builds that searches wait for would follow them.
     validation_permits: Arc<Semaphore>,
     metering_permits: Arc<Semaphore>,
+    is_draining: Arc<AtomicBool>,
 }
 
 impl Router {
@@ -59,6 +61,7 @@ impl Router {
             catalog,
             pending_batches: Arc::default(),
             gates: Arc::default(),
+            is_draining: Arc::default(),
             headroom: Arc::default(),
             slow_shards: Arc::default(),
             metering_permits: Arc::new(Semaphore::new(metering::MAX_UNCOUNTED_ITEM_COUNT)),

@@ -415,12 +415,13 @@ impl Collector {
         let mut members = self.removed_nodes.lock().clone();
         members.extend(list_counting_members(state).map(|member| member.id));
         let round = Round { summary, sum, members, drained_nodes: Vec::new() };
+        let mut listing = Ok(());
         if self.listed_topology_version != Some(state.topology_version) {
-            let listing = Self::list_stopped_nodes(&self.store).await;
-            let nodes = listing.inspect_err(|_| self.stored_ledger = Some((ledger.clone(), etag.clone())))?;
-            let mut stopped_nodes = self.stopped_nodes.lock();
-            *stopped_nodes =
-                nodes.iter().map(|node| (*node, stopped_nodes.get(node) == Some(&true))).collect();
+            listing = Self::list_stopped_nodes(&self.store).await.map(|nodes| {
+                let mut stopped_nodes = self.stopped_nodes.lock();
+                *stopped_nodes =
+                    nodes.iter().map(|node| (*node, stopped_nodes.get(node) == Some(&true))).collect();
+            });
         }
         for node in listed_nodes {
             self.stopped_nodes.lock().entry(node).or_insert(false);
@@ -440,7 +441,7 @@ impl Collector {
             if etag.is_none() || self.node.environment.get_monotonic_time() >= self.next_marker_time {
                 self.marker_task = None;
             }
-            (ledger, etag) = self.swap_ledger(ledger, etag, round, sizes).await?;
+            (ledger, etag) = self.swap_ledger(ledger, etag, round, sizes, listing.is_ok()).await?;
             *self.served_ledger.lock() = Ok(ledger.clone());
             self.has_swapped.store(true, Ordering::Release);
         }
@@ -466,6 +467,7 @@ impl Collector {
             self.stopped_nodes.lock().extend(read_nodes.into_iter().map(|node| (node, true)));
             self.delete_final_batches();
         }
+        listing?;
         if self.stopped_nodes.lock().values().any(|is_stored| !is_stored) {
             return Ok(Arc::default());
         }
@@ -546,6 +548,7 @@ impl Collector {
         etag: Option<ETag>,
         Round { summary, sum, members, .. }: Round,
         sizes: Vec<(String, u64)>,
+        has_listing: bool,
     ) -> Result<(Arc<Ledger>, Option<ETag>)> {
         let existing_indexes =
             if ledger.is_pruning_due() { self.list_existing_indexes().await } else { None };
@@ -558,7 +561,7 @@ impl Collector {
             (ledger.version, ledger.nonce) = (version, nonce);
             existing_indexes.inspect(|indexes| ledger.prune_indexes(indexes));
             // Final batches that could not be deleted would be counted again.
-            ledger.prune_batch_numbers(today, |node| stopped_nodes.contains_key(node));
+            ledger.prune_batch_numbers(today, |node| !has_listing || stopped_nodes.contains_key(node));
             ledger.add_batches(&sum, &summary.batch_numbers, today);
             ledger.register_nodes(&members, today);
             ledger.set_stored_bytes(sizes);

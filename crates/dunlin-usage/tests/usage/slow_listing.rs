@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_cluster::MemoryNetwork;
 use dunlin_core::Environment;
-use dunlin_store::{BackendResult, ETag, ListPage, MemoryBackend, PutCondition, StoreBackend, StoredObject};
+use dunlin_store::{
+    BackendError, BackendResult, ETag, ListPage, MemoryBackend, PutCondition, StoreBackend, StoredObject,
+};
 use futures::future::join_all;
 
 use crate::cluster::{Cluster, Node};
@@ -21,6 +23,7 @@ struct SlowListingBackend {
     memory: MemoryBackend,
     latency_ms: Arc<AtomicU64>,
     listing_count: Arc<AtomicU64>,
+    is_failing: Arc<AtomicBool>,
 }
 
 impl SlowListingBackend {
@@ -30,6 +33,7 @@ impl SlowListingBackend {
             memory: MemoryBackend::new(),
             latency_ms: Arc::default(),
             listing_count: Arc::default(),
+            is_failing: Arc::default(),
         }
     }
 }
@@ -47,6 +51,9 @@ impl StoreBackend for SlowListingBackend {
     /// The page omits the objects that are written during the request.
     async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
         self.listing_count.fetch_add(1, Ordering::Relaxed);
+        if self.is_failing.load(Ordering::Relaxed) {
+            return Err(BackendError::Throttled);
+        }
         let page = self.memory.list_page(prefix, start_after).await;
         self.environment.sleep(Duration::from_millis(self.latency_ms.load(Ordering::Relaxed))).await;
         page
@@ -123,4 +130,17 @@ async fn frequent_flushes_share_listings() {
     .await;
     let listing_count = backend.listing_count.load(Ordering::Relaxed);
     assert!((1..=5).contains(&listing_count), "40 flushes in 1 s sent {listing_count} listings");
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_collector_stores_counts_while_listings_fail() {
+    let (backend, environments) = (SlowListingBackend::new(), (0..3).map(Environment::create_seeded));
+    backend.is_failing.store(true, Ordering::Relaxed);
+    let cluster = Cluster::start(&MemoryNetwork::new(), &backend, environments).await;
+    for line_count in 1..4 {
+        cluster.nodes[2].record_lines(0..1);
+        wait_for_rounds(&cluster, 6).await;
+        assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, line_count);
+    }
+    assert!(cluster.nodes[2].usage.flush_usage().await.is_err());
 }
