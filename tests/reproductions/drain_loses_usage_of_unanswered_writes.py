@@ -1,11 +1,10 @@
 """SIGTERM loses no usage count if the store accepts the node's last counts (S28), also of a write that got 503.
 
 Trigger: the log prefixes stall, a bulk gets 503, and the node that received it is drained before the stall ends.
-The lines are then stored, but only that node was waiting to count them. It logs a warning and exits.
+The lines are then stored, so another node must count them.
 Control: the node is drained after the stall has ended.
 """
 
-# Expected failure: always
 # Duration: 30 s
 
 import signal

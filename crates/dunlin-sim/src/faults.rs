@@ -44,11 +44,15 @@ pub enum Fault {
     /// Drops one node's store requests, or only the responses.
     PartitionFromStore,
     ConnectionReset,
+    /// The open connections of every searcher deliver its requests only when the fault ends. New connections work.
+    StalledConnections,
     SlowNetwork,
     /// Lost, late and refused store requests and responses.
     StoreErrors,
     StoreThrottling,
     StoreStall,
+    /// Every store request takes 1 to 4 s longer.
+    SlowStore,
     StoreOutage,
     /// Reads of segments, manifest pages and log objects return a flipped bit.
     CorruptReads,
@@ -58,7 +62,7 @@ pub enum Fault {
     Scaling,
 }
 
-const FAULTS: [Fault; 32] = {
+const FAULTS: [Fault; 35] = {
     use Fault::*;
     [
         Crash,
@@ -83,12 +87,15 @@ const FAULTS: [Fault; 32] = {
         LeaderLinkFailure,
         PartitionFromStore,
         ConnectionReset,
+        StalledConnections,
+        StalledConnections,
         SlowNetwork,
         CorruptReads,
         StoreErrors,
         StoreErrors,
         StoreThrottling,
         StoreStall,
+        SlowStore,
         StoreOutage,
         ClockStep,
         DiskDamage,
@@ -381,6 +388,19 @@ pub async fn inject_fault(cluster: &Arc<Cluster>, fault: Fault, duration: Durati
                 cluster.network.reset_connections(process.machine);
                 executor.sleep(duration / 8).await;
             }
+        }
+        Fault::StalledConnections => {
+            for searcher in list_processes(cluster, Some(Role::Searcher)) {
+                cluster.network.stall_connections(searcher.machine, duration);
+            }
+            executor.sleep(duration).await;
+        }
+        Fault::SlowStore => {
+            let latency = executor.draw_duration(1.0..4.0);
+            hold_fault(cluster, duration, |is_active| {
+                store_faults.lock().extra_latency = latency * u32::from(is_active)
+            })
+            .await;
         }
         Fault::SlowNetwork => {
             let seconds = executor.choose_value([0.05, 0.6]);

@@ -59,6 +59,7 @@ struct Pipe {
     reader: Option<Waker>,
     is_reset: bool,
     retransmission_timeout: Duration,
+    stall_end_time: Duration,
 }
 
 impl Network {
@@ -128,6 +129,14 @@ impl Network {
         }
     }
 
+    /// Holds for `duration` what `machine` sends on its present connections. New ones work, as when one of several paths fails.
+    pub fn stall_connections(&self, machine: usize, duration: Duration) {
+        let pipes: Vec<_> = self.state.lock().pipes.iter().filter_map(Weak::upgrade).collect();
+        for mut pipe in pipes.iter().map(|pipe| pipe.lock()).filter(|pipe| pipe.link.0 == machine) {
+            pipe.stall_end_time = pipe.stall_end_time.max(self.executor.get_time() + duration);
+        }
+    }
+
     fn draw_latency(&self) -> Duration {
         let state = self.state.lock();
         let max_seconds = if self.executor.draw_bool(state.late_packet_probability) { 0.05 } else { 0.001 };
@@ -150,6 +159,7 @@ impl Network {
             reader: None,
             is_reset: false,
             retransmission_timeout: MIN_RETRANSMISSION_TIMEOUT,
+            stall_end_time: Duration::ZERO,
         }));
         let pipes = &mut self.state.lock().pipes;
         if pipes.len() == pipes.capacity() {
@@ -274,6 +284,7 @@ impl AsyncRead for Stream {
             return Poll::Pending;
         };
         let now = self.network.executor.get_time();
+        *arrival_time = pipe.stall_end_time.max(*arrival_time);
         if *arrival_time <= now && self.network.draw_packet_loss(pipe.link) {
             *arrival_time = now + pipe.retransmission_timeout;
             pipe.retransmission_timeout = MAX_RETRANSMISSION_TIMEOUT.min(2 * pipe.retransmission_timeout);

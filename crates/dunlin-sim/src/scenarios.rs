@@ -77,6 +77,8 @@ pub enum Scenario {
     LeaderInMinority,
     /// The whole store stalls, throttles and fails in turn, for 20 s each. No node may be blamed for it.
     StoreDegraded,
+    /// Every store request takes 3 s longer for a minute.
+    StoreSlow,
 }
 
 impl Scenario {
@@ -157,6 +159,7 @@ impl Scenario {
             }
             Self::StoreOutage => return run_outage(run).await,
             Self::StoreDegraded => return run_degraded_store(run).await,
+            Self::StoreSlow => return run_slow_store(run).await,
             Self::AllCommitUploadsFail => return run_rejected_commits(run).await,
             Self::UploadsFail
             | Self::CommitUploadsFail
@@ -345,6 +348,38 @@ async fn run_rejected_commits(run: &Run) {
             ));
         }
     }
+    run.start_calm_span();
+}
+
+/// A request that must wait for a catalog change needs several store requests in turn, and may exceed its timeout.
+async fn run_slow_store(run: &Run) {
+    use crate::history::RequestKind::{Bulk, Get, Search};
+    let (cluster, executor) = (&run.cluster, &run.cluster.executor);
+    run.end_calm_span();
+    cluster.store.faults.lock().extra_latency = Duration::from_secs(3);
+    executor.sleep_seconds(10.0).await;
+    let start_time = executor.get_time();
+    executor.sleep_seconds(50.0).await;
+    for kind in [Bulk { waits_until_visible: false }, Get, Search] {
+        let history = run.workload.history.lock();
+        let requests = history
+            .requests
+            .iter()
+            .filter(|request| request.kind == kind && request.span.start >= start_time);
+        let (successes, failures): (Vec<_>, Vec<_>) =
+            requests.partition(|request| request.result == Some(Ok(())));
+        if successes.len() <= 2 * failures.len() {
+            run.add_violation(format_violation!(
+                Progress,
+                "on a slow store, {} requests succeeded and {} failed, such as {:?}",
+                successes.len(),
+                failures.len(),
+                failures.first()
+            ));
+        }
+    }
+    cluster.store.faults.lock().extra_latency = Duration::ZERO;
+    executor.sleep_seconds(10.0).await;
     run.start_calm_span();
 }
 

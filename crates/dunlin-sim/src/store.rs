@@ -35,6 +35,7 @@ pub struct StoreFaults {
     pub outage_count: usize,
     /// Requests are held until this time.
     pub stall_end_time: Duration,
+    pub extra_latency: Duration,
     /// The rate at which the store takes the bodies of all PUTs together.
     pub inbound_bytes_per_second: Option<f64>,
 }
@@ -225,7 +226,7 @@ impl ProcessBackend {
         }
         let (mut delay_before, mut delay_after) = store.latency.draw_delays(|| executor.draw_f64(0.0..1.0));
         delay_before += store.faults.lock().stall_end_time.saturating_sub(executor.get_time());
-        delay_before += store.get_prefix_delay(description.1);
+        delay_before += store.get_prefix_delay(description.1) + store.faults.lock().extra_latency;
         let early_failure = executor.sleep(delay_before + delay_after);
         match fate {
             Fate::Refused(error) => return early_failure.map(|()| Err(error)).await,

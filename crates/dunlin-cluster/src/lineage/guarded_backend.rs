@@ -2,7 +2,8 @@
 //!
 //! A log upload succeeds in any bucket, and a restored head may refer to objects that the indexer is about to delete.
 //! Invariant: after such an interruption no request is sent, and no response is delivered, until a later read of the
-//! leader record has confirmed the [`Lineage`]. Without an interruption it adds no request. If only one of several stores
+//! leader record has confirmed the [`Lineage`]. Reads are sent during a mere stall, and only their responses wait.
+//! Without an interruption it adds no request. If only one of several stores
 //! was down, that holds for the requests to that store, so the log outlasts an outage of the record's store.
 //! Any of several stores may have been moved meanwhile, so its requests also wait for [`StoreGenerations`].
 
@@ -26,7 +27,7 @@ use super::Lineage;
 
 /// An indexer probes its log every 200 ms, so it was paused if no request has started or ended for this long.
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(700);
-/// Every store was down if none has responded for this long. It exceeds the latency at which an indexer still serves.
+/// Every store was down if none has responded for this long.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
 /// A longer outage of every store may include a move: a copy, an election timeout on it, and an indexer's start.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(6);
@@ -136,11 +137,10 @@ impl GuardedBackend {
         request: impl Future<Output = BackendResult<T>>,
     ) -> BackendResult<T> {
         let store_indexes = self.backend.locate_endpoints(keys);
-        self.wait_for_access(&store_indexes, access).await?;
-        let result = request.await;
-        let is_response =
-            matches!(result, Ok(_) | Err(BackendError::NotFound | BackendError::PreconditionFailed));
-        {
+        let send_request = async {
+            let result = request.await;
+            let is_response =
+                matches!(result, Ok(_) | Err(BackendError::NotFound | BackendError::PreconditionFailed));
             let (mut state, now) = (self.state.lock(), self.environment.get_monotonic_time());
             state.record_activity(now);
             match (&result, &store_indexes[..]) {
@@ -149,9 +149,28 @@ impl GuardedBackend {
                 _ if is_response => state.record_response(now, &store_indexes),
                 _ => {}
             }
-        }
+            Ok((result, is_response))
+        };
+        let permission = self.wait_for_access(&store_indexes, access);
+        let (result, is_response) = if access == StoreAccess::Read && self.is_only_stalled(&store_indexes) {
+            Box::pin(futures::future::try_join(permission, send_request)).await?.1
+        } else {
+            permission.await?;
+            send_request.await?
+        };
         while is_response && self.wait_for_access(&store_indexes, access).await.is_err() {}
         result
+    }
+
+    /// Reads are then sent at once. Otherwise a slow store would be silent, and so interrupted again, after each confirmation.
+    fn is_only_stalled(&self, store_indexes: &[usize]) -> bool {
+        let is_stalled = {
+            let state = self.state.lock();
+            state.interruption_time.is_some() && state.interruption_kind == InterruptionKind::Stall
+        };
+        is_stalled
+            && self.lineage.get_divergence().is_none()
+            && store_indexes.iter().all(|&index| self.generations.get_access(index).0 >= StoreAccess::Read)
     }
 
     /// Fails if a read of the record does, or a request for the generation of one of the stores.

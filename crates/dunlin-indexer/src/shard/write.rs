@@ -27,7 +27,9 @@ use super::Shard;
 use super::log_payload::create_log_payload;
 use super::progress::BatchDeadline;
 use crate::accounting::Reservation;
-use crate::admission::{MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes, get_headroom};
+use crate::admission::{
+    MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes, get_headroom, is_store_unreachable,
+};
 use crate::format::entry::IndexSettings;
 use crate::format::record::Record;
 use crate::node::{LOOKUP_IDS_PER_CORE, MAX_DECODED_CONTINUATION_COUNT, Node};
@@ -513,7 +515,9 @@ impl Shard {
     ) -> Result<SequenceNumber> {
         let deadline = self.node.get_time() + WRITE_TIMEOUT;
         // These records bypass admission, so an outage must not let retries pile up.
-        self.confirm_lease_at(self.node.get_time()).await?;
+        if !self.is_serving() || is_store_unreachable(self) {
+            self.check_lease(self.node.get_time())?;
+        }
         let (sequence, position) = {
             let mut state = self.lock_writable_state()?;
             let mut record = state.create_record();
