@@ -15,4 +15,4 @@
   is known, or if this release gave it its `index.retention`, which an internal setting records.
 - **Rejected.** A marker on every new stream costs a B-tree node each. Comparing creation times with the upgrade's would trust a wall clock.
 - **Cost.** Streams of 0.4.0 with a retention set by hand are refused too.
-- **Test.** `upgraded_bucket_lacks_metadata.py`.
+- **Test.** `retention_reset_shortens_upgraded_stream.py`.

@@ -1,7 +1,7 @@
 """A bucket of 0.3.0 answers as one to which this version received the same requests.
 
-Trigger: the fixture is a bucket in which 0.3.0 received `create_indexes`. It stored a stream's `data_retention` only as
-`index.retention`, and counted `2026-01-02-09` as a date. Control: this version receives those requests.
+Trigger: the fixture is a bucket in which 0.3.0 received `create_indexes`. It counted `2026-01-02-09` as a date.
+Control: this version receives those requests.
 """
 
 # Expected failure: always
@@ -35,11 +35,8 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         port = cluster.start_cluster(bucket.url)[1].port
         if is_control:
             create_indexes(port)
-        require_success(port, "PUT", "/audit/_settings", {"retention": None})
-        settings = require_success(port, "GET", "/audit/_settings")["audit"]["settings"]["index"]
         types = require_success(port, "GET", "/hours/_field_caps?fields=hour")["fields"]["hour"]
-        actual = {"retention": settings["retention"], "types": list(types)}
-        return {"retention": "400d", "types": ["text"]}, actual
+        return ["text"], list(types)
 
 
 if __name__ == "__main__":
