@@ -8,7 +8,7 @@ import zipfile
 from pathlib import Path
 from typing import Any
 
-from known_support import require_success
+from known_support import require_success, send_http
 from operator_support import Bucket, ManualCluster
 from script_support import run_script
 
@@ -43,8 +43,11 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         port = cluster.start_cluster(bucket.url)[1].port
         if is_control:
             create_definitions(port)
-        require_success(port, "PUT", "/audit-*/_settings", {"retention": None})
+        # Under the policy a reset shortens the retention, which an upgraded stream refuses.
+        response = send_http(port, "PUT", "/audit-*/_settings", {"retention": None})
+        assert response.status == (200 if is_control else 400), response.body
         require_success(port, "PUT", "/audit-*/_settings", {"index.lifecycle.name": None})
+        require_success(port, "PUT", "/audit-*/_settings", {"retention": None})
         listing = require_success(port, "GET", "/audit-*/_settings")
         actual = {name: index["settings"]["index"]["retention"] for name, index in listing.items()}
         return dict.fromkeys(LATER_TEMPLATES, "-1"), actual

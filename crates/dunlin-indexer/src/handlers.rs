@@ -73,7 +73,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         node.wait_for_shard(request.shard).await?.get_documents(&request.documents, request.options).await
     });
     register_handler(node, server, |node, request: RefreshRequest| async move {
-        node.wait_for_shard(request.shard).await?.reveal_acknowledged_writes().await
+        node.wait_for_shard(request.shard).await?.reveal_acknowledged_writes(node.get_time()).await
     });
     register_handler(node, server, |node, request: ExpungeDeletesRequest| async move {
         node.wait_for_shard(request.shard).await?.expunge_deletes(&request.indexes).await

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::{MAX_INDEX_NAME_BYTES, WRITE_TIMEOUT};
-use dunlin_core::{Error, MemoryReservation, Result, Timestamp, format_error, hash_tenant};
+use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, Timestamp, format_error, hash_tenant};
 use dunlin_dsl::SourceFilter;
 use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, WrittenDocument};

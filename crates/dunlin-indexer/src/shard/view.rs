@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, OWNERSHIP_LEASE};
-use dunlin_core::{HashMap, Result, SequenceNumber, format_error};
+use dunlin_core::{HashMap, MonotonicTime, Result, SequenceNumber, format_error};
 use dunlin_protocol::{
     IndexViewRequest, ObjectId, SegmentEntry, SegmentListUpdate, SegmentLocation, ShardView,
     ShardViewRequest, ViewRequirement, ViewVersion,
@@ -33,21 +33,26 @@ impl Shard {
         };
         match is_visible {
             true => Box::pin(self.refresh_view(&request.indexes)).await,
-            false => Box::pin(self.get_newest_view(request)).await,
+            false => Box::pin(self.get_newest_view(request, now)).await,
         }
     }
 
-    pub(crate) async fn reveal_acknowledged_writes(&self) -> Result<()> {
+    /// Reveals at least the writes that were acknowledged before `arrival_time`.
+    pub(crate) async fn reveal_acknowledged_writes(&self, arrival_time: MonotonicTime) -> Result<()> {
         // Only a probe within `ACKNOWLEDGEMENT_LEASE` shows that no successor has acknowledged a write.
-        self.confirm_lease_at(self.node.get_time() + (OWNERSHIP_LEASE - ACKNOWLEDGEMENT_LEASE)).await?;
+        self.confirm_lease_at(arrival_time + (OWNERSHIP_LEASE - ACKNOWLEDGEMENT_LEASE)).await?;
         self.wait_until_visible(self.get_durable_sequence()).await
     }
 
-    async fn get_newest_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {
+    async fn get_newest_view(
+        self: &Arc<Self>,
+        request: &ShardViewRequest,
+        arrival_time: MonotonicTime,
+    ) -> Result<ShardView> {
         if request.minimum_sequence > self.get_durable_sequence() {
             return Err(self.explain_token(request.minimum_sequence).await);
         }
-        self.reveal_acknowledged_writes().await?;
+        self.reveal_acknowledged_writes(arrival_time).await?;
         match request.requirement {
             ViewRequirement::Committed => self.get_committed_view(&request.indexes).await,
             _ => self.refresh_view(&request.indexes).await,
