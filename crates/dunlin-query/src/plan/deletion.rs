@@ -189,7 +189,7 @@ fn check_field(field: &CheckedField, predicate: &Predicate, resolver: &mut Field
     let predicate = &*resolve_template_bounds(predicate, template.as_ref());
     let compilation = compile_predicate(predicate, &field.class);
     let path = match &field.source {
-        Source::Columns(path) if !schema.mapping.fields.contains_key(path) => path,
+        Source::Columns(path) if schema.find_declaration(path).is_none() => path,
         _ => return compilation.map(|_| true),
     };
     let Some(kind) = schema.find_kind(path) else {
