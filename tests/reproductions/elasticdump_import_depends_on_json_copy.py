@@ -34,7 +34,11 @@ def import_line(is_control: bool) -> tuple[object, object]:
     is_edited = "--edited" in sys.argv and not is_control
     with LocalCluster() as cluster:
         port, dump_path = get_api_port(cluster), Path(cluster.directory) / "logs.ndjson"
-        document = {"order_id": 1541815603606036481, "email": "user@example.com"}
+        document = {
+            "@timestamp": "2026-01-02T03:04:05Z",
+            "order_id": 1541815603606036481,
+            "email": "user@example.com",
+        }
         send_with_retries(port, "PUT", "/logs-app/_doc/1?refresh=true", document)
         run_elasticdump(cluster, export_text if is_control or is_edited else PREVIOUS_EXPORT)
         hit = json.loads(dump_path.read_text())

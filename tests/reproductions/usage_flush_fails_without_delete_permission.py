@@ -7,7 +7,7 @@ Control: the store allows deletions.
 import signal
 import time
 
-from local_cluster import read_metrics, send_request
+from local_cluster import read_metrics, send_request, send_with_retries
 from operator_support import Bucket, ManualCluster, StoreProxy, write_documents
 from script_support import run_reproduction
 
@@ -22,7 +22,15 @@ def check_behaviour(is_control: bool) -> tuple[bool, str]:
     with ManualCluster() as cluster:
         proxy_port = cluster.store.port + 1
         StoreProxy(proxy_port, cluster.store.port, deny_deletions)
-        _, searcher, indexer = cluster.start_cluster(Bucket(proxy_port).url)
+        _, searcher, indexer = (
+            cluster.start_node(role, Bucket(proxy_port).url)
+            for role in ("coordinator", "searcher", "indexer")
+        )
+        for node in (searcher, indexer):
+            send_with_retries(node.port, "GET", "/_ready")
+            assert (
+                send_with_retries(node.port, "GET", "/_cluster/health?wait_for_status=yellow").status == 200
+            )
         assert write_documents(searcher.port, [("logs", "1")])
         searcher.stop_process(signal.SIGTERM)
         time.sleep(2)
