@@ -115,7 +115,11 @@ fn get_escape_flag(character: char) -> u8 {
 
 /// Appends `value` as the content of a JSON string.
 pub fn escape_string(value: &[u8], flags: u8, output: &mut Vec<u8>) {
-    let mut rest = simdutf8::basic::from_utf8(value).unwrap_or_default();
+    escape_text(simdutf8::basic::from_utf8(value).unwrap_or_default(), flags, output);
+}
+
+#[inline(always)]
+pub(crate) fn escape_text(mut rest: &str, flags: u8, output: &mut Vec<u8>) {
     loop {
         let length = if flags & !USES_UPPERCASE_HEX == 0 {
             find_special_byte(rest.as_bytes(), 0)

@@ -29,12 +29,8 @@ impl JsonWriter<'_> {
     }
 
     pub fn write_string(&mut self, text: &str) -> &mut Self {
-        // Without an early exit the compiler vectorizes the scan.
-        if text.bytes().fold(false, |found, byte| found | (byte < b' ') | (byte == b'"') | (byte == b'\\')) {
-            serde_json::to_writer(&mut *self.output, text).expect("writing to a Vec cannot fail");
-            return self;
-        }
-        self.write_raw("\"").write_raw(text).write_raw("\"")
+        crate::string_text::escape_text(text, 0, self.write_raw("\"").output);
+        self.write_raw("\"")
     }
 
     pub fn write_strings<T: AsRef<str>>(&mut self, texts: impl IntoIterator<Item = T>) -> &mut Self {

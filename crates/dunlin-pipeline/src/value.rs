@@ -12,7 +12,9 @@ const MAX_SCANNED_MEMBER_COUNT: usize = 32;
 
 pub(crate) type Members<'a> = Vec<(&'a str, Value<'a>)>;
 
+/// With a one-byte tag, each move copies unaligned parts, which stalls store forwarding.
 #[derive(Clone, Debug, Default, PartialEq)]
+#[repr(u64)]
 pub(crate) enum Value<'a> {
     #[default]
     Null,
