@@ -18,4 +18,4 @@ done
 
 python3 -m pip install --quiet --upgrade --target elasticsearch-py-9 'elasticsearch>=9,<10'
 npm install --silent --prefix . --no-save --no-package-lock --no-audit --no-fund --ignore-scripts \
-    @elastic/elasticsearch@9 elasticdump@6
+    @elastic/elasticsearch@9 elasticdump@6 splunk-logging@0.11

@@ -16,7 +16,8 @@ from conftest import CLIENTS_DIRECTORY, REPOSITORY
 
 DAEMON_NAMES = ["rsyslog", "syslog-ng"]
 SEARCH_LIBRARY_NAMES = ["elasticsearch-py-8", "elasticsearch-py-9", "opensearch-py", "javascript"]
-SHIPPER_NAMES = [*DAEMON_NAMES, *SEARCH_LIBRARY_NAMES, "opentelemetry", "elasticdump"]
+EXPORTER_NAMES = ["opentelemetry", "opentelemetry-grpc", "python-logging-loki", "splunk-logging"]
+SHIPPER_NAMES = [*DAEMON_NAMES, *SEARCH_LIBRARY_NAMES, *EXPORTER_NAMES, "elasticdump"]
 PACKAGE_ROOT = CLIENTS_DIRECTORY / "root/usr"
 
 
@@ -65,6 +66,8 @@ def create_library_command(name: str, action: str, url: str, index: str) -> list
     directory = Path(__file__).parent
     if name == "javascript":
         return ["node", str(directory / "run_javascript_client.cjs"), action, url, index]
+    if name == "splunk-logging":
+        return ["node", str(directory / "run_splunk_client.cjs"), url, index]
     return [sys.executable, str(directory / "run_python_client.py"), name, action, url, index]
 
 

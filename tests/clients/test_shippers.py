@@ -41,7 +41,7 @@ class Pipeline:
             shipper.write_lines(lines)
 
     def count_stored_lines(self, shipper: Shipper) -> Counter[str]:
-        field_name = "body.text" if shipper.name == "opentelemetry" else "message"
+        field_name = "body.text" if shipper.name.startswith("opentelemetry") else "message"
         request = {"size": 0, "aggs": {"lines": {"terms": {"field": field_name, "size": 50_000}}}}
         url = f"{self.cluster.url}/logs-{shipper.name}/_search?wait_for_writes=true"
         try:

@@ -81,6 +81,16 @@ BODIES: dict[str, list[Any]] = {
     "otlp::serve_logs": [
         {"resourceLogs": [{"resource": SERVICE, "scopeLogs": [{"logRecords": [{"attributes": ATTRIBUTES}]}]}]}
     ],
+    # Its body is protobuf.
+    "otlp::serve_grpc_export": [],
+    "loki::serve_push": [
+        {"streams": [{"stream": {"app": "acme"}, "values": [["1", "a", {"b": "c"}]]}]},
+        {"streams": [{"labels": '{app="acme"}', "entries": [{"ts": "2030-01-01T00:00:00Z", "line": "a"}]}]},
+    ],
+    "hec::serve_events": [
+        [{"time": 1, "index": "acme-1", "host": "a", "fields": {"a": "a"}, "event": {"b": ["a"]}}]
+    ],
+    "hec::serve_raw_lines": ["a"],
     "document::serve_index": [DOCUMENT],
     "document::serve_create": [{"a": "a"}],
     "document::serve_typed_index": [{"a": "a"}],

@@ -11,7 +11,7 @@ use crate::status::{cat, cluster, handshakes, metrics, statistics, usage};
 use crate::transport::request::SEARCH_DSL_PARAMETERS as DSL;
 use crate::transport::routes::Endpoint;
 use crate::web_page;
-use crate::write::{bulk, delete_by_query, document, otlp, write_index};
+use crate::write::{bulk, delete_by_query, document, hec, loki, otlp, write_index};
 
 const ANY: Access = Access::Index(Privileges::ANY);
 const READ: Access = Access::Index(Privileges::READ);
@@ -28,6 +28,8 @@ const SEARCH: &[&str] = &["allow_partial_search_results", "wait_for_writes", "ro
 const SOURCE: &[&str] = &["_source", "_source_includes", "_source_excludes"];
 const WRITING: &[&str] =
     &["refresh", "routing", "pipeline", "require_alias", "require_data_stream", "include_source_on_error"];
+const CONVERTING: &[&str] = &["refresh", "pipeline", "index_prefix"];
+const CHANNEL: &[&str] = &["channel", "auto_extract_timestamp"];
 const PINNING: &[&str] = &[write_index::PIN_PARAMETER];
 const CONDITION: &[&str] = &["if_seq_no", "if_primary_term", "version", "version_type", "op_type"];
 const GETTING: &[&str] =
@@ -87,10 +89,18 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     POST|PUT "/{index}?/_bulk", CREATE_DOC, BODY, [WRITING, SOURCE, PINNING] => bulk::serve_bulk;
     GET|POST "/{index}?/_msearch", READ, BODY, [DSL, SEARCH, RESOLVE, &["max_concurrent_searches"]] => search::serve_multi_search;
     GET|POST "/{index}?/_count", READ, BODY, [DSL, SEARCH, RESOLVE] => search::serve_count;
-    POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [&["refresh", "pipeline"]] => otlp::serve_logs;
+    POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [CONVERTING] => otlp::serve_logs;
+    POST "/opentelemetry.proto.collector.logs.v1.LogsService/Export", CREATE_DOC, BODY, [] => otlp::serve_grpc_export;
+    POST "/loki/api/v1/push", CREATE_DOC, BODY, [CONVERTING] => loki::serve_push;
+    POST "/api/prom/push", CREATE_DOC, BODY, [CONVERTING] => loki::serve_push;
+    POST "/services/collector/event?/1.0?", CREATE_DOC, BODY, [CONVERTING, CHANNEL, &hec::METADATA_NAMES] => hec::serve_events;
+    POST "/services/collector/raw/1.0?", CREATE_DOC, BODY, [CONVERTING, CHANNEL, &hec::METADATA_NAMES] => hec::serve_raw_lines;
     GET "/_ready", Public, NO_BODY, [] => cluster::serve_readiness;
     GET "/metrics", Public, NO_BODY, [] => metrics::serve_metrics;
     GET "/_ui/{name}?", Public, NO_BODY, [] => web_page::serve_asset;
+    GET "/services/collector/health/1.0?", Public, NO_BODY, [] => hec::serve_health;
+    // Docker's logging driver sends this without credentials before it starts a container.
+    OPTIONS "/services/collector/event/1.0", Public, NO_BODY, [] => hec::serve_health;
 
     POST "/{index}/_doc", CREATE_DOC, BODY, [WRITING, CONDITION] => document::serve_index;
     POST|PUT "/{index}/_doc/{name}", CREATE_DOC, BODY, [WRITING, CONDITION] => document::serve_index;

@@ -9,9 +9,12 @@ use futures::FutureExt;
 use http::header::AUTHORIZATION;
 
 use crate::security::{Authenticator, TokenSigner};
+use crate::transport::body::decompress_body;
 use crate::transport::filter_path::PathFilter;
+use crate::transport::grpc;
 use crate::write::action::Action;
-use crate::write::{bulk, otlp};
+use crate::write::conversion::Conversion;
+use crate::write::{bulk, hec, loki, otlp};
 
 const SECRET: Option<&str> = Some("a cluster secret that no input holds");
 static AUTHENTICATOR: LazyLock<Authenticator> = LazyLock::new(|| Authenticator::new(SECRET, None));
@@ -21,9 +24,35 @@ pub fn count_bulk_actions(body: &Bytes, now: Timestamp) -> Result<usize> {
     bulk::parse_bulk(body, &defaults, now).map(|plan| plan.get_action_count())
 }
 
-/// Returns the documents.
+fn list_documents(
+    now: Timestamp,
+    convert_body: impl FnOnce(&mut Conversion) -> Result<()>,
+) -> Result<Vec<Bytes>> {
+    let mut conversion = Conversion::new(now);
+    convert_body(&mut conversion)?;
+    Ok(conversion.into_plan().list_sources().collect())
+}
+
 pub fn convert_otlp_logs(body: Bytes, is_json: bool, now: Timestamp) -> Result<Vec<Bytes>> {
-    Ok(otlp::plan_logs(body, is_json, "logs-", now)?.list_sources().collect())
+    list_documents(now, |conversion| otlp::convert_logs(body, is_json, conversion))
+}
+
+pub fn convert_loki_push(body: &[u8], is_json: bool, now: Timestamp) -> Result<Vec<Bytes>> {
+    list_documents(now, |conversion| loki::convert_push(body, is_json, conversion))
+}
+
+pub fn convert_hec_body(body: Bytes, is_raw: bool, now: Timestamp) -> Result<Vec<Bytes>> {
+    let convert_body = if is_raw { hec::convert_raw_lines } else { hec::convert_events };
+    list_documents(now, |conversion| convert_body(body, &Default::default(), conversion))
+}
+
+/// Decodes a gRPC body that may use gzip, or else a snappy block. `None` if it expands past `max_length`.
+pub fn decode_framed_body(mut body: Bytes, is_grpc: bool, max_length: usize) -> Result<Option<Vec<u8>>> {
+    let headers =
+        http::Request::builder().header("grpc-encoding", "gzip").headers_ref().cloned().unwrap_or_default();
+    let encoding =
+        if is_grpc { grpc::remove_message_prefix(&headers, &mut body)? } else { Some("snappy".into()) };
+    encoding.map_or_else(|| Ok(Some(body.to_vec())), |encoding| decompress_body(&encoding, &body, max_length))
 }
 
 pub fn evaluate_index_expression(expression: &str, now: Timestamp) -> Result<String> {

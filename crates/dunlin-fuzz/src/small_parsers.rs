@@ -23,6 +23,27 @@ pub fn check_otlp(body: &[u8]) {
     accept_client_error(documents).iter().flatten().for_each(|document| assert_json(document));
 }
 
+/// Every entry becomes a JSON document.
+pub fn check_loki(body: &[u8]) {
+    let documents = fuzzing::convert_loki_push(body, body.starts_with(b"{"), NOW);
+    accept_client_error(documents).iter().flatten().for_each(|document| assert_json(document));
+}
+
+/// Every event becomes a JSON document, and no raw body is refused.
+pub fn check_hec(body: &[u8]) {
+    let convert_body = |is_raw| fuzzing::convert_hec_body(Bytes::copy_from_slice(body), is_raw, NOW);
+    accept_client_error(convert_body(false)).iter().flatten().for_each(|document| assert_json(document));
+    convert_body(true).unwrap().iter().for_each(|document| assert_json(document));
+}
+
+/// No gRPC message or snappy block expands past its limit.
+pub fn check_framing(body: &[u8]) {
+    for is_grpc in [false, true] {
+        let message = fuzzing::decode_framed_body(Bytes::copy_from_slice(body), is_grpc, 2 * body.len());
+        assert!(accept_client_error(message).flatten().is_none_or(|message| message.len() <= 2 * body.len()));
+    }
+}
+
 /// The input is a format, a time zone and a date expression, separated by semicolons.
 pub fn check_date(input: &[u8]) {
     let text = String::from_utf8_lossy(input);

@@ -17,7 +17,11 @@ impl<'a> DocumentCursor<'a> {
     pub fn new(source: &'a [u8]) -> Result<Self> {
         let text = std::str::from_utf8(source)
             .map_err(|error| format_error!(Corrupt, "a stored document is not UTF-8: {error}"))?;
-        Ok(Self { rest: text })
+        Ok(Self::from_text(text))
+    }
+
+    pub fn from_text(text: &'a str) -> Self {
+        Self { rest: text }
     }
 
     #[inline]

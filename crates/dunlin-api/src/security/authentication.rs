@@ -82,23 +82,26 @@ impl Authenticator {
         self.anonymous.clone()
     }
 
-    /// The cluster secret is a bearer token or any user's password. A key is `id:secret` in base64, after `ApiKey`
-    /// or `Basic`. Without a cluster secret, every request is the administrator's.
+    /// The cluster secret, or a key's `id:secret` in base64, follows `Bearer` or `Splunk`, or is any user's password. The
+    /// latter may also follow `ApiKey` or `Basic`. Without a cluster secret, every request is the administrator's.
     pub async fn authenticate_request(&self, headers: &HeaderMap) -> Result<Arc<Principal>> {
         let Some(cluster_secret_hash) = &self.cluster_secret_hash else {
             return Ok(self.administrator.clone());
         };
-        let (user, secret_hash) = read_credentials(headers).ok_or_else(|| {
+        let (user, secret) = read_credentials(headers).ok_or_else(|| {
             format_error!(Unauthenticated, "the Authorization header is missing or malformed")
         })?;
-        if secret_hash.ct_eq(cluster_secret_hash).into() {
+        if hash_secret(secret.as_bytes()).ct_eq(cluster_secret_hash).into() {
             return Ok(self.administrator.clone());
         }
-        if user.len() != KEY_ID_LENGTH {
-            return Err(create_credentials_error());
-        }
+        let has_key_id = |(user, _): &(String, String)| user.len() == KEY_ID_LENGTH;
+        let (user, secret) = [decode_credentials(&secret), Some((user, secret))]
+            .into_iter()
+            .flatten()
+            .find(has_key_id)
+            .ok_or_else(create_credentials_error)?;
         let key = self.keys.as_ref().ok_or_else(create_coordinator_error)?.get_key(&user).await?;
-        if !bool::from(secret_hash.ct_eq(&key.record.secret_hash)) {
+        if !bool::from(hash_secret(secret.as_bytes()).ct_eq(&key.record.secret_hash)) {
             return Err(create_credentials_error());
         }
         key.get_valid_principal(&user)
@@ -133,18 +136,21 @@ fn create_credentials_error() -> Error {
     format_error!(Unauthenticated, "the credentials are invalid")
 }
 
-/// The user name or key id, and the hash of the secret.
-fn read_credentials(headers: &HeaderMap) -> Option<(String, [u8; 32])> {
+/// The user name or key id, and the secret.
+fn read_credentials(headers: &HeaderMap) -> Option<(String, String)> {
     let (scheme, value) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    if scheme.eq_ignore_ascii_case("bearer") {
-        return Some((String::new(), hash_secret(value.trim().as_bytes())));
+    let has_scheme = |names: [&str; 2]| names.iter().any(|name| scheme.eq_ignore_ascii_case(name));
+    if has_scheme(["bearer", "splunk"]) {
+        return Some((String::new(), value.trim().to_owned()));
     }
-    if !scheme.eq_ignore_ascii_case("basic") && !scheme.eq_ignore_ascii_case("apikey") {
-        return None;
-    }
-    let decoded = String::from_utf8(STANDARD.decode(value.trim()).ok()?).ok()?;
+    decode_credentials(value.trim()).filter(|_| has_scheme(["basic", "apikey"]))
+}
+
+/// `text` is `user:secret` in base64.
+fn decode_credentials(text: &str) -> Option<(String, String)> {
+    let decoded = String::from_utf8(STANDARD.decode(text).ok()?).ok()?;
     let (user, secret) = decoded.split_once(':')?;
-    Some((user.to_owned(), hash_secret(secret.as_bytes())))
+    Some((user.to_owned(), secret.to_owned()))
 }
 
 impl KeyCache {

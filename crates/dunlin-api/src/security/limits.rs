@@ -218,12 +218,12 @@ impl Request<'_> {
         }
     }
 
-    pub async fn admit_write(&self) -> Result<()> {
+    pub async fn admit_write(&self, byte_count: usize) -> Result<()> {
         let Principal { usage, name, .. } = self.principal;
         let Some((rate, limit_name)) = self.find_write_rate() else {
             return Ok(());
         };
-        match usage.write_bytes.reserve(self.body.len() as u64, rate, MAX_WRITE_DELAY, Instant::now()) {
+        match usage.write_bytes.reserve(byte_count as u64, rate, MAX_WRITE_DELAY, Instant::now()) {
             Some(Duration::ZERO) => Ok(()),
             Some(delay) => {
                 self.api.environment.sleep(delay).await;

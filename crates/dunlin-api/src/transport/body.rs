@@ -11,7 +11,6 @@ use dunlin_core::limits::MAX_BODY_BYTES;
 use dunlin_core::{CpuPriority, Environment, Error, Result, format_error};
 use futures::future::OptionFuture;
 use http::HeaderMap;
-use http::header::CONTENT_ENCODING;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -19,6 +18,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::body_gate::{BodyGate, GatePermit};
 use super::connections::ConnectionPermit;
 use super::discard::RefusalLimiter;
+use super::protocol::Protocol;
 
 /// Between these, the bodies get as much as the node's memory budget. The minimum holds the largest body and some others.
 const MIN_BUDGET_BYTES: usize = 128 << 20;
@@ -35,6 +35,8 @@ const MIN_BYTES_PER_SECOND: usize = 64 << 10;
 /// Decompressing this much takes about 0.3 ms.
 const MAX_INLINE_DECOMPRESSED_BYTES: usize = 256 << 10;
 const MAX_DECOMPRESSIONS_PER_KEY: usize = 2;
+/// A snappy element of 3 bytes copies at most 64.
+const MAX_SNAPPY_RATIO: usize = 22;
 
 /// What one API key may use of a node.
 pub(crate) struct KeyBodyBudget {
@@ -90,25 +92,23 @@ impl BodyReader {
     /// `key_budget` keeps one API key from taking the node's whole budget or CPU pool.
     pub(super) async fn read_body<'a>(
         &'a self,
+        protocol: Protocol,
         headers: &HeaderMap,
         incoming: &mut Incoming,
         max_length: usize,
         key_budget: Option<&'a KeyBodyBudget>,
         connection_permit: &ConnectionPermit,
     ) -> Result<RequestBody<'a>> {
-        let create_size_error =
-            |subject| format_error!(BodyTooLarge, "{subject} exceeds the limit of {max_length} bytes");
         let announced_length = incoming.size_hint().lower() as usize;
         if announced_length > max_length {
-            return Err(create_size_error("the request body"));
+            return Err(create_size_error("the request body", max_length));
         }
-        let encoding = headers
-            .get(CONTENT_ENCODING)
-            .map(|value| String::from_utf8_lossy(value.as_bytes()).to_lowercase())
-            .filter(|encoding| encoding != "identity");
+        let encoding = protocol.read_content_encoding(headers);
         let expected_length = match incoming.size_hint().exact() {
             None => EXPECTED_CHUNKED_BYTES,
-            Some(_) if encoding.is_some() => announced_length * EXPECTED_COMPRESSION_RATIO,
+            Some(_) if encoding.is_some() || protocol.has_snappy_framing(headers) => {
+                announced_length * EXPECTED_COMPRESSION_RATIO
+            }
             Some(_) => announced_length,
         };
         let mut body = RequestBody::default();
@@ -117,7 +117,6 @@ impl BodyReader {
                 Some(self.acquire_gate_permit(expected_length, key_budget, connection_permit).await?);
         }
         let start_time = self.environment.get_monotonic_time();
-        let budgets = [key_budget.map(|budget| &budget.bytes), Some(&self.budget)];
         let mut bytes = Vec::with_capacity(announced_length);
         while !incoming.is_end_stream() {
             let timeout = INITIAL_TIMEOUT + Duration::from_secs((bytes.len() / MIN_BYTES_PER_SECOND) as u64);
@@ -134,36 +133,54 @@ impl BodyReader {
                 frame.map_err(|error| format_error!(Parsing, "cannot read the request body: {error}"))?;
             let Some(data) = frame.data_ref() else { continue };
             if bytes.len() + data.len() > max_length {
-                return Err(create_size_error("the request body"));
+                return Err(create_size_error("the request body", max_length));
             }
             bytes.extend_from_slice(data);
-            self.reserve_budget(budgets, &mut body, bytes.len()).await?;
+            self.reserve_budget(key_budget, &mut body, bytes.len()).await?;
             if bytes.len() > UNBUDGETED_BYTES && !incoming.is_end_stream() {
                 // While a task is ready the runtime rarely polls the sockets, and a fast sender keeps this one ready.
                 tokio::task::yield_now().await;
             }
         }
-        if let Some(encoding) = encoding.filter(|_| !bytes.is_empty()) {
-            // Most bodies are small, and so never wait behind another client's large one.
-            let inline_result = (bytes.len() <= MAX_INLINE_DECOMPRESSED_BYTES / 4)
-                .then(|| decompress_body(&encoding, &bytes, MAX_INLINE_DECOMPRESSED_BYTES.min(max_length)));
-            let _permit;
-            bytes = match inline_result.transpose()?.flatten() {
-                Some(decompressed) => decompressed,
-                None => {
-                    _permit =
-                        OptionFuture::from(key_budget.map(|budget| budget.decompressions.acquire())).await;
-                    let decompress = move || decompress_body(&encoding, &bytes, max_length);
-                    let decompressed =
-                        self.environment.run_on_cpu_pool(self.decompression_priority, decompress).await??;
-                    decompressed.ok_or_else(|| create_size_error("the decompressed request body"))?
-                }
-            };
-            self.reserve_budget(budgets, &mut body, bytes.len()).await?;
-        }
-        body.gate_permit.iter_mut().for_each(|permit| permit.set_byte_count(bytes.len()));
         body.bytes = bytes.into();
+        if let Some(encoding) = encoding {
+            Box::pin(self.decompress_in_place(&mut body, encoding, max_length, key_budget)).await?;
+        }
+        if let Some(encoding) = protocol.remove_framing(headers, &mut body.bytes)? {
+            Box::pin(self.decompress_in_place(&mut body, encoding, max_length, key_budget)).await?;
+        }
+        body.gate_permit.iter_mut().for_each(|permit| permit.set_byte_count(body.bytes.len()));
         Ok(body)
+    }
+
+    async fn decompress_in_place<'a>(
+        &'a self,
+        body: &mut RequestBody<'a>,
+        encoding: String,
+        max_length: usize,
+        key_budget: Option<&'a KeyBodyBudget>,
+    ) -> Result<()> {
+        let bytes = std::mem::take(&mut body.bytes);
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        // Most bodies are small, and so never wait behind another client's large one.
+        let inline_result = (bytes.len() <= MAX_INLINE_DECOMPRESSED_BYTES / 4)
+            .then(|| decompress_body(&encoding, &bytes, MAX_INLINE_DECOMPRESSED_BYTES.min(max_length)));
+        let _permit;
+        let bytes = match inline_result.transpose()?.flatten() {
+            Some(decompressed) => decompressed,
+            None => {
+                _permit = OptionFuture::from(key_budget.map(|budget| budget.decompressions.acquire())).await;
+                let decompress = move || decompress_body(&encoding, &bytes, max_length);
+                let decompressed =
+                    self.environment.run_on_cpu_pool(self.decompression_priority, decompress).await??;
+                decompressed.ok_or_else(|| create_size_error("the decompressed request body", max_length))?
+            }
+        };
+        self.reserve_budget(key_budget, body, bytes.len()).await?;
+        body.bytes = bytes.into();
+        Ok(())
     }
 
     /// A sender's limit is a multiple of the node's unused budget, so busy senders get equal shares and leave some.
@@ -189,13 +206,14 @@ impl BodyReader {
         Err(create_budget_error(owner))
     }
 
-    /// Raises the share of `body` in each of `budgets` to `byte_count`.
+    /// Raises the share of `body` in the API key's budget and in the node's to `byte_count`.
     async fn reserve_budget<'a>(
-        &self,
-        budgets: [Option<&'a Semaphore>; 2],
+        &'a self,
+        key_budget: Option<&'a KeyBodyBudget>,
         body: &mut RequestBody<'a>,
         byte_count: usize,
     ) -> Result<()> {
+        let budgets = [key_budget.map(|budget| &budget.bytes), Some(&self.budget)];
         for ((budget, held), owner) in budgets.into_iter().zip(&mut body.permits).zip(["API key", "node"]) {
             let held_count = UNBUDGETED_BYTES + held.as_ref().map_or(0, SemaphorePermit::num_permits);
             let Some(budget) = budget.filter(|_| byte_count > held_count) else { continue };
@@ -215,12 +233,37 @@ impl BodyReader {
     }
 }
 
+fn create_size_error(subject: &str, max_length: usize) -> Error {
+    format_error!(BodyTooLarge, "{subject} exceeds the limit of {max_length} bytes")
+}
+
 fn create_budget_error(owner: &str) -> Error {
     format_error!(Overloaded, "the {owner} has its limit of request body bytes in progress")
 }
 
+/// The block format, which starts with its decompressed length.
+fn decompress_snappy(compressed: &[u8], max_length: usize) -> Result<Option<Vec<u8>>, snap::Error> {
+    match snap::raw::decompress_len(compressed)? {
+        length if length > max_length => Ok(None),
+        length if length > compressed.len() * MAX_SNAPPY_RATIO => Err(snap::Error::Header),
+        _ => snap::raw::Decoder::new().decompress_vec(compressed).map(Some),
+    }
+}
+
 /// Returns `None` if the result has over `max_length` bytes.
-fn decompress_body(encoding: &str, compressed: &[u8], max_length: usize) -> Result<Option<Vec<u8>>> {
+pub(crate) fn decompress_body(
+    encoding: &str,
+    compressed: &[u8],
+    max_length: usize,
+) -> Result<Option<Vec<u8>>> {
+    if encoding == "snappy" {
+        return decompress_snappy(compressed, max_length).map_err(|error| {
+            format_error!(
+                Parsing,
+                "the request body is not valid snappy ({error}); JSON needs [Content-Type: application/json]"
+            )
+        });
+    }
     let create_error = |error| format_error!(Parsing, "the request body is not valid {encoding}: {error}");
     let mut remaining = compressed;
     let decoder: Box<dyn Read> = match encoding {

@@ -151,6 +151,12 @@ impl ConnectionTable {
 }
 
 impl ConnectionPermit {
+    /// The entry of another concurrent request on this connection. Only a tenant's connection evicts one for it.
+    pub fn add_stream(&self) -> Option<(Self, AbortRegistration)> {
+        let is_admitted = self.group.lock().is_admitted();
+        (is_admitted || !self.table.is_full()).then(|| self.table.add_connection())
+    }
+
     /// A connection in the reserve is closed after its first response.
     pub fn is_in_reserve(&self) -> bool {
         !self.group.lock().is_admitted()

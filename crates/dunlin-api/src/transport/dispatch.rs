@@ -16,13 +16,13 @@ use hyper::body::{Body, Incoming};
 use super::compression::{ContentEncoding, MIN_COMPRESSED_BYTES};
 use super::discard::discard_short_body;
 use super::filter_path::PathFilter;
+use super::protocol::Protocol;
 use super::request::{Request, check_parameters};
 use super::response::Reply;
 use super::routes::{METRICS_PATH, RouteMatch, decode_path, find_route, is_scrape};
 use super::server::{Api, Connection, create_coordinator_error};
 use super::session::Session;
 use crate::security::{Access, Privileges, check_origin};
-use crate::write::otlp;
 use crate::write::policy::{OnTransientError, WritePolicy, run_handler};
 
 /// Like the public endpoints, it is served over the limit of connections.
@@ -105,12 +105,11 @@ impl Api {
         if error.kind.is_transient() {
             self.metrics.count_refusal(endpoint.access);
         }
-        if endpoint.path.ends_with("/v1/logs") {
-            Ok(otlp::create_error_reply(&head.headers, error))
-        } else if write_policy.restrict_to(endpoint.access).fails_transfer(&error) {
-            Err(error)
-        } else {
-            Ok(Reply::from_error(&error))
+        match Protocol::from_endpoint(endpoint) {
+            Protocol::Elasticsearch if write_policy.restrict_to(endpoint.access).fails_transfer(&error) => {
+                Err(error)
+            }
+            protocol => Ok(protocol.create_error_reply(&head.headers, error)),
         }
     }
 
@@ -170,10 +169,10 @@ impl Api {
             if is_query {
                 principal.admit_query_body(length).await?;
             }
-            let budget = principal.get_body_budget();
+            let (budget, protocol) = (principal.get_body_budget(), Protocol::from_endpoint(endpoint));
             let body = self
                 .body_reader
-                .read_body(&head.headers, incoming, max_body_bytes, budget, &connection.permit)
+                .read_body(protocol, &head.headers, incoming, max_body_bytes, budget, &connection.permit)
                 .await?;
             if is_query && length.is_none() {
                 principal.admit_query_body(Some(body.bytes.len() as u64)).await?;

@@ -5,7 +5,7 @@ use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, format_error};
 use dunlin_dsl::get_error_type;
 use dunlin_dsl::json::JsonWriter;
 use http::StatusCode;
-use http::header::{self, HeaderValue};
+use http::header::{self, HeaderName, HeaderValue};
 use http::request::Parts;
 use serde_json::json;
 
@@ -28,7 +28,7 @@ pub(crate) struct Reply {
     pub is_error: bool,
     /// A part of a streamed response is already formatted.
     pub is_part: bool,
-    allowed_methods: Option<String>,
+    extra_headers: Vec<(HeaderName, String)>,
     encoding: Option<ContentEncoding>,
 }
 
@@ -53,7 +53,7 @@ impl Reply {
             session: None,
             is_error: false,
             is_part: false,
-            allowed_methods: None,
+            extra_headers: Vec::new(),
             encoding: None,
         }
     }
@@ -97,7 +97,12 @@ impl Reply {
         let error =
             format!("Incorrect HTTP method for uri [{path}] and method [{method}], allowed: [{allowed}]");
         let reply = Self::from_json(json!({"error": error, "status": 405}));
-        Self { status: StatusCode::METHOD_NOT_ALLOWED, allowed_methods: Some(allowed), ..reply }
+        reply.with_status(StatusCode::METHOD_NOT_ALLOWED).with_header(header::ALLOW, allowed)
+    }
+
+    pub(super) fn with_header(mut self, name: HeaderName, value: String) -> Self {
+        self.extra_headers.push((name, value));
+        self
     }
 
     pub fn with_memory(self, memory: MemoryReservation) -> Self {
@@ -154,7 +159,7 @@ impl Reply {
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(self.content_type));
         headers.insert(header::X_CONTENT_TYPE_OPTIONS, const { HeaderValue::from_static("nosniff") });
         headers.insert(
-            const { header::HeaderName::from_static("x-elastic-product") },
+            const { HeaderName::from_static("x-elastic-product") },
             const { HeaderValue::from_static("Elasticsearch") },
         );
         if self.content_type == HTML {
@@ -174,9 +179,7 @@ impl Reply {
         }
         let mut add_header =
             |name, text: String| headers.extend(HeaderValue::try_from(text).map(|value| (name, value)));
-        if let Some(methods) = self.allowed_methods {
-            add_header(header::ALLOW, methods);
-        }
+        self.extra_headers.into_iter().for_each(|(name, text)| add_header(name, text));
         if let Some(token) = self.session {
             add_header(
                 header::SET_COOKIE,

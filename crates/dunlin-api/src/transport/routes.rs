@@ -121,7 +121,7 @@ fn is_endpoint_name(segment: &str) -> bool {
 }
 
 /// Whether a path of the form `/{index}/{type}[/...]` belongs to another product's API, such as `/v1/traces` or
-/// `/services/collector/event`: its index or type is a version, or its index is one of `API_ROOTS`.
+/// `/api/v2/logs`: its index or type is a version, or its index is one of `API_ROOTS`.
 fn is_foreign_path(segments: &[Cow<str>]) -> bool {
     let [index, type_name, rest @ ..] = segments else { return false };
     let has_id = rest.iter().any(|segment| segment != "_bulk");
@@ -158,9 +158,9 @@ mod tests {
     fn typed_paths_exclude_the_paths_of_other_products() {
         let has_route =
             |path| find_route(&Method::POST, &HeaderMap::new(), &decode_path(path).unwrap()).is_ok();
-        let foreign_paths = "/services/collector /services/collector/event /services/collector/raw /api/v2/logs \
-            /v1/input/key /v1/traces /v1/metrics /v1development/profiles /otlp/v1/logs /loki/api/v1/push \
-            /api/prom/push /log/v1 /intake/v2/events /1/events/app /api/events/raw /insert/jsonline /v0.4/traces";
+        let foreign_paths = "/services/receivers /services/receivers/simple /services/collector/ack /api/v2/logs \
+            /v1/input/key /v1/traces /v1/metrics /v1development/profiles /otlp/v1/logs /loki/api/v1/query \
+            /api/prom/query /log/v1 /intake/v2/events /1/events/app /api/events/raw /insert/jsonline /v0.4/traces";
         for path in foreign_paths.split(' ') {
             assert!(!has_route(path), "{path}");
         }

@@ -15,6 +15,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
@@ -37,9 +38,9 @@ use crate::status::ApiMetrics;
 /// After a failed `accept`, which usually means that the process has no free file descriptor.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 /// The request line and headers.
-const MAX_HEADER_BYTES: usize = 64 << 10;
+pub(super) const MAX_HEADER_BYTES: usize = 64 << 10;
 /// Work on more bytes would delay the I/O thread by over about 0.5 ms.
-const MAX_INLINE_BYTES: usize = 1 << 20;
+pub(crate) const MAX_INLINE_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct ApiConfig {
@@ -108,6 +109,22 @@ pub(crate) struct Connection {
     pub lacks_required_tls: bool,
     /// Passes one part of a streamed response from its handler to its body.
     pub pending_part: Mutex<Option<http::Response<Bytes>>>,
+}
+
+impl Connection {
+    pub(super) fn new(permit: ConnectionPermit, expiry_time: Instant, lacks_required_tls: bool) -> Self {
+        Self {
+            permit,
+            pending_part: Mutex::default(),
+            session: Arc::default(),
+            expiry_time,
+            has_unread_body: AtomicBool::new(false),
+            is_change_running: AtomicBool::new(false),
+            has_incomplete_response: AtomicBool::new(false),
+            is_http_1_0: AtomicBool::new(false),
+            lacks_required_tls,
+        }
+    }
 }
 
 pub struct ApiServer {
@@ -236,17 +253,9 @@ async fn serve_requests(
             result.ok()?.ok()?
         }
     };
-    let connection = Arc::new(Connection {
-        permit,
-        pending_part: Mutex::default(),
-        session: Arc::default(),
-        expiry_time: Instant::now() + api.environment.apply_jitter(api.config.max_connection_age),
-        has_unread_body: AtomicBool::new(false),
-        is_change_running: AtomicBool::new(false),
-        has_incomplete_response: AtomicBool::new(false),
-        is_http_1_0: AtomicBool::new(false),
-        lacks_required_tls: !is_encrypted && !api.config.allows_plain_api,
-    });
+    let expiry_time = Instant::now() + api.environment.apply_jitter(api.config.max_connection_age);
+    let connection =
+        Arc::new(Connection::new(permit, expiry_time, !is_encrypted && !api.config.allows_plain_api));
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(idle_timeout));
     let stream = ProbedStream::new(Box::pin(stream));
@@ -260,15 +269,22 @@ async fn serve_requests(
     let mut builder = http1::Builder::new();
     builder.half_close(true);
     builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_header_size(MAX_HEADER_BYTES);
-    let stream = TokioIo::new(EscapingStream::new(&stream));
-    let mut server = std::pin::pin!(builder.serve_connection(stream, service));
-    tokio::select! {
+    let mut server = builder.serve_connection(TokioIo::new(EscapingStream::new(&stream)), service);
+    let mut wait_for_stop = async || drop(stop_receiver.wait_for(|&is_stopping| is_stopping).await);
+    let result = tokio::select! {
         biased;
-        _ = &mut server => return Some(connection.clone()),
-        () = connection.permit.run_until_evicted(stop_receiver.wait_for(|&is_stopping| is_stopping)) => {}
+        result = &mut server => result,
+        () = connection.permit.run_until_evicted(wait_for_stop()) => {
+            std::pin::Pin::new(&mut server).graceful_shutdown();
+            (&mut server).await
+        }
+    };
+    // HTTP/2 is recognized by the failure to parse its preface, which costs an HTTP/1.1 connection nothing.
+    if result.is_err_and(|error| error.is_parse_version_h2()) {
+        let received_bytes = std::io::Cursor::new(server.into_parts().read_buf);
+        let stream = tokio::io::join(received_bytes.chain(&stream), &stream);
+        Box::pin(super::http2::serve_streams(api.clone(), stream, connection.clone(), wait_for_stop())).await;
     }
-    server.as_mut().graceful_shutdown();
-    let _ = server.await;
     Some(connection.clone())
 }
 

@@ -147,9 +147,14 @@ fn create_acceptor([certificate_file, key_file]: &PemFiles) -> Result<TlsAccepto
     // The parser's error may quote the file, so it is not reported.
     let key = PrivateKeyDer::from_pem_slice(key_file)
         .map_err(|_| format_error!(InvalidArgument, "--tls-key holds no unencrypted PEM private key"))?;
-    let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| format_error!(InvalidArgument, "cannot use --tls-cert with --tls-key: {error}"))?;
+    let mut config =
+        ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|error| {
+                format_error!(InvalidArgument, "cannot use --tls-cert with --tls-key: {error}")
+            })?;
+    // In order of preference. HTTP/2 carries only gRPC, so a client that offers both gets HTTP/1.1.
+    config.alpn_protocols = ["http/1.1", "http/1.0", "h2"].map(Vec::from).into();
     Ok(Arc::new(config).into())
 }

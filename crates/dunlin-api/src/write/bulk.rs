@@ -25,7 +25,7 @@ pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
     let defaults = Action::read_url(request, ActionKind::Index)?;
     let count_actions = || memchr::memchr_iter(b'\n', &body).count() / 2;
     let parse_memory = (body.len() > MAX_UNRESERVED_BYTES)
-        .then(|| reserve_write_memory(request, count_actions()))
+        .then(|| reserve_write_memory(request, 0, count_actions()))
         .transpose()?;
     let plan = request.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, now)).await?;
     drop(parse_memory);

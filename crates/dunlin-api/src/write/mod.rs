@@ -2,9 +2,12 @@
 
 pub(crate) mod action;
 pub(crate) mod bulk;
+pub(crate) mod conversion;
 pub(crate) mod delete_by_query;
 pub(crate) mod document;
+pub(crate) mod hec;
 mod invalid_lines;
+pub(crate) mod loki;
 mod metering;
 pub(crate) mod non_finite;
 pub(crate) mod otlp;
@@ -12,6 +15,7 @@ mod pipeline_step;
 mod plan;
 pub(crate) mod policy;
 mod processing;
+mod protobuf_fields;
 mod receipt;
 mod updated_sources;
 pub(crate) mod write_index;

@@ -40,6 +40,8 @@ const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct WritePlan {
     now: Timestamp,
+    /// Of the documents that are no slices of the request body.
+    pub(super) converted_bytes: usize,
     /// The ascending indexes of the items of `write` that have both an id and a routing value.
     routed_items: Vec<usize>,
     write: BulkWrite,
@@ -212,8 +214,8 @@ impl WritePlan {
             Box::pin(self.refuse_routed_items(request)).await?;
         }
         self.write.wait_until_visible = request.read_refresh()?;
-        let memory = reserve_write_memory(request, self.actions.len())?;
-        request.admit_write().await?;
+        let memory = reserve_write_memory(request, self.converted_bytes, self.actions.len())?;
+        request.admit_write(request.body.len().max(self.converted_bytes)).await?;
         if !request.principal.is_cluster_admin() {
             environment.run_blocking(self.actions.len() > MAX_INLINE_ACTION_COUNT, || {
                 if request.write_policy.repairs_invalid_lines {
@@ -347,9 +349,19 @@ async fn wait_for_key_invalidation(request: &Request<'_>) -> Error {
     }
 }
 
-pub(super) fn reserve_write_memory(request: &Request, action_count: usize) -> Result<MemoryReservation> {
-    // The batches hold a compressed copy of the body.
-    let byte_count = request.body.len() * 3 / 2 + action_count.min(MAX_ACTION_COUNT) * ACTION_BYTES;
+pub(super) fn estimate_write_memory(body_bytes: usize, converted_bytes: usize, action_count: usize) -> usize {
+    // The batches hold a compressed copy of the documents.
+    body_bytes.max(converted_bytes) * 3 / 2
+        + converted_bytes
+        + action_count.min(MAX_ACTION_COUNT) * ACTION_BYTES
+}
+
+pub(super) fn reserve_write_memory(
+    request: &Request,
+    converted_bytes: usize,
+    action_count: usize,
+) -> Result<MemoryReservation> {
+    let byte_count = estimate_write_memory(request.body.len(), converted_bytes, action_count);
     request.api.environment.get_memory_budget().reserve_for_write(request.get_tenant(), byte_count)
 }
 

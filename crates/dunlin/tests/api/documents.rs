@@ -308,7 +308,7 @@ async fn deletes_by_query(client: Client) {
 }
 
 async fn refuses_the_ingest_paths_of_other_products(client: Client) {
-    for path in ["services/collector/event", "api/v2/logs", "v1/traces"] {
+    for path in ["services/receivers/simple", "api/v2/logs", "v1/traces"] {
         client.assert_error(&format!("POST /{path}"), "{}", 400, "no handler").await;
     }
     client.assert_error("POST /vendor/batch", "[{}]", 400, "not a JSON object").await;

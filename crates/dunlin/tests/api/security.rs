@@ -46,6 +46,7 @@ fn create_body(method: &str, path: &str, index: &str) -> String {
     let has_segment = |name| path.split('/').any(|segment| segment == name);
     match () {
         _ if has_segment("_bulk") => format!("{}\n{{}}\n", json!({"index": {"_index": index, "_id": "1"}})),
+        _ if has_segment("Export") => "\0".repeat(5),
         _ if has_segment("_msearch") => format!("{}\n{{}}\n", json!({"index": index})),
         _ if has_segment("_mget") => json!({"docs": [{"_index": index, "_id": "1"}]}).to_string(),
         _ if has_segment("_update") => json!({"doc": {"a": 1}}).to_string(),
@@ -65,8 +66,19 @@ async fn call_endpoint(client: &Client, method: &str, pattern: &str, index: &str
     let name = if pattern.starts_with("/_ui") { "main.js" } else { name };
     let path = pattern.replace("{index}", index).replace("{name}", name).replace(['{', '}'], "");
     let is_opening = method == "POST" && (path.ends_with("_pit") || path.ends_with("point_in_time"));
-    let request_line = format!("{method} {path}{}", if is_opening { "?keep_alive=1m" } else { "" });
-    client.send_request(&request_line, create_body(method, pattern, index)).await
+    let request_line = match () {
+        _ if is_opening => format!("{method} {path}?keep_alive=1m"),
+        _ if path.starts_with("/services/collector/raw") => format!("{method} {path}?index={index}"),
+        _ => format!("{method} {path}"),
+    };
+    let response = client.send_request(&request_line, create_body(method, pattern, index)).await;
+    let status = match response.headers.get("grpc-status").map(|value| value.as_bytes()) {
+        None | Some(b"0") => response.status,
+        Some(b"16") => 401,
+        Some(b"7") => 403,
+        Some(_) => 500,
+    };
+    Response { status, ..response }
 }
 
 #[tokio::test]
@@ -102,7 +114,18 @@ async fn checks_every_endpoint_against_every_kind_of_key() {
     let endpoints: Vec<_> = dunlin_api::list_endpoints().collect();
     let public_paths: Vec<_> =
         endpoints.iter().filter(|(.., access)| *access == Access::Public).map(|(_, path, _)| path).collect();
-    assert_eq!(public_paths, ["/_ready", "/metrics", "/_ui/{name}", "/_ui"]);
+    assert_eq!(
+        public_paths,
+        [
+            "/_ready",
+            "/metrics",
+            "/_ui/{name}",
+            "/_ui",
+            "/services/collector/health/1.0",
+            "/services/collector/health",
+            "/services/collector/event/1.0"
+        ]
+    );
     for (method, pattern, access) in endpoints.clone() {
         for stranger in strangers.iter().chain([&revoked]) {
             let status = call_endpoint(stranger, method, &pattern, "rival-logs").await.status;

@@ -1,7 +1,8 @@
 //! Counts the elements of an OTLP message before it is decoded, since an empty one grows from 2 bytes to about 100.
 
 use dunlin_core::{Result, format_error};
-use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+
+use crate::write::protobuf_fields::visit_delimited_fields;
 
 /// An element with any content takes at least 10 bytes of a body of at most 20 MiB.
 const MAX_ELEMENT_COUNT: usize = 1 << 21;
@@ -29,35 +30,29 @@ pub(super) fn check_protobuf_elements(bytes: &[u8]) -> Result<()> {
 }
 
 /// Stops at invalid bytes, which the decoder reports unless they are the text of a string.
-fn count_delimited_fields(mut bytes: &[u8], level_count: usize) -> usize {
+fn count_delimited_fields(bytes: &[u8], level_count: usize) -> usize {
     let mut field_count = 0;
-    while level_count > 0
-        && !bytes.is_empty()
-        && let Ok((tag, wire_type)) = decode_key(&mut bytes)
-    {
-        if wire_type == WireType::LengthDelimited {
-            let length = decode_varint(&mut bytes).ok();
-            let Some(content) = length.and_then(|length| bytes.split_off(..length as usize)) else { break };
+    if level_count > 0 {
+        let _ = visit_delimited_fields(bytes, |_, content| {
             field_count += 1 + count_delimited_fields(content, level_count - 1);
-        } else if skip_field(wire_type, tag, &mut bytes, DecodeContext::default()).is_err() {
-            break;
-        }
+            Ok(())
+        });
     }
     field_count
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::plan_logs;
+    use super::super::tests::plan_logs;
     use super::*;
 
     #[test]
     fn refuses_too_many_empty_messages_but_no_text() {
         for (element_count, is_accepted) in [(MAX_ELEMENT_COUNT - 1, true), (MAX_ELEMENT_COUNT + 1, false)] {
             let json = format!(r#"{{"resourceLogs":[{}]}}"#, vec!["{}"; element_count].join(","));
-            assert_eq!(plan_logs(json.into(), true, "logs-", 0).is_ok(), is_accepted);
+            assert_eq!(plan_logs(json.into(), true).is_ok(), is_accepted);
             let protobuf = b"\x0a\x00".repeat(element_count);
-            assert_eq!(plan_logs(protobuf.into(), false, "logs-", 0).is_ok(), is_accepted);
+            assert_eq!(plan_logs(protobuf.into(), false).is_ok(), is_accepted);
         }
         let text = format!(r#"{{"body":"\"{}"}}"#, "{".repeat(3 * MAX_ELEMENT_COUNT));
         assert_eq!(check_json_elements(text.as_bytes()), Ok(()));

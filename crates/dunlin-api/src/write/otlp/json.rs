@@ -3,8 +3,6 @@
 //! Invariants: `null` is an absent member. A value that does not fit its declared type is kept as a string. Recursion
 //! ends at `MAX_VALUE_DEPTH`.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::{DocumentCursor, trim_body};
@@ -15,6 +13,7 @@ use super::messages::{
     AnyValue, ArrayValue, ExportRequest, KeyValue, KeyValueList, LogRecord, ResourceLogs, Scope, ScopeLogs,
     Value,
 };
+use crate::write::conversion::{read_members, read_value_text, skip_null};
 
 /// A deeper value is stored as its JSON text.
 const MAX_VALUE_DEPTH: usize = 64;
@@ -58,31 +57,6 @@ pub(super) fn read_message<T: JsonMessage>(cursor: &mut DocumentCursor, depth: u
     Ok(message)
 }
 
-fn read_members(
-    cursor: &mut DocumentCursor,
-    mut read_member: impl FnMut(&str, &mut DocumentCursor) -> Result<()>,
-) -> Result<()> {
-    if cursor.peek_byte() != b'{' {
-        return Err(format_error!(
-            Parsing,
-            "expected an object but found [{:.100}]",
-            cursor.read_raw_value()
-        ));
-    }
-    cursor.enter_container();
-    while cursor.has_next_entry() {
-        let key = cursor.read_string();
-        if !skip_null(cursor) {
-            read_member(&key, cursor)?;
-        }
-    }
-    Ok(())
-}
-
-fn skip_null(cursor: &mut DocumentCursor) -> bool {
-    cursor.peek_byte() == b'n' && cursor.read_raw_value() == "null"
-}
-
 /// A value that is not an array is its own only element.
 fn read_elements<T>(
     cursor: &mut DocumentCursor,
@@ -109,13 +83,8 @@ fn append_messages<T: JsonMessage>(
     .map(drop)
 }
 
-/// The content of a string, or the JSON text of any other value.
-fn read_text<'a>(cursor: &mut DocumentCursor<'a>) -> Cow<'a, str> {
-    if cursor.peek_byte() == b'"' { cursor.read_string() } else { cursor.read_raw_value().into() }
-}
-
 fn read_bytes(cursor: &mut DocumentCursor) -> Bytes {
-    read_text(cursor).into_owned().into()
+    read_value_text(cursor).into_owned().into()
 }
 
 fn copy_raw_value(cursor: &mut DocumentCursor) -> Bytes {
@@ -124,7 +93,7 @@ fn copy_raw_value(cursor: &mut DocumentCursor) -> Bytes {
 
 /// Accepts an integer, a floating-point number and RFC 3339. An empty string is an absent time.
 fn read_nanoseconds(key: &str, cursor: &mut DocumentCursor) -> Result<u64> {
-    let text = read_text(cursor);
+    let text = read_value_text(cursor);
     let nanoseconds = (text.parse::<i128>().ok())
         .or_else(|| text.parse::<f64>().ok().filter(|number| number.is_finite()).map(|number| number as i128))
         .or_else(|| text.parse().ok().map(jiff::Timestamp::as_nanosecond))
@@ -177,7 +146,7 @@ fn append_attribute(
 }
 
 fn read_scalar(cursor: &mut DocumentCursor, parse_text: fn(&str) -> Option<Value>) -> Value {
-    let text = read_text(cursor);
+    let text = read_value_text(cursor);
     parse_text(&text).unwrap_or_else(|| Value::String(text.into_owned().into()))
 }
 
@@ -349,7 +318,7 @@ impl JsonMessage for LogRecord {
                 self.observed_time_unix_nano = read_nanoseconds(key, cursor)?
             }
             "severityNumber" | "severity_number" => {
-                let text = read_text(cursor);
+                let text = read_value_text(cursor);
                 match parse_severity_number(&text) {
                     Some(number) => self.severity_number = number,
                     None if self.severity_text.is_empty() => self.severity_text = text.into_owned().into(),

@@ -1,4 +1,4 @@
-//! OTLP/HTTP logs, in protobuf and JSON. Each record becomes one document in the index of its `service.name`.
+//! OTLP logs, over HTTP and gRPC. Each record becomes one document in the index of its `service.name`.
 
 mod element_limit;
 mod json;
@@ -9,11 +9,10 @@ mod tests;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use dunlin_core::limits::{MAX_BODY_BYTES, MAX_DOCUMENT_BYTES, MAX_DOCUMENT_DEPTH, MAX_INDEX_NAME_BYTES};
-use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
+use dunlin_core::limits::MAX_DOCUMENT_DEPTH;
+use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_dsl::json::{DocumentCursor, JsonWriter};
-use http::header::CONTENT_TYPE;
-use http::{HeaderMap, HeaderValue};
+use http::HeaderMap;
 use prost::Message;
 use serde_json::json;
 
@@ -22,30 +21,26 @@ use self::messages::{
     AnyValue, ArrayValue, ExportRequest, ExportResponse, KeyValue, KeyValueList, LogRecord, PartialSuccess,
     ResourceLogs, Scope, Status, Value,
 };
-use super::action::{Action, ActionKind};
-use super::plan::WritePlan;
+use super::conversion::{
+    Conversion, UNKNOWN_SERVICE, check_document_length, decode_text, format_index_name, write_converted_body,
+    write_time_member,
+};
+use crate::transport::protocol::has_json_body;
 use crate::transport::response::get_error_status;
-use crate::transport::{Reply, Request};
+use crate::transport::{Reply, Request, grpc};
 
 const PROTOBUF: &str = "application/x-protobuf";
-const PREFIX_HEADER: &str = "x-dunlin-index-prefix";
-const DEFAULT_PREFIX: &str = "logs-";
 /// The OpenTelemetry Collector's own default. Decoding takes several times as much memory.
 const MAX_EXPORT_BYTES: usize = 20 << 20;
 
-fn has_json_body(headers: &HeaderMap) -> bool {
-    let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    content_type.is_some_and(|name| name.to_ascii_lowercase().contains("json"))
+pub(crate) async fn serve_grpc_export(request: &Request<'_>) -> Result<Reply> {
+    let partial_success = store_logs(request, false).await?;
+    Ok(grpc::create_message_reply(&ExportResponse { partial_success }.encode_to_vec()))
 }
 
 pub(crate) async fn serve_logs(request: &Request<'_>) -> Result<Reply> {
     let is_json = has_json_body(&request.head.headers);
-    let prefix =
-        request.head.headers.get(PREFIX_HEADER).map_or(DEFAULT_PREFIX.as_bytes(), HeaderValue::as_bytes);
-    let prefix = str::from_utf8(prefix).map_err(|error| {
-        format_error!(InvalidArgument, "the header [{PREFIX_HEADER}] is not UTF-8: {error}")
-    })?;
-    let partial_success = store_logs(request, is_json, prefix.to_owned()).await?;
+    let partial_success = store_logs(request, is_json).await?;
     Ok(match partial_success {
         _ if !is_json => Reply::from_bytes(PROTOBUF, ExportResponse { partial_success }.encode_to_vec()),
         None => Reply::from_json(json!({})),
@@ -67,17 +62,16 @@ pub(crate) fn create_error_reply(headers: &HeaderMap, error: Error) -> Reply {
     reply.with_status(status)
 }
 
-async fn store_logs(request: &Request<'_>, is_json: bool, prefix: String) -> Result<Option<PartialSuccess>> {
-    let (body, now) = (request.body.clone(), request.get_wall_time());
-    if body.len() > MAX_EXPORT_BYTES {
+async fn store_logs(request: &Request<'_>, is_json: bool) -> Result<Option<PartialSuccess>> {
+    if request.body.len() > MAX_EXPORT_BYTES {
         return Err(format_error!(
             BodyTooLarge,
             "the OTLP request exceeds the limit of {MAX_EXPORT_BYTES} bytes"
         ));
     }
-    // Decoding costs about eight times as much per byte as splitting a bulk.
-    let plan = request.run_sized_job(body.len() * 8, move || plan_logs(body, is_json, &prefix, now)).await?;
-    let completed = plan.execute(request).await?;
+    let completed =
+        write_converted_body(request, move |body, conversion| convert_logs(body, is_json, conversion))
+            .await?;
     let errors: Vec<_> = completed.list_errors().collect();
     match errors.first() {
         // Many exporters do not log a partial success.
@@ -108,57 +102,42 @@ fn decode_nested_message<T: Message + JsonMessage>(bytes: Bytes, is_json: bool, 
     result.map_err(|error| format_error!(InvalidDocument, "invalid OTLP {name}: {}", error.message))
 }
 
-pub(crate) fn plan_logs(body: Bytes, is_json: bool, prefix: &str, now: Timestamp) -> Result<WritePlan> {
+pub(crate) fn convert_logs(body: Bytes, is_json: bool, conversion: &mut Conversion) -> Result<()> {
     let request: ExportRequest = if is_json { json::decode_request(&body) } else { decode_protobuf(body) }
         .map_err(|error| format_error!(Parsing, "the body is not an OTLP logs request: {}", error.message))?;
-    let (mut plan, mut total_bytes) = (WritePlan::new(now), 0);
+    let mut document = Vec::new();
     for ResourceLogs { resource, scope_logs, instrumentation_library_logs } in request.resource_logs {
-        let resource = convert_resource(resource, is_json, prefix);
+        let resource = convert_resource(resource, is_json, &conversion.index_prefix);
         for scope_logs in if scope_logs.is_empty() { instrumentation_library_logs } else { scope_logs } {
             let scope_member = convert_scope(scope_logs.scope, is_json);
-            let mut convert_record = |record| -> Result<(&str, Vec<u8>)> {
-                let (index_name, resource_member) = resource.as_ref().map_err(Error::clone)?;
-                let scope_member = scope_member.as_ref().map_err(Error::clone)?;
-                let mut document = Vec::with_capacity(512);
-                let json = &mut JsonWriter { output: &mut document };
-                write_record(json, &decode_nested_message(record, is_json, "record")?, is_json)?;
-                // Every record repeats its resource, and JSON takes up to 6 bytes for a byte of text.
-                let byte_count =
-                    json.write_separator().output.len() + scope_member.len() + resource_member.len() + 1;
-                if byte_count > MAX_DOCUMENT_BYTES {
-                    return Err(format_error!(
-                        InvalidDocument,
-                        "a record's document has {byte_count} bytes, and the limit is {MAX_DOCUMENT_BYTES}"
-                    ));
-                }
-                if total_bytes + byte_count > MAX_BODY_BYTES {
-                    return Err(format_error!(
-                        InvalidDocument,
-                        "the OTLP request's documents exceed the limit of {MAX_BODY_BYTES} bytes; send smaller batches"
-                    ));
-                }
-                total_bytes += byte_count;
-                json.output.reserve_exact(byte_count - json.output.len());
-                json.write_raw(scope_member).write_raw(resource_member).write_raw("}");
-                Ok((index_name, document))
-            };
             for record in scope_logs.log_records {
-                let mut action = Action { kind: ActionKind::Create, ..Action::default() };
-                let document = match convert_record(record) {
-                    Ok((index_name, document)) => {
-                        action.index = Some(index_name.into());
-                        document
+                document.clear();
+                let result =
+                    resource.as_ref().map_err(Error::clone).and_then(|(index_name, resource_member)| {
+                        let scope_member = scope_member.as_ref().map_err(Error::clone)?;
+                        let json = &mut JsonWriter { output: &mut document };
+                        write_record(json, &decode_nested_message(record, is_json, "record")?, is_json)?;
+                        let byte_count = json.write_separator().output.len()
+                            + scope_member.len()
+                            + resource_member.len()
+                            + 1;
+                        check_document_length(byte_count)?;
+                        // One record never fails a request.
+                        conversion
+                            .check_total_length(byte_count)
+                            .map_err(|error| Error { kind: ErrorKind::InvalidDocument, ..error })?;
+                        Ok((index_name, scope_member, resource_member))
+                    });
+                match result {
+                    Ok((index_name, scope, resource)) => {
+                        conversion.add_document(index_name, &[&document, scope, resource, b"}"])?
                     }
-                    Err(error) => {
-                        action.error = Some(Box::new(error));
-                        Vec::new()
-                    }
-                };
-                plan.add_action(action, document.into())?;
+                    Err(error) => conversion.add_failure(error)?,
+                }
             }
         }
     }
-    Ok(plan)
+    Ok(())
 }
 
 /// Returns the index name and the member `resource`.
@@ -201,8 +180,6 @@ fn format_id(id: &[u8], is_json: bool) -> Vec<u8> {
     }
 }
 
-/// The service name is lowercased, and any character that an index name or an expression treats specially
-/// becomes an underscore.
 fn derive_index_name(prefix: &str, attributes: &[KeyValue]) -> String {
     let value = attributes
         .iter()
@@ -219,14 +196,10 @@ fn derive_index_name(prefix: &str, attributes: &[KeyValue]) -> String {
         }
         value => value,
     };
-    let service = match value {
-        Some(Value::String(name)) if !name.is_empty() => String::from_utf8_lossy(name).to_lowercase(),
-        _ => "unknown_service".to_owned(),
-    };
-    let is_special = |character: char| !character.is_alphanumeric() && !matches!(character, '-' | '.');
-    let mut name = format!("{prefix}{}", service.replace(is_special, "_"));
-    name.truncate(name.floor_char_boundary(MAX_INDEX_NAME_BYTES));
-    name
+    match value {
+        Some(Value::String(name)) if !name.is_empty() => format_index_name(prefix, &decode_text(name)),
+        _ => format_index_name(prefix, UNKNOWN_SERVICE),
+    }
 }
 
 /// Leaves the object open. Without a time, the document gets its arrival time.
@@ -236,7 +209,7 @@ fn write_record(json: &mut JsonWriter, record: &LogRecord, is_json: bool) -> Res
         if record.time_unix_nano == 0 { record.observed_time_unix_nano } else { record.time_unix_nano };
     for (key, time) in [("@timestamp", time), ("observed_timestamp", record.observed_time_unix_nano)] {
         if let Some(time) = jiff::Timestamp::from_nanosecond(time.into()).ok().filter(|_| time != 0) {
-            json.write_key(key).write_string(&time.to_string());
+            write_time_member(json, key, time);
         }
     }
     write_text(json, "severity_text", &record.severity_text);
@@ -256,7 +229,7 @@ fn write_record(json: &mut JsonWriter, record: &LogRecord, is_json: bool) -> Res
 
 fn write_text(json: &mut JsonWriter, key: &str, text: &[u8]) {
     if !text.is_empty() {
-        json.write_key(key).write_string(&String::from_utf8_lossy(text));
+        json.write_key(key).write_string(&decode_text(text));
     }
 }
 
@@ -267,7 +240,7 @@ fn write_attributes(json: &mut JsonWriter, attributes: &[KeyValue]) -> Result<()
 fn write_object(json: &mut JsonWriter, members: &[KeyValue], depth: usize) -> Result<()> {
     json.write_raw("{");
     for KeyValue { key, value } in members {
-        write_value(json.write_key(&String::from_utf8_lossy(key)), value, depth + 1)?;
+        write_value(json.write_key(&decode_text(key)), value, depth + 1)?;
     }
     json.write_raw("}");
     Ok(())
@@ -289,7 +262,7 @@ fn write_value(json: &mut JsonWriter, value: &AnyValue, depth: usize) -> Result<
         ));
     }
     match &value.value {
-        Some(Value::String(text)) => json.write_string(&String::from_utf8_lossy(text)),
+        Some(Value::String(text)) => json.write_string(&decode_text(text)),
         Some(Value::Boolean(value)) => json.write_boolean(*value),
         Some(Value::Integer(value)) => json.write_integer(*value),
         Some(Value::Double(value)) => json.write_double(*value),

@@ -2,10 +2,16 @@ use opentelemetry_proto::tonic::logs::v1::LogsData;
 use serde_json::Value as JsonValue;
 
 use super::*;
+use crate::write::plan::WritePlan;
+
+pub(super) fn plan_logs(body: Bytes, is_json: bool) -> Result<WritePlan> {
+    let mut conversion = Conversion::new(0);
+    super::convert_logs(body, is_json, &mut conversion).map(|()| conversion.into_plan())
+}
 
 /// Returns the documents and the number of rejected records.
 fn convert_logs(body: impl Into<Bytes>, is_json: bool) -> (Vec<JsonValue>, usize) {
-    let plan = plan_logs(body.into(), is_json, "logs-", Timestamp::default()).unwrap();
+    let plan = plan_logs(body.into(), is_json).unwrap();
     let documents: Vec<_> =
         plan.list_sources().map(|source| serde_json::from_slice(&source).unwrap()).collect();
     let rejected_count = plan.get_action_count() - documents.len();
@@ -129,7 +135,7 @@ fn converts_protobuf_objects_up_to_the_nesting_limit() {
         [(MAX_DOCUMENT_DEPTH - 2, 1), (MAX_DOCUMENT_DEPTH - 1, 0), (3_000, 0)]
     {
         let value = encode_fields(&[6, 1, 2].repeat(object_count), b"");
-        let plan = plan_logs(encode_fields(&[1, 2, 2, 5], &value).into(), false, "logs-", 0).unwrap();
+        let plan = plan_logs(encode_fields(&[1, 2, 2, 5], &value).into(), false).unwrap();
         assert_eq!((plan.list_sources().count(), plan.get_action_count()), (expected_count, 1));
     }
 }
@@ -138,8 +144,7 @@ fn converts_protobuf_objects_up_to_the_nesting_limit() {
 fn rejects_only_the_records_past_the_total_size() {
     let resource = encode_fields(&[1, 1, 2, 1], &vec![b'a'; 15 << 20]);
     let scope_logs = encode_fields(&[2], &encode_fields(&[2], b"").repeat(1_000));
-    let plan =
-        plan_logs(encode_fields(&[1], &[resource, scope_logs].concat()).into(), false, "logs-", 0).unwrap();
+    let plan = plan_logs(encode_fields(&[1], &[resource, scope_logs].concat()).into(), false).unwrap();
     assert_eq!((plan.list_sources().count(), plan.get_action_count()), (6, 1_000));
 }
 
@@ -183,7 +188,7 @@ fn stores_instrumentation_library_logs_once() {
 #[test]
 fn refuses_json_that_is_not_a_logs_request() {
     for body in ["", "[]", r#"{"resourceSpans":[]}"#, r#"{"message":"text"}"#, r#"{"resourceLogs":["#] {
-        assert!(plan_logs(body.into(), true, "logs-", Timestamp::default()).is_err(), "{body}");
+        assert!(plan_logs(body.into(), true).is_err(), "{body}");
     }
     assert_eq!(convert_logs("{ }", true), (Vec::new(), 0));
 }

@@ -1,0 +1,174 @@
+//! Serves an HTTP/2 connection. See `journal/ingest-protocols.md`.
+//!
+//! Invariants:
+//! - It carries only OTLP's gRPC call, so it has no reads whose order a connection would have to keep.
+//! - Each call in progress has a `Connection` of its own, so every limit on connections also bounds calls.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use dunlin_core::{Error, Result, format_error};
+use futures::future::Abortable;
+use futures::stream::Iter;
+use http::header::{CONNECTION, CONTENT_TYPE, HOST};
+use http::{HeaderMap, Method, Request, Response, StatusCode};
+use http_body_util::{Either, Empty, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper::server::conn::http2::Builder;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{Mutex, Notify, watch};
+
+use super::server::{Api, Connection, MAX_HEADER_BYTES};
+use super::{Reply, grpc};
+
+const MAX_STREAM_COUNT: u32 = 64;
+/// What a client can send of a body before its call is admitted. The connection's window covers that of every stream,
+/// so calls that wait for admission block no other.
+const STREAM_WINDOW_BYTES: u32 = 128 << 10;
+/// For a client to react to GOAWAY, and then to read its last response.
+const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(1);
+
+type ResponseFrames = Either<Empty<Bytes>, StreamBody<Iter<std::vec::IntoIter<Result<Frame<Bytes>>>>>>;
+
+struct MultiplexedConnection {
+    api: Arc<Api>,
+    socket_connection: Arc<Connection>,
+    /// Held by the call that uses `socket_connection`.
+    socket_lock: Mutex<()>,
+    /// Has one receiver for each call in progress.
+    calls: watch::Sender<()>,
+    response_signal: Notify,
+    close_signal: Notify,
+    refuses_calls: AtomicBool,
+}
+
+/// Once `stop_signal` completes, returns when the calls in progress have been answered.
+pub(super) async fn serve_streams(
+    api: Arc<Api>,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    socket_connection: Arc<Connection>,
+    stop_signal: impl Future,
+) {
+    let connection = Arc::new(MultiplexedConnection {
+        api,
+        socket_connection,
+        socket_lock: Mutex::default(),
+        calls: watch::Sender::default(),
+        response_signal: Notify::new(),
+        close_signal: Notify::new(),
+        refuses_calls: AtomicBool::new(false),
+    });
+    let service = service_fn(|request| connection.clone().serve_stream(request));
+    let mut server = pin!(
+        Builder::new(TokioExecutor::new())
+            .max_concurrent_streams(MAX_STREAM_COUNT)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(MAX_STREAM_COUNT * STREAM_WINDOW_BYTES)
+            .max_header_list_size(MAX_HEADER_BYTES as u32)
+            .serve_connection(TokioIo::new(stream), service)
+    );
+    tokio::select! {
+        biased;
+        _ = &mut server => return,
+        () = connection.socket_connection.permit.run_until_evicted(stop_signal) => {}
+        () = connection.close_signal.notified() => {}
+        () = connection.wait_for_idle_timeout() => {}
+    }
+    server.as_mut().graceful_shutdown();
+    tokio::select! {
+        biased;
+        _ = server => {}
+        () = connection.drain_calls() => {}
+    }
+}
+
+impl MultiplexedConnection {
+    async fn wait_for_idle_timeout(&self) {
+        while tokio::time::timeout(self.api.config.idle_timeout, self.response_signal.notified())
+            .await
+            .is_ok()
+            || !self.calls.is_closed()
+        {}
+    }
+
+    /// A graceful shutdown alone never ends if the client does not acknowledge its PING.
+    async fn drain_calls(&self) {
+        tokio::time::sleep(SHUTDOWN_STEP_TIMEOUT).await;
+        self.refuses_calls.store(true, Ordering::Relaxed);
+        self.calls.closed().await;
+        tokio::time::sleep(SHUTDOWN_STEP_TIMEOUT).await;
+    }
+
+    async fn serve_stream(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<ResponseFrames>> {
+        let content_type = request.headers().get(CONTENT_TYPE);
+        let mut response =
+            if content_type.is_some_and(|name| name.as_bytes().starts_with(grpc::CONTENT_TYPE.as_bytes())) {
+                let result = Box::pin(self.serve_call(request)).await;
+                result.unwrap_or_else(|error| {
+                    self.api.create_response(grpc::create_error_reply(&error), &self.socket_connection)
+                })
+            } else {
+                let reply = Reply::from_error(&format_error!(
+                    Unsupported,
+                    "only gRPC is served over HTTP/2; use HTTP/1.1"
+                ));
+                self.api.create_response(
+                    reply.with_status(StatusCode::HTTP_VERSION_NOT_SUPPORTED),
+                    &self.socket_connection,
+                )
+            };
+        self.response_signal.notify_one();
+        if response.headers_mut().remove(CONNECTION).is_some() {
+            self.close_signal.notify_one();
+        }
+        Ok(move_status_to_trailers(response))
+    }
+
+    async fn serve_call(&self, mut request: Request<Incoming>) -> Result<Response<Bytes>> {
+        if request.method() != Method::POST || request.uri().path() != grpc::EXPORT_PATH {
+            return Err(format_error!(Unsupported, "the only gRPC method is [{}]", grpc::EXPORT_PATH));
+        }
+        if self.refuses_calls.load(Ordering::Relaxed) {
+            return Err(format_error!(Unavailable, "the connection is closing"));
+        }
+        // The origin check reads `Host`, which is `:authority` in HTTP/2.
+        if let Some(host) = request.uri().authority().and_then(|authority| authority.as_str().parse().ok()) {
+            request.headers_mut().insert(HOST, host);
+        }
+        let _call = self.calls.subscribe();
+        if let Ok(_guard) = self.socket_lock.try_lock() {
+            return self.api.serve_request(request, &self.socket_connection).await;
+        }
+        let Connection { permit, expiry_time, lacks_required_tls, .. } = &*self.socket_connection;
+        let (permit, eviction) = permit.add_stream().ok_or_else(create_limit_error)?;
+        let connection = Connection::new(permit, *expiry_time, *lacks_required_tls);
+        Abortable::new(self.api.serve_request(request, &connection), eviction)
+            .await
+            .map_err(|_| create_limit_error())?
+    }
+}
+
+fn create_limit_error() -> Error {
+    format_error!(
+        Unavailable,
+        "the node has its limit of connections, and each concurrent call counts as one"
+    )
+}
+
+/// A response without a message keeps its status in the headers, which then end the stream.
+fn move_status_to_trailers(response: Response<Bytes>) -> Response<ResponseFrames> {
+    let (mut head, message) = response.into_parts();
+    if message.is_empty() {
+        return Response::from_parts(head, Either::Left(Empty::new()));
+    }
+    let status = head.headers.remove(grpc::STATUS_HEADER);
+    let trailers =
+        status.map(|status| Frame::trailers(HeaderMap::from_iter([(grpc::STATUS_HEADER, status)])));
+    let frames = Vec::from_iter([Frame::data(message)].into_iter().chain(trailers).map(Ok));
+    Response::from_parts(head, Either::Right(StreamBody::new(futures::stream::iter(frames))))
+}
