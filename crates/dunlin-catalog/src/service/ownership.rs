@@ -242,7 +242,10 @@ impl Ownership {
             })
             .collect();
         let mut errors = BTreeMap::new();
-        if !creations.is_empty() {
+        let create_indexes = async {
+            if creations.is_empty() {
+                return Ok(());
+            }
             self.change_state(|working| {
                 working.placer.start_group();
                 for (index, name, auto_create, quota) in creations {
@@ -253,27 +256,27 @@ impl Ownership {
                 }
                 working.placer.end_group();
             })
-            .await?;
+            .await
+        };
+        // On a slow store both wait for it. The lease need only hold at some time during the request.
+        let (creation, lease) = futures::future::join(create_indexes, self.shard.confirm_lease()).await;
+        creation.and(lease.map_err(create_ownership_error))?;
+        let state = self.durable_state.read();
+        let mut response = LookupResponse::default();
+        let generation = state.get_generation(self.id);
+        let is_evaluated = |(lookup, known_tag): &&(Lookup, Option<ResultTag>)| {
+            matches!(lookup, Lookup::Expression(..))
+                && known_tag.is_none_or(|tag| tag.generation != generation)
+        };
+        let expression_count = lookups.iter().filter(is_evaluated).count();
+        for (index, (lookup, known_tag)) in lookups.iter().enumerate() {
+            let budget = WorkBudget::create_shared(expression_count);
+            let result = errors
+                .remove(&index)
+                .map_or_else(|| state.run_lookup(lookup, *known_tag, self.id, &budget, &mut response), Err);
+            response.results.push(result);
         }
-        self.read_state(|state| {
-            let mut response = LookupResponse::default();
-            let generation = state.get_generation(self.id);
-            let is_evaluated = |(lookup, known_tag): &&(Lookup, Option<ResultTag>)| {
-                matches!(lookup, Lookup::Expression(..))
-                    && known_tag.is_none_or(|tag| tag.generation != generation)
-            };
-            let expression_count = lookups.iter().filter(is_evaluated).count();
-            for (index, (lookup, known_tag)) in lookups.iter().enumerate() {
-                let budget = WorkBudget::create_shared(expression_count);
-                let result = errors.remove(&index).map_or_else(
-                    || state.run_lookup(lookup, *known_tag, self.id, &budget, &mut response),
-                    Err,
-                );
-                response.results.push(result);
-            }
-            Ok(response)
-        })
-        .await
+        Ok(response)
     }
 
     pub async fn handle_exclusive_lookup(
