@@ -109,13 +109,17 @@ impl ChildProcess {
             .collect())
     }
 
-    /// The user and system time of all of a process's threads, including those that have ended.
+    /// The user and system time of all of a process's threads, including those that have ended. Unlike /proc, the
+    /// process's clock is precise enough for a single search.
     pub fn read_process_cpu_seconds(process_id: u32) -> Result<f64> {
-        let status = std::fs::read_to_string(format!("/proc/{process_id}/stat"))?;
-        // utime and stime are fields 14 and 15. Field 2 is the command, in parentheses.
-        let fields = status.rsplit(')').next().unwrap_or_default().split_whitespace();
-        let tick_count = fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
-        Ok(tick_count / rustix::param::clock_ticks_per_second() as f64)
+        let (mut clock_id, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        // SAFETY: each call writes only to the local variable that it is given.
+        let is_read = unsafe {
+            libc::clock_getcpuclockid(process_id.try_into()?, &mut clock_id) == 0
+                && libc::clock_gettime(clock_id, &mut time) == 0
+        };
+        anyhow::ensure!(is_read, "cannot read the CPU clock of process {process_id}");
+        Ok(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)
     }
 
     pub fn get_exit_status(&mut self) -> Option<ExitStatus> {
