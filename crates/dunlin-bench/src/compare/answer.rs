@@ -7,9 +7,9 @@ use serde_json::Value;
 
 pub const HIT_COUNT: usize = 100;
 /// Each engine has its own approximation and its own definition of a percentile's rank.
-const PERCENTILE_TOLERANCE: f64 = 0.05;
+const METRIC_TOLERANCE: f64 = 0.05;
 /// In smaller buckets, one rank of difference can exceed the tolerance.
-const MIN_PERCENTILE_BUCKET_SIZE: u64 = 10_000;
+const MIN_METRIC_BUCKET_SIZE: u64 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Hit {
@@ -23,7 +23,8 @@ pub struct Answer {
     pub hits: Vec<Hit>,
     /// The non-empty buckets by key. A plain count has the key "count".
     pub counts: BTreeMap<String, u64>,
-    pub percentiles: BTreeMap<String, Vec<f64>>,
+    /// Of each bucket: its percentiles or its distinct count.
+    pub metrics: BTreeMap<String, Vec<f64>>,
 }
 
 impl Answer {
@@ -38,11 +39,11 @@ impl Answer {
         Ok(())
     }
 
-    pub fn add_bucket(&mut self, key: &Value, count: &Value, percentiles: Vec<f64>) -> Result<()> {
+    pub fn add_bucket(&mut self, key: &Value, count: &Value, metrics: Vec<f64>) -> Result<()> {
         let count = count.as_u64().with_context(|| format!("bucket {key} has no count"))?;
         if count > 0 {
             self.counts.insert(key.to_string(), count);
-            self.percentiles.insert(key.to_string(), percentiles);
+            self.metrics.insert(key.to_string(), metrics);
         }
         Ok(())
     }
@@ -69,11 +70,11 @@ impl Answer {
             let (left, right) = (self.counts.get(key), other.counts.get(key));
             ensure!(left == right, "bucket {key} has the counts {left:?} and {right:?}");
         }
-        for (key, _) in self.counts.iter().filter(|(_, count)| **count >= MIN_PERCENTILE_BUCKET_SIZE) {
-            let (left, right) = (&self.percentiles[key], &other.percentiles[key]);
-            let is_close = |(left, right): (&f64, &f64)| (left / right - 1.0).abs() <= PERCENTILE_TOLERANCE;
+        for (key, _) in self.counts.iter().filter(|(_, count)| **count >= MIN_METRIC_BUCKET_SIZE) {
+            let (left, right) = (&self.metrics[key], &other.metrics[key]);
+            let is_close = |(left, right): (&f64, &f64)| (left / right - 1.0).abs() <= METRIC_TOLERANCE;
             let is_equal = left.len() == right.len() && left.iter().zip(right).all(is_close);
-            ensure!(is_equal, "bucket {key} has the percentiles {left:?} and {right:?}");
+            ensure!(is_equal, "bucket {key} has the metrics {left:?} and {right:?}");
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! ClickHouse's schema and SQL. `chdb_server.py` serves them.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use serde_json::Value;
 
@@ -18,13 +20,19 @@ pub fn build_insert(lines: Vec<u8>) -> Request {
     Request::new(Method::POST, "/insert", lines)
 }
 
+/// The text indexes' option for token positions, and the rows of a granule.
+pub fn get_index_options(kind: EngineKind) -> (&'static str, usize) {
+    if kind == EngineKind::ClickhouseSearch { (", support_phrase_search = 1", 2_048) } else { ("", 8_192) }
+}
+
 /// No one schema is best at both ingest and search, so ClickHouse runs with two and the better one counts.
 /// The second has token positions, an inverted index on trace ids and smaller granules.
 pub fn build_table_creation(kind: EngineKind) -> Request {
-    let (phrase_option, trace_index, granule_rows) = if kind == EngineKind::ClickhouseSearch {
-        (", support_phrase_search = 1", "text(tokenizer = array)", 2_048)
+    let (phrase_option, granule_rows) = get_index_options(kind);
+    let trace_index = if kind == EngineKind::ClickhouseSearch {
+        "text(tokenizer = array)"
     } else {
-        ("", "bloom_filter(0.001) GRANULARITY 1", 8_192)
+        "bloom_filter(0.001) GRANULARITY 1"
     };
     build_statement(format!(
         "CREATE TABLE logs (
@@ -45,26 +53,41 @@ pub fn build_table_creation(kind: EngineKind) -> Request {
     ))
 }
 
+pub fn format_time_range(Range { start, end }: &Range<i64>) -> String {
+    format!(
+        "`@timestamp` >= fromUnixTimestamp64Milli({start}) AND `@timestamp` < fromUnixTimestamp64Milli({end})"
+    )
+}
+
+pub fn format_hit_selection(filter: &str) -> String {
+    format!("SELECT * FROM logs WHERE {filter} ORDER BY `@timestamp` DESC LIMIT {HIT_COUNT}")
+}
+
+/// Without positions in the index, a token filter spares most rows the phrase scan.
+pub fn format_phrase(column: &str, phrase: &str, kind: EngineKind) -> String {
+    let [has_tokens, has_phrase] =
+        ["hasAllTokens", "hasPhrase"].map(|name| format!("{name}({column}, '{phrase}')"));
+    match kind {
+        _ if !phrase.contains(' ') => has_tokens,
+        EngineKind::ClickhouseSearch => has_phrase,
+        _ => format!("{has_tokens} AND {has_phrase}"),
+    }
+}
+
 /// Shape b takes two statements, which count as one search.
 pub fn build_searches(query: &Query, kind: EngineKind) -> Vec<Request> {
-    let (start_ms, end_ms, text) = (query.time_range_ms.start, query.time_range_ms.end, &query.text);
-    let range = format!(
-        "`@timestamp` >= fromUnixTimestamp64Milli({start_ms}) AND `@timestamp` < fromUnixTimestamp64Milli({end_ms})"
-    );
+    let (range, text) = (format_time_range(&query.time_range_ms), &query.text);
     let minute = "toUnixTimestamp(toStartOfMinute(`@timestamp`)) * 1000";
-    let select_hits = |filter: &str| {
-        format!("SELECT * FROM logs WHERE {filter} ORDER BY `@timestamp` DESC LIMIT {HIT_COUNT}")
-    };
     let select_buckets = |key: &str, columns: &str, filter: &str| {
         format!("SELECT {key} AS key, count() AS count{columns} FROM logs WHERE {filter} GROUP BY key")
     };
     let statements = match query.shape {
-        QueryShape::Newest => vec![select_hits(&range)],
+        QueryShape::Newest => vec![format_hit_selection(&range)],
         QueryShape::ErrorWord => {
             let filter = format!("{range} AND level = 'ERROR' AND hasAllTokens(message, '{text}')");
-            vec![select_hits(&filter), select_buckets(minute, "", &filter)]
+            vec![format_hit_selection(&filter), select_buckets(minute, "", &filter)]
         }
-        QueryShape::TraceLookup => vec![select_hits(&format!("trace_id = '{text}'"))],
+        QueryShape::TraceLookup => vec![format_hit_selection(&format!("trace_id = '{text}'"))],
         QueryShape::HostTerms => {
             vec![
                 select_buckets("host", "", &format!("{range} AND status >= 500"))
@@ -72,18 +95,13 @@ pub fn build_searches(query: &Query, kind: EngineKind) -> Vec<Request> {
             ]
         }
         QueryShape::PhraseCount => {
-            // Without positions in the index, a token filter spares most rows the phrase scan.
-            let has_positions = kind == EngineKind::ClickhouseSearch;
-            let prefilter =
-                if has_positions { String::new() } else { format!("hasAllTokens(message, '{text}') AND ") };
-            vec![format!(
-                "SELECT 'count' AS key, count() AS count FROM logs WHERE {prefilter}hasPhrase(message, '{text}')"
-            )]
+            let filter = format_phrase("message", text, kind);
+            vec![format!("SELECT 'count' AS key, count() AS count FROM logs WHERE {filter}")]
         }
         QueryShape::Percentiles => {
             vec![select_buckets(
                 minute,
-                ", quantilesBFloat16(0.5, 0.95, 0.99)(duration_ms) AS percentiles",
+                ", quantilesBFloat16(0.5, 0.95, 0.99)(duration_ms) AS metrics",
                 &range,
             )]
         }
@@ -97,8 +115,8 @@ pub fn parse_response(body: &[u8], answer: &mut Answer) -> Result<()> {
         if row["key"].is_null() {
             answer.add_hit(&row)?;
         } else {
-            let percentiles = row["percentiles"].as_array().into_iter().flatten().filter_map(Value::as_f64);
-            answer.add_bucket(&row["key"], &row["count"], percentiles.collect())?;
+            let metrics = row["metrics"].as_array().into_iter().flatten().filter_map(Value::as_f64);
+            answer.add_bucket(&row["key"], &row["count"], metrics.collect())?;
         }
     }
     Ok(())

@@ -111,15 +111,44 @@ impl Vocabulary {
     }
 }
 
+/// NDJSON lines, which are read in chunks of `CHUNK_LINE_COUNT`.
+pub trait LineSource: Send + Sync + 'static {
+    fn get_line_count(&self) -> u64;
+
+    fn read_chunks(&self, chunks: &Range<usize>) -> Result<Vec<u8>>;
+
+    fn get_chunk_count(&self) -> usize {
+        self.get_line_count().div_ceil(CHUNK_LINE_COUNT) as usize
+    }
+
+    fn get_line_range(&self, chunks: &Range<usize>) -> Range<u64> {
+        chunks.start as u64 * CHUNK_LINE_COUNT
+            ..self.get_line_count().min(chunks.end as u64 * CHUNK_LINE_COUNT)
+    }
+}
+
 pub struct Corpus {
     file: File,
-    pub line_count: u64,
+    line_count: u64,
     /// The file offset of each chunk of `CHUNK_LINE_COUNT` lines, and of the end.
     chunk_offsets: Vec<u64>,
     time_range_ms: Range<i64>,
     trace_ids: Vec<String>,
     error_words: Vec<String>,
     phrases: Vec<String>,
+}
+
+impl LineSource for Corpus {
+    fn get_line_count(&self) -> u64 {
+        self.line_count
+    }
+
+    fn read_chunks(&self, chunks: &Range<usize>) -> Result<Vec<u8>> {
+        let start = self.chunk_offsets[chunks.start];
+        let mut lines = vec![0; (self.chunk_offsets[chunks.end] - start) as usize];
+        self.file.read_exact_at(&mut lines, start)?;
+        Ok(lines)
+    }
 }
 
 impl Corpus {
@@ -160,21 +189,6 @@ impl Corpus {
         eprintln!("The corpus gave {summary}");
         let (time_range_ms, trace_ids) = (min_time_ms..max_time_ms, trace_ids.into_iter().collect());
         Ok(Self { file, line_count, chunk_offsets, time_range_ms, trace_ids, error_words, phrases })
-    }
-
-    pub fn get_chunk_count(&self) -> usize {
-        self.chunk_offsets.len() - 1
-    }
-
-    pub fn count_lines(&self, chunks: &Range<usize>) -> u64 {
-        self.line_count.min(chunks.end as u64 * CHUNK_LINE_COUNT) - chunks.start as u64 * CHUNK_LINE_COUNT
-    }
-
-    pub fn read_chunks(&self, chunks: &Range<usize>) -> Result<Vec<u8>> {
-        let start = self.chunk_offsets[chunks.start];
-        let mut lines = vec![0; (self.chunk_offsets[chunks.end] - start) as usize];
-        self.file.read_exact_at(&mut lines, start)?;
-        Ok(lines)
     }
 
     /// Range starts are random to the millisecond.

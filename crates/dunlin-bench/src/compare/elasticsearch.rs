@@ -8,18 +8,27 @@ use super::corpus::{Query, QueryShape};
 use super::engine::EngineKind;
 use crate::http::{Method, Request};
 
-/// Both engines get the same mapping. The settings sort OpenSearch's index by time, turn off its result
-/// caches, and turn off concurrent segment search, which spends CPU to cut latency.
+/// Faster than OpenSearch's default t-digest, and accurate to 1% like the other engines' sketches.
+pub const HDR_PARAMETER: &str = r#"{"number_of_significant_value_digits":2}"#;
+
+/// Both engines get the same mapping.
 pub fn build_index_creation(kind: EngineKind) -> Request {
     let keyword = json!({"type": "keyword"});
-    let mut body = json!({"mappings": {"properties": {
+    let properties = json!({
         "@timestamp": {"type": "date"},
         "service": keyword, "host": keyword, "pod": keyword, "level": keyword, "method": keyword, "path": keyword,
         "message": {"type": "text", "norms": false},
         "trace_id": {"type": "keyword", "doc_values": false},
         "status": {"type": "short"},
         "duration_ms": {"type": "float", "index": false},
-    }}});
+    });
+    build_index_with_properties(kind, properties)
+}
+
+/// The settings sort OpenSearch's index by time, turn off its result caches, and turn off concurrent segment search,
+/// which spends CPU to cut latency.
+pub fn build_index_with_properties(kind: EngineKind, properties: Value) -> Request {
+    let mut body = json!({"mappings": {"properties": properties}});
     if kind == EngineKind::Opensearch {
         body["settings"] = json!({"index": {
             "number_of_shards": 1,
@@ -66,8 +75,7 @@ pub fn build_search(query: &Query, kind: EngineKind) -> Request {
         QueryShape::Percentiles => {
             let mut percentiles = json!({"field": "duration_ms", "percents": [50, 95, 99]});
             if kind == EngineKind::Opensearch {
-                // Faster than its default t-digest, and accurate to 1% like the other engines' sketches.
-                percentiles["hdr"] = json!({"number_of_significant_value_digits": 2});
+                percentiles["hdr"] = HDR_PARAMETER.parse().expect("HDR_PARAMETER is JSON");
             }
             histogram["aggs"] = json!({"percentiles": {"percentiles": percentiles}});
             (vec![range], 0, Some(histogram))
@@ -85,7 +93,8 @@ pub fn build_search(query: &Query, kind: EngineKind) -> Request {
     Request::new(Method::POST, "/logs/_search", body.to_string())
 }
 
-pub fn parse_response(shape: QueryShape, body: &[u8], answer: &mut Answer) -> Result<()> {
+/// Returns the whole response.
+pub fn parse_hits(body: &[u8], answer: &mut Answer) -> Result<Value> {
     let response: Value = serde_json::from_slice(body)?;
     ensure!(
         response["timed_out"] == false && response["_shards"]["failed"] == 0,
@@ -95,6 +104,11 @@ pub fn parse_response(shape: QueryShape, body: &[u8], answer: &mut Answer) -> Re
     for hit in response["hits"]["hits"].as_array().into_iter().flatten() {
         answer.add_hit(&hit["_source"])?;
     }
+    Ok(response)
+}
+
+pub fn parse_response(shape: QueryShape, body: &[u8], answer: &mut Answer) -> Result<()> {
+    let response = parse_hits(body, answer)?;
     for bucket in response["aggregations"]["result"]["buckets"].as_array().into_iter().flatten() {
         let percentiles = ["50.0", "95.0", "99.0"].map(|key| bucket["percentiles"]["values"][key].as_f64());
         answer.add_bucket(

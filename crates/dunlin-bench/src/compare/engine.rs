@@ -84,9 +84,10 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Starts the engine on `server_cores` and creates its index or table.
+    /// Starts the engine on `server_cores` and sends `creation`, which creates its index or table.
     pub async fn start(
         kind: EngineKind,
+        creation: &Request,
         options: &CompareOptions,
         server_cores: &CoreList,
         client_cores: &CoreList,
@@ -96,12 +97,7 @@ impl Engine {
         } else {
             Self::start_process(kind, options, server_cores).await?
         };
-        let creation = if kind.is_clickhouse() {
-            clickhouse::build_table_creation(kind)
-        } else {
-            elasticsearch::build_index_creation(kind)
-        };
-        engine.client.fetch_body(&engine.write_address, &creation).await?;
+        engine.client.fetch_body(&engine.write_address, creation).await?;
         Ok(engine)
     }
 
@@ -119,8 +115,8 @@ impl Engine {
         }
         let mut cluster = LocalCluster::new(&local, addresses[3].clone(), &options.output_dir)?;
         cluster.start_blob_service(client_cores, &["--profile=cloud".to_owned()]).await?;
-        // The searcher's memory cache equals OpenSearch's heap.
-        let searcher_arguments = ["--result-cache-mb=0", "--memory-cache-mb=8192"].map(String::from).to_vec();
+        let searcher_arguments =
+            vec!["--result-cache-mb=0".to_owned(), format!("--memory-cache-mb={}", options.memory_mb)];
         let nodes =
             [("coordinator", 0, Vec::new()), ("indexer", 1, Vec::new()), ("searcher", 2, searcher_arguments)]
                 .map(|(role, index, arguments)| {
@@ -162,7 +158,12 @@ impl Engine {
             let prefix =
                 options.opensearch_prefix.as_ref().context("OpenSearch needs --opensearch-prefix")?;
             (
-                build_opensearch_command(&std::path::absolute(prefix)?, data_directory.path(), port)?,
+                build_opensearch_command(
+                    &std::path::absolute(prefix)?,
+                    data_directory.path(),
+                    port,
+                    options.memory_mb,
+                )?,
                 HttpClient::new(None),
             )
         };
@@ -241,8 +242,11 @@ impl Engine {
         sum.with_context(|| format!("{} gave no number for {field}: {response}", self.kind))
     }
 
-    pub async fn count_lines(&self) -> Result<u64> {
-        self.fetch_number("SELECT count() AS count FROM logs", "/logs/_count", "count").await
+    /// Describes the difference if the engine does not have `expected_count` lines.
+    pub async fn check_line_count(&self, expected_count: u64) -> Result<Option<String>> {
+        let count = self.fetch_number("SELECT count() AS count FROM logs", "/logs/_count", "count").await?;
+        Ok((count != expected_count)
+            .then(|| format!("{} has {count} lines, expected {expected_count}", self.kind)))
     }
 
     /// The size of the live segments or parts.
@@ -252,7 +256,7 @@ impl Engine {
     }
 }
 
-fn build_opensearch_command(prefix: &Path, directory: &Path, port: u16) -> Result<Command> {
+fn build_opensearch_command(prefix: &Path, directory: &Path, port: u16, heap_mb: u32) -> Result<Command> {
     let home = prefix.join("libexec/opensearch");
     let config_directory = directory.join("config");
     std::fs::create_dir_all(home.join("plugins"))?;
@@ -283,7 +287,9 @@ fn build_opensearch_command(prefix: &Path, directory: &Path, port: u16) -> Resul
         format!("path.logs={}", directory.join("logs").display()),
     ];
     command.args(settings.map(|setting| format!("-E{setting}"))).current_dir(directory);
-    command.env("OPENSEARCH_JAVA_HOME", prefix.join("lib/jvm")).env("OPENSEARCH_JAVA_OPTS", "-Xms8g -Xmx8g");
+    command
+        .env("OPENSEARCH_JAVA_HOME", prefix.join("lib/jvm"))
+        .env("OPENSEARCH_JAVA_OPTS", format!("-Xms{heap_mb}m -Xmx{heap_mb}m"));
     command.env("OPENSEARCH_PATH_CONF", config_directory).env("OPENSEARCH_TMPDIR", directory);
     Ok(command)
 }

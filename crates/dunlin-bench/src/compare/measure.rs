@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 
-use super::corpus::{Corpus, Query};
+use super::corpus::{Corpus, LineSource, Query};
 use super::engine::{Deployment, Engine, EngineKind};
 use super::report::{ColdSample, EngineResults, ShapeResults, WorkSample};
 use super::{clickhouse, elasticsearch};
@@ -19,7 +19,7 @@ use crate::metrics::sample_store;
 
 const INGEST_CONCURRENCY: usize = 4;
 const WARMUP_CHUNK_COUNT: usize = 50;
-const SEARCH_CONCURRENCY: usize = 16;
+pub const SEARCH_CONCURRENCY: usize = 16;
 const BATCH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(120);
 /// An engine that uses less than this share of one core has no merge running.
 const IDLE_CORE_SHARE: f64 = 0.1;
@@ -28,14 +28,14 @@ const SETTLE_TIMEOUT_MS: f64 = 1_800_000.0;
 /// Counts CPU time from the first request until the engine is idle again, so merges are included.
 pub async fn measure_ingest(
     engine: &Engine,
-    corpus: &Arc<Corpus>,
+    corpus: &Arc<impl LineSource>,
     chunks: Range<usize>,
 ) -> Result<WorkSample> {
     let is_clickhouse = engine.kind.is_clickhouse();
     let chunks_per_batch = if is_clickhouse { 5 } else { 1 };
     let send_batch = |first_chunk: usize| {
         let batch = first_chunk..chunks.end.min(first_chunk + chunks_per_batch);
-        let (corpus, line_count) = (corpus.clone(), corpus.count_lines(&batch));
+        let (corpus, line_count) = (corpus.clone(), corpus.get_line_range(&batch).count() as u64);
         let build_request = move || {
             let lines = corpus.read_chunks(&batch)?;
             anyhow::Ok(if is_clickhouse {
@@ -70,7 +70,7 @@ pub async fn measure_ingest(
     engine.flush_writes().await?;
     wait_until_idle(engine).await?;
     let cpu_seconds = engine.read_cpu_seconds()? - start_cpu_seconds;
-    Ok(WorkSample { count: corpus.count_lines(&chunks), cpu_seconds, wall_seconds })
+    Ok(WorkSample { count: corpus.get_line_range(&chunks).count() as u64, cpu_seconds, wall_seconds })
 }
 
 async fn wait_until_idle(engine: &Engine) -> Result<()> {
@@ -117,14 +117,18 @@ async fn run_closed_loop(
 
 /// The peers' files are in the page cache after ingest. Dunlin's searcher has to read its own from the
 /// store, so it runs every query once.
-pub async fn warm_engine(engine: &Engine, queries: &[Query], jvm_cpu_seconds: f64) -> Result<()> {
-    let searches: Vec<_> = queries.iter().map(|query| engine.build_requests(query)).collect();
-    let min_count = if engine.kind.is_dunlin() { queries.len() } else { 0 };
+pub async fn warm_engine(
+    engine: &Engine,
+    searches: &[Vec<Request>],
+    concurrency: usize,
+    jvm_cpu_seconds: f64,
+) -> Result<()> {
+    let min_count = if engine.kind.is_dunlin() { searches.len() } else { 0 };
     // CPU time, because on a busy machine the JVM compiles little in any fixed wall time.
     let warm_cpu_seconds = engine.read_cpu_seconds()?
         + if engine.kind == EngineKind::Opensearch { jvm_cpu_seconds } else { 0.0 };
     loop {
-        run_closed_loop(engine, &searches, SEARCH_CONCURRENCY, 2.0, min_count).await?;
+        run_closed_loop(engine, searches, concurrency, 2.0, min_count).await?;
         if engine.read_cpu_seconds()? >= warm_cpu_seconds {
             return Ok(());
         }
@@ -163,6 +167,21 @@ pub async fn measure_searches(
     let sample = WorkSample { count, cpu_seconds, wall_seconds: (get_time_ms() - start_ms) / 1e3 };
     results.throughput.push(sample);
     Ok(sample)
+}
+
+/// Sends all of `searches`, and repeats that until `seconds` have passed.
+pub async fn measure_whole_passes(
+    engine: &Engine,
+    searches: &[Vec<Request>],
+    concurrency: usize,
+    seconds: f64,
+) -> Result<WorkSample> {
+    let (start_ms, start_cpu_seconds, mut count) = (get_time_ms(), engine.read_cpu_seconds()?, 0);
+    while count == 0 || get_time_ms() < start_ms + seconds * 1e3 {
+        count += run_closed_loop(engine, searches, concurrency, 0.0, searches.len()).await?.get_count();
+    }
+    let cpu_seconds = engine.read_cpu_seconds()? - start_cpu_seconds;
+    Ok(WorkSample { count, cpu_seconds, wall_seconds: (get_time_ms() - start_ms) / 1e3 })
 }
 
 /// Restarts Dunlin's indexer once, without caches, and its searcher before each search, with empty data directories.

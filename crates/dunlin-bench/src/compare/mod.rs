@@ -6,6 +6,7 @@
 mod answer;
 mod clickhouse;
 mod corpus;
+mod drill_down;
 mod elasticsearch;
 mod engine;
 mod measure;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
-use self::corpus::{Corpus, QueryShape};
+use self::corpus::{Corpus, LineSource, QueryShape};
 use self::engine::{Engine, EngineKind};
 use self::report::EngineResults;
 use crate::cores::CoreList;
@@ -30,11 +31,20 @@ const CHECKED_QUERY_COUNT: usize = 20;
 #[derive(clap::Args)]
 pub struct CompareOptions {
     /// An NDJSON file of log lines with the fields that docs/benchmarks.md lists.
-    #[arg(long)]
-    corpus: PathBuf,
-    /// Uses only this many lines from the start of the corpus.
-    #[arg(long)]
+    #[arg(long, required_unless_present = "drill_down")]
+    corpus: Option<PathBuf>,
+    /// Measures the surge's drill-down steps on its generated lines, instead of six shapes on a corpus.
+    #[arg(long, conflicts_with_all = ["corpus", "shapes", "cold_samples"])]
+    drill_down: bool,
+    /// With --drill-down: the steps of each kind in one round.
+    #[arg(long, default_value = "32")]
+    steps_per_round: std::num::NonZeroUsize,
+    /// [default: the whole corpus, or 10000000 with --drill-down]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     line_count: Option<u64>,
+    /// OpenSearch's heap, and the memory cache of Dunlin's searcher.
+    #[arg(long, default_value_t = 8_192)]
+    memory_mb: u32,
     /// A conda environment with the opensearch package.
     #[arg(long)]
     opensearch_prefix: Option<PathBuf>,
@@ -44,7 +54,7 @@ pub struct CompareOptions {
     /// Another version's `dunlin` executable, to measure in the same rounds.
     #[arg(long)]
     baseline_binary: Option<PathBuf>,
-    /// [default: both of Dunlin's, and every configuration of each other engine whose path is given]
+    /// [default: dunlin, dunlin-dev unless with --drill-down, and every configuration of each other engine whose path is given]
     #[arg(long, value_enum, value_delimiter = ',')]
     engines: Vec<EngineKind>,
     /// [default: all]
@@ -78,7 +88,8 @@ impl CompareOptions {
     fn list_engine_kinds(&self) -> Vec<EngineKind> {
         let is_selected = |kind: &EngineKind| match kind {
             _ if !self.engines.is_empty() => self.engines.contains(kind),
-            EngineKind::Dunlin | EngineKind::DunlinDev => true,
+            EngineKind::Dunlin => true,
+            EngineKind::DunlinDev => !self.drill_down,
             EngineKind::DunlinBaseline => self.baseline_binary.is_some(),
             EngineKind::Opensearch => self.opensearch_prefix.is_some(),
             EngineKind::Clickhouse | EngineKind::ClickhouseSearch => self.chdb_python.is_some(),
@@ -104,12 +115,20 @@ pub async fn run_compare(options: CompareOptions) -> Result<bool> {
     let server_cores = CoreList(client_cores.0.split_off(core_count - options.server_core_count));
     client_cores.pin_current_process()?;
     std::fs::create_dir_all(options.output_dir.join("logs"))?;
-    let corpus = Arc::new(Corpus::read_file(&options.corpus, options.line_count)?);
+    let Some(corpus_path) = &options.corpus else {
+        return drill_down::compare_drill_downs(&options, &server_cores, &client_cores).await;
+    };
+    let corpus = Arc::new(Corpus::read_file(corpus_path, options.line_count)?);
     let mut engines: Vec<(Engine, EngineResults)> = Vec::new();
     for kind in options.list_engine_kinds() {
         eprintln!("Starting {kind}");
+        let creation = if kind.is_clickhouse() {
+            clickhouse::build_table_creation(kind)
+        } else {
+            elasticsearch::build_index_creation(kind)
+        };
         engines.push((
-            Engine::start(kind, &options, &server_cores, &client_cores).await?,
+            Engine::start(kind, &creation, &options, &server_cores, &client_cores).await?,
             EngineResults::new(kind),
         ));
     }
@@ -130,11 +149,7 @@ pub async fn run_compare(options: CompareOptions) -> Result<bool> {
         // OpenSearch keeps the inputs of its last merges until the next flush.
         engine.flush_writes().await?;
         results.stored_bytes = Some(engine.fetch_stored_bytes().await?);
-        let stored_count = engine.count_lines().await?;
-        if stored_count != corpus.line_count {
-            disagreements
-                .push(format!("{} has {stored_count} lines, expected {}", engine.kind, corpus.line_count));
-        }
+        disagreements.extend(engine.check_line_count(corpus.get_line_count()).await?);
     }
 
     for shape in options.list_shapes() {
@@ -151,7 +166,14 @@ pub async fn run_compare(options: CompareOptions) -> Result<bool> {
             }
         }
         for (engine, _) in &engines {
-            measure::warm_engine(engine, &queries, options.jvm_warmup_cpu_seconds).await?;
+            let searches: Vec<_> = queries.iter().map(|query| engine.build_requests(query)).collect();
+            measure::warm_engine(
+                engine,
+                &searches,
+                measure::SEARCH_CONCURRENCY,
+                options.jvm_warmup_cpu_seconds,
+            )
+            .await?;
         }
         for round in 0..options.rounds as usize {
             let first_index = round * QUERY_POOL_SIZE / options.rounds as usize;
@@ -174,6 +196,6 @@ pub async fn run_compare(options: CompareOptions) -> Result<bool> {
             .extend(measure::measure_cold_searches(engine, &queries.collect::<Vec<_>>(), results).await?);
     }
     let results: Vec<EngineResults> = engines.into_iter().map(|(_, results)| results).collect();
-    report::write_report(&options, corpus.line_count, &results, &disagreements)?;
+    report::write_report(&options, corpus.get_line_count(), &results, &disagreements)?;
     Ok(disagreements.is_empty())
 }

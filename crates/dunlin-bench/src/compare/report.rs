@@ -58,12 +58,12 @@ impl EngineResults {
 }
 
 /// The work per CPU-second over all rounds.
-fn compute_total_rate(samples: &[WorkSample]) -> f64 {
+pub fn compute_total_rate(samples: &[WorkSample]) -> f64 {
     samples.iter().map(|sample| sample.count as f64).sum::<f64>()
         / samples.iter().map(|sample| sample.cpu_seconds).sum::<f64>()
 }
 
-fn format_rates(samples: &[WorkSample]) -> String {
+pub fn format_rates(samples: &[WorkSample]) -> String {
     let rates = || samples.iter().map(WorkSample::get_rate);
     let [total, worst, best] =
         [compute_total_rate(samples), rates().fold(f64::MAX, f64::min), rates().fold(0.0, f64::max)]
@@ -176,11 +176,7 @@ pub fn write_report(
     engines: &[EngineResults],
     disagreements: &[String],
 ) -> Result<()> {
-    let mut text = format!(
-        "# Comparison: {line_count} lines, {} cores, {} rounds\n\n",
-        options.server_core_count, options.rounds
-    );
-    text += &format_measurements(engines, &options.list_shapes(), line_count as f64);
+    let mut text = format_measurements(engines, &options.list_shapes(), line_count as f64);
     let mut targets = BTreeMap::new();
     let peers: Vec<_> = engines.iter().filter(|engine| !engine.kind.is_dunlin()).collect();
     for dunlin in
@@ -190,14 +186,31 @@ pub fn write_report(
         text += &format!("\n## {}\n\n{}", dunlin.kind, format_figures(&figures));
         targets.insert(dunlin.kind.to_string(), figures);
     }
-    text += match (disagreements.len(), engines.len()) {
+    let document = serde_json::json!({"targets": targets, "engines": engines});
+    save_report(options, line_count, &text, document, engines.len(), disagreements)
+}
+
+/// Prints `tables` between a title and the verdict, and writes report.md and, from `document`, results.json.
+pub fn save_report(
+    options: &CompareOptions,
+    line_count: u64,
+    tables: &str,
+    mut document: serde_json::Value,
+    engine_count: usize,
+    disagreements: &[String],
+) -> Result<()> {
+    let mut text = format!(
+        "# Comparison: {line_count} lines, {} cores, {} rounds\n\n{tables}",
+        options.server_core_count, options.rounds
+    );
+    text += match (disagreements.len(), engine_count) {
         (0, 1) => "\nOnly one engine ran, so no answers were compared.\n",
         (0, _) => "\nThe engines' answers agree.\n",
         _ => "\nThe figures do not count: the answers disagree.\n",
     };
     text.extend(disagreements.iter().take(20).map(|disagreement| format!("- {disagreement}\n")));
     println!("{text}");
-    let document = serde_json::json!({"line_count": line_count, "targets": targets, "disagreements": disagreements, "engines": engines});
+    (document["line_count"], document["disagreements"]) = (line_count.into(), disagreements.into());
     std::fs::write(options.output_dir.join("results.json"), serde_json::to_vec(&document)?)?;
     Ok(std::fs::write(options.output_dir.join("report.md"), text)?)
 }
