@@ -28,9 +28,9 @@ enum Command {
     Surge(Box<surge::SurgeOptions>),
     /// Merges the results.json files of the generators of one surge run.
     Report(surge::ReportOptions),
-    /// Efficiency against OpenSearch and ClickHouse: ingest, size and six query shapes.
+    /// Efficiency against OpenSearch and ClickHouse: ingest, size, six query shapes and drill-down steps.
     Compare(Box<compare::CompareOptions>),
-    /// Size: many indexes, large inputs and large searches.
+    /// Cost as rows, indexes and inputs grow.
     #[command(subcommand)]
     Scale(scale::ScaleCommand),
     /// Kills, pauses and partitions nodes under load, records every request, and checks the record.

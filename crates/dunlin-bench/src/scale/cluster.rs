@@ -13,7 +13,7 @@ use crate::metrics::{StoreSample, parse_metric, sample_store};
 
 const MAX_ATTEMPT_COUNT: usize = 100;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct ClusterOptions {
     /// Receives the nodes' logs.
     #[arg(long, default_value = "target/bench/scale")]
@@ -30,17 +30,20 @@ pub struct Tier {
     pub node_count: usize,
     pub core_count: usize,
     pub arguments: Vec<String>,
+    /// Of indexers. `None` leaves the coordinator's default.
+    pub shards_per_node: Option<usize>,
 }
 
 impl Tier {
     pub fn new(node_count: usize, core_count: usize) -> Self {
-        Self { node_count, core_count, arguments: Vec::new() }
+        Self { node_count, core_count, arguments: Vec::new(), shards_per_node: None }
     }
 }
 
 pub struct ScaleCluster {
     pub cluster: LocalCluster,
     pub client: HttpClient,
+    pub coordinator: NodeSpec,
     pub indexers: Vec<NodeSpec>,
     pub searchers: Vec<NodeSpec>,
 }
@@ -51,7 +54,8 @@ impl ScaleCluster {
         let mut addresses = allocate_addresses(2 + indexers.node_count + searchers.node_count)?;
         let mut cluster = LocalCluster::new(&options.local, addresses.remove(0), &options.output_dir)?;
         cluster.start_blob_service(&all_cores, &[format!("--profile={}", options.store_profile)]).await?;
-        let coordinator = NodeSpec::new("coordinator", &addresses.remove(0), &all_cores, Vec::new());
+        let arguments = indexers.shards_per_node.iter().map(|count| format!("--shards-per-indexer={count}"));
+        let coordinator = NodeSpec::new("coordinator", &addresses.remove(0), &all_cores, arguments.collect());
         let mut cores = all_cores.0.iter().copied().cycle();
         let [indexers, searchers] = [("indexer", indexers), ("searcher", searchers)].map(|(role, tier)| {
             let create_node = |address: String| {
@@ -60,11 +64,31 @@ impl ScaleCluster {
             };
             addresses.drain(..tier.node_count).map(create_node).collect::<Vec<_>>()
         });
-        cluster.start_nodes(&[&[coordinator], &indexers[..], &searchers[..]].concat()).await?;
-        let started = Self { cluster, client: HttpClient::new(None), indexers, searchers };
-        let health = Request::new_get("/_cluster/health?wait_for_status=green&timeout=60s");
-        started.client.fetch_body(&started.indexers[0].address, &health).await?;
+        cluster
+            .start_nodes(&[std::slice::from_ref(&coordinator), &indexers[..], &searchers[..]].concat())
+            .await?;
+        let started = Self { cluster, client: HttpClient::new(None), coordinator, indexers, searchers };
+        started.wait_until_green().await?;
         Ok(started)
+    }
+
+    async fn wait_until_green(&self) -> Result<()> {
+        let health = Request::new_get("/_cluster/health?wait_for_status=green&timeout=60s");
+        self.client.fetch_body(&self.indexers[0].address, &health).await.map(drop)
+    }
+
+    pub async fn restart_blob_service(&mut self, profile: &str) -> Result<()> {
+        self.cluster.processes.remove(&self.cluster.blob_address);
+        self.cluster.start_blob_service(&self.coordinator.cores, &[format!("--profile={profile}")]).await?;
+        self.wait_until_green().await
+    }
+
+    /// Kills all of them at once, so that none passes segments on.
+    pub async fn restart_indexers_without_caches(&mut self) -> Result<()> {
+        self.indexers = self.indexers.iter().map(NodeSpec::disable_caches).collect();
+        self.cluster.start_nodes(&self.indexers).await?;
+        // The health lags, but a count needs every shard's new owner.
+        self.cluster.wait_until_ready(&self.searchers[0].address, "/_count?wait_for_writes=true").await
     }
 
     /// The value of the metric `dunlin_{name}` on each of `nodes`.
