@@ -43,3 +43,13 @@ Pipelines belong to cluster administrators. A key's index patterns could have se
 
 The first comparison differed in 50 documents. Those left on purpose are defects there: with `timezone`, `date` discards the offset in the text,
 `csv` does not trim the end of the last cell, and one Firefox version ends with a period.
+
+## Cost
+
+Without a pipeline, five alternating rounds of 600,000 access lines gave 181,000 to 194,000 lines per CPU-second, and 0.4.0 gave 183,000 to 190,000. A bulk took 59 ms in both.
+
+With grok, date and convert, the first run had three rounds of 200,000 lines: 5.6 to 11.6 times OpenSearch's lines per CPU-second, and 3.9 to 4.6 times with a final `drop`.
+The profile was flat. Matching took 10% and escaping JSON 5%. Most of the rest was storing a document that parsing had made larger.
+After a vectorized escaper and a word-sized tag for values, a second run gave 7.2 to 8.5 and 3.6 to 4.1 times. The machine was busier then, so it shows no gain from those two changes.
+
+Not measured: the latency that the confirmed read adds on a store with cloud latency.
