@@ -87,6 +87,34 @@ def test_deletion_by_query_keeps_unmatched_rows_of_an_earlier_release(tmp_path: 
             assert client.fetch_json(f"GET /logs/_count?q=_id:{document_id}")["count"] == 1
 
 
+def test_fields_of_an_earlier_release_keep_their_reading(tmp_path: Path) -> None:
+    """0.4.0 stored 12 segments. One of them has `mixedN`: "-", "1.10" twice and 1.1. `quotedN` has their text."""
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/mixed-fields-v6.zip")
+    readings = {"mixed": ("double", 3), "quoted": ("text", 1)}
+    expected = {f"{name}{number}": reading for name, reading in readings.items() for number in range(30)}
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        cluster.start_nodes("coordinator")
+        assert " 12 segments" in cluster.verify_store().stdout
+        nodes = cluster.start_nodes("indexer", "searcher")
+
+        def fetch_readings() -> dict[str, tuple[str, int]]:
+            client = cluster.create_client(nodes[1])
+            client.wait_for_success("GET /logs/_count")
+            fields = client.fetch_json("GET /logs/_mapping")["logs"]["mappings"]["properties"]
+            return {
+                name: (fields[name]["type"], client.fetch_json(f"GET /logs/_count?q={name}:1.1")["count"])
+                for name in expected
+            }
+
+        assert fetch_readings()["mixed29"] == readings["mixed"]
+        wait_until(lambda: fetch_readings() == expected, "the older segments are sampled")
+        cluster.create_client(nodes[1]).fetch_json("POST /logs/_doc", {"mixed0": "word", "quoted0": 7})
+        assert cluster.stop_nodes(nodes) == [0, 0]
+        nodes = cluster.start_nodes("indexer", "searcher")
+        assert fetch_readings() == expected
+
+
 def raise_version(content: bytes, magic: bytes) -> bytes:
     """Changes the first record of an object, which may follow its length, if it has `magic`."""
     start = content[:8].find(magic)

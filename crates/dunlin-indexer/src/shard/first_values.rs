@@ -112,9 +112,14 @@ impl Shard {
                 async move { (uuid, self.review_paths(uuid, sources).await) }
             };
             let reviews = stream::iter(uuids).map(start_review).buffer_unordered(CONCURRENT_REVIEW_COUNT);
+            // A store outage or a release fails every review of a round.
+            let mut has_transient_error = false;
             for (uuid, result) in reviews.collect::<Vec<_>>().await {
                 match result {
                     Ok(sources) => sources_by_index.extend(sources.map(|sources| (uuid, sources))),
+                    Err(error)
+                        if error.kind.is_transient() && std::mem::replace(&mut has_transient_error, true) => {
+                    }
                     Err(error) => {
                         node.report_error(format_args!("reviewing the fields of index {uuid}"), &error);
                         if !error.kind.is_transient() {
