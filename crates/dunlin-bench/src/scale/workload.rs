@@ -149,7 +149,8 @@ impl LoadedCluster {
 
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(all_cores.0.len()).enable_all().build()?;
-        let [indexers, searchers] = [&nodes.indexers, &nodes.searchers].map(|tier| {
+        // The generator knows no searcher, so that its freshness probes add nothing to the cost of the searches.
+        let [indexers, searchers] = [&nodes.indexers[..], &[]].map(|tier| {
             let addresses: Vec<String> = tier.iter().map(|node| node.address.clone()).collect();
             let options = BalancerOptions {
                 ready_path: "/_ready",
