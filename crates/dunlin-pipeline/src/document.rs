@@ -47,7 +47,7 @@ pub(crate) fn check_length(byte_count: usize) -> Result<()> {
 }
 
 pub(crate) fn create_field_error(path: Path, cause: impl std::fmt::Display) -> Error {
-    format_error!(InvalidArgument, "field [{}] {cause}", path.label)
+    format_error!(InvalidArgument, "field [{:.255}] {cause}", path.label)
 }
 
 /// The index of the member or the element `key`.

@@ -182,7 +182,7 @@ impl<'a> PipelineRunner<'a> {
             Err(Interruption::Drop) => Ok(None),
             Err(Interruption::Failure(error, None)) => Err(error),
             Err(Interruption::Failure(error, Some(Processor { type_name, tag, .. }))) => {
-                let tag = tag.as_ref().map(|tag| format!(" with tag [{tag}]")).unwrap_or_default();
+                let tag = tag.as_ref().map(|tag| format!(" with tag [{tag:.255}]")).unwrap_or_default();
                 Err(error.add_context(format_args!("processor [{type_name}]{tag}")))
             }
         };

@@ -64,7 +64,7 @@ impl Transform for Date {
         let zone = match &self.zone {
             Zone::Fixed(zone) => zone,
             Zone::Template(template) => &parse_time_zone(template.render_text(document)?).map_err(|_| {
-                format_error!(InvalidArgument, "[{}] gives an unknown time zone", template.get_source())
+                format_error!(InvalidArgument, "[{:.255}] gives an unknown time zone", template.get_source())
             })?,
         };
         document.budget.charge_steps(self.formats.len() * (STEPS_PER_FORMAT + text.len()))?;
