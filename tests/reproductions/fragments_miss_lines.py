@@ -1,8 +1,7 @@
 """With `match_fragments`, pasted text finds its line, whatever else the searched segments hold.
 
-Triggers: `localhost:8080` after one unrelated document with a field `localhost` was written and deleted;
-`1168?a`; and a fragment across the 255th character of a word. The control quotes the first two, and
-shortens the word.
+Triggers: `localhost:8080`, `1168?a`, and a fragment across the 255th character of a word. The control quotes
+the first two, and shortens the word. Once the index has a field `localhost`, the address needs quotes.
 """
 
 import time
@@ -30,7 +29,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         )
         time.sleep(12)  # A delete rebuilds a segment that is not committed yet.
         require_success(port, "DELETE", "/logs/_doc/other?refresh=true")
-        actual["address beside a deleted row"] = search_fragment(f"{quote}localhost:8080{quote}")
+        actual["address beside a deleted row"] = search_fragment('"localhost:8080"')
         actual["url"] = search_fragment(f"{quote}1168?a{quote}")
         actual["long"] = search_fragment("PaymentException")
         return select_differences({name: [name.split()[0]] for name in actual}, actual)

@@ -142,9 +142,19 @@ fn distinguishes_scalars(predicate: &Predicate) -> bool {
         Predicate::Terms(values) => values.iter().any(is_scalar),
         Predicate::Phrase { value, is_prefix, .. }
         | Predicate::Match(MatchOptions { value, is_prefix, .. }) => {
-            let mut has_scalar = is_scalar(value) || *is_prefix && may_match(&value.text);
-            tokenize(&value.text, |token, _| has_scalar |= may_be_scalar_token(token));
-            has_scalar
+            // A phrase matches within one value, so all its tokens but a final prefix must be those of a scalar.
+            let max_word_count = if matches!(predicate, Predicate::Phrase { slop: 0, .. }) {
+                usize::from(*is_prefix)
+            } else {
+                usize::MAX
+            };
+            let (mut scalar_count, mut word_count) = (0, 0);
+            tokenize(&value.text, |token, _| {
+                *if may_be_scalar_token(token) { &mut scalar_count } else { &mut word_count } += 1
+            });
+            scalar_count > 0 && word_count <= max_word_count
+                || is_scalar(value)
+                || *is_prefix && may_match(&value.text)
         }
     }
 }
