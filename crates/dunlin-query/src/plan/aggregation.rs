@@ -362,7 +362,12 @@ impl Compiler<'_> {
         {
             return Ok(date);
         }
-        read_cursor_value(conversion, conflict, literal)
+        read_cursor_value(conversion, conflict, literal).or_else(|error| match field.parts.last() {
+            Some((_, Conversion::Unconverted(_))) if !literal.is_string => {
+                Conversion::Raw.convert_literal(literal)
+            }
+            _ => Err(error),
+        })
     }
 
     fn read_sort_cursor(

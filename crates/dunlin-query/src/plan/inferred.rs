@@ -208,6 +208,12 @@ impl Compiler<'_> {
         is_named: bool,
         is_lenient: bool,
     ) -> Result<Node> {
+        let own_class = field.create_value_class(is_named);
+        // Only a field of keywords compares a range of numbers as text.
+        let compares_numbers =
+            field.inferred_type != InferredType::Text && compares_numbers_as_text(predicate, &own_class);
+        let field =
+            InferredField { has_keyword_strings: field.has_keyword_strings && !compares_numbers, ..field };
         let class = field.create_value_class(is_named);
         match field.inferred_type {
             InferredType::Template => {
@@ -216,13 +222,10 @@ impl Compiler<'_> {
             _ if self.reads_own_types
                 || !depends_on_types(predicate, &self.find_date_tokens(predicate), false) =>
             {
-                self.compile_counted(predicate, &class, is_lenient)
+                self.compile_counted(predicate, &own_class, is_lenient)
             }
             InferredType::Date => self.compile_counted(predicate, &class, is_lenient),
             InferredType::Scalar => {
-                let has_keyword_strings =
-                    field.has_keyword_strings && !compares_numbers_as_text(predicate, &class);
-                let class = InferredField { has_keyword_strings, ..field }.create_value_class(is_named);
                 Ok(self.compile_counted(predicate, &class, is_lenient)?.map_leaves(&unquote_scalars))
             }
             InferredType::Text => {
