@@ -189,11 +189,12 @@ fn check_field(field: &CheckedField, predicate: &Predicate, resolver: &mut Field
     let predicate = &*resolve_template_bounds(predicate, template.as_ref());
     let compilation = compile_predicate(predicate, &field.class);
     let path = match &field.source {
-        Source::Columns(path) if schema.find_declaration(path).is_none() => path,
+        Source::Columns(path) if !schema.mapping.fields.contains_key(path) => path,
         _ => return compilation.map(|_| true),
     };
     let Some(kind) = schema.find_kind(path) else {
-        if schema.kinds.is_some_and(|kinds| kinds.is_truncated()) {
+        let has_type = !path.contains('*') && schema.find_declaration(path).is_some();
+        if !has_type && schema.kinds.is_some_and(|kinds| kinds.is_truncated()) {
             return Err(format_error!(
                 InvalidArgument,
                 "the index has too many undeclared fields for each to have a type; name the fields of this deletion, and declare them"
