@@ -96,7 +96,7 @@ fn writes_hits_and_failures() {
         r#""hits":{"total":{"value":1,"relation":"eq"},"max_score":null,"hits":[{"_index":"logs","_id":"a\"b","#,
         r#""_version":2,"_seq_no":7,"_primary_term":3,"_score":null,"_source":"#,
         SOURCE,
-        r#","sort":[1767323045000,"2026",null,"exact:,1767323045000000000,"]}]}}"#,
+        r#","sort":[1767323045000,"2026",null,"exact:,1767323045000ms,"]}]}}"#,
     ];
     assert_eq!(render_response(body, "", &response), expected.concat());
 }
