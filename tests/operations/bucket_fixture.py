@@ -103,6 +103,24 @@ def check_contents(administrator: Client, reader: Client) -> None:
     assert template["index_patterns"] == TEMPLATE["index_patterns"]
 
 
+def write_typed_index(client: Client) -> None:
+    """Its only number in `value` is overwritten, so that only the stored first value makes that field a `long`."""
+    client.fetch_json("PUT /_ingest/pipeline/tag", {"processors": [{"set": {"field": "tag", "value": "7"}}]})
+    settings = KEEP_FOREVER | {"final_pipeline": "tag"}
+    client.fetch_json("PUT /typed", {"settings": settings, "mappings": {"numeric_detection": True}})
+    assert client.send_request("PUT /typed").status == 400
+    body = "".join(format_bulk({"index": {"_id": "a"}}, {"value": value}) for value in [1, "word"])
+    assert not client.fetch_json("POST /typed/_bulk", body)["errors"]
+
+
+def check_typed_index(client: Client) -> None:
+    """For the fixtures from version 7 on."""
+    properties = client.fetch_json("GET /typed/_mapping")["typed"]["mappings"]["properties"]
+    assert [properties["tag"], properties["value"]] == [{"type": "long"}] * 2
+    client.fetch_json("PUT /typed/_doc/b", {"value": "word"})
+    assert client.fetch_json("GET /typed/_source/b")["tag"] == "7"
+
+
 def download_objects(blob_service: Node) -> dict[str, bytes]:
     client = Client(blob_service.address)
     listing = client.send_request("GET /dunlin?list-type=2").body.decode()
@@ -136,6 +154,7 @@ def write_fixture(cluster: Cluster, path: Path) -> None:
         client.fetch_json(f"PUT /{index}", {"settings": KEEP_FOREVER})
         client.fetch_json(f"POST /{index}/_doc", {"message": index})
     client.fetch_json("DELETE /deleted")
+    write_typed_index(client)
     client.fetch_json("PUT /_template/small", {"index_patterns": ["small-*"], "settings": KEEP_FOREVER})
     lines = (
         format_bulk({"index": {"_index": f"small-{n}"}}, {"number": n}) for n in range(SMALL_INDEX_COUNT)
@@ -148,7 +167,7 @@ def write_fixture(cluster: Cluster, path: Path) -> None:
     for number in DELETED_NUMBERS[:-1]:
         client.fetch_json(f"DELETE /logs-app/_doc/{number}")
     committed_text = (
-        f" {COMMITTED_COUNT - len(DELETED_NUMBERS[:-1]) + 1 + SMALL_INDEX_COUNT} committed documents"
+        f" {COMMITTED_COUNT - len(DELETED_NUMBERS[:-1]) + 2 + SMALL_INDEX_COUNT} committed documents"
     )
     wait_until(lambda: committed_text in cluster.verify_store().stdout, "everything is committed")
     client.fetch_json("POST /_usage/flush")
