@@ -40,3 +40,16 @@ The root then binds again, and repeats the search only if the binding changed. S
 
 A field whose first value is `"200"` sorts as text. A deletion by `NOT status:unknown` on a numeric field is refused even if a line has that word,
 since nothing counts the words any more; `status.keyword` works.
+With `match_fragments`, one line with a field `localhost`, even a deleted one, makes `localhost:8080` need quotes.
+
+Searcher CPU per search, in release builds on four cores of a busy machine. Each range covers the medians of three alternating runs.
+The wide searches read 2,000 indexes of one line with 23 fields, each index with a different table, which is the worst case for binding.
+The new build also has other changes since 0.4.0.
+
+| Search | 0.4.0 | Bound |
+|---|--:|--:|
+| An empty index | 50 to 60 µs | 41 to 51 µs |
+| Wide `status:500` | 3.0 to 3.5 ms | 3.9 to 4.6 ms |
+| Wide `get 500`, which binds every path | 5.9 to 6.6 ms | 10.8 to 11.7 ms |
+
+The last took 14.0 to 15.3 ms while tables were joined in B-trees. A cache of bindings by the versions of the tables has not been tried.

@@ -96,7 +96,7 @@ struct PathSelection {
     has_tokenless_pattern: bool,
 }
 
-type PathKinds<'a> = BTreeMap<&'a str, PathKind>;
+type PathKinds<'a> = Vec<(&'a str, PathKind)>;
 
 impl PathSelection {
     fn from_request(request: &SearchRequest) -> Self {
@@ -147,7 +147,7 @@ impl PathSelection {
     }
 
     fn select_pattern_kinds<'a>(&self, schema: BoundSchema<'a>) -> Result<PathKinds<'a>> {
-        let mut kinds = PathKinds::new();
+        let mut kinds = Vec::new();
         if self.prefixes.is_empty() {
             return Ok(kinds);
         }
@@ -163,7 +163,7 @@ impl PathSelection {
             let prefixes = self.prefixes.iter().filter(|(prefix, _)| path.starts_with(*prefix));
             let Some(needs_types) = prefixes.map(|(_, needs_types)| *needs_types).max() else { continue };
             if selects_all || needs_types || typing_rules.iter().any(|rule| rule.selects_path(path)) {
-                kinds.insert(path, kind);
+                kinds.push((path, kind));
             }
         }
         Ok(kinds)
@@ -217,7 +217,7 @@ fn bind_kinds<'a>(
     schemas: impl Iterator<Item = BoundSchema<'a>>,
     is_deletion: bool,
 ) -> Result<Vec<Arc<FieldKinds>>> {
-    let (mut tables, mut table_numbers) = (Vec::<(PathKinds, bool)>::new(), Vec::new());
+    let (mut tables, mut table_numbers) = (Vec::<(HashMap<&str, PathKind>, bool)>::new(), Vec::new());
     let (mut numbers_by_schema, mut candidates_by_names) =
         (HashMap::default(), HashMap::<_, Vec<usize>>::default());
     for schema in schemas {
@@ -244,16 +244,20 @@ fn bind_kinds<'a>(
         let number = candidates.iter().rev().take(MAX_COMPARED_TABLE_COUNT).find(is_compatible).copied();
         let number = number.unwrap_or_else(|| {
             candidates.push(tables.len());
-            tables.push((named, is_truncated));
+            tables.push((HashMap::from_iter(named), is_truncated));
             tables.len() - 1
         });
         tables[number].0.extend(others);
         numbers_by_schema.insert(schema.get_identity(), number);
         table_numbers.push(number);
     }
-    let create_table = |(kinds, is_truncated): (PathKinds, bool)| match kinds.is_empty() && !is_truncated {
-        true => FieldKinds::get_empty(),
-        false => FieldKinds::from_sorted(kinds, is_truncated),
+    let create_table = |(kinds, is_truncated): (HashMap<_, _>, bool)| {
+        if kinds.is_empty() && !is_truncated {
+            return FieldKinds::get_empty();
+        }
+        let mut kinds = PathKinds::from_iter(kinds);
+        kinds.sort_unstable_by_key(|&(path, _)| path);
+        FieldKinds::from_sorted(kinds, is_truncated)
     };
     let tables = Vec::from_iter(tables.into_iter().map(create_table));
     Ok(table_numbers.into_iter().map(|number: usize| tables[number].clone()).collect())
