@@ -1,7 +1,10 @@
 """An HTTP/2 connection has the limits and the checks of an HTTP/1.1 connection."""
 
+import os
+import signal
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -68,6 +71,24 @@ def test_each_call_in_progress_counts_as_a_connection(tmp_path: Path) -> None:
         wait_until(lambda: sum(call.done() for call in calls) >= 8, "8 calls are refused")
         send_signal.set()
         assert sorted(call.code().name for call in calls) == ["OK"] * 16 + ["UNAVAILABLE"] * 8
+
+
+def test_call_that_was_cancelled_before_it_was_read_writes_nothing(tmp_path: Path) -> None:
+    with start_cluster(tmp_path) as (cluster, indexer):
+        # With several I/O threads, a call may start before the next frame is decoded.
+        [node] = cluster.start_nodes(
+            "searcher", launcher=["taskset", "-c", str(min(os.sched_getaffinity(0)))]
+        )
+        with open_channel(cluster, node) as channel:
+            assert start_call(channel).code().name == "OK"
+            node.process.send_signal(signal.SIGSTOP)
+            os.waitpid(node.process.pid, os.WUNTRACED)
+            call = channel.unary_unary(EXPORT_METHOD, bytes, bytes).future(EXPORT_BODY, timeout=0.2)
+            assert call.code().name == "DEADLINE_EXCEEDED"
+            time.sleep(0.5)
+            node.process.send_signal(signal.SIGCONT)
+            assert start_call(channel).code().name == "OK"
+        assert cluster.create_client(indexer).fetch_json("GET /logs-app/_count?wait_for_writes")["count"] == 2
 
 
 def test_idle_connection_is_closed_without_its_cooperation(tmp_path: Path) -> None:

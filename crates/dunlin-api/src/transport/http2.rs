@@ -7,6 +7,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,7 +64,7 @@ pub(super) async fn serve_streams(
         close_signal: Notify::new(),
         refuses_calls: AtomicBool::new(false),
     });
-    let service = service_fn(|request| connection.clone().serve_stream(request));
+    let service = service_fn(|request| run_until_reset(connection.clone().serve_stream(request)));
     let mut server = pin!(
         Builder::new(TokioExecutor::new())
             .max_concurrent_streams(MAX_STREAM_COUNT)
@@ -151,6 +152,21 @@ impl MultiplexedConnection {
             .await
             .map_err(|_| create_limit_error())?
     }
+}
+
+/// hyper checks for a reset only when a handler is pending. So this is pending before each poll of `handler`, and an
+/// abandoned write does not start.
+async fn run_until_reset<T>(handler: impl Future<Output = T>) -> T {
+    let (mut handler, mut is_checked) = (pin!(handler), false);
+    std::future::poll_fn(|context| {
+        if std::mem::take(&mut is_checked) {
+            return handler.as_mut().poll(context);
+        }
+        is_checked = true;
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }
 
 fn create_limit_error() -> Error {
